@@ -1,0 +1,197 @@
+//! The right answer: find the failing traces, collect their spans, sort.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+
+use crate::Rules;
+use crate::line::{Digest, Span, TraceId, digest, for_each_line};
+
+const READ_BYTES: usize = 256 * 1024;
+
+/// A span of a failing trace. The order of the fields is the order of the output.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Record {
+    /// An index into `Expected::ids`.
+    trace: u32,
+    start_us: u64,
+    stream: u32,
+    position: u64,
+    pub digest: Digest,
+}
+
+/// What one stream holds.
+#[derive(Default)]
+struct Collected {
+    records: Vec<Record>,
+    spans: u64,
+    malformed: u64,
+    failing_bytes: u64,
+}
+
+/// Every trace that must be output for some streams, each of them taken to have ended.
+#[derive(Default)]
+pub struct Expected {
+    /// The failing traces, sorted so that a report is the same every time.
+    pub(crate) ids: Vec<TraceId>,
+    pub(crate) indexes: HashMap<TraceId, u32>,
+    pub(crate) reach: Option<u64>,
+    /// Sorted, and so grouped by trace.
+    records: Vec<Record>,
+    /// Where each trace's group starts in `records`, and where the last one ends.
+    bounds: Vec<usize>,
+    spans: u64,
+    malformed: u64,
+    failing_bytes: u64,
+}
+
+impl Expected {
+    /// Reads the `*.log` files of `dir`, as far as they go at the moment of the call.
+    pub fn from_streams(dir: &Path, rules: &Rules) -> Result<Self> {
+        let context = || format!("cannot read the streams in {}", dir.display());
+        let files = list_streams(dir).with_context(context)?;
+        ensure!(!files.is_empty(), "{} holds no *.log file", dir.display());
+        let open = |stream: usize| {
+            let (path, length_bytes) = &files[stream];
+            Ok(BufReader::with_capacity(READ_BYTES, File::open(path)?.take(*length_bytes)))
+        };
+        Self::build(files.len(), open, rules).with_context(context)
+    }
+
+    /// Reads streams that are in memory, each as the bytes that its file would hold.
+    pub fn from_memory(streams: &[impl AsRef<[u8]> + Sync], rules: &Rules) -> Self {
+        Self::build(streams.len(), |stream| Ok(streams[stream].as_ref()), rules)
+            .expect("memory can always be read")
+    }
+
+    /// Lets reports say which wrong traces broke the producers' promise. The answer does not change.
+    #[must_use]
+    pub fn with_reach(self, reach: u64) -> Self {
+        Self { reach: Some(reach), ..self }
+    }
+
+    fn build<R: BufRead>(
+        streams: usize,
+        open: impl Fn(usize) -> io::Result<R> + Sync,
+        rules: &Rules,
+    ) -> io::Result<Self> {
+        let failing: Vec<_> = (0..streams)
+            .into_par_iter()
+            .map(|stream| find_failing(open(stream)?, rules))
+            .collect::<Result<_, _>>()?;
+        let mut ids: Vec<TraceId> = failing.into_iter().flatten().collect();
+        ids.par_sort_unstable();
+        ids.dedup();
+        let indexes = ids.iter().copied().zip(0..).collect();
+
+        let collected: Vec<_> = (0..streams)
+            .into_par_iter()
+            .map(|stream| collect_spans(open(stream)?, stream as u32, &indexes))
+            .collect::<Result<_, _>>()?;
+        let mut all = Self { ids, indexes, bounds: vec![0], ..Self::default() };
+        for stream in collected {
+            all.records.extend(stream.records);
+            all.spans += stream.spans;
+            all.malformed += stream.malformed;
+            all.failing_bytes += stream.failing_bytes;
+        }
+
+        all.records.par_sort_unstable();
+        for trace in all.records.chunk_by(|a, b| a.trace == b.trace) {
+            all.bounds.push(all.bounds[all.bounds.len() - 1] + trace.len());
+        }
+        if all.bounds.len() != all.ids.len() + 1 {
+            return Err(io::Error::other("a stream was rewritten while it was being read"));
+        }
+        Ok(all)
+    }
+
+    /// How many traces have an error span.
+    pub fn traces(&self) -> u64 {
+        self.ids.len() as u64
+    }
+
+    /// How many spans the streams hold, healthy ones included.
+    pub fn spans(&self) -> u64 {
+        self.spans
+    }
+
+    /// How many lines are malformed. Empty lines are not.
+    pub fn malformed(&self) -> u64 {
+        self.malformed
+    }
+
+    /// The size of all spans of failing traces, each with its newline.
+    pub fn failing_bytes(&self) -> u64 {
+        self.failing_bytes
+    }
+
+    /// The highest position of a failing trace's spans, or `None` for any other ID.
+    pub fn highest_position(&self, trace_id: &[u8]) -> Option<u64> {
+        self.positions(*self.indexes.get(&TraceId::parse(trace_id)?)?).max()
+    }
+
+    pub(crate) fn positions(&self, trace: u32) -> impl Iterator<Item = u64> {
+        self.records(trace).iter().map(|record| record.position)
+    }
+
+    pub(crate) fn records(&self, trace: u32) -> &[Record] {
+        &self.records[self.bounds[trace as usize]..self.bounds[trace as usize + 1]]
+    }
+}
+
+/// Each stream's path and length, in order. Both passes stop at that length, even if the file grows.
+fn list_streams(dir: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        if path.as_os_str().as_encoded_bytes().ends_with(b".log") && path.is_file() {
+            let length_bytes = path.metadata()?.len();
+            files.push((path, length_bytes));
+        }
+    }
+    files.sort();
+    Ok(files)
+}
+
+fn find_failing(stream: impl BufRead, rules: &Rules) -> io::Result<HashSet<TraceId>> {
+    let mut failing = HashSet::new();
+    for_each_line(stream, |_, line| {
+        if let Some(span) = Span::parse(line)
+            && rules.is_error(span.tags)
+        {
+            failing.insert(span.trace_id);
+        }
+    })?;
+    Ok(failing)
+}
+
+fn collect_spans(
+    reader: impl BufRead,
+    stream: u32,
+    failing: &HashMap<TraceId, u32>,
+) -> io::Result<Collected> {
+    let mut found = Collected::default();
+    for_each_line(reader, |position, line| {
+        let Some(span) = Span::parse(line) else {
+            found.malformed += u64::from(!line.is_empty());
+            return;
+        };
+        found.spans += 1;
+        if let Some(&trace) = failing.get(&span.trace_id) {
+            found.records.push(Record {
+                trace,
+                start_us: span.start_us,
+                stream,
+                position,
+                digest: digest(line),
+            });
+            found.failing_bytes += line.len() as u64 + 1;
+        }
+    })?;
+    Ok(found)
+}

@@ -1,0 +1,34 @@
+//! The naive answer to "which traces must be output?", and a check of real output against it.
+//!
+//! This crate shares no code with the product and knows nothing of windows, blocks or plans, so the
+//! two are unlikely to be wrong in the same way.
+//!
+//! - [`Rules`] says which spans are errors.
+//! - [`Expected`] reads every stream twice: once to find the failing traces, once to collect their
+//!   spans, which it then sorts. It keeps 40 bytes for each of those spans, not the span itself.
+//! - [`Expected::check`] holds the bytes of `etg cat --format lines` against that answer, and gives
+//!   a [`Report`] that names each [`Flaw`].
+//!
+//! ```
+//! use etg_reference::{Expected, Flaw, Rules};
+//!
+//! let streams = ["a1|7|s|p|1|pay|POST|h|error=1\n", "a1|5|s|p|1|web|GET|h|\n"];
+//! let expected = Expected::from_memory(&streams, &Rules::default());
+//!
+//! let whole = "a1|5|s|p|1|web|GET|h|\na1|7|s|p|1|pay|POST|h|error=1\n\n";
+//! assert!(expected.check(whole.as_bytes())?.is_right());
+//!
+//! let half = "a1|7|s|p|1|pay|POST|h|error=1\n\n";
+//! assert_eq!(expected.check(half.as_bytes())?.count(Flaw::Partial), 1);
+//! # anyhow::Ok(())
+//! ```
+
+mod check;
+mod expected;
+mod line;
+mod report;
+mod rules;
+
+pub use expected::Expected;
+pub use report::{Flaw, Report};
+pub use rules::Rules;

@@ -1,0 +1,112 @@
+//! The verdict of a check.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// How many cases of each flaw a report names. It counts them all.
+const NAMED_MAX: usize = 10;
+
+/// A way in which output can be wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Flaw {
+    /// A failing trace is not in the output.
+    Missing,
+    /// A trace is in the output more than once.
+    Repeated,
+    /// A trace lacks some of its spans.
+    Partial,
+    /// A trace has the right spans in the wrong order.
+    Misordered,
+    /// A trace has no error span in the streams.
+    Healthy,
+    /// A trace has other bytes in place of some of its spans.
+    Altered,
+    /// A trace holds lines besides its spans.
+    Foreign,
+    /// The output is not a sequence of traces that each end with one empty line.
+    Unframed,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Cases {
+    count: u64,
+    named: Vec<String>,
+}
+
+/// What is wrong with some output, if anything. Print it for the details.
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    traces_expected: u64,
+    pub(crate) traces_output: u64,
+    pub(crate) beyond_reach: u64,
+    flaws: BTreeMap<Flaw, Cases>,
+}
+
+impl Report {
+    pub(crate) fn new(traces_expected: u64) -> Self {
+        Self { traces_expected, ..Self::default() }
+    }
+
+    pub(crate) fn add(&mut self, flaw: Flaw, describe: impl FnOnce() -> String) {
+        let cases = self.flaws.entry(flaw).or_default();
+        cases.count += 1;
+        if cases.named.len() < NAMED_MAX {
+            cases.named.push(describe());
+        }
+    }
+
+    /// Whether the output is exactly the right answer.
+    pub fn is_right(&self) -> bool {
+        self.flaws.is_empty()
+    }
+
+    /// Whether the output could be the start of the right answer: it lacks whole traces at most.
+    pub fn is_right_so_far(&self) -> bool {
+        self.flaws.keys().all(|&flaw| flaw == Flaw::Missing)
+    }
+
+    /// The report without its missing traces, for output that is known to be unfinished.
+    #[must_use]
+    pub fn excuse_missing(mut self) -> Self {
+        self.flaws.remove(&Flaw::Missing);
+        self
+    }
+
+    /// How many cases of `flaw` were found.
+    pub fn count(&self, flaw: Flaw) -> u64 {
+        self.flaws.get(&flaw).map_or(0, |cases| cases.count)
+    }
+
+    /// How many traces the output holds, right or wrong.
+    pub fn traces_output(&self) -> u64 {
+        self.traces_output
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verdict = if self.is_right() { "right" } else { "WRONG" };
+        write!(
+            f,
+            "{verdict}: {} traces output, {} expected",
+            self.traces_output, self.traces_expected
+        )?;
+        for (flaw, cases) in &self.flaws {
+            write!(f, "\n{}: {}", format!("{flaw:?}").to_lowercase(), cases.count)?;
+            for case in &cases.named {
+                write!(f, "\n  {case}")?;
+            }
+            if cases.count > cases.named.len() as u64 {
+                write!(f, "\n  and {} more", cases.count - cases.named.len() as u64)?;
+            }
+        }
+        if self.beyond_reach > 0 && !self.is_right() {
+            write!(
+                f,
+                "\nthe producers broke the reach in {} cases; those are their fault",
+                self.beyond_reach
+            )?;
+        }
+        Ok(())
+    }
+}
