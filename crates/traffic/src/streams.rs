@@ -1,0 +1,162 @@
+//! The stream files, and the rounds in which they are written.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File};
+use std::io::Write;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+
+use crate::lanes::TileId;
+use crate::line;
+use crate::settings::Settings;
+use crate::tile::Tile;
+use crate::timeline::Mark;
+use crate::world::World;
+
+/// The most lines that a stream gains in one round. It bounds the tiles held in memory.
+pub const ROUND_LINES_MAX: u64 = 16_384;
+/// Small enough to stay in the processor's cache between being filled and being written.
+const WRITE_BYTES: usize = 256 << 10;
+
+/// Stream files that exist and are still empty, so that a cluster can be started on them.
+pub struct Streams {
+    pub(crate) world: World,
+    pub(crate) writers: Vec<Writer>,
+    tiles: HashMap<TileId, Tile>,
+}
+
+/// What one stream is to do in a round.
+#[derive(Clone)]
+pub struct Step {
+    pub positions: Range<u64>,
+    /// Keep back so many bytes of the last line until the next round.
+    pub held_bytes: usize,
+}
+
+impl Streams {
+    /// Creates `dir` and a file for every stream. Files that hold spans already are refused.
+    pub fn create(dir: &Path, settings: &Settings) -> Result<Self> {
+        Self::create_only(dir, settings, &Vec::from_iter(0..settings.streams))
+    }
+
+    /// Creates just some of the streams. They get the bytes that they would have among all.
+    pub fn create_only(dir: &Path, settings: &Settings, only: &[usize]) -> Result<Self> {
+        settings.validate()?;
+        only.iter().try_for_each(|&stream| settings.validate_stream(stream))?;
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let writers = (0..settings.streams)
+            .filter(|stream| only.contains(stream))
+            .map(|stream| Writer::create(dir, stream))
+            .collect::<Result<_>>()?;
+        Ok(Self { world: World::new(settings.clone()), writers, tiles: HashMap::new() })
+    }
+
+    /// Writes all spans as fast as it can, ends the streams and returns their size in bytes.
+    pub fn write_backlog(self) -> Result<u64> {
+        self.write_backlog_reporting(|_| ())
+    }
+
+    /// The same, while telling `progress` now and then how many lines each stream has.
+    pub fn write_backlog_reporting(mut self, mut progress: impl FnMut(u64)) -> Result<u64> {
+        let lines = self.world.settings.lines_per_stream();
+        for start in (0..lines).step_by(ROUND_LINES_MAX as usize) {
+            let end = lines.min(start + ROUND_LINES_MAX);
+            self.round(&vec![Step { positions: start..end, held_bytes: 0 }; self.writers.len()])?;
+            progress(end);
+        }
+        self.writers.iter_mut().try_for_each(Writer::end)?;
+        Ok(self.writers.iter().map(|writer| writer.written_bytes).sum())
+    }
+
+    /// Takes one step in each stream. Tiles are filled first, so that writers can share them.
+    pub(crate) fn round(&mut self, steps: &[Step]) -> Result<()> {
+        let (world, lanes) = (&self.world, self.world.lanes);
+        let mut needed = HashSet::new();
+        for step in steps.iter().filter(|step| !step.positions.is_empty()) {
+            let tiles = (0..lanes.count()).flat_map(|lane| lanes.tiles(lane, &step.positions));
+            needed.extend(tiles.map(|(id, _)| id));
+        }
+        if needed.is_empty() {
+            return Ok(());
+        }
+        self.tiles.retain(|id, _| needed.remove(id));
+        self.tiles.par_extend(needed.into_par_iter().map(|id| (id, Tile::fill(world, id))));
+
+        let work = self.writers.par_iter_mut().zip(steps);
+        work.filter(|(_, step)| !step.positions.is_empty())
+            .try_for_each(|(writer, step)| writer.step(world, &self.tiles, step))
+    }
+}
+
+/// Appends to one stream.
+pub struct Writer {
+    pub stream: usize,
+    /// The position of the next line to be made.
+    pub position: u64,
+    pub written_bytes: u64,
+    pub marks: Vec<Mark>,
+    pub ended: bool,
+    path: PathBuf,
+    file: File,
+    buffer: Vec<u8>,
+}
+
+impl Writer {
+    fn create(dir: &Path, stream: usize) -> Result<Self> {
+        let path = dir.join(format!("stream-{stream:03}.log"));
+        let file = File::options().create(true).append(true).open(&path);
+        let file = file.with_context(|| format!("cannot create {}", path.display()))?;
+        ensure!(
+            file.metadata()?.len() == 0 && !path.with_added_extension("done").exists(),
+            "{} has been written before: choose an empty folder",
+            path.display()
+        );
+        let (marks, buffer) = (Vec::new(), Vec::new());
+        Ok(Self { stream, position: 0, written_bytes: 0, marks, ended: false, path, file, buffer })
+    }
+
+    fn step(&mut self, world: &World, tiles: &HashMap<TileId, Tile>, step: &Step) -> Result<()> {
+        let (stream, positions) = (self.stream, &step.positions);
+        assert_eq!(positions.start, self.position, "stream {stream} would skip or repeat lines");
+        let spans_in = |lane| {
+            let parts = world.lanes.tiles(lane, positions);
+            parts.flat_map(move |(id, rows)| tiles[&id].spans(stream, rows))
+        };
+        let mut spans_by_lane: Vec<_> = (0..world.lanes.count()).map(spans_in).collect();
+        for position in positions.clone() {
+            if self.buffer.len() >= WRITE_BYTES {
+                self.flush(0)?;
+            }
+            let spans = &mut spans_by_lane[world.lanes.lane_at(position) as usize];
+            let (trace, span) = spans.next().expect("tiles cover every position");
+            line::write(&mut self.buffer, world, stream, trace, span);
+            self.position += 1;
+        }
+        self.flush(step.held_bytes)
+    }
+
+    fn flush(&mut self, held_bytes: usize) -> Result<()> {
+        // The time is taken before the write, so that a wait is never measured too short.
+        let mark = Mark { lines: self.position - u64::from(held_bytes > 0), at: Instant::now() };
+        let bytes = self.buffer.len() - held_bytes;
+        let written = self.file.write_all(&self.buffer[..bytes]);
+        written.with_context(|| format!("cannot write {}", self.path.display()))?;
+        self.buffer.drain(..bytes);
+        self.written_bytes += bytes as u64;
+        self.marks.push(mark);
+        Ok(())
+    }
+
+    /// Writes what was held back, and says that the stream will not grow again.
+    pub fn end(&mut self) -> Result<()> {
+        self.flush(0)?;
+        let path = self.path.with_added_extension("done");
+        File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        self.ended = true;
+        Ok(())
+    }
+}
