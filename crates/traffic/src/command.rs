@@ -56,7 +56,11 @@ pub fn run(args: Args) -> Result<()> {
         let timeline = feed.finish()?;
         (timeline.bytes, format!(", at most {:.0?} behind schedule", timeline.lag_max))
     } else {
-        (streams.write_backlog_reporting(|lines| bar.set_position(lines * count))?, String::new())
+        let bytes = streams.write_backlog_reporting(|lines| {
+            bar.set_position(lines * count);
+            Ok(())
+        })?;
+        (bytes, String::new())
     };
     bar.finish_and_clear();
     let (spans, bytes, dir) = (HumanCount(spans), DecimalBytes(bytes), args.dir.display());

@@ -13,8 +13,10 @@ use crate::world::World;
 /// The sale opens on 2026-06-01 at 10:00 UTC. Start times never come from a real clock.
 const OPENING_US: u64 = 1_780_308_000_000_000;
 const NEAR_MISS_ONE_IN: u32 = 100;
-const LONG_LINE_BYTES: usize = 2_700;
-const FAT_LINE_BYTES: usize = 8_000;
+/// The mean, as the tags happen to make it.
+pub const LINE_BYTES: usize = 270;
+pub const LONG_LINE_BYTES: usize = 10 * LINE_BYTES;
+pub const FAT_LINE_BYTES: usize = 8_000;
 
 /// Appends span number `span` of `trace`, which stands in `stream`, and a newline.
 pub fn write(out: &mut Vec<u8>, world: &World, stream: usize, trace: &Trace, span: u32) {
@@ -113,7 +115,7 @@ impl Line<'_> {
 
     fn tags(&mut self, tags: &Tags, outcome: Outcome) {
         let healthy = outcome == Outcome::Healthy;
-        self.text(&tags.opening);
+        self.text(&tags.opening).text("&env=prod");
         self.text(if healthy { tags.status_healthy } else { tags.status_failed });
         // Libraries differ in where they put the error tag.
         let verdict_last = self.rng.bool();

@@ -6,6 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Command, FromArgMatches, ValueEnum};
 
+use crate::line::{FAT_LINE_BYTES, LINE_BYTES, LONG_LINE_BYTES};
+
 /// A tile is laid out in memory, and may have a quarter of this many spans.
 const REACH_TIMES_STREAMS_MAX: u64 = 200_000_000;
 
@@ -84,6 +86,14 @@ impl Settings {
         self.spans.div_ceil(self.streams as u64)
     }
 
+    /// The size of all streams together, to within a few percent.
+    pub fn bytes_estimate(&self) -> u64 {
+        let usual = LINE_BYTES + if self.long_ids { 16 } else { 0 };
+        let long = self.long_lines_in.map_or(0, |_| (LONG_LINE_BYTES - usual) / self.streams);
+        let thin = (usual + long) as f64 * (1.0 - self.fat_spans);
+        (self.spans as f64 * (thin + FAT_LINE_BYTES as f64 * self.fat_spans)) as u64
+    }
+
     /// How long after the start the streams are due to reach `position`.
     pub fn time_at(&self, position: u64) -> Duration {
         Duration::from_secs_f64(position as f64 * self.streams as f64 / self.rate as f64)
@@ -94,7 +104,8 @@ impl Settings {
         (elapsed.as_secs_f64() * self.rate as f64 / self.streams as f64) as u64
     }
 
-    pub(crate) fn validate(&self) -> Result<()> {
+    /// Says what is wrong with these settings, if anything.
+    pub fn validate(&self) -> Result<()> {
         ensure!((1..=1000).contains(&self.streams), "there must be 1 to 1000 streams");
         ensure!(self.rate > 0, "the rate must be at least 1 span a second");
         ensure!(

@@ -57,16 +57,20 @@ impl Streams {
 
     /// Writes all spans as fast as it can, ends the streams and returns their size in bytes.
     pub fn write_backlog(self) -> Result<u64> {
-        self.write_backlog_reporting(|_| ())
+        self.write_backlog_reporting(|_| Ok(()))
     }
 
     /// The same, while telling `progress` now and then how many lines each stream has.
-    pub fn write_backlog_reporting(mut self, mut progress: impl FnMut(u64)) -> Result<u64> {
+    /// An error from it stops the writing.
+    pub fn write_backlog_reporting(
+        mut self,
+        mut progress: impl FnMut(u64) -> Result<()>,
+    ) -> Result<u64> {
         let lines = self.world.settings.lines_per_stream();
         for start in (0..lines).step_by(ROUND_LINES_MAX as usize) {
             let end = lines.min(start + ROUND_LINES_MAX);
             self.round(&vec![Step { positions: start..end, held_bytes: 0 }; self.writers.len()])?;
-            progress(end);
+            progress(end)?;
         }
         self.writers.iter_mut().try_for_each(Writer::end)?;
         Ok(self.writers.iter().map(|writer| writer.written_bytes).sum())
