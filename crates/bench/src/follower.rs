@@ -1,0 +1,130 @@
+//! Reads the output with `etg cat`.
+//!
+//! Live output can be as fast as the streams, and a slow reader would add to the wait. So the
+//! follower notes only when each trace came, and a digest of all. Afterwards the store is read
+//! again for the check, and must give the same digest.
+
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use etg_reference::{Expected, Report};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::process::Process;
+
+const READ_BYTES: usize = 1 << 20;
+/// For `etg cat` to end once the store is complete.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// Starts `etg cat` with `flags`, with its output piped.
+pub fn cat(program: &Path, store: &Path, flags: &[&str]) -> Result<Process> {
+    let mut cat = Command::new(program);
+    cat.arg("cat").arg("--store").arg(store).args(flags);
+    Process::spawn("etg cat", cat.stdin(Stdio::null()).stdout(Stdio::piped()))
+}
+
+/// A running `etg cat --follow`.
+pub struct Follower {
+    pub process: Process,
+    thread: JoinHandle<io::Result<Followed>>,
+}
+
+/// All that a follower saw.
+#[derive(Default)]
+pub struct Followed {
+    /// Each followed by a `|`. There can be millions, so they share one allocation.
+    trace_ids: Vec<u8>,
+    arrivals: Vec<Instant>,
+    pub bytes: u64,
+    pub digest: u128,
+}
+
+impl Follower {
+    pub fn start(program: &Path, store: &Path) -> Result<Self> {
+        let mut process = cat(program, store, &["--format", "lines", "--follow"])?;
+        let output = process.take_stdout();
+        // A wider pipe saves context switches, but the usual one works too.
+        #[cfg(target_os = "linux")]
+        let _ = nix::fcntl::fcntl(&output, nix::fcntl::F_SETPIPE_SZ(READ_BYTES as i32));
+        Ok(Self { process, thread: thread::spawn(move || Followed::read(output)) })
+    }
+
+    /// Waits for the last trace. Returns what was seen, and the CPU time of `etg cat`.
+    pub fn finish(mut self) -> Result<(Followed, Duration)> {
+        let exit = self.process.wait(PATIENCE)?;
+        Ok((self.thread.join().expect("reading does not panic")?, exit.cpu))
+    }
+}
+
+impl Followed {
+    fn read(output: impl Read) -> io::Result<Self> {
+        let mut output = Digesting::buffered(output);
+        let (mut followed, mut line, mut in_trace) = (Self::default(), Vec::new(), false);
+        while output.read_until(b'\n', &mut line)? > 0 {
+            match (in_trace, line == b"\n") {
+                (false, false) => {
+                    followed.trace_ids.extend(line.iter().take_while(|&&byte| byte != b'|'));
+                    followed.trace_ids.push(b'|');
+                }
+                (true, true) => followed.arrivals.push(Instant::now()),
+                _ => {}
+            }
+            in_trace = line != b"\n";
+            followed.bytes += line.len() as u64;
+            line.clear();
+        }
+        Ok(Self { digest: output.get_ref().digest.digest128(), ..followed })
+    }
+
+    /// Each trace's ID, and when its last byte was read.
+    pub fn traces(&self) -> impl Iterator<Item = (&[u8], Instant)> {
+        self.trace_ids.split(|&byte| byte == b'|').zip(self.arrivals.iter().copied())
+    }
+}
+
+/// Holds the whole store against `expected`. Returns the verdict and the digest of the output.
+pub fn check_store(program: &Path, store: &Path, expected: &Expected) -> Result<(Report, u128)> {
+    let mut process = cat(program, store, &["--format", "lines"])?;
+    let mut output = Digesting::buffered(process.take_stdout());
+    let report = expected.check(&mut output)?;
+    process.wait(PATIENCE)?;
+    Ok((report, output.get_ref().digest.digest128()))
+}
+
+struct Digesting<R> {
+    source: R,
+    digest: Xxh3,
+}
+
+impl<R: Read> Digesting<R> {
+    fn buffered(source: R) -> BufReader<Self> {
+        BufReader::with_capacity(READ_BYTES, Self { source, digest: Xxh3::new() })
+    }
+}
+
+impl<R: Read> Read for Digesting<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.source.read(buffer)?;
+        self.digest.update(&buffer[..bytes]);
+        Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trace_arrives_with_its_empty_line() {
+        let output = b"a1|5|x\na1|7|y\n\nb2|1|z\n\nc3|1|unfinished\n";
+        let followed = Followed::read(&output[..]).unwrap();
+        let ids: Vec<_> = followed.traces().map(|(id, _)| id).collect();
+        assert_eq!(ids, [b"a1", b"b2"]);
+        assert_eq!(followed.bytes, output.len() as u64);
+        assert_eq!(followed.digest, xxhash_rust::xxh3::xxh3_128(output));
+    }
+}

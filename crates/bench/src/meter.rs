@@ -1,0 +1,100 @@
+//! Samples what each node uses.
+//!
+//! The kernel's counters only grow, so the last sample of a process holds all but its last moments.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use crate::cluster::{Node, read_nodes};
+
+/// The role under which `etg up` itself is listed.
+pub const SUPERVISOR: &str = "supervisor";
+const PAUSE_AT_FIRST: Duration = Duration::from_millis(10);
+
+/// What one process has used since it started.
+#[derive(Clone, Copy)]
+pub struct Usage {
+    pub cpu: Duration,
+    pub peak_bytes: u64,
+    pub read_bytes: u64,
+}
+
+/// The last sample of every process that was a node. A restarted node is there twice.
+pub type Samples = BTreeMap<Node, Usage>;
+
+/// A thread that samples a cluster. It ends when this is dropped.
+pub struct Meter {
+    pauses: Sender<Duration>,
+    thread: JoinHandle<Samples>,
+}
+
+impl Meter {
+    pub fn start(supervisor_pid: u32, run_dir: PathBuf) -> Self {
+        let (pauses, new_pauses) = mpsc::channel();
+        let thread = thread::spawn(move || {
+            let (mut samples, mut pause) = (Samples::new(), PAUSE_AT_FIRST);
+            loop {
+                samples.extend(sample(supervisor_pid, &run_dir));
+                match new_pauses.recv_timeout(pause) {
+                    Ok(new_pause) => pause = new_pause,
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => return samples,
+                }
+            }
+        });
+        Self { pauses, thread }
+    }
+
+    /// Samples seldom, for as long as the nodes are not about to end.
+    pub fn relax(&self) {
+        self.set_pause(Duration::from_millis(250));
+    }
+
+    /// Samples often, as it did at first.
+    pub fn hurry(&self) {
+        self.set_pause(PAUSE_AT_FIRST);
+    }
+
+    fn set_pause(&self, pause: Duration) {
+        self.pauses.send(pause).expect("the thread runs until the sender is dropped");
+    }
+
+    pub fn finish(self) -> Samples {
+        drop(self.pauses);
+        self.thread.join().expect("sampling does not panic")
+    }
+}
+
+/// The usage of the supervisor and of all its nodes that are alive.
+pub fn sample(supervisor_pid: u32, run_dir: &Path) -> Samples {
+    let mut nodes = read_nodes(run_dir).unwrap_or_default();
+    nodes.push(Node { role: SUPERVISOR.into(), id: 0, pid: supervisor_pid });
+    nodes.into_iter().filter_map(|node| usage(node.pid).map(|usage| (node, usage))).collect()
+}
+
+#[cfg(target_os = "linux")]
+fn usage(pid: u32) -> Option<Usage> {
+    let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
+    // The times in /proc are in hundredths of a second, which is much for one node of a thousand.
+    let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(pid as i32)).ok()?;
+    Some(Usage {
+        cpu: clock.now().ok()?.into(),
+        peak_bytes: number_after(&read("status")?, "VmHWM:")? * 1024,
+        read_bytes: read("io").and_then(|io| number_after(&io, "rchar:")).unwrap_or(0),
+    })
+}
+
+#[cfg(not(target_os = "linux"))]
+fn usage(_pid: u32) -> Option<Usage> {
+    None
+}
+
+/// The first number on the line that starts with `label`, in a file of `/proc`.
+pub fn number_after(text: &str, label: &str) -> Option<u64> {
+    let rest = text.lines().find_map(|line| line.trim_start().strip_prefix(label))?;
+    rest.split_whitespace().next()?.parse().ok()
+}

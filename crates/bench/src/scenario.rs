@@ -1,0 +1,168 @@
+//! The table of scenarios.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use etg_traffic::{Burst, Ids, Settings};
+
+use crate::trial::Running;
+
+/// The memory budget of a node that is given none.
+pub const BUDGET_BYTES_DEFAULT: u64 = 512_000_000;
+
+/// A named way to load a cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    pub name: &'static str,
+    pub about: &'static str,
+    /// How it differs from the sale.
+    pub adjust: fn(&mut Setup),
+}
+
+/// Scenarios beyond the first three are shorter, as their streams and output are larger.
+pub const SCENARIOS: &[Scenario] = &[
+    Scenario {
+        name: "backlog",
+        about: "50M spans that are all there at the start",
+        adjust: |setup| (setup.load, setup.seconds) = (Load::Backlog, 25),
+    },
+    Scenario {
+        name: "sale",
+        about: "Live: 2M spans/s on 16 streams for 60 s, 1 trace in 200 failing",
+        adjust: |_| {},
+    },
+    Scenario { name: "burst", about: "The sale with 1 trace in 5 failing", adjust: burst },
+    Scenario {
+        name: "short-traces",
+        about: "The burst with traces of 3 spans, for 30 s",
+        adjust: |setup| {
+            burst(setup);
+            (setup.traffic.trace_spans, setup.seconds) = (Some(3), 30);
+        },
+    },
+    Scenario {
+        name: "all-failing",
+        about: "The sale with every trace failing, for 30 s",
+        adjust: |setup| (setup.traffic.failing, setup.seconds) = (1.0, 30),
+    },
+    Scenario {
+        name: "idle",
+        about: "No traffic for 30 s",
+        adjust: |setup| (setup.load, setup.seconds) = (Load::Idle, 30),
+    },
+    Scenario {
+        name: "long-lines",
+        about: "The sale with lines ten times as long in one stream, for 30 s",
+        adjust: |setup| (setup.traffic.long_lines_in, setup.seconds) = (Some(0), 30),
+    },
+    Scenario {
+        name: "giant-traces",
+        about: "The sale with five failing traces of 50,000 spans, for 30 s",
+        adjust: |setup| (setup.traffic.giant_traces, setup.seconds) = (5, 30),
+    },
+    Scenario {
+        name: "one-failing-stream",
+        about: "The sale with every error span in one stream, for 30 s",
+        adjust: |setup| (setup.traffic.errors_in, setup.seconds) = (Some(0), 30),
+    },
+    Scenario {
+        name: "sequential-ids",
+        about: "The sale with trace IDs from counters, for 30 s",
+        adjust: |setup| (setup.traffic.ids, setup.seconds) = (Ids::Sequential, 30),
+    },
+    Scenario {
+        name: "similar-ids",
+        about: "The sale with IDs of 32 digits that differ in a few, for 30 s",
+        adjust: |setup| {
+            (setup.traffic.ids, setup.traffic.long_ids, setup.seconds) = (Ids::Similar, true, 30);
+        },
+    },
+];
+
+fn burst(setup: &mut Setup) {
+    setup.traffic.burst = Some(Burst { start: Duration::ZERO, length: Duration::MAX, share: 0.2 });
+}
+
+/// How the spans arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Load {
+    /// All before the cluster starts.
+    Backlog,
+    /// At the rate of the traffic, from when all nodes listen.
+    Live,
+    /// Never: the streams stay empty, and then end.
+    Idle,
+}
+
+/// All that decides a trial.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub name: &'static str,
+    pub load: Load,
+    /// The length of the traffic at its rate, or of the silence.
+    pub seconds: u64,
+    pub traffic: Settings,
+    /// Acts while the cluster runs. When it returns, the trial waits for the end by itself.
+    pub script: fn(&mut Running) -> Result<()>,
+    pub wait_limit: Duration,
+    pub program: PathBuf,
+    pub collectors: u32,
+    pub memory_bytes: u64,
+    /// Further arguments of `etg up`.
+    pub up_args: Vec<String>,
+    pub scratch_parent: Option<PathBuf>,
+    pub show_log: bool,
+}
+
+impl Setup {
+    /// The sale. The number of spans is left for the caller to set, once the seconds are settled.
+    pub fn sale(name: &'static str, program: PathBuf, seed: u64) -> Self {
+        Self {
+            name,
+            load: Load::Live,
+            seconds: 60,
+            traffic: Settings { seed, ..Settings::default() },
+            script: |_| Ok(()),
+            wait_limit: Duration::from_secs(10),
+            program,
+            collectors: 64,
+            memory_bytes: BUDGET_BYTES_DEFAULT,
+            up_args: Vec::new(),
+            scratch_parent: None,
+            show_log: false,
+        }
+    }
+
+    /// Room for the streams, and for a store that holds the failing traces uncompressed.
+    pub fn scratch_bytes(&self) -> u64 {
+        let traffic = &self.traffic;
+        let failing = traffic.failing.max(traffic.burst.map_or(0.0, |burst| burst.share));
+        (traffic.bytes_estimate() as f64 * (1.05 + failing)) as u64
+    }
+
+    /// The values given to `flag` among the further arguments of `etg up`.
+    pub fn up_values(&self, flag: &str) -> Vec<String> {
+        let values = self.up_args.iter().enumerate().filter_map(|(index, argument)| match argument
+            .strip_prefix(
+            flag,
+        )? {
+            "" => self.up_args.get(index + 1).cloned(),
+            rest => rest.strip_prefix('=').map(str::to_owned),
+        });
+        values.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_are_found_in_both_spellings_of_a_flag() {
+        let mut setup = Setup::sale("sale", PathBuf::new(), 1);
+        let arguments = "--error-rule a=1 --error-rules x --assemblers 3 --error-rule=b>=2";
+        setup.up_args = arguments.split(' ').map(str::to_owned).collect();
+        assert_eq!(setup.up_values("--error-rule"), ["a=1", "b>=2"]);
+    }
+}

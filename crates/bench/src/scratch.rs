@@ -1,0 +1,72 @@
+//! The folder that a trial lives in.
+
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::DecimalBytes;
+use nix::sys::statvfs::statvfs;
+use tempfile::TempDir;
+
+use crate::meter::number_after;
+
+const MEMORY_DIR: &str = "/dev/shm";
+
+/// Streams, store and run folder. Dropping it deletes them.
+pub struct Scratch(TempDir);
+
+impl Scratch {
+    /// Makes a folder under `parent`. The default is in memory if there is room, as few disks take
+    /// the 540 MB a second of a sale.
+    pub fn create(parent: Option<&Path>, needed_bytes: u64) -> Result<Self> {
+        let parent = match parent {
+            Some(parent) => parent.to_owned(),
+            None if fits_in_memory(needed_bytes) => MEMORY_DIR.into(),
+            None => env::temp_dir(),
+        };
+        let context = || format!("cannot make a folder in {}", parent.display());
+        fs::create_dir_all(&parent).with_context(context)?;
+        let free_bytes = free_bytes(&parent)?;
+        ensure!(
+            free_bytes >= needed_bytes,
+            "this run needs {} and {} has {} free: choose another --dir, or a smaller run",
+            DecimalBytes(needed_bytes),
+            parent.display(),
+            DecimalBytes(free_bytes),
+        );
+        Ok(Self(TempDir::with_prefix_in("etg-", &parent).with_context(context)?))
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    pub fn streams(&self) -> PathBuf {
+        self.path().join("streams")
+    }
+
+    pub fn store(&self) -> PathBuf {
+        self.path().join("store")
+    }
+
+    pub fn run_dir(&self) -> PathBuf {
+        self.path().join("run")
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.path().join("cluster.log")
+    }
+}
+
+fn free_bytes(dir: &Path) -> Result<u64> {
+    let stats = statvfs(dir).with_context(|| format!("cannot measure {}", dir.display()))?;
+    Ok((u128::from(stats.blocks_available()) * u128::from(stats.fragment_size())) as u64)
+}
+
+/// The size of a folder in memory is a limit, not a reservation. The nodes need memory too.
+fn fits_in_memory(bytes: u64) -> bool {
+    let info = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let available_bytes = number_after(&info, "MemAvailable:").unwrap_or(0) * 1024;
+    let free_bytes = free_bytes(Path::new(MEMORY_DIR)).unwrap_or(0);
+    bytes <= free_bytes.min(available_bytes / 3 * 2)
+}

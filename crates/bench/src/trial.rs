@@ -1,0 +1,213 @@
+//! One run of one scenario, from an empty folder to its figures.
+
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Result, anyhow, ensure};
+use etg_reference::{Expected, Rules};
+use etg_traffic::{Feed, Streams, Timeline};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+use crate::cluster::Cluster;
+use crate::figures::{Figures, Folder, Role, Waits};
+use crate::follower::{Followed, Follower, check_store};
+use crate::interrupt;
+use crate::process::Process;
+use crate::scenario::{Load, Setup};
+use crate::scratch::Scratch;
+
+const POLL: Duration = Duration::from_millis(10);
+/// For nodes to start, and to finish once the streams have ended. Only a hang takes longer.
+const PATIENCE: Duration = Duration::from_secs(300);
+const LOG_LINES_SHOWN: usize = 20;
+
+/// A cluster at work, as a script sees it.
+pub struct Running<'a> {
+    pub setup: &'a Setup,
+    pub scratch: &'a Scratch,
+    pub progress: &'a ProgressBar,
+    /// A backlog has none.
+    pub feed: Option<Feed>,
+    pub cluster: Cluster,
+    follower: Follower,
+    /// When the first span was there for a cluster to read.
+    pub began: Instant,
+}
+
+/// Runs `setup` and checks the answer. A wrong answer is among the figures; an error means that
+/// there is no answer.
+pub fn run(setup: &Setup) -> Result<Figures> {
+    setup.traffic.validate()?;
+    let rules = Rules::parse(&setup.up_values("--error-rule"))?;
+    let scratch = Scratch::create(setup.scratch_parent.as_deref(), setup.scratch_bytes())?;
+    let progress = ProgressBar::new(setup.traffic.spans).with_finish(ProgressFinish::AndClear);
+    progress.set_prefix(setup.name);
+    progress.enable_steady_tick(Duration::from_millis(200));
+
+    let ran = Running::start(setup, &scratch, &progress).and_then(|mut running| {
+        (setup.script)(&mut running)?;
+        running.finish()
+    });
+    let (mut figures, followed, timeline) = ran.map_err(|error| with_log(error, &scratch))?;
+
+    show_step(&progress, "timing `wc -l` on the same files");
+    figures.floor_cpu_s = floor(&scratch)?.as_secs_f64();
+    show_step(&progress, "checking every trace against the streams");
+    let expected = Expected::from_streams(&scratch.streams(), &rules)?;
+    interrupt::check()?;
+    let (report, digest) = check_store(&setup.program, &scratch.store(), &expected)?;
+    figures.add_answer(&expected, &report, digest == followed.digest);
+    figures.wait = timeline.and_then(|timeline| waits(&followed, &expected, &timeline));
+    show_step(&progress, "cleaning up");
+    drop(scratch);
+    Ok(figures)
+}
+
+impl<'a> Running<'a> {
+    fn start(setup: &'a Setup, scratch: &'a Scratch, progress: &'a ProgressBar) -> Result<Self> {
+        let streams = Streams::create(&scratch.streams(), &setup.traffic)?;
+        let unwritten = if setup.load == Load::Backlog {
+            show_spans(progress, "writing the backlog");
+            streams.write_backlog_reporting(|lines| {
+                progress.set_position(lines * setup.traffic.streams as u64);
+                interrupt::check()
+            })?;
+            None
+        } else {
+            Some(streams)
+        };
+
+        show_step(progress, "starting the cluster");
+        let cluster = Cluster::start(setup, scratch)?;
+        let follower = Follower::start(&setup.program, &scratch.store())?;
+        let began = cluster.started;
+        let mut running = Self { setup, scratch, progress, feed: None, cluster, follower, began };
+        if let Some(streams) = unwritten {
+            running.start_feed(streams)?;
+        }
+        Ok(running)
+    }
+
+    fn start_feed(&mut self, streams: Streams) -> Result<()> {
+        while self.cluster.nodes().is_none() {
+            ensure!(self.cluster.started.elapsed() < PATIENCE, "the nodes did not start");
+            self.pass(POLL)?;
+        }
+        self.cluster.meter.relax();
+        self.began = Instant::now();
+        let mut first_span_at = self.began;
+        if self.setup.load == Load::Idle {
+            first_span_at += Duration::from_secs(self.setup.seconds);
+        }
+        self.feed = Some(Feed::start(streams, first_span_at)?);
+        show_spans(self.progress, "live");
+        Ok(())
+    }
+
+    /// Lets `time` pass. Fails if the cluster does, or at Ctrl-C.
+    pub fn pass(&mut self, time: Duration) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            interrupt::check()?;
+            self.cluster.supervisor.poll()?;
+            self.follower.process.poll()?;
+            self.progress.set_position(self.feed.as_ref().map_or(0, Feed::spans_written));
+            match time.checked_sub(start.elapsed()) {
+                Some(left) => thread::sleep(left.min(POLL)),
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// Whether the streams have yet to end.
+    pub fn is_feeding(&self) -> bool {
+        self.feed.as_ref().is_some_and(|feed| !feed.is_finished())
+    }
+
+    /// The share of one core that the cluster uses in the silence, start and end left out.
+    fn measure_idling(&mut self) -> Result<Option<f64>> {
+        show_step(self.progress, "watching the idle cluster");
+        let tenth = Duration::from_secs(self.setup.seconds) / 10;
+        self.pass(tenth)?;
+        let (before, start) = (self.cluster.sample(), Instant::now());
+        self.pass(8 * tenth)?;
+        let (after, elapsed) = (self.cluster.sample(), start.elapsed());
+        let cpu_before = |node| before.get(node).map_or(Duration::ZERO, |usage| usage.cpu);
+        let cpu: Duration = after.iter().map(|(node, usage)| usage.cpu - cpu_before(node)).sum();
+        Ok((!after.is_empty()).then(|| cpu.div_duration_f64(elapsed)))
+    }
+
+    fn finish(mut self) -> Result<(Figures, Followed, Option<Timeline>)> {
+        let idle_cores = if self.setup.load == Load::Idle { self.measure_idling()? } else { None };
+        while self.is_feeding() {
+            self.pass(POLL)?;
+        }
+        self.cluster.meter.hurry();
+        let timeline = self.feed.take().map(Feed::finish).transpose()?;
+
+        show_step(self.progress, "waiting for the cluster to finish");
+        let exit = self.cluster.supervisor.wait(PATIENCE)?;
+        let (network_bytes, own_network) =
+            (self.cluster.network_bytes(), self.cluster.network.is_own());
+        let roles = Role::all(&self.cluster.meter.finish(), self.setup)?;
+        let (followed, cat_cpu) = self.follower.finish()?;
+        let figures = Figures {
+            seconds: (exit.at - self.began).as_secs_f64(),
+            feed_lag_s: timeline.as_ref().map(|timeline| timeline.lag_max.as_secs_f64()),
+            // The samples are the greater only if the supervisor did not wait for its nodes.
+            cpu_s: exit.cpu.as_secs_f64().max(roles.iter().map(|role| role.cpu_s).sum()),
+            cat_cpu_s: cat_cpu.as_secs_f64(),
+            stream_bytes: Folder::measure(&self.scratch.streams())?.bytes,
+            output_bytes: followed.bytes,
+            store: Folder::measure(&self.scratch.store())?,
+            idle_cores,
+            roles,
+            network_bytes,
+            own_network,
+            ..Figures::new(self.setup, self.scratch.path())
+        };
+        Ok((figures, followed, timeline))
+    }
+}
+
+/// The CPU time of merely reading the streams.
+fn floor(scratch: &Scratch) -> Result<Duration> {
+    let mut wc = Command::new("wc");
+    wc.arg("-l").stdout(Stdio::null());
+    for entry in fs::read_dir(scratch.streams())? {
+        wc.arg(entry?.path());
+    }
+    Ok(Process::spawn("wc -l", &mut wc)?.wait(Duration::MAX)?.cpu)
+}
+
+fn waits(followed: &Followed, expected: &Expected, timeline: &Timeline) -> Option<Waits> {
+    let waits = followed.traces().filter_map(|(id, arrival)| {
+        let passed = timeline.all_reached(expected.highest_position(id)?);
+        Some(arrival.saturating_duration_since(passed))
+    });
+    Waits::of(waits.collect())
+}
+
+/// The log is about to be deleted, and its end usually says what went wrong.
+fn with_log(error: anyhow::Error, scratch: &Scratch) -> anyhow::Error {
+    let log = fs::read_to_string(scratch.log()).unwrap_or_default();
+    let lines: Vec<_> = log.lines().collect();
+    match &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..] {
+        [] => error,
+        last => anyhow!("{error:#}. The cluster's log ends:\n{}", last.join("\n")),
+    }
+}
+
+fn show_step(progress: &ProgressBar, step: &'static str) {
+    show(progress, "{spinner} {prefix}: {wide_msg}", step);
+}
+
+fn show_spans(progress: &ProgressBar, step: &'static str) {
+    show(progress, "{spinner} {prefix}: {bar:20} {human_pos:>11} spans, {wide_msg}", step);
+}
+
+fn show(progress: &ProgressBar, template: &str, step: &'static str) {
+    progress.set_style(ProgressStyle::with_template(template).expect("the templates are valid"));
+    progress.set_message(step);
+}
