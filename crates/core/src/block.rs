@@ -1,0 +1,136 @@
+//! Places in a stream, and the stretches between them.
+
+use std::fmt;
+use std::ops::{Add, Range, Sub};
+
+use serde::{Deserialize, Serialize};
+
+/// A stream's place among the streams, which are ordered by name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StreamId(pub u32);
+
+impl StreamId {
+    /// For looking the stream up in a list of all streams.
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// A line's number in its stream, from 0. Not a byte offset.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position(pub u64);
+
+/// Consecutive positions, the last one excluded.
+pub type Positions = Range<Position>;
+
+impl Position {
+    /// The position that many lines earlier, or the first one.
+    pub fn back(self, lines: u64) -> Self {
+        Self(self.0.saturating_sub(lines))
+    }
+}
+
+impl Add<u64> for Position {
+    type Output = Self;
+
+    fn add(self, lines: u64) -> Self {
+        Self(self.0.saturating_add(lines))
+    }
+}
+
+impl Sub for Position {
+    type Output = u64;
+
+    /// The lines from `earlier` up to here; none if it is not earlier.
+    fn sub(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// All that a reader needs to go on from some point in a stream.
+///
+/// Its totals run from the stream's start, so they depend on the bytes before it and not on who
+/// read them in which pieces. Reading a block again must therefore arrive at an equal cursor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// The position of the next line.
+    pub position: Position,
+    /// The bytes before this point.
+    pub offset: u64,
+    /// What the next byte means.
+    pub framing: Framing,
+    /// The error spans before this point.
+    pub errors: u64,
+    /// The malformed lines before this point.
+    pub malformed: u64,
+    /// A running hash of the lines' trace IDs and lengths.
+    pub digest: u64,
+    /// A hash of the last bytes before this point. It tells a replaced stream at a glance.
+    pub seal: u64,
+}
+
+/// How the bytes after a [`Cursor`] are to be read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Framing {
+    /// A line starts here.
+    #[default]
+    LineStart,
+    /// A line that is already too long goes on here, and is being skipped.
+    InsideLongLine,
+    /// The stream has ended here.
+    Ended,
+}
+
+impl Cursor {
+    /// Whether nothing may follow.
+    pub fn has_ended(&self) -> bool {
+        self.framing == Framing::Ended
+    }
+}
+
+/// A stretch of one stream that one collector reads. A stream's newest block may still grow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// Counts a stream's blocks. Its collectors take turns by this number.
+    pub turn: u64,
+    /// Where it starts, which is where the block before it ends.
+    pub start: Cursor,
+    /// Where it ends.
+    pub end: Cursor,
+}
+
+impl Block {
+    /// The empty block that follows this one.
+    pub fn next(&self) -> Self {
+        Self { turn: self.turn + 1, start: self.end, end: self.end }
+    }
+
+    /// Its length in bytes.
+    pub fn bytes(&self) -> u64 {
+        self.end.offset.saturating_sub(self.start.offset)
+    }
+
+    /// Its length in lines.
+    pub fn lines(&self) -> u64 {
+        self.end.position - self.start.position
+    }
+
+    /// The error spans in it.
+    pub fn errors(&self) -> u64 {
+        self.end.errors.saturating_sub(self.start.errors)
+    }
+
+    /// Those of `positions` that lie in this block, if any do.
+    pub fn overlap(&self, positions: &Positions) -> Option<Positions> {
+        let overlap =
+            positions.start.max(self.start.position)..positions.end.min(self.end.position);
+        (!overlap.is_empty()).then_some(overlap)
+    }
+}

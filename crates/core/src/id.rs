@@ -1,0 +1,158 @@
+//! Trace IDs, and the hashes that stand in for them.
+
+use std::fmt;
+
+use crate::Garbled;
+
+/// A trace's ID: 1 to 32 lower-case hex digits. Leading zeros count, so `0a` is not `a`.
+///
+/// The order (by value, then by length) is that of the traces in a part.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct TraceId {
+    high: u64,
+    low: u64,
+    digits: u8,
+}
+
+impl TraceId {
+    /// The length of the longest ID.
+    pub const DIGITS_MAX: usize = 32;
+
+    /// The ID that `text` spells, if it is one.
+    pub fn parse(text: &[u8]) -> Option<Self> {
+        if !Self::is_valid(text) {
+            return None;
+        }
+        let nibble = |digit: u8| u128::from((digit & 0xf) + 9 * (digit >> 6));
+        let value = text.iter().fold(0, |value, &digit| value << 4 | nibble(digit));
+        Some(Self::new(value, text.len() as u8))
+    }
+
+    pub(crate) fn is_valid(text: &[u8]) -> bool {
+        (1..=Self::DIGITS_MAX).contains(&text.len())
+            && text.iter().fold(true, |hex, digit| hex & matches!(digit, b'0'..=b'9' | b'a'..=b'f'))
+    }
+
+    fn new(value: u128, digits: u8) -> Self {
+        Self { high: (value >> 64) as u64, low: value as u64, digits }
+    }
+
+    fn value(self) -> u128 {
+        u128::from(self.high) << 64 | u128::from(self.low)
+    }
+
+    /// The fingerprint that a scan gives to this trace's spans.
+    pub fn fingerprint(self) -> Fingerprint {
+        let mut text = [0; Self::DIGITS_MAX];
+        let text = &mut text[..usize::from(self.digits)];
+        for (place, digit) in text.iter_mut().rev().enumerate() {
+            *digit = b"0123456789abcdef"[(self.value() >> (4 * place)) as usize & 0xf];
+        }
+        Fingerprint::of(text)
+    }
+
+    /// Appends the ID to a packed list: its number of digits, then two digits to a byte.
+    pub fn pack(self, list: &mut Vec<u8>) {
+        list.push(self.digits);
+        list.extend(&self.value().to_le_bytes()[..usize::from(self.digits).div_ceil(2)]);
+    }
+
+    /// The IDs of a list made by [`Self::pack`].
+    pub fn unpack(mut list: &[u8]) -> Result<Vec<Self>, Garbled> {
+        const GARBLED: Garbled = Garbled("list of trace IDs");
+        let mut ids = Vec::new();
+        while let Some((&digits, rest)) = list.split_first() {
+            if !(1..=Self::DIGITS_MAX).contains(&digits.into()) {
+                return Err(GARBLED);
+            }
+            let packed;
+            (packed, list) = rest.split_at_checked(digits.div_ceil(2).into()).ok_or(GARBLED)?;
+            let mut value = [0; 16];
+            value[..packed.len()].copy_from_slice(packed);
+            ids.push(Self::new(u128::from_le_bytes(value), digits));
+        }
+        Ok(ids)
+    }
+}
+
+impl fmt::Display for TraceId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:01$x}", self.value(), self.digits.into())
+    }
+}
+
+impl fmt::Debug for TraceId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// 32 bits of a hash of a trace ID. Two traces may share one, so it only ever narrows a search.
+///
+/// The hash belongs to the store's format, as it decides which part holds a trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fingerprint(pub(crate) u32);
+
+impl Fingerprint {
+    /// Stands for a line that is no span. No ID hashes to it.
+    pub(crate) const NONE: Self = Self(0);
+
+    pub(crate) fn of(id_text: &[u8]) -> Self {
+        Self((xxhash_rust::xxh3::xxh3_64(id_text) as u32).max(1))
+    }
+}
+
+/// One of the equal shares into which a window's traces are split.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shard {
+    index: u32,
+    count: u32,
+}
+
+impl Shard {
+    /// Share number `index` of `count`, if there is one.
+    pub fn new(index: u32, count: u32) -> Option<Self> {
+        (index < count).then_some(Self { index, count })
+    }
+
+    /// Which share this is, from 0.
+    pub fn index(self) -> u32 {
+        self.index
+    }
+
+    /// How many shares there are.
+    pub fn count(self) -> u32 {
+        self.count
+    }
+
+    /// Whether traces with this fingerprint fall in this share.
+    pub fn holds(self, fingerprint: Fingerprint) -> bool {
+        fingerprint.0 % self.count == self.index
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn an_id_keeps_its_text(text in "0{0,8}[0-9a-f]{1,24}") {
+            let id = TraceId::parse(text.as_bytes()).unwrap();
+            prop_assert_eq!(id.to_string(), text.clone());
+            prop_assert_eq!(id.fingerprint(), Fingerprint::of(text.as_bytes()));
+            let mut list = Vec::new();
+            id.pack(&mut list);
+            prop_assert_eq!(TraceId::unpack(&list), Ok(vec![id]));
+        }
+    }
+
+    #[test]
+    fn only_lower_case_hex_is_an_id() {
+        for text in ["", "A", "g", "1 ", &"1".repeat(33)] {
+            assert_eq!(TraceId::parse(text.as_bytes()), None, "{text:?}");
+        }
+    }
+}

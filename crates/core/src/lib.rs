@@ -1,0 +1,34 @@
+//! What a span, a block and a window are. Nothing here does I/O or reads a clock.
+//!
+//! In the order in which a span meets them:
+//!
+//! - [`line`] parses a span line, and [`Rules`] say whether it is an error.
+//! - A [`BlockIndex`] remembers a [`Fingerprint`] for each line of a [`Block`], and the
+//!   [`TraceId`]s of its errors. A block lies between two [`Cursor`]s.
+//! - The [`Frontier`] knows how far each stream was scanned, and cuts a window once every stream
+//!   has passed it by the reach. Its [`Plan`] says what the window owns and what it gathers.
+//! - [`Wanted`] applies the window rule to the error IDs, and a [`Filter`] picks the lines to pull.
+
+mod block;
+mod filter;
+mod frontier;
+mod id;
+mod index;
+pub mod line;
+mod plan;
+mod rules;
+mod wanted;
+
+pub use block::{Block, Cursor, Framing, Position, Positions, StreamId};
+pub use filter::Filter;
+pub use frontier::Frontier;
+pub use id::{Fingerprint, Shard, TraceId};
+pub use index::{BlockIndex, MalformedLine};
+pub use plan::{Plan, StreamPlan, WindowId};
+pub use rules::{Rule, RuleError, Rules};
+pub use wanted::Wanted;
+
+/// Bytes from another node that do not decode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("garbled {0}")]
+pub struct Garbled(pub &'static str);

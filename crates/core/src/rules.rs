@@ -1,0 +1,179 @@
+//! Which spans are errors.
+
+use std::fmt;
+use std::str::FromStr;
+
+use memchr::memmem::Finder;
+use serde::{Deserialize, Serialize};
+
+use crate::line::parse_u64;
+
+/// A test of one tag, such as `http.status_code>=500`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Rule {
+    key: String,
+    test: Test,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Test {
+    Is(String),
+    IsNot(String),
+    AtLeast(i64),
+    AtMost(i64),
+    Above(i64),
+    Below(i64),
+}
+
+/// Text that is not a [`Rule`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RuleError {
+    /// No key, or no operator.
+    #[error("write a key, one of = != > >= < <=, and a value, as in 'http.status_code>=500'")]
+    Shape,
+    /// An ordering of something other than integers.
+    #[error("compare with a whole number, as in 'http.status_code>=500'")]
+    Number,
+    /// A character that no tag can hold.
+    #[error("no tag holds '&' or a newline; give each rule a flag of its own")]
+    Separator,
+}
+
+impl FromStr for Rule {
+    type Err = RuleError;
+
+    fn from_str(text: &str) -> Result<Self, RuleError> {
+        if text.contains(['&', '\n']) {
+            return Err(RuleError::Separator);
+        }
+        let operator = text.find(['=', '!', '<', '>']).ok_or(RuleError::Shape)?;
+        let (key, test) = text.split_at(operator);
+        let number = |text: &str| parse_i64(text.as_bytes()).ok_or(RuleError::Number);
+        let test = match test.as_bytes() {
+            _ if key.is_empty() => return Err(RuleError::Shape),
+            [b'!', b'=', ..] => Test::IsNot(test[2..].into()),
+            [b'>', b'=', ..] => Test::AtLeast(number(&test[2..])?),
+            [b'<', b'=', ..] => Test::AtMost(number(&test[2..])?),
+            [b'>', ..] => Test::Above(number(&test[1..])?),
+            [b'<', ..] => Test::Below(number(&test[1..])?),
+            [b'=', ..] => Test::Is(test[1..].into()),
+            _ => return Err(RuleError::Shape),
+        };
+        Ok(Self { key: key.into(), test })
+    }
+}
+
+impl fmt::Display for Rule {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let key = &self.key;
+        match &self.test {
+            Test::Is(text) => write!(f, "{key}={text}"),
+            Test::IsNot(text) => write!(f, "{key}!={text}"),
+            Test::AtLeast(bound) => write!(f, "{key}>={bound}"),
+            Test::AtMost(bound) => write!(f, "{key}<={bound}"),
+            Test::Above(bound) => write!(f, "{key}>{bound}"),
+            Test::Below(bound) => write!(f, "{key}<{bound}"),
+        }
+    }
+}
+
+impl TryFrom<String> for Rule {
+    type Error = RuleError;
+
+    fn try_from(text: String) -> Result<Self, RuleError> {
+        text.parse()
+    }
+}
+
+impl From<Rule> for String {
+    fn from(rule: Rule) -> Self {
+        rule.to_string()
+    }
+}
+
+impl Test {
+    fn passes(&self, value: &[u8]) -> bool {
+        match self {
+            Self::Is(text) => value == text.as_bytes(),
+            Self::IsNot(text) => value != text.as_bytes(),
+            Self::AtLeast(bound) => parse_i64(value).is_some_and(|value| value >= *bound),
+            Self::AtMost(bound) => parse_i64(value).is_some_and(|value| value <= *bound),
+            Self::Above(bound) => parse_i64(value).is_some_and(|value| value > *bound),
+            Self::Below(bound) => parse_i64(value).is_some_and(|value| value < *bound),
+        }
+    }
+}
+
+fn parse_i64(text: &[u8]) -> Option<i64> {
+    match text.strip_prefix(b"-") {
+        Some(digits) => 0i64.checked_sub_unsigned(parse_u64(digits)?),
+        None => parse_u64(text)?.try_into().ok(),
+    }
+}
+
+/// `error=1`, `error=true` and the user's rules, ready for searching.
+#[derive(Clone, Debug)]
+pub struct Rules {
+    keys: Vec<KeyRules>,
+}
+
+/// All the rules for one key, so that it is searched for once.
+#[derive(Clone, Debug)]
+struct KeyRules {
+    key_and_equals: Finder<'static>,
+    tests: Vec<Test>,
+}
+
+impl Rules {
+    /// The built-in rules and `added`.
+    pub fn new(added: &[Rule]) -> Self {
+        let built_in =
+            ["1", "true"].map(|value| Rule { key: "error".into(), test: Test::Is(value.into()) });
+        let mut rules: Vec<&Rule> = built_in.iter().chain(added).collect();
+        rules.sort();
+        let keys = rules.chunk_by(|a, b| a.key == b.key).map(|rules| KeyRules {
+            key_and_equals: Finder::new(&format!("{}=", rules[0].key)).into_owned(),
+            tests: rules.iter().map(|rule| rule.test.clone()).collect(),
+        });
+        Self { keys: keys.collect() }
+    }
+
+    /// Whether a span with these tags is an error.
+    pub fn is_error(&self, tags: &[u8]) -> bool {
+        self.keys.iter().any(|rules| {
+            let finder = &rules.key_and_equals;
+            finder.find_iter(tags).filter(|&at| at == 0 || tags[at - 1] == b'&').any(|at| {
+                let rest = &tags[at + finder.needle().len()..];
+                let value = &rest[..memchr::memchr(b'&', rest).unwrap_or(rest.len())];
+                rules.tests.iter().any(|test| test.passes(value))
+            })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_whole_tag_matches() {
+        let rules = Rules::new(&["code>=500".parse().unwrap(), "ok!=yes".parse().unwrap()]);
+        for tags in ["error=1", "a=b&error=true&c", "error=0&error=1", "code=0500", "ok="] {
+            assert!(rules.is_error(tags.as_bytes()), "{tags}");
+        }
+        for tags in ["", "error=10", "db.error=1", "u=?error=1", "error=1\r", "code=5xx", "ok"] {
+            assert!(!rules.is_error(tags.as_bytes()), "{tags}");
+        }
+    }
+
+    #[test]
+    fn a_rule_prints_as_it_was_written() {
+        for text in ["a=b=c", "a!=", "a>-1", "a>=2", "a<3", "a<=-9223372036854775808"] {
+            assert_eq!(text.parse::<Rule>().unwrap().to_string(), text);
+        }
+        for text in ["a", "=1", "a!1", "a>x", "a>=", "a=1&b=2"] {
+            assert!(text.parse::<Rule>().is_err(), "{text}");
+        }
+    }
+}
