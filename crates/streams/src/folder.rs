@@ -1,0 +1,65 @@
+//! Streams as the `*.log` files of a folder.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use etg_core::StreamId;
+
+use crate::{Extent, Stream, Streams};
+
+/// A folder with a file for each stream.
+#[derive(Debug)]
+pub struct Folder {
+    files: Vec<PathBuf>,
+    follow: bool,
+}
+
+impl Folder {
+    /// The names of the streams in `folder`, in their order.
+    pub fn list(folder: &Path) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            if name.as_encoded_bytes().ends_with(b".log") && entry.path().is_file() {
+                let not_text = |name| io::Error::other(format!("rename {name:?}: it is not UTF-8"));
+                names.push(name.into_string().map_err(not_text)?);
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    /// The streams `names` in `folder`. When followed, a stream ends once `NAME.done` exists;
+    /// otherwise where its file ends.
+    pub fn new(folder: &Path, names: &[String], follow: bool) -> Self {
+        Self { files: names.iter().map(|name| folder.join(name)).collect(), follow }
+    }
+}
+
+impl Streams for Folder {
+    fn open(&self, stream: StreamId) -> io::Result<Box<dyn Stream + '_>> {
+        let path = self.files.get(stream.index()).ok_or(io::ErrorKind::NotFound)?;
+        Ok(Box::new(OpenFile { file: File::open(path)?, path, follow: self.follow }))
+    }
+}
+
+struct OpenFile<'a> {
+    file: File,
+    path: &'a Path,
+    follow: bool,
+}
+
+impl Stream for OpenFile<'_> {
+    fn extent(&self) -> io::Result<Extent> {
+        // The marker first: a size taken before it could miss the last write.
+        let has_ended = !self.follow || self.path.with_added_extension("done").try_exists()?;
+        Ok(Extent { bytes: self.file.metadata()?.len(), has_ended })
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+}

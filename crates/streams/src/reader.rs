@@ -1,0 +1,234 @@
+//! From a stream's bytes to a block's index, and back to the lines that are wanted.
+
+use std::io;
+use std::ops::Range;
+
+use etg_core::line::LINE_BYTES_MAX;
+use etg_core::{Block, BlockIndex, Cursor, Position, Rules};
+
+use crate::Stream;
+
+/// A scan stops once a block has this many bytes, or fewer if it is told so.
+pub const BLOCK_BYTES_MAX: usize = 8 << 20;
+/// It also stops at this many lines, so that short lines cannot make an index huge.
+const BLOCK_LINES_MAX: u64 = 64 << 10;
+/// Bytes are indexed in steps that stay in the processor's cache.
+const STEP_BYTES: usize = 128 << 10;
+/// The most that a scan holds unindexed: the longest line, and a step.
+const SCRATCH_BYTES: usize = LINE_BYTES_MAX + STEP_BYTES;
+/// How many bytes before a cursor go into its seal.
+const SEAL_BYTES: usize = 512;
+
+/// Why a block could not be read.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    /// Someone else may be able to read it, or this node later.
+    #[error(transparent)]
+    Io(io::Error),
+    /// No scan can have made the block that was asked for.
+    #[error("no such block")]
+    NoSuchBlock,
+    /// The stream has lost bytes that were already read.
+    #[error("has shrunk: it was truncated or replaced")]
+    Shrunk,
+    /// The stream holds other bytes than when they were first read.
+    #[error("was replaced or rewritten: its bytes are not those that were read before")]
+    Replaced,
+    /// The stream has bytes past its recorded end.
+    #[error("has grown after its end")]
+    GrownAfterEnd,
+}
+
+impl From<io::Error> for ReadError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::UnexpectedEof => Self::Shrunk,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+/// Checks that `stream` is still the one in which `cursor` was made.
+pub fn check_cursor(stream: &dyn Stream, cursor: &Cursor) -> Result<(), ReadError> {
+    if seal_at(stream, cursor.offset)? != cursor.seal {
+        return Err(ReadError::Replaced);
+    }
+    if cursor.has_ended() && stream.extent()?.bytes > cursor.offset {
+        return Err(ReadError::GrownAfterEnd);
+    }
+    Ok(())
+}
+
+fn seal_at(stream: &dyn Stream, offset: u64) -> Result<u64, ReadError> {
+    if offset == 0 {
+        return Ok(Cursor::default().seal);
+    }
+    let mut tail = [0; SEAL_BYTES];
+    let tail = &mut tail[..offset.min(SEAL_BYTES as u64) as usize];
+    stream.read_at(offset - tail.len() as u64, tail)?;
+    Ok(xxhash_rust::xxh3::xxh3_64(tail))
+}
+
+/// Room for the bytes of any one block. Worth recycling: fresh memory costs more than a scan.
+#[derive(Debug)]
+pub struct Buffer(Box<[u8]>);
+
+impl Buffer {
+    /// The memory that one takes.
+    pub const BYTES: usize = BLOCK_BYTES_MAX + SCRATCH_BYTES;
+}
+
+impl Default for Buffer {
+    fn default() -> Self {
+        Self(vec![0; Self::BYTES].into())
+    }
+}
+
+/// A block in memory.
+#[derive(Debug)]
+pub struct LoadedBlock {
+    /// Finds its spans.
+    pub index: BlockIndex,
+    /// Its bytes, if they are kept. May be taken away at any time, but not put back.
+    pub buffer: Option<Buffer>,
+}
+
+impl LoadedBlock {
+    /// Appends the `spans` that [`BlockIndex::matches`] found to `out`, each with a newline.
+    pub fn copy_spans(
+        &self,
+        stream: &dyn Stream,
+        spans: &[(Position, Range<usize>)],
+        out: &mut Vec<u8>,
+    ) -> Result<(), ReadError> {
+        for (position, bytes) in spans {
+            if let Some(Buffer(buffer)) = &self.buffer {
+                out.extend_from_slice(&buffer[bytes.clone()]);
+            } else {
+                let start = out.len();
+                out.resize(start + bytes.len(), 0);
+                stream
+                    .read_at(self.index.start().offset + bytes.start as u64, &mut out[start..])?;
+                if !self.index.recognises(*position, &out[start..]) {
+                    return Err(ReadError::Replaced);
+                }
+            }
+            // The last line of a stream may lack one.
+            if out.last() != Some(&b'\n') {
+                out.push(b'\n');
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads and indexes blocks.
+#[derive(Debug)]
+pub struct BlockReader {
+    rules: Rules,
+    /// For blocks whose bytes are not kept.
+    scratch: Box<[u8]>,
+}
+
+/// Where a read stops.
+struct Stop {
+    offset: u64,
+    ends_stream: bool,
+    /// Earlier, if the block is full by then.
+    block_bytes_max: Option<usize>,
+}
+
+impl BlockReader {
+    /// A reader that marks errors by `rules`.
+    pub fn new(rules: Rules) -> Self {
+        Self { rules, scratch: vec![0; SCRATCH_BYTES].into() }
+    }
+
+    /// Lengthens `loaded` by what is new in the stream, until it has about `bytes_max` bytes.
+    /// Returns whether it caught up with the stream, rather than filling the block.
+    pub fn scan(
+        &mut self,
+        stream: &dyn Stream,
+        loaded: &mut LoadedBlock,
+        bytes_max: usize,
+    ) -> Result<bool, ReadError> {
+        let extent = stream.extent()?;
+        check_cursor(stream, loaded.index.end())?;
+        if loaded.index.end().has_ended() || extent.bytes < loaded.index.end().offset {
+            return Ok(true);
+        }
+        let block_bytes_max = Some(bytes_max.clamp(1, BLOCK_BYTES_MAX));
+        let stop = Stop { offset: extent.bytes, ends_stream: extent.has_ended, block_bytes_max };
+        self.read(stream, loaded, &stop)
+    }
+
+    /// Lengthens `loaded`, if need be, to the end of `block`, which some collector has scanned
+    /// before, and checks that this gives what that scan gave.
+    pub fn read_up_to(
+        &mut self,
+        stream: &dyn Stream,
+        loaded: &mut LoadedBlock,
+        block: &Block,
+    ) -> Result<(), ReadError> {
+        if !could_be_scanned(block) {
+            return Err(ReadError::NoSuchBlock);
+        }
+        if loaded.index.covers(&block.end) {
+            return Ok(());
+        }
+        assert!(loaded.index.end().offset <= block.end.offset, "this is another block's index");
+        let end = &block.end;
+        let stop = Stop { offset: end.offset, ends_stream: end.has_ended(), block_bytes_max: None };
+        self.read(stream, loaded, &stop)?;
+        if loaded.index.end() == end { Ok(()) } else { Err(ReadError::Replaced) }
+    }
+
+    /// Returns whether it got to the stop's offset.
+    fn read(
+        &mut self,
+        stream: &dyn Stream,
+        LoadedBlock { index, buffer }: &mut LoadedBlock,
+        stop: &Stop,
+    ) -> Result<bool, ReadError> {
+        let block_bytes = |index: &BlockIndex| (index.end().offset - index.start().offset) as usize;
+        let (bytes_max, lines_max) = match stop.block_bytes_max {
+            Some(bytes_max) => (bytes_max, BLOCK_LINES_MAX),
+            None => (usize::MAX, BLOCK_LINES_MAX + STEP_BYTES as u64),
+        };
+        let is_kept = buffer.is_some();
+        let room = buffer.as_mut().map_or(&mut self.scratch, |Buffer(buffer)| buffer);
+        // What was read but is not indexed yet: the beginning of a line.
+        let mut rest = if is_kept { block_bytes(index)..block_bytes(index) } else { 0..0 };
+        let got_there = loop {
+            let offset = index.end().offset + rest.len() as u64;
+            if offset == stop.offset {
+                break true;
+            }
+            let lines = index.end().position - index.start().position;
+            if block_bytes(index) >= bytes_max || lines >= lines_max {
+                break false;
+            }
+            if !is_kept {
+                room.copy_within(rest.clone(), 0);
+                rest = 0..rest.len();
+            }
+            let step = (stop.offset - offset).min(STEP_BYTES.min(bytes_max) as u64) as usize;
+            stream.read_at(offset, &mut room[rest.end..rest.end + step])?;
+            rest.end += step;
+            rest.start += index.feed(&room[rest.clone()], &self.rules);
+        };
+        if got_there && stop.ends_stream {
+            index.end_stream(&room[rest], &self.rules);
+        }
+        index.seal(seal_at(stream, index.end().offset)?);
+        Ok(got_there)
+    }
+}
+
+/// Keeps a made-up request from making a reader overrun its buffer or its counters.
+fn could_be_scanned(block: &Block) -> bool {
+    let Cursor { position, offset, errors, malformed, .. } = block.start;
+    position.0.max(errors).max(malformed) <= offset
+        && (offset..=i64::MAX as u64).contains(&block.end.offset)
+        && block.bytes() <= Buffer::BYTES as u64
+}
