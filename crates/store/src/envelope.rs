@@ -1,0 +1,106 @@
+//! The wrapping of every object: a zstd frame of content, then a header and a checksum.
+//!
+//! The last two sit in a frame that zstd skips, so `zstd -dc` shows any object's content.
+//!
+//! ```text
+//! content frame | SKIPPABLE | length | header | length | checksum
+//! ```
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// No object's content is larger, so no reader has to trust a size beyond it.
+pub const CONTENT_BYTES_MAX: usize = 256 << 20;
+const SKIPPABLE: u32 = 0x184d_2a5e;
+const ZSTD_LEVEL: i32 = 1;
+/// The second length and the checksum.
+const FOOTER_BYTES: usize = 4 + 8;
+
+/// An object whose checksum is right.
+#[derive(Debug)]
+pub struct Envelope {
+    bytes: Bytes,
+    content_end: usize,
+    checksum: u64,
+}
+
+impl Envelope {
+    /// Wraps `content`, with a `header` that can be read without unpacking it.
+    pub fn new(header: &impl Serialize, content: &[u8]) -> Self {
+        assert!(content.len() <= CONTENT_BYTES_MAX, "no reader would accept this object");
+        let mut bytes = zstd::bulk::compress(content, ZSTD_LEVEL).expect("zstd has its memory");
+        let content_end = bytes.len();
+        let header = serde_json::to_vec(header).expect("headers are plain data");
+        let length = ((header.len() + FOOTER_BYTES) as u32).to_le_bytes();
+        bytes.extend([&SKIPPABLE.to_le_bytes()[..], &length, &header, &length].concat());
+        let checksum = xxh3_64(&bytes);
+        bytes.extend(checksum.to_le_bytes());
+        Self { bytes: bytes.into(), content_end, checksum }
+    }
+
+    /// An object that holds `value` as JSON.
+    pub fn of_json(value: &impl Serialize) -> Self {
+        Self::new(&(), &serde_json::to_vec(value).expect("stored values are plain data"))
+    }
+
+    /// The object in `bytes`, unless they are damaged.
+    pub fn open(bytes: Bytes) -> Option<Self> {
+        let (checked, checksum) = bytes.split_last_chunk()?;
+        let checksum = u64::from_le_bytes(*checksum);
+        let length = u32::from_le_bytes(*checked.last_chunk()?) as usize;
+        let content_end = bytes.len().checked_sub(length + 8)?;
+        let is_intact = length >= FOOTER_BYTES && xxh3_64(checked) == checksum;
+        is_intact.then_some(Self { bytes, content_end, checksum })
+    }
+
+    /// What to store.
+    pub fn bytes(&self) -> Bytes {
+        self.bytes.clone()
+    }
+
+    /// Identifies the object, so that others can refer to exactly these bytes.
+    pub fn checksum(&self) -> u64 {
+        self.checksum
+    }
+
+    /// The header, if it is a `T`.
+    pub fn header<T: DeserializeOwned>(&self) -> Option<T> {
+        let header = &self.bytes[self.content_end + 8..self.bytes.len() - FOOTER_BYTES];
+        serde_json::from_slice(header).ok()
+    }
+
+    /// The content, unpacked.
+    pub fn content(&self) -> Option<Vec<u8>> {
+        let frame = &self.bytes[..self.content_end];
+        let size = zstd::zstd_safe::get_frame_content_size(frame).ok()??;
+        let size = usize::try_from(size).ok().filter(|&size| size <= CONTENT_BYTES_MAX)?;
+        zstd::bulk::decompress(frame, size).ok()
+    }
+
+    /// The content, if it is a `T` as JSON.
+    pub fn json<T: DeserializeOwned>(&self) -> Option<T> {
+        serde_json::from_slice(&self.content()?).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_flipped_bit_or_lost_tail_is_noticed() {
+        let bytes = Envelope::new(&"header", b"content").bytes();
+        let intact = Envelope::open(bytes.clone()).unwrap();
+        assert_eq!(intact.header(), Some("header".to_owned()));
+        assert_eq!(intact.content().unwrap(), b"content");
+        assert_eq!(zstd::decode_all(&bytes[..]).unwrap(), b"content");
+        for bit in 0..8 * bytes.len() {
+            let mut damaged = bytes.to_vec();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(Envelope::open(damaged.into()).is_none());
+            assert!(Envelope::open(bytes.slice(..bit / 8)).is_none());
+        }
+    }
+}

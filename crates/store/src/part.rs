@@ -1,0 +1,162 @@
+//! A part: the traces of one shard of one window.
+//!
+//! Its text is that of `etg cat --format lines`, cut into pages between lines. The last page is in
+//! the part's own object, which lists the others and is written after them. So a part of any size
+//! appears all at once, and neither its writer nor its reader holds more than a page.
+
+use etg_core::{Shard, WindowId};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::{CONTENT_BYTES_MAX, Envelope};
+use crate::store::{part_name, window_object};
+use crate::{Store, StoreError, StoredPlan};
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Header {
+    /// The checksum of the plan that the part was made from.
+    plan: u64,
+    shard: u32,
+    /// The checksums of the pages before the last.
+    pages: Vec<u64>,
+}
+
+/// Pages are named by their content, so that two writers of one part cannot mix theirs.
+fn page_name(window: WindowId, shard: Shard, checksum: u64) -> Path {
+    window_object(window, &format!("-{}.{checksum:016x}.page", shard.index()))
+}
+
+/// Some output: whole span lines, with an empty line after each trace's last. A trace may go on
+/// in the next page.
+#[derive(Debug)]
+pub struct Page(pub Vec<u8>);
+
+/// Writes one part. Dropping it leaves nothing that a reader would see.
+#[derive(Debug)]
+pub struct PartWriter<'a> {
+    store: &'a Store,
+    window: WindowId,
+    shard: Shard,
+    header: Header,
+    text: Vec<u8>,
+    page_bytes: usize,
+}
+
+impl<'a> PartWriter<'a> {
+    /// Starts the part of `shard`, with pages of about `page_bytes` before compression.
+    pub fn new(store: &'a Store, plan: &StoredPlan, shard: Shard, page_bytes: usize) -> Self {
+        let header = Header { plan: plan.checksum, shard: shard.index(), pages: Vec::new() };
+        let page_bytes = page_bytes.min(CONTENT_BYTES_MAX / 2);
+        Self { store, window: plan.window, shard, header, text: Vec::new(), page_bytes }
+    }
+
+    /// Adds a span to the current trace. Call [`Self::flush_page`] when this returns true.
+    #[must_use]
+    pub fn push_span(&mut self, line: &[u8]) -> bool {
+        self.text.extend_from_slice(line);
+        self.text.push(b'\n');
+        self.text.len() >= self.page_bytes
+    }
+
+    /// Ends the current trace.
+    pub fn end_trace(&mut self) {
+        self.text.push(b'\n');
+    }
+
+    /// Moves the text so far out of memory.
+    pub async fn flush_page(&mut self) -> Result<(), StoreError> {
+        let page = Envelope::new(&(), &self.text);
+        self.text.clear();
+        self.store.create(&page_name(self.window, self.shard, page.checksum()), &page).await?;
+        self.header.pages.push(page.checksum());
+        Ok(())
+    }
+
+    /// Publishes the part. If another writer was first, it wrote the same traces.
+    pub async fn finish(self) -> Result<(), StoreError> {
+        let part = Envelope::new(&self.header, &self.text);
+        drop(self.text);
+        self.store.create(&part_name(self.window, self.shard), &part).await.map(drop)
+    }
+}
+
+/// A part whose pages were all found intact.
+#[derive(Debug)]
+pub(crate) struct PartReader {
+    name: Path,
+    earlier_pages: Vec<(Path, u64)>,
+    last_page: Envelope,
+    pages_read: usize,
+}
+
+impl PartReader {
+    /// Checks every page before the first is shown, so that damage cannot cut a trace short.
+    pub async fn open(
+        store: &Store,
+        plan: &StoredPlan,
+        shard: Shard,
+    ) -> Result<Option<Self>, StoreError> {
+        let name = part_name(plan.window, shard);
+        let decode = |last_page: Envelope| {
+            let header: Header = last_page.header()?;
+            let pages = header.pages.iter().map(|&sum| (page_name(plan.window, shard, sum), sum));
+            let earlier_pages = pages.collect();
+            (header.plan == plan.checksum && header.shard == shard.index()).then(|| Self {
+                name: name.clone(),
+                earlier_pages,
+                last_page,
+                pages_read: 0,
+            })
+        };
+        let Some(part) = store.get_as(&name, decode).await? else { return Ok(None) };
+        for (name, checksum) in &part.earlier_pages {
+            get_page(store, name, *checksum).await?;
+        }
+        Ok(Some(part))
+    }
+
+    /// The next page. After an error, another call tries the same page again.
+    pub async fn next_page(&mut self, store: &Store) -> Result<Option<Page>, StoreError> {
+        let text = match self.earlier_pages.get(self.pages_read) {
+            Some((name, checksum)) => get_page(store, name, *checksum).await?.content(),
+            None if self.pages_read == self.earlier_pages.len() => self.last_page.content(),
+            None => return Ok(None),
+        };
+        let text = text.ok_or_else(|| StoreError::damaged(&self.name, "damaged"))?;
+        self.pages_read += 1;
+        Ok(Some(Page(text)))
+    }
+}
+
+async fn get_page(store: &Store, name: &Path, checksum: u64) -> Result<Envelope, StoreError> {
+    let page = store.get_as(name, |page| (page.checksum() == checksum).then_some(page)).await?;
+    page.ok_or_else(|| StoreError::damaged(name, "missing"))
+}
+
+impl Store {
+    /// Deletes whatever is damaged of a part, so that it can be written again.
+    /// Returns whether the part is there and intact.
+    pub async fn check_or_discard_part(
+        &self,
+        plan: &StoredPlan,
+        shard: Shard,
+    ) -> Result<bool, StoreError> {
+        match PartReader::open(self, plan, shard).await {
+            Ok(Some(_)) => return Ok(true),
+            Ok(None) | Err(StoreError::Damaged { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        // The pages go by name, as a damaged part can no longer say which are its own.
+        let part = part_name(plan.window, shard);
+        let prefix = part.as_ref().trim_end_matches("part");
+        self.delete(&part).await?;
+        for page in self.list_beside(&part).await? {
+            let is_damaged = page.as_ref().starts_with(prefix)
+                && matches!(self.get_as(&page, Some).await, Err(StoreError::Damaged { .. }));
+            if is_damaged {
+                self.delete(&page).await?;
+            }
+        }
+        Ok(false)
+    }
+}
