@@ -1,0 +1,170 @@
+//! Sorts any amount of spans in bounded memory: in place if they fit, else by merging runs from
+//! temporary files. A merge holds only the runs' keys, as each of their lines may be a megabyte.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::ops::Range;
+
+/// At this many runs they are merged into one, which bounds the open files.
+const RUNS_MAX: usize = 64;
+const RUN_BUFFER_BYTES: usize = 32 << 10;
+
+/// The order of the output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SortKey {
+    pub trace: u32,
+    pub start_micros: u64,
+    pub stream: u32,
+    pub sequence: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot sort a large part in the temporary folder (TMPDIR): {0}")]
+pub struct SpillError(#[from] io::Error);
+
+pub struct Sorter {
+    bytes_max: usize,
+    batch: Batch,
+    runs: Vec<File>,
+}
+
+/// Spans in memory.
+#[derive(Default)]
+pub struct Batch {
+    lines: Vec<u8>,
+    spans: Vec<(SortKey, Range<u32>)>,
+}
+
+impl Sorter {
+    pub fn new(bytes_max: usize) -> Self {
+        assert!(bytes_max < 1 << 31, "offsets into a batch have 32 bits");
+        Self { bytes_max, batch: Batch::default(), runs: Vec::new() }
+    }
+
+    pub fn push(&mut self, key: SortKey, line: &[u8]) -> Result<(), SpillError> {
+        let Batch { lines, spans } = &mut self.batch;
+        let start = lines.len() as u32;
+        lines.extend_from_slice(line);
+        spans.push((key, start..lines.len() as u32));
+        if lines.len() + size_of_val(&spans[..]) > self.bytes_max {
+            self.spill()?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Sorted, SpillError> {
+        if self.runs.is_empty() {
+            return Ok(Sorted::of_batch(self.batch));
+        }
+        self.spill()?;
+        Sorted::of_runs(self.runs)
+    }
+
+    fn spill(&mut self) -> Result<(), SpillError> {
+        self.runs.push(Sorted::of_batch(std::mem::take(&mut self.batch)).into_run()?);
+        if self.runs.len() == RUNS_MAX {
+            self.runs = vec![Sorted::of_runs(std::mem::take(&mut self.runs))?.into_run()?];
+        }
+        Ok(())
+    }
+}
+
+/// Spans on their way out, in order.
+pub enum Sorted {
+    Batch { batch: Batch, next: usize },
+    Runs { runs: Vec<BufReader<File>>, heads: BinaryHeap<Reverse<Head>>, line: Vec<u8> },
+}
+
+/// The key and length of a run's next line, and the run's number.
+type Head = (SortKey, usize, usize);
+
+impl Sorted {
+    fn of_batch(mut batch: Batch) -> Self {
+        batch.spans.sort_unstable_by_key(|(key, _)| *key);
+        Self::Batch { batch, next: 0 }
+    }
+
+    fn of_runs(files: Vec<File>) -> Result<Self, SpillError> {
+        let open = |file| BufReader::with_capacity(RUN_BUFFER_BYTES, file);
+        let mut runs: Vec<_> = files.into_iter().map(open).collect();
+        let mut heads = BinaryHeap::new();
+        for (number, run) in runs.iter_mut().enumerate() {
+            heads.extend(read_head(run, number)?);
+        }
+        Ok(Self::Runs { runs, heads, line: Vec::new() })
+    }
+
+    pub fn next(&mut self) -> Result<Option<(SortKey, &[u8])>, SpillError> {
+        match self {
+            Self::Batch { batch, next } => {
+                let Some((key, at)) = batch.spans.get(*next) else { return Ok(None) };
+                *next += 1;
+                Ok(Some((*key, &batch.lines[at.start as usize..at.end as usize])))
+            }
+            Self::Runs { runs, heads, line } => {
+                let Some(Reverse((key, length, number))) = heads.pop() else { return Ok(None) };
+                line.resize(length, 0);
+                runs[number].read_exact(line)?;
+                heads.extend(read_head(&mut runs[number], number)?);
+                Ok(Some((key, line)))
+            }
+        }
+    }
+
+    fn into_run(mut self) -> Result<File, SpillError> {
+        let mut run = BufWriter::with_capacity(RUN_BUFFER_BYTES, tempfile::tempfile()?);
+        while let Some((SortKey { trace, start_micros, stream, sequence }, line)) = self.next()? {
+            let head = [trace.into(), start_micros, stream.into(), sequence, line.len() as u64];
+            run.write_all(head.map(u64::to_le_bytes).as_flattened())?;
+            run.write_all(line)?;
+        }
+        let mut file = run.into_inner().map_err(io::IntoInnerError::into_error)?;
+        file.rewind()?;
+        Ok(file)
+    }
+}
+
+fn read_head(run: &mut BufReader<File>, number: usize) -> io::Result<Option<Reverse<Head>>> {
+    if io::BufRead::fill_buf(run)?.is_empty() {
+        return Ok(None);
+    }
+    let mut head = [[0; 8]; 5];
+    run.read_exact(head.as_flattened_mut())?;
+    let [trace, start_micros, stream, sequence, length] = head.map(u64::from_le_bytes);
+    let key = SortKey { trace: trace as u32, start_micros, stream: stream as u32, sequence };
+    Ok(Some(Reverse((key, length as usize, number))))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        #[test]
+        fn sorts_whatever_the_room(
+            spans in vec((0..4u32, 0..4u64, vec(any::<u8>(), 0..40)), 0..300),
+            bytes_max in prop_oneof![0..300usize, Just(1 << 20)],
+        ) {
+            let mut sorter = Sorter::new(bytes_max);
+            let mut expected = Vec::new();
+            for (sequence, (trace, start_micros, line)) in (0..).zip(spans) {
+                let key = SortKey { trace, start_micros, stream: 1, sequence };
+                sorter.push(key, &line).unwrap();
+                expected.push((key, line));
+            }
+            expected.sort();
+            let mut sorted = sorter.finish().unwrap();
+            for (key, line) in expected {
+                prop_assert_eq!(sorted.next().unwrap(), Some((key, &line[..])));
+            }
+            prop_assert_eq!(sorted.next().unwrap(), None);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! [`Node`]s on sockets.
+
+use std::error::Error;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tonic::transport::server::TcpIncoming;
+use tonic::transport::{Channel, Endpoint, Server};
+use tonic::{Code, Request, Response, Status};
+use tower::limit::GlobalConcurrencyLimitLayer;
+
+use crate::protocol::wire::node_client::NodeClient;
+use crate::protocol::wire::node_server::{self, NodeServer};
+use crate::protocol::{Answer, Call, CallError, Node, wire};
+
+/// The longest line or the IDs of a block full of errors, with room to spare.
+const REPLY_BYTES_MAX: usize = 4 << 20;
+/// These only clear away dead connections. Takeover does not wait for them.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
+const IDLE_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// What a node of one role takes on. Both ends keep to it, which bounds the memory of messages.
+#[derive(Clone, Copy, Debug)]
+pub struct Intake {
+    request_bytes: usize,
+    calls_per_caller: usize,
+    calls: usize,
+    /// Frees the place of a request that never arrives whole.
+    call_time: Option<Duration>,
+}
+
+impl Intake {
+    /// A collector takes few requests at a time, which may be large, and answers at once.
+    pub const COLLECTOR: Self = Self {
+        request_bytes: 1 << 20,
+        calls_per_caller: 4,
+        calls: 8,
+        call_time: Some(Duration::from_secs(10)),
+    };
+    /// An assembler takes tiny requests, which may wait and work for long.
+    pub const ASSEMBLER: Self =
+        Self { request_bytes: 1 << 10, calls_per_caller: 64, calls: 1024, call_time: None };
+}
+
+/// A node at an address. It is connected on first use, and again whenever that is needed.
+pub struct Remote {
+    client: NodeClient<Channel>,
+    store_id: u64,
+    calls: Semaphore,
+}
+
+impl Remote {
+    /// The node at `address` that works for the store `store_id`.
+    pub fn new(address: SocketAddr, store_id: u64, intake: Intake) -> Self {
+        let channel = Endpoint::from_shared(format!("http://{address}"))
+            .expect("a socket address makes a URI")
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+            .keep_alive_timeout(KEEPALIVE_TIMEOUT)
+            .connect_lazy();
+        let client = NodeClient::new(channel).max_decoding_message_size(REPLY_BYTES_MAX);
+        Self { client, store_id, calls: Semaphore::new(intake.calls_per_caller) }
+    }
+}
+
+#[async_trait]
+impl Node for Remote {
+    async fn call(&self, call: Call) -> Result<Answer, CallError> {
+        let _permit = self.calls.acquire().await.expect("the semaphore is never closed");
+        let request = wire::Request { store_id: self.store_id, call: Some(call) };
+        let reply = self.client.clone().call(request).await.map_err(|status| {
+            let message = status.message().to_owned();
+            match status.code() {
+                Code::FailedPrecondition => CallError::Unable(message),
+                Code::DataLoss => CallError::StreamChanged(message),
+                _ => {
+                    let cause = std::iter::successors(status.source(), |&error| error.source());
+                    CallError::Unreachable(cause.last().map_or(message, ToString::to_string))
+                }
+            }
+        })?;
+        reply.into_inner().answer.ok_or_else(|| CallError::Unreachable("empty reply".into()))
+    }
+}
+
+struct Service {
+    node: Arc<dyn Node>,
+    store_id: u64,
+}
+
+#[async_trait]
+impl node_server::Node for Service {
+    async fn call(&self, request: Request<wire::Request>) -> Result<Response<wire::Reply>, Status> {
+        let wire::Request { store_id, call } = request.into_inner();
+        if store_id != self.store_id {
+            return Err(Status::permission_denied("it works for another store"));
+        }
+        let call = call.ok_or_else(|| Status::unimplemented("it does not know this call"))?;
+        match self.node.call(call).await {
+            Ok(answer) => Ok(Response::new(wire::Reply { answer: Some(answer) })),
+            Err(CallError::Unable(reason)) => Err(Status::failed_precondition(reason)),
+            Err(CallError::StreamChanged(how)) => Err(Status::data_loss(how)),
+            Err(CallError::Unreachable(reason)) => Err(Status::unavailable(reason)),
+        }
+    }
+}
+
+/// Answers calls to `node` for ever.
+pub async fn serve(
+    listener: TcpListener,
+    node: Arc<dyn Node>,
+    store_id: u64,
+    intake: Intake,
+) -> Result<(), tonic::transport::Error> {
+    let service = NodeServer::new(Service { node, store_id });
+    let mut server = Server::builder()
+        .http2_keepalive_interval(Some(IDLE_KEEPALIVE_INTERVAL))
+        // Twice, as abandoned calls linger for a moment.
+        .max_concurrent_streams(2 * intake.calls_per_caller as u32)
+        .initial_connection_window_size(128 << 10);
+    if let Some(call_time) = intake.call_time {
+        server = server.timeout(call_time);
+    }
+    server
+        .layer(GlobalConcurrencyLimitLayer::new(intake.calls))
+        .add_service(service.max_decoding_message_size(intake.request_bytes))
+        .serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true)))
+        .await
+}

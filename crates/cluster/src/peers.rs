@@ -1,0 +1,237 @@
+//! Takeover: asking the next node when the preferred one fails or is late.
+//!
+//! All of this decides only who does the work. A wrong guess costs CPU, never an answer.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{info, warn};
+
+use crate::protocol::{Answer, Call, CallError, Node, wire};
+use crate::throttle::Throttle;
+
+/// A call is late at this multiple of the usual latency, so overload alone makes none late.
+const LATE_FACTOR: u32 = 4;
+/// Each answered call earns this much of a hedge, which bounds the extra work that hedges cause.
+const HEDGES_PER_ANSWER: f64 = 0.05;
+const HEDGE_INTERVAL: Duration = Duration::from_millis(250);
+/// A suspect is avoided for at least this long. It doubles while the node keeps relapsing.
+const AVOID_MIN: Duration = Duration::from_secs(1);
+const AVOID_MAX: Duration = Duration::from_secs(8);
+const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The nodes of one role, as one caller sees them.
+pub struct Peers {
+    role: &'static str,
+    nodes: Vec<Arc<dyn Node>>,
+    patience_min: Duration,
+    hedges: Throttle,
+    latency: Mutex<Duration>,
+    standings: Mutex<Vec<Standing>>,
+}
+
+#[derive(Clone, Copy)]
+struct Standing {
+    is_suspect: bool,
+    since: Instant,
+    avoid_for: Duration,
+}
+
+impl Peers {
+    /// No call counts as late before `patience_min`.
+    pub fn new(role: &'static str, nodes: Vec<Arc<dyn Node>>, patience_min: Duration) -> Self {
+        assert!(!nodes.is_empty(), "a cluster needs a {role}");
+        let standing =
+            Standing { is_suspect: false, since: Instant::now(), avoid_for: Duration::ZERO };
+        Self {
+            role,
+            patience_min,
+            hedges: Throttle::new(8 + nodes.len() / 2, HEDGE_INTERVAL),
+            latency: Mutex::default(),
+            standings: Mutex::new(vec![standing; nodes.len()]),
+            nodes,
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// How long a call may take before it counts as late.
+    pub fn patience(&self) -> Duration {
+        self.patience_min.max(*self.latency.lock().unwrap() * LATE_FACTOR)
+    }
+
+    /// The first answer of any node. They are tried in the order of `preference`, suspects last,
+    /// and a late one keeps its chance while the next is asked.
+    ///
+    /// Fails with [`CallError::StreamChanged`] only if no node answers, and most of those that might
+    /// have the stream say so. One node's copy may merely be behind.
+    pub async fn ask(
+        &self,
+        preference: impl Iterator<Item = usize> + Clone,
+        call: Call,
+    ) -> Result<Answer, CallError> {
+        let mut race = Race::new(self.count());
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            if race.needs_attempt(self) {
+                match race.start_next(self, preference.clone()) {
+                    Some(node) => attempts.push(self.attempt(node, call.clone())),
+                    None if attempts.is_empty() => return Err(race.verdict()),
+                    None => {}
+                }
+            }
+            let Ok(Some((node, result))) = timeout(self.patience() / 4, attempts.next()).await
+            else {
+                continue;
+            };
+            match result {
+                Ok(answer) => {
+                    // Losing to a node that started later, with a cold cache, is no bad luck.
+                    for &(slow, _) in race.running.iter().take_while(|&&(other, _)| other != node) {
+                        self.suspect(slow, "it is slow or silent");
+                    }
+                    return Ok(answer);
+                }
+                Err(error) => race.fail(node, error),
+            }
+        }
+    }
+
+    async fn attempt(&self, node: usize, call: Call) -> (usize, Result<Answer, CallError>) {
+        let started = Instant::now();
+        let result = self.nodes[node].call(call).await;
+        match &result {
+            Ok(_) => {
+                // Capped, so that one outage does not leave us patient long after it.
+                let sample = started.elapsed().min(2 * self.patience());
+                let mut latency = self.latency.lock().unwrap();
+                *latency = (*latency * 7 + sample) / 8;
+                self.hedges.credit(HEDGES_PER_ANSWER);
+            }
+            Err(CallError::Unreachable(reason)) => self.suspect(node, reason),
+            Err(_) => {}
+        }
+        (node, result)
+    }
+
+    /// The node's health, unless it fails to tell in time.
+    pub async fn probe(&self, node: usize) -> Option<wire::Health> {
+        match timeout(self.patience(), self.nodes[node].call(Call::Probe(wire::Probe {}))).await {
+            Ok(Ok(Answer::Health(health))) => Some(health),
+            _ => None,
+        }
+    }
+
+    /// Avoids `node` until it has served its time and answers a probe.
+    pub fn suspect(&self, node: usize, reason: &str) {
+        let standing = &mut self.standings.lock().unwrap()[node];
+        if !standing.is_suspect {
+            warn!("others take over from {} {node}: {reason}", self.role);
+            let is_relapse = standing.since.elapsed() < RELAPSE_WITHIN;
+            let avoid_for = if is_relapse { standing.avoid_for * 2 } else { AVOID_MIN };
+            let avoid_for = avoid_for.clamp(AVOID_MIN, AVOID_MAX);
+            *standing = Standing { is_suspect: true, since: Instant::now(), avoid_for };
+        }
+    }
+
+    fn is_suspect(&self, node: usize) -> bool {
+        self.standings.lock().unwrap()[node].is_suspect
+    }
+
+    /// Gives suspects their share back when they answer again. Healthy nodes are never polled.
+    pub async fn watch_suspects(&self) -> Infallible {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            let standings = self.standings.lock().unwrap().clone();
+            let due = standings.iter().enumerate().filter(|(_, standing)| {
+                standing.is_suspect && standing.since.elapsed() >= standing.avoid_for
+            });
+            join_all(due.map(|(node, _)| self.pardon_if_well(node))).await;
+        }
+    }
+
+    async fn pardon_if_well(&self, node: usize) {
+        if self.probe(node).await.is_some_and(|health| !health.is_stuck) {
+            info!("{} {node} is back", self.role);
+            let standing = &mut self.standings.lock().unwrap()[node];
+            (standing.is_suspect, standing.since) = (false, Instant::now());
+        }
+    }
+}
+
+/// The attempts at one call.
+struct Race {
+    tried: Vec<bool>,
+    /// Each node that may still answer and when it was asked, oldest first.
+    running: Vec<(usize, Instant)>,
+    /// An attempt has failed, and none was started in its place yet.
+    has_vacancy: bool,
+    unable: usize,
+    changed: usize,
+    error: Option<CallError>,
+}
+
+impl Race {
+    fn new(nodes: usize) -> Self {
+        let tried = vec![false; nodes];
+        Self { tried, running: Vec::new(), has_vacancy: true, unable: 0, changed: 0, error: None }
+    }
+
+    fn needs_attempt(&mut self, peers: &Peers) -> bool {
+        let Some(&(newest, since)) = self.running.last() else { return true };
+        if std::mem::take(&mut self.has_vacancy) {
+            return true;
+        }
+        // A few in quick succession get past a dead machine. Beyond that it is not the nodes.
+        let is_late = since.elapsed() >= peers.patience() * (1 << (self.running.len() / 4).min(8));
+        is_late
+            && self.tried.contains(&false)
+            && (peers.is_suspect(newest) || peers.hedges.allows())
+    }
+
+    fn start_next(
+        &mut self,
+        peers: &Peers,
+        preference: impl Iterator<Item = usize> + Clone,
+    ) -> Option<usize> {
+        let mut untried = preference.filter(|&node| !self.tried[node]);
+        let node = untried.clone().find(|&node| !peers.is_suspect(node)).or(untried.next())?;
+        self.tried[node] = true;
+        self.has_vacancy = false;
+        self.running.push((node, Instant::now()));
+        Some(node)
+    }
+
+    fn fail(&mut self, node: usize, error: CallError) {
+        self.running.retain(|&(other, _)| other != node);
+        self.has_vacancy = true;
+        match error {
+            CallError::StreamChanged(_) => self.changed += 1,
+            CallError::Unable(_) => self.unable += 1,
+            CallError::Unreachable(_) => {}
+        }
+        // The most telling error is kept.
+        match (&self.error, &error) {
+            (None, _) | (Some(CallError::Unreachable(_)), _) | (_, CallError::StreamChanged(_)) => {
+                self.error = Some(error);
+            }
+            _ => {}
+        }
+    }
+
+    fn verdict(self) -> CallError {
+        let error = self.error.expect("some node was tried");
+        if 2 * self.changed > self.tried.len() - self.unable {
+            return error;
+        }
+        CallError::Unable(error.to_string())
+    }
+}

@@ -1,0 +1,110 @@
+//! Who plans: the first assembler that is fit. There is no election, as two planners do no harm.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep};
+use tracing::info;
+
+use super::{Halt, Planner};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A planner is stuck after waiting for this many times its patience with a collector, which is
+/// enough to get past a few silent ones.
+const STUCK_FACTOR: u32 = 3;
+
+/// Tells a planner that is cut off from streams or store from one that merely has nothing to do.
+#[derive(Default)]
+pub struct Pulse {
+    waiting_since: Mutex<Option<Instant>>,
+}
+
+impl Pulse {
+    /// Awaits something that the planner cannot go on without.
+    pub async fn during<T>(&self, step: impl Future<Output = T>) -> T {
+        self.beat();
+        let result = step.await;
+        self.rest();
+        result
+    }
+
+    /// The step is getting somewhere.
+    pub fn beat(&self) {
+        *self.waiting_since.lock().unwrap() = Some(Instant::now());
+    }
+
+    fn rest(&self) {
+        *self.waiting_since.lock().unwrap() = None;
+    }
+
+    pub fn is_stuck(&self, patience: Duration) -> bool {
+        let waiting_since = *self.waiting_since.lock().unwrap();
+        waiting_since.is_some_and(|since| since.elapsed() > patience * STUCK_FACTOR)
+    }
+}
+
+impl Planner {
+    /// Runs for as long as the assembler does. Returns if it saw the work through to its end.
+    pub async fn run(&self) -> Result<(), Halt> {
+        tokio::select! {
+            biased;
+            never = self.assembler.collectors.peers.watch_suspects() => match never {},
+            never = self.assemblers.watch_suspects() => match never {},
+            result = self.plan_when_needed() => result,
+        }
+    }
+
+    async fn plan_when_needed(&self) -> Result<(), Halt> {
+        if self.id == 0 {
+            return self.plan().await;
+        }
+        let mut senior = self.fit_senior_besides(None).await;
+        loop {
+            while let Some(known) = senior {
+                sleep(CHECK_INTERVAL).await;
+                if !self.is_fit(known).await {
+                    senior = self.fit_senior_besides(Some(known)).await;
+                }
+            }
+            info!("this assembler plans now, as none before it is fit to");
+            tokio::select! {
+                biased;
+                back = self.await_fit_senior() => senior = Some(back),
+                result = self.plan() => return result,
+            }
+            self.assembler.pulse.rest();
+            info!("this assembler has handed planning back");
+        }
+    }
+
+    async fn await_fit_senior(&self) -> usize {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            if let Some(senior) = self.fit_senior_besides(None).await {
+                return senior;
+            }
+        }
+    }
+
+    async fn fit_senior_besides(&self, unfit: Option<usize>) -> Option<usize> {
+        let seniors = (0..self.id).filter(|&senior| Some(senior) != unfit);
+        let mut checks: FuturesUnordered<_> =
+            seniors.map(async |senior| self.is_fit(senior).await.then_some(senior)).collect();
+        while let Some(check) = checks.next().await {
+            if check.is_some() {
+                return check;
+            }
+        }
+        None
+    }
+
+    async fn is_fit(&self, senior: usize) -> bool {
+        let is_fit = self.assemblers.probe(senior).await.is_some_and(|health| !health.is_stuck);
+        if !is_fit {
+            self.assemblers.suspect(senior, "it is silent, or stuck");
+        }
+        is_fit
+    }
+}

@@ -1,0 +1,64 @@
+//! The windows that have a plan but not yet all their parts.
+
+use std::collections::VecDeque;
+
+use etg_core::{Plan, Position, WindowId};
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesOrdered;
+
+use super::Halt;
+
+/// Their work moves only while one of these methods is awaited.
+#[derive(Default)]
+pub struct Unfinished<'a> {
+    work: FuturesOrdered<BoxFuture<'a, Result<(), Halt>>>,
+    /// Each window with the lowest position that it gathers, oldest first.
+    windows: VecDeque<(WindowId, Position)>,
+}
+
+impl<'a> Unfinished<'a> {
+    pub fn push(&mut self, plan: &Plan, work: BoxFuture<'a, Result<(), Halt>>) {
+        // A stream that ended long ago gathers nothing, at its old end.
+        let start = plan.streams.iter().map(|stream| stream.gather.start).max();
+        self.windows.push_back((plan.window, start.unwrap_or_default()));
+        self.work.push_back(work);
+    }
+
+    pub fn oldest_window(&self) -> Option<WindowId> {
+        self.windows.front().map(|&(window, _)| window)
+    }
+
+    /// Where the oldest starts to gather.
+    pub fn needed_from(&self) -> Option<Position> {
+        self.windows.front().map(|&(_, start)| start)
+    }
+
+    pub async fn wait_until_at_most(&mut self, count: usize) -> Result<(), Halt> {
+        while self.windows.len() > count {
+            self.finish_oldest().await?;
+        }
+        Ok(())
+    }
+
+    /// Awaits `other`, with the windows' work going on.
+    pub async fn meanwhile<T>(
+        &mut self,
+        other: impl Future<Output = Result<T, Halt>>,
+    ) -> Result<T, Halt> {
+        let mut other = std::pin::pin!(other);
+        loop {
+            tokio::select! {
+                biased;
+                finished = self.finish_oldest(), if !self.windows.is_empty() => finished?,
+                result = &mut other => return result,
+            }
+        }
+    }
+
+    async fn finish_oldest(&mut self) -> Result<(), Halt> {
+        self.work.next().await.expect("each window has its work")?;
+        self.windows.pop_front();
+        Ok(())
+    }
+}
