@@ -1,3 +1,109 @@
-//! The command line.
+//! `etg`: the command line. Each command is a module with its `Args` and a `run`.
 
-fn main() {}
+mod cat;
+mod flags;
+mod init;
+mod log;
+mod node;
+mod repair;
+mod up;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::error::ErrorKind;
+use clap::{Parser, Subcommand};
+
+/// The exit code of a node that must not be restarted, as an operator has to act first.
+const EXIT_HALTED: u8 = 3;
+
+/// Finds every trace with an error in span streams, and outputs it whole and exactly once.
+#[derive(Parser)]
+#[command(version, after_help = "To see it at work: etg demo")]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole cluster on this machine
+    Up(up::Args),
+    /// Print the error traces in a store
+    Cat(cat::Args),
+    /// Rebuild damaged or missing parts of a store from the streams
+    Repair(repair::Args),
+    /// Make or check a store, for nodes that are started by hand
+    Init(init::Args),
+    /// Run one collector
+    Collector(node::CollectorArgs),
+    /// Run one assembler
+    Assembler(node::AssemblerArgs),
+    /// Write streams of made-up traffic
+    Generate(etg_traffic::Args),
+    /// Measure a real cluster, and check every answer
+    Bench(etg_bench::bench::Args),
+    /// Watch error traces come out of live traffic
+    Demo(etg_bench::demo::Args),
+}
+
+fn main() -> ExitCode {
+    let cli = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) => return refuse_flags(&error),
+    };
+    match run(cli.command) {
+        Ok(code) => code,
+        Err(error) => {
+            log::last_words(&format!("error: {error:#}"));
+            ExitCode::from(if error.is::<etg_cluster::Halt>() { EXIT_HALTED } else { 1 })
+        }
+    }
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    allow_many_open_files();
+    match command {
+        Command::Up(args) => return block_on(up::run(args)),
+        Command::Cat(args) => block_on(cat::run(args)),
+        Command::Repair(args) => block_on(repair::run(args)),
+        Command::Init(args) => block_on(init::run(&args)).map(drop),
+        Command::Collector(args) => block_on(node::run_collector(args)),
+        Command::Assembler(args) => block_on(node::run_assembler(args)),
+        Command::Generate(args) => etg_traffic::run(args),
+        Command::Bench(args) => etg_bench::bench::run(args),
+        Command::Demo(args) => etg_bench::demo::run(args),
+    }
+    .map(|()| ExitCode::SUCCESS)
+}
+
+/// One thread does a node's work: handing it between threads would cost more than the work.
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().max_blocking_threads(16).build()?;
+    let result = runtime.block_on(work);
+    runtime.shutdown_background();
+    result
+}
+
+/// Says in one line what is wrong with the flags.
+fn refuse_flags(error: &clap::Error) -> ExitCode {
+    if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
+        error.exit();
+    }
+    let text = error.to_string();
+    let paragraphs =
+        text.split("\n\n").filter(|p| !p.starts_with("Usage") && !p.starts_with("For"));
+    let sentences: Vec<_> =
+        paragraphs.map(|p| p.split_whitespace().collect::<Vec<_>>().join(" ")).collect();
+    log::last_words(&format!("{}; see --help", sentences.join("; ")));
+    ExitCode::from(2)
+}
+
+/// A thousand collectors take more sockets than the usual soft limit allows.
+fn allow_many_open_files() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    // If it is refused, a small cluster still works, and a large one says what it lacks.
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

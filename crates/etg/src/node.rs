@@ -1,0 +1,126 @@
+//! `etg collector` and `etg assembler`: one node in one process.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use etg_cluster::grpc::{self, Intake, Remote};
+use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits, Node, Pace, Planner};
+use etg_core::Rules;
+use etg_store::{Manifest, Store};
+use etg_streams::Folder;
+use tokio::net::TcpListener;
+use tracing::info;
+
+use crate::flags::{MEMORY_DEFAULT, StoreFlag, memory_bytes};
+use crate::{log, up};
+
+/// How often a node looks whether the work is done. `etg up` does not wait for that.
+const END_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+struct NodeArgs {
+    /// The address to answer on
+    #[arg(long, value_name = "ADDR")]
+    listen: SocketAddr,
+    #[command(flatten)]
+    store: StoreFlag,
+    /// The most memory that this node may use
+    #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
+    memory: u64,
+}
+
+#[derive(clap::Args)]
+pub struct CollectorArgs {
+    #[command(flatten)]
+    node: NodeArgs,
+    /// The folder with the streams, or with those that this machine has
+    #[arg(long, value_name = "DIR")]
+    streams: PathBuf,
+    /// A stream ends at its .done file, not where its file ends
+    #[arg(long)]
+    follow: bool,
+}
+
+#[derive(clap::Args)]
+pub struct AssemblerArgs {
+    #[command(flatten)]
+    node: NodeArgs,
+    /// This assembler's place in --assemblers, from 0
+    #[arg(long, value_name = "N")]
+    id: usize,
+    /// All collectors, in the same order for every assembler
+    #[arg(long, value_name = "ADDR,..", value_delimiter = ',', required = true)]
+    collectors: Vec<SocketAddr>,
+    /// All assemblers, this one included. The first that is fit plans
+    #[arg(long, value_name = "ADDR,..", value_delimiter = ',', required = true)]
+    assemblers: Vec<SocketAddr>,
+}
+
+pub async fn run_collector(args: CollectorArgs) -> Result<()> {
+    let (store, manifest) = args.node.start(format!("collector {}", args.node.listen)).await?;
+    let streams = Box::new(Folder::new(&args.streams, &manifest.streams, args.follow));
+    let limits = CollectorLimits::within(args.node.memory);
+    let collector = Collector::new(streams, Rules::new(&manifest.error_rules), limits);
+    args.node.serve(Arc::new(collector), Intake::COLLECTOR, &store, &manifest).await
+}
+
+pub async fn run_assembler(args: AssemblerArgs) -> Result<()> {
+    ensure!(args.id < args.assemblers.len(), "--id must be a place in --assemblers, from 0");
+    let (store, manifest) = args.node.start(format!("assembler {}", args.id)).await?;
+    let remotes = |addresses: &[SocketAddr], intake| {
+        let remote =
+            |&address| Arc::new(Remote::new(address, manifest.id, intake)) as Arc<dyn Node>;
+        addresses.iter().map(remote).collect()
+    };
+    let collectors = remotes(&args.collectors, Intake::COLLECTOR);
+    let limits = AssemblerLimits::within(args.node.memory);
+    let assembler = Arc::new(Assembler::new(store.clone(), manifest.clone(), collectors, limits));
+    let assemblers = remotes(&args.assemblers, Intake::ASSEMBLER);
+    let planner = Planner::new(assembler.clone(), args.id, assemblers, Pace::default());
+    tokio::select! {
+        biased;
+        served = args.node.serve(assembler, Intake::ASSEMBLER, &store, &manifest) => served,
+        planned = planner.run() => Ok(planned?),
+    }
+}
+
+impl NodeArgs {
+    async fn start(&self, name: String) -> Result<(Store, Manifest)> {
+        log::start(name);
+        up::die_with_supervisor()?;
+        if !self.store.path.exists() {
+            info!("waiting for a store in {}; `etg init` makes one", self.store.path.display());
+        }
+        self.store.wait().await
+    }
+
+    /// Answers calls until the store says that all work is done.
+    async fn serve(
+        &self,
+        node: Arc<dyn Node>,
+        intake: Intake,
+        store: &Store,
+        manifest: &Manifest,
+    ) -> Result<()> {
+        let listener = TcpListener::bind(self.listen).await.with_context(|| {
+            format!("cannot listen on {}; is this node running already?", self.listen)
+        })?;
+        tokio::select! {
+            served = grpc::serve(listener, node, manifest.id, intake) => Ok(served?),
+            () = ended(store) => Ok(()),
+        }
+    }
+}
+
+/// Returns some time after all work is done.
+pub async fn ended(store: &Store) {
+    loop {
+        tokio::time::sleep(END_POLL_INTERVAL).await;
+        if let Ok(true) = store.has_ended().await {
+            return;
+        }
+    }
+}

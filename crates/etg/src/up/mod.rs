@@ -1,0 +1,125 @@
+//! `etg up`: starts a cluster's nodes as processes on this machine, and keeps them running.
+//!
+//! It takes no part in the work. On many machines, Kubernetes or systemd stands in its place.
+
+mod process;
+mod supervisor;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use etg_core::Cursor;
+use etg_store::Store;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::info;
+
+pub use self::process::die_with_supervisor;
+use self::process::{Port, Process, Role};
+use self::supervisor::{Ending, Supervisor};
+use crate::flags::{MEMORY_DEFAULT, memory_bytes};
+use crate::{init, log};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    init: init::Args,
+    /// Where nodes.json goes. Nothing in it is needed by a later run
+    #[arg(long, value_name = "DIR")]
+    run_dir: PathBuf,
+    /// How many collectors share the reading
+    #[arg(long, value_name = "N", default_value_t = 64, value_parser = node_count())]
+    collectors: u16,
+    /// The most memory that each collector may use
+    #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
+    memory: u64,
+    /// How many assemblers there are [default: one for 16 collectors, from 2 to 16]
+    #[arg(long, value_name = "N", value_parser = node_count())]
+    assemblers: Option<u16>,
+    /// The most memory that each assembler may use
+    #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
+    assembler_memory: u64,
+    /// Keep reading as the streams grow. A stream then ends when NAME.log.done appears
+    #[arg(long)]
+    follow: bool,
+    /// Leave a node dead when it dies. The others take over its work
+    #[arg(long)]
+    no_restart: bool,
+}
+
+fn node_count() -> clap::builder::RangedI64ValueParser<u16> {
+    clap::value_parser!(u16).range(1..=4096)
+}
+
+pub async fn run(args: Args) -> Result<ExitCode> {
+    log::start("up".into());
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    std::fs::create_dir_all(&args.run_dir).with_context(|| {
+        format!(
+            "cannot use {}; give --run-dir a folder that can be written",
+            args.run_dir.display()
+        )
+    })?;
+    let (store, _) = init::run(&args.init).await?;
+
+    let mut supervisor = Supervisor::new(args.processes()?, &args.run_dir, !args.no_restart);
+    let ending = tokio::select! {
+        biased;
+        _ = interrupt.recv() => Ok(Ending::Signal(SignalKind::interrupt())),
+        _ = terminate.recv() => Ok(Ending::Signal(SignalKind::terminate())),
+        ending = supervisor.run(&store) => ending,
+    };
+    supervisor.stop_all().await;
+    match ending? {
+        Ending::Done => report_totals(&store).await.map(|()| ExitCode::SUCCESS),
+        // The node has said why.
+        Ending::Halted => Ok(ExitCode::FAILURE),
+        Ending::Signal(kind) => {
+            info!("stopped; the same command goes on from here");
+            Ok(ExitCode::from(128 + kind.as_raw_value() as u8))
+        }
+    }
+}
+
+impl Args {
+    /// Collectors first. Each command line is complete, so that it can be run by hand.
+    fn processes(&self) -> Result<Vec<Process>> {
+        let ports = |count| (0..count).map(|_| Port::reserve()).collect::<Result<Vec<_>>>();
+        let collectors = ports(self.collectors)?;
+        let assemblers = ports(self.assemblers.unwrap_or((self.collectors / 16).clamp(2, 16)))?;
+        let list = |ports: &[Port]| ports.iter().map(Port::to_string).collect::<Vec<_>>().join(",");
+        let peers = ["--collectors", &list(&collectors), "--assemblers", &list(&assemblers)];
+        let store = process::path_text(&self.init.store.path)?;
+        let streams = process::path_text(&self.init.streams)?;
+
+        let mut processes = Vec::new();
+        for (id, port) in collectors.into_iter().enumerate() {
+            let memory = self.memory.to_string();
+            let mut flags = vec!["--store", &store, "--streams", &streams, "--memory", &memory];
+            flags.extend(self.follow.then_some("--follow"));
+            processes.push(Process::new(Role::Collector, id, port, &flags)?);
+        }
+        for (id, port) in assemblers.into_iter().enumerate() {
+            let (place, memory) = (id.to_string(), self.assembler_memory.to_string());
+            let flags = [&["--store", &store, "--id", &place, "--memory", &memory][..], &peers];
+            processes.push(Process::new(Role::Assembler, id, port, &flags.concat())?);
+        }
+        Ok(processes)
+    }
+}
+
+async fn report_totals(store: &Store) -> Result<()> {
+    let last = store.latest_plan().await?.context("the store has ended without a plan")?;
+    let total = |of: fn(Cursor) -> u64| last.streams.iter().map(|s| of(s.scanned())).sum::<u64>();
+    let malformed = match total(|cursor| cursor.malformed) {
+        0 => String::new(),
+        lines => format!(", {lines} malformed lines"),
+    };
+    info!(
+        "done: {} lines, {} error spans{malformed}; read the traces with `etg cat`",
+        total(|cursor| cursor.position.0),
+        total(|cursor| cursor.errors),
+    );
+    Ok(())
+}

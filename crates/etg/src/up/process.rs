@@ -1,0 +1,176 @@
+//! One node as a child process.
+
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use serde::Serialize;
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::process::{Child, Command};
+use tokio::time::Instant;
+
+/// Set for the supervisor's own children, and so not for a node that is run by hand.
+const SUPERVISOR_PID: &str = "ETG_SUPERVISOR_PID";
+const RESTART_DELAY_MIN: Duration = Duration::from_millis(50);
+const RESTART_DELAY_MAX: Duration = Duration::from_secs(2);
+
+/// Has the kernel kill this node when the `etg up` that started it dies, however that happens.
+pub fn die_with_supervisor() -> Result<()> {
+    let Ok(supervisor) = std::env::var(SUPERVISOR_PID) else { return Ok(()) };
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    let parent = std::os::unix::process::parent_id();
+    anyhow::ensure!(parent.to_string() == supervisor, "`etg up` is gone");
+    Ok(())
+}
+
+/// An absolute path, as it goes into `nodes.json`.
+pub fn path_text(path: &Path) -> Result<String> {
+    let text = std::path::absolute(path)?.into_os_string().into_string();
+    text.map_err(|path| anyhow!("rename {path:?}: it is not UTF-8"))
+}
+
+/// A loopback port that stays one node's, also while the node is dead.
+///
+/// It is bound but not listening. The kernel then gives it to no one who asks for a free port, yet
+/// lets the node bind it by number, as both set `SO_REUSEADDR`.
+pub struct Port {
+    address: SocketAddr,
+    _socket: Option<TcpSocket>,
+}
+
+impl Port {
+    pub fn reserve() -> Result<Self> {
+        let socket = TcpSocket::new_v4().context("too many nodes; raise `ulimit -n`")?;
+        socket.set_reuseaddr(true)?;
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into()).context("cannot get a loopback port")?;
+        // Other systems would keep the node from binding it.
+        let address = socket.local_addr()?;
+        Ok(Self { address, _socket: cfg!(target_os = "linux").then_some(socket) })
+    }
+}
+
+impl fmt::Display for Port {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.address.fmt(f)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Collector,
+    Assembler,
+}
+
+impl Role {
+    fn command(self) -> &'static str {
+        match self {
+            Self::Collector => "collector",
+            Self::Assembler => "assembler",
+        }
+    }
+}
+
+/// A node's line in `nodes.json`.
+#[derive(Serialize)]
+pub struct Entry {
+    pub role: Role,
+    id: usize,
+    pid: u32,
+    addr: SocketAddr,
+    argv: Vec<String>,
+}
+
+pub struct Process {
+    pub entry: Entry,
+    _port: Port,
+    child: Option<Child>,
+    started: Instant,
+    restart_delay: Duration,
+    /// When a node that has died is due to be started again.
+    restart_at: Option<Instant>,
+}
+
+/// What the supervisor must react to.
+pub enum Event {
+    Exited(ExitStatus),
+    RestartIsDue,
+}
+
+impl Process {
+    pub fn new(role: Role, id: usize, port: Port, flags: &[&str]) -> Result<Self> {
+        let program = path_text(&std::env::current_exe()?)?;
+        let head = [&program, role.command(), "--listen", &port.to_string()];
+        let argv = head.iter().chain(flags).map(|&word| word.to_owned()).collect();
+        Ok(Self {
+            entry: Entry { role, id, pid: 0, addr: port.address, argv },
+            _port: port,
+            child: None,
+            started: Instant::now(),
+            restart_delay: Duration::ZERO,
+            restart_at: None,
+        })
+    }
+
+    pub fn start(&mut self) -> Result<()> {
+        (self.started, self.restart_at) = (Instant::now(), None);
+        let child = Command::new(&self.entry.argv[0])
+            .args(&self.entry.argv[1..])
+            .env(SUPERVISOR_PID, std::process::id().to_string())
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .spawn()
+            .with_context(|| format!("cannot start {self}"))?;
+        self.entry.pid = child.id().unwrap_or_default();
+        self.child = Some(child);
+        Ok(())
+    }
+
+    /// Returns when the node accepts connections, or has exited.
+    pub async fn wait_until_listening(&mut self) {
+        while self.child.as_mut().is_some_and(|child| matches!(child.try_wait(), Ok(None))) {
+            if TcpStream::connect(self.entry.addr).await.is_ok() {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    /// Soon, unless it keeps dying at once.
+    pub fn schedule_restart(&mut self) {
+        let was_short_lived = self.started.elapsed() < Duration::from_secs(1);
+        let delay = if was_short_lived { self.restart_delay * 2 } else { Duration::ZERO };
+        self.restart_delay = delay.clamp(RESTART_DELAY_MIN, RESTART_DELAY_MAX);
+        self.restart_at = Some(Instant::now() + self.restart_delay);
+    }
+
+    pub async fn next_event(&mut self) -> Result<Event> {
+        if let Some(child) = &mut self.child {
+            let status = child.wait().await?;
+            self.child = None;
+            return Ok(Event::Exited(status));
+        }
+        match self.restart_at {
+            Some(time) => tokio::time::sleep_until(time).await,
+            None => std::future::pending().await,
+        }
+        Ok(Event::RestartIsDue)
+    }
+
+    /// A node has nothing to save, and SIGKILL also stops one that is paused.
+    pub async fn kill(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            _ = child.kill().await;
+        }
+    }
+}
+
+impl fmt::Display for Process {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.entry.role.command(), self.entry.id)
+    }
+}

@@ -1,0 +1,103 @@
+//! Starts the nodes, restarts them, and knows when it is over.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use etg_store::Store;
+use futures::future::{join_all, select_all};
+use tokio::signal::unix::SignalKind;
+use tracing::{info, warn};
+
+use super::process::{Event, Process, Role};
+use crate::{EXIT_HALTED, node};
+
+pub enum Ending {
+    /// Every stream has ended and every trace is in the store.
+    Done,
+    /// A node found something that only an operator can put right.
+    Halted,
+    Signal(SignalKind),
+}
+
+pub struct Supervisor {
+    processes: Vec<Process>,
+    run_dir: PathBuf,
+    restarts: bool,
+}
+
+impl Supervisor {
+    pub fn new(processes: Vec<Process>, run_dir: &Path, restarts: bool) -> Self {
+        Self { processes, run_dir: run_dir.into(), restarts }
+    }
+
+    pub async fn run(&mut self, store: &Store) -> Result<Ending> {
+        self.start_all().await?;
+        let mut ended = std::pin::pin!(node::ended(store));
+        loop {
+            let events = self.processes.iter_mut().map(|process| Box::pin(process.next_event()));
+            let (event, index) = tokio::select! {
+                () = &mut ended => return Ok(Ending::Done),
+                (event, index, _) = select_all(events) => (event?, index),
+            };
+            match event {
+                Event::Exited(status) if status.success() => return Ok(Ending::Done),
+                Event::Exited(status) if status.code() == Some(EXIT_HALTED.into()) => {
+                    return Ok(Ending::Halted);
+                }
+                Event::Exited(status) => {
+                    warn!("{} has died ({status})", self.processes[index]);
+                    if self.restarts {
+                        self.processes[index].schedule_restart();
+                    }
+                }
+                Event::RestartIsDue => self.restart(index),
+            }
+        }
+    }
+
+    /// No assembler starts before every collector listens, or it would take over from them.
+    async fn start_all(&mut self) -> Result<()> {
+        // One of an earlier run would name processes that are gone.
+        _ = std::fs::remove_file(self.nodes_json());
+        let collectors = self.processes.partition_point(|p| p.entry.role == Role::Collector);
+        let (first, second) = self.processes.split_at_mut(collectors);
+        for group in [first, second] {
+            group.iter_mut().try_for_each(Process::start)?;
+            for process in group {
+                process.wait_until_listening().await;
+            }
+        }
+        self.write_nodes_json()?;
+        let (assemblers, list) = (self.processes.len() - collectors, self.nodes_json());
+        info!("{collectors} collectors and {assemblers} assemblers are up: {}", list.display());
+        Ok(())
+    }
+
+    fn restart(&mut self, index: usize) {
+        if let Err(error) = self.processes[index].start() {
+            warn!("{error:#}");
+            self.processes[index].schedule_restart();
+        } else if let Err(error) = self.write_nodes_json() {
+            warn!("{error:#}");
+        }
+    }
+
+    pub async fn stop_all(&mut self) {
+        // Assemblers first, so that none lives to report the collectors dead.
+        join_all(self.processes.iter_mut().rev().map(Process::kill)).await;
+    }
+
+    fn nodes_json(&self) -> PathBuf {
+        self.run_dir.join("nodes.json")
+    }
+
+    fn write_nodes_json(&self) -> Result<()> {
+        let entries: Vec<_> = self.processes.iter().map(|process| &process.entry).collect();
+        let draft = self.run_dir.join(format!(".nodes.json.{}", std::process::id()));
+        let text = serde_json::to_string_pretty(&entries)? + "\n";
+        std::fs::create_dir_all(&self.run_dir)
+            .and_then(|()| std::fs::write(&draft, text))
+            .and_then(|()| std::fs::rename(&draft, self.nodes_json()))
+            .with_context(|| format!("cannot write {}", self.nodes_json().display()))
+    }
+}
