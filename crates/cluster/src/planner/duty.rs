@@ -60,13 +60,16 @@ impl Planner {
         if self.id == 0 {
             return self.plan().await;
         }
-        let mut senior = self.fit_senior_besides(None).await;
+        let mut senior = Some(0);
         loop {
             while let Some(known) = senior {
                 sleep(CHECK_INTERVAL).await;
                 if !self.is_fit(known).await {
                     senior = self.fit_senior_besides(Some(known)).await;
                 }
+            }
+            if let Ok(true) = self.assembler.store.has_ended().await {
+                return Ok(());
             }
             info!("this assembler plans now, as none before it is fit to");
             tokio::select! {
