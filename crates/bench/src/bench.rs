@@ -2,6 +2,8 @@
 
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::sync::LazyLock;
+use std::time::Duration;
 use std::{env, path};
 
 use anyhow::{Context, Result, ensure};
@@ -9,8 +11,16 @@ use bytesize::ByteSize;
 use clap::ValueEnum;
 use clap::builder::PossibleValue;
 
+use crate::faults::{FAULTS, NotPermitted, SOAK};
 use crate::scenario::{Load, SCENARIOS, Scenario, Setup};
 use crate::{interrupt, report, trial};
+
+/// Stands for all of [`FAULTS`].
+const ALL_FAULTS: Scenario = Scenario {
+    name: "faults",
+    about: "All of the following, in a sale of 15 s each",
+    adjust: |_| {},
+};
 
 /// Run a real cluster on generated traffic, check every answer, and print the wait and the cost
 #[derive(clap::Args, Debug)]
@@ -21,6 +31,9 @@ pub struct Args {
     /// Length of the traffic
     #[arg(long, value_name = "N")]
     seconds: Option<u64>,
+    /// Length of a fault, which the traffic is made to outlast [default: 8]
+    #[arg(long, value_name = "N")]
+    fault_seconds: Option<u64>,
     /// Number of spans, in place of --seconds
     #[arg(long, conflicts_with = "seconds", value_name = "N")]
     spans: Option<u64>,
@@ -67,10 +80,18 @@ pub fn run(args: Args) -> Result<()> {
 
     let mut out = io::stdout();
     let mut results = Vec::new();
-    for scenario in &args.scenarios {
+    let scenarios = args.scenarios.iter().flat_map(|scenario| {
+        if scenario.name == ALL_FAULTS.name { FAULTS } else { std::slice::from_ref(scenario) }
+    });
+    for scenario in scenarios {
         let setup = args.set_up(scenario, program.clone(), seed);
-        let figures = interrupt::guard(|| trial::run(&setup))
-            .with_context(|| format!("{} with seed {seed}", scenario.name))?;
+        let figures = match interrupt::guard(|| trial::run(&setup)) {
+            Err(error) if error.is::<NotPermitted>() => {
+                writeln!(out, "{}", report::skipped(scenario.name, &error, args.json))?;
+                continue;
+            }
+            ran => ran.with_context(|| format!("{} with seed {seed}", scenario.name))?,
+        };
         if args.json {
             writeln!(out, "{}", report::as_json(&figures))?;
         } else {
@@ -89,6 +110,7 @@ pub fn run(args: Args) -> Result<()> {
 impl Args {
     fn set_up(&self, scenario: &Scenario, program: PathBuf, seed: u64) -> Setup {
         let mut setup = Setup::sale(scenario.name, program, seed);
+        setup.fault.length = self.fault_seconds.map_or(setup.fault.length, Duration::from_secs);
         (scenario.adjust)(&mut setup);
 
         let traffic = &mut setup.traffic;
@@ -111,7 +133,9 @@ impl Args {
 
 impl ValueEnum for Scenario {
     fn value_variants<'a>() -> &'a [Self] {
-        SCENARIOS
+        static ALL: LazyLock<Vec<Scenario>> =
+            LazyLock::new(|| [SCENARIOS, &[SOAK, ALL_FAULTS], FAULTS].concat());
+        &ALL
     }
 
     fn to_possible_value(&self) -> Option<PossibleValue> {

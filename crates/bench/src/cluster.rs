@@ -1,76 +1,152 @@
-//! A running `etg up`.
+//! A running cluster: an `etg up`, nodes that were started by hand, or both.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
-use std::time::Instant;
+use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Deserialize;
 
+use crate::lan::Lan;
 use crate::meter::{self, Meter, Samples};
 use crate::network::Network;
-use crate::process::Process;
+use crate::process::{Exit, Process};
 use crate::scenario::{Load, Setup};
 use crate::scratch::Scratch;
 
+pub const COLLECTOR: &str = "collector";
+pub const ASSEMBLER: &str = "assembler";
+/// The role under which `etg up` itself is listed.
+pub const SUPERVISOR: &str = "supervisor";
+
 /// One entry of `nodes.json`.
-#[derive(Clone, Debug, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Node {
     pub role: String,
     pub id: u32,
     pub pid: u32,
+    pub argv: Vec<String>,
 }
 
-/// The nodes of the cluster that runs in `run_dir`, once they all listen.
-pub fn read_nodes(run_dir: &Path) -> Option<Vec<Node>> {
-    serde_json::from_slice(&fs::read(run_dir.join("nodes.json")).ok()?).ok()
+/// The processes of a cluster: those in `nodes.json`, and those that were started from here.
+#[derive(Clone)]
+pub struct Roster {
+    run_dir: PathBuf,
+    own: Arc<Mutex<Vec<Node>>>,
+}
+
+impl Roster {
+    fn supervised(&self) -> Option<Vec<Node>> {
+        serde_json::from_slice(&fs::read(self.run_dir.join("nodes.json")).ok()?).ok()
+    }
+
+    /// The dead too. A node that was run again by hand comes after its old self.
+    pub fn all(&self) -> Vec<Node> {
+        [self.supervised().unwrap_or_default(), self.own.lock().unwrap().clone()].concat()
+    }
 }
 
 /// A cluster and its instruments. Dropping it stops them.
 pub struct Cluster {
-    pub supervisor: Process,
+    processes: Vec<Process>,
+    pub roster: Roster,
     pub meter: Meter,
     pub network: Network,
+    /// Only where the nodes have addresses of their own.
+    pub lan: Option<Lan>,
     pub started: Instant,
     loopback_bytes_at_start: Option<u64>,
-    run_dir: PathBuf,
+    log: Option<PathBuf>,
 }
 
 impl Cluster {
     pub fn start(setup: &Setup, scratch: &Scratch) -> Result<Self> {
         let network = Network::isolate();
-        let mut up = network.command(&setup.program);
+        let roster = Roster { run_dir: scratch.run_dir(), own: Arc::default() };
+        let mut cluster = Self {
+            processes: Vec::new(),
+            meter: Meter::start(roster.clone()),
+            roster,
+            lan: None,
+            started: Instant::now(),
+            loopback_bytes_at_start: network.loopback_bytes(),
+            network,
+            log: (!setup.show_log).then(|| scratch.log()),
+        };
+        if setup.fault.needs_lan {
+            cluster.lan = Some(Lan::start_nodes(&mut cluster, setup, scratch)?);
+        } else {
+            cluster.up(setup, scratch, setup.collectors)?;
+        }
+        Ok(cluster)
+    }
+
+    /// Runs `etg up`.
+    pub fn up(&mut self, setup: &Setup, scratch: &Scratch, collectors: u32) -> Result<()> {
+        let mut up = self.network.command(&setup.program);
         up.arg("up").arg("--streams").arg(scratch.streams()).arg("--store").arg(scratch.store());
         up.arg("--run-dir").arg(scratch.run_dir());
-        up.args(["--collectors", &setup.collectors.to_string()]);
+        up.args(["--collectors", &collectors.to_string()]);
         up.args(["--memory", &setup.memory_bytes.to_string()]);
         up.args(["--reach", &setup.traffic.reach.to_string()]);
         up.args((setup.load != Load::Backlog).then_some("--follow")).args(&setup.up_args);
-        up.stdin(Stdio::null()).stdout(Stdio::null());
-        if !setup.show_log {
-            up.stderr(File::create(scratch.log())?);
-        }
-
-        let (loopback_bytes_at_start, started) = (network.loopback_bytes(), Instant::now());
-        let supervisor = Process::spawn("etg up", &mut up)?;
-        let run_dir = scratch.run_dir();
-        let meter = Meter::start(supervisor.pid(), run_dir.clone());
-        Ok(Self { supervisor, meter, network, started, loopback_bytes_at_start, run_dir })
+        self.spawn(SUPERVISOR, 0, up)
     }
 
-    /// The nodes as they are now, once they all listen.
-    pub fn nodes(&self) -> Option<Vec<Node>> {
-        read_nodes(&self.run_dir)
+    /// Brings a dead node back, as an operator would.
+    pub fn run_by_hand(&mut self, node: &Node) -> Result<()> {
+        let (program, arguments) = node.argv.split_first().context("the node has no argv")?;
+        let mut command = self.network.command(Path::new(program));
+        command.args(arguments);
+        self.spawn(&node.role, node.id, command)
+    }
+
+    /// Starts a process that is measured, and must end by itself when the work is done.
+    pub fn spawn(&mut self, role: &str, id: u32, mut command: Command) -> Result<()> {
+        command.stdin(Stdio::null()).stdout(Stdio::null());
+        if let Some(log) = &self.log {
+            command.stderr(File::options().create(true).append(true).open(log)?);
+        }
+        let name = if role == SUPERVISOR { "etg up" } else { "a node" };
+        let process = Process::spawn(name, &mut command)?;
+        let node = Node { role: role.into(), id, pid: process.pid(), argv: Vec::new() };
+        self.roster.own.lock().unwrap().push(node);
+        self.processes.push(process);
+        Ok(())
+    }
+
+    /// Lets go of processes that were killed on purpose.
+    pub fn forget_processes(&mut self) {
+        self.processes.clear();
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.lan.is_some() || self.roster.supervised().is_some()
+    }
+
+    /// Fails if a process that was started from here has.
+    pub fn poll(&mut self) -> Result<()> {
+        self.processes.iter_mut().try_for_each(|process| process.poll().map(drop))
+    }
+
+    /// Waits for all processes to succeed. Returns the last exit, with the CPU time of all.
+    pub fn wait(&mut self, patience: Duration) -> Result<Exit> {
+        let exits = self.processes.iter_mut().map(|process| process.wait(patience));
+        let exits = exits.collect::<Result<Vec<_>>>()?;
+        let last = exits.iter().max_by_key(|exit| exit.at).context("nothing is running")?;
+        Ok(Exit { cpu: exits.iter().map(|exit| exit.cpu).sum(), ..*last })
     }
 
     /// What the living nodes have used so far.
     pub fn sample(&self) -> Samples {
-        meter::sample(self.supervisor.pid(), &self.run_dir)
+        meter::sample(&self.roster)
     }
 
     /// The bytes that nodes have sent each other so far.
     pub fn network_bytes(&self) -> Option<u64> {
-        Some(self.network.loopback_bytes()? - self.loopback_bytes_at_start?)
+        let at_start = self.loopback_bytes_at_start.filter(|_| self.lan.is_none())?;
+        Some(self.network.loopback_bytes()? - at_start)
     }
 }

@@ -51,6 +51,15 @@ pub struct Figures {
     /// If not, `network_bytes` holds the loopback traffic of the whole machine.
     pub own_network: bool,
     pub store: Folder,
+    pub checks: Vec<Check>,
+}
+
+/// Something that one scenario checks, beyond what all do.
+#[derive(Debug, Serialize)]
+pub struct Check {
+    pub name: &'static str,
+    pub holds: bool,
+    pub text: String,
 }
 
 /// The waits of all traces.
@@ -120,7 +129,16 @@ impl Figures {
         }
         let over_budget = self.roles.iter().filter(|role| role.peak_bytes > role.budget_bytes);
         failures.extend(over_budget.map(|role| format!("{} over budget", role.name)));
+        let broken = self.checks.iter().filter(|check| !check.holds);
+        failures.extend(broken.map(|check| format!("{} check", check.name)));
         failures
+    }
+
+    /// Checks that collectors read no more than `times_max` times the streams.
+    pub fn check_reads(&mut self, times_max: f64) {
+        let times = self.collectors_read_bytes().unwrap_or(0) as f64 / self.stream_bytes as f64;
+        let text = format!("{times:.2} times the streams, of at most {times_max}");
+        self.checks.push(Check { name: "rereading", holds: times <= times_max, text });
     }
 
     pub fn feed_was_late(&self) -> bool {
@@ -219,7 +237,7 @@ mod tests {
         setup.up_args = vec!["--assembler-memory=1GB".into()];
         let samples = [("collector", 1), ("collector", 2), ("assembler", 3)].map(|(role, pid)| {
             let usage = Usage { cpu: Duration::ZERO, peak_bytes: 600_000_000, read_bytes: 0 };
-            (Node { role: role.into(), id: 0, pid }, usage)
+            (Node { role: role.into(), id: 0, pid, argv: Vec::new() }, usage)
         });
         let figures = Figures {
             wait: Waits::of(vec![Duration::from_secs(11)]),

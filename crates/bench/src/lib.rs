@@ -6,6 +6,7 @@
 //!   cluster runs.
 //! - `trial` runs one: it starts the `cluster` in a `network` of its own, a `meter` of its nodes and
 //!   a `follower` of its output, plays the script, and checks the answer against the reference.
+//! - `faults` holds the scenarios in which something fails, and `lan` the network for cuts.
 //! - `figures` is what comes out, and `report` prints it.
 //! - [`mod@bench`] and [`demo`] are the two commands. The demonstration is a trial with a script that
 //!   shows traces.
@@ -18,9 +19,11 @@
 pub mod bench;
 mod cluster;
 pub mod demo;
+mod faults;
 mod figures;
 mod follower;
 mod interrupt;
+mod lan;
 mod meter;
 mod network;
 mod process;

@@ -4,15 +4,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use crate::cluster::{Node, read_nodes};
+use crate::cluster::{Node, Roster};
 
-/// The role under which `etg up` itself is listed.
-pub const SUPERVISOR: &str = "supervisor";
 const PAUSE_AT_FIRST: Duration = Duration::from_millis(10);
 
 /// What one process has used since it started.
@@ -33,12 +30,12 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn start(supervisor_pid: u32, run_dir: PathBuf) -> Self {
+    pub fn start(roster: Roster) -> Self {
         let (pauses, new_pauses) = mpsc::channel();
         let thread = thread::spawn(move || {
             let (mut samples, mut pause) = (Samples::new(), PAUSE_AT_FIRST);
             loop {
-                samples.extend(sample(supervisor_pid, &run_dir));
+                samples.extend(sample(&roster));
                 match new_pauses.recv_timeout(pause) {
                     Ok(new_pause) => pause = new_pause,
                     Err(RecvTimeoutError::Timeout) => {}
@@ -70,10 +67,8 @@ impl Meter {
 }
 
 /// The usage of the supervisor and of all its nodes that are alive.
-pub fn sample(supervisor_pid: u32, run_dir: &Path) -> Samples {
-    let mut nodes = read_nodes(run_dir).unwrap_or_default();
-    nodes.push(Node { role: SUPERVISOR.into(), id: 0, pid: supervisor_pid });
-    nodes.into_iter().filter_map(|node| usage(node.pid).map(|usage| (node, usage))).collect()
+pub fn sample(roster: &Roster) -> Samples {
+    roster.all().into_iter().filter_map(|node| usage(node.pid).map(|usage| (node, usage))).collect()
 }
 
 #[cfg(target_os = "linux")]

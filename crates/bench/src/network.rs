@@ -24,13 +24,21 @@ pub enum Network {
 impl Network {
     /// A namespace if that is permitted, and the machine's network otherwise.
     pub fn isolate() -> Self {
-        WAYS.into_iter().find_map(|(make, enter)| Self::own(make, enter)).unwrap_or(Self::Shared)
+        WAYS.into_iter()
+            .find_map(|(make, enter)| Self::Shared.own(make, enter))
+            .unwrap_or(Self::Shared)
     }
 
-    fn own(make_flags: &[&str], enter_flags: &'static [&'static str]) -> Option<Self> {
+    /// A second namespace, in which the same user is root. There is none beside the machine's.
+    pub fn another(&self) -> Option<Self> {
+        let Self::Own { enter_flags, .. } = self else { return None };
+        self.own(&["--net"], enter_flags)
+    }
+
+    fn own(&self, make_flags: &[&str], enter_flags: &'static [&'static str]) -> Option<Self> {
         // `cat` ends with its input, and so with this process, however that ends.
         let script = "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up && echo && exec cat";
-        let mut unshare = Command::new("unshare");
+        let mut unshare = self.command(Path::new("unshare"));
         unshare.args(make_flags).args(["sh", "-c", script]);
         unshare.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
         let mut holder = Process::spawn("unshare", &mut unshare).ok()?;
@@ -53,12 +61,17 @@ impl Network {
         nsenter
     }
 
-    /// The bytes that have crossed the loopback interface, headers included.
-    pub fn loopback_bytes(&self) -> Option<u64> {
-        let pid = match self {
+    /// A process that is in this network.
+    pub fn pid(&self) -> u32 {
+        match self {
             Self::Own { holder, .. } => holder.pid(),
             Self::Shared => std::process::id(),
-        };
+        }
+    }
+
+    /// The bytes that have crossed the loopback interface, headers included.
+    pub fn loopback_bytes(&self) -> Option<u64> {
+        let pid = self.pid();
         let table = fs::read_to_string(format!("/proc/{pid}/net/dev")).ok()?;
         crate::meter::number_after(&table, "lo:")
     }

@@ -16,6 +16,8 @@ pub fn in_full(figures: &Figures) -> String {
         rows.extend(byte_rows(figures));
     }
 
+    rows.extend(figures.checks.iter().map(|check| (check.name, check.text.clone())));
+
     let mut text = format!(
         "{scenario}: {streams} streams, {collectors} collectors, seed {seed}, files in {}\n",
         figures.scratch.display()
@@ -157,6 +159,14 @@ pub fn as_json(figures: &Figures) -> Value {
     object["cpu_s_per_million_spans"] = json!(figures.per_million_spans(figures.cpu_s));
     object["floors"] = json!((figures.spans > 0).then(|| figures.floors()));
     object
+}
+
+/// Says that a scenario cannot run on this machine.
+pub fn skipped(scenario: &str, reason: &anyhow::Error, as_json: bool) -> String {
+    if as_json {
+        return json!({ "scenario": scenario, "skipped": reason.to_string() }).to_string();
+    }
+    format!("{scenario}: SKIPPED, as {reason}\n")
 }
 
 fn ratio(part: u64, whole: u64) -> f64 {

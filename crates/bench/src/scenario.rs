@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use etg_traffic::{Burst, Ids, Settings};
 
+use crate::faults::Fault;
 use crate::trial::Running;
 
 /// The memory budget of a node that is given none.
@@ -105,6 +106,7 @@ pub struct Setup {
     pub traffic: Settings,
     /// Acts while the cluster runs. When it returns, the trial waits for the end by itself.
     pub script: fn(&mut Running) -> Result<()>,
+    pub fault: Fault,
     pub wait_limit: Duration,
     pub program: PathBuf,
     pub collectors: u32,
@@ -124,6 +126,7 @@ impl Setup {
             seconds: 60,
             traffic: Settings { seed, ..Settings::default() },
             script: |_| Ok(()),
+            fault: Fault::default(),
             wait_limit: Duration::from_secs(10),
             program,
             collectors: 64,

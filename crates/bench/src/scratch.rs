@@ -1,6 +1,7 @@
 //! The folder that a trial lives in.
 
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
@@ -8,12 +9,16 @@ use indicatif::DecimalBytes;
 use nix::sys::statvfs::statvfs;
 use tempfile::TempDir;
 
+use crate::faults::NotPermitted;
 use crate::meter::number_after;
 
 const MEMORY_DIR: &str = "/dev/shm";
 
 /// Streams, store and run folder. Dropping it deletes them.
-pub struct Scratch(TempDir);
+pub struct Scratch {
+    dir: TempDir,
+    has_volume: bool,
+}
 
 impl Scratch {
     /// Makes a folder under `parent`. The default is in memory if there is room, as few disks take
@@ -34,11 +39,22 @@ impl Scratch {
             parent.display(),
             DecimalBytes(free_bytes),
         );
-        Ok(Self(TempDir::with_prefix_in("etg-", &parent).with_context(context)?))
+        let dir = TempDir::with_prefix_in("etg-", &parent).with_context(context)?;
+        Ok(Self { dir, has_volume: false })
+    }
+
+    /// Gives the store a file system of its own.
+    pub fn mount_store(&mut self, bytes: u64) -> Result<()> {
+        fs::create_dir(self.store())?;
+        let mut mount = Command::new("mount");
+        mount.args(["-t", "tmpfs", "-o", &format!("size={bytes}"), "etg-store"]).arg(self.store());
+        self.has_volume = mount.stderr(Stdio::null()).status().is_ok_and(|status| status.success());
+        ensure!(self.has_volume, NotPermitted("it needs the right to mount a tmpfs".into()));
+        Ok(())
     }
 
     pub fn path(&self) -> &Path {
-        self.0.path()
+        self.dir.path()
     }
 
     pub fn streams(&self) -> PathBuf {
@@ -55,6 +71,15 @@ impl Scratch {
 
     pub fn log(&self) -> PathBuf {
         self.path().join("cluster.log")
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        if self.has_volume {
+            // If this fails, it says so itself.
+            let _ = Command::new("umount").arg("--lazy").arg(self.store()).status();
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! One run of one scenario, from an empty folder to its figures.
 
+use std::ops::Range;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -10,6 +11,7 @@ use etg_traffic::{Feed, Streams, Timeline};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::cluster::Cluster;
+use crate::faults::{Findings, NotPermitted};
 use crate::figures::{Figures, Folder, Role, Waits};
 use crate::follower::{Followed, Follower, check_store};
 use crate::interrupt;
@@ -33,6 +35,7 @@ pub struct Running<'a> {
     follower: Follower,
     /// When the first span was there for a cluster to read.
     pub began: Instant,
+    pub findings: Findings,
 }
 
 /// Runs `setup` and checks the answer. A wrong answer is among the figures; an error means that
@@ -40,16 +43,25 @@ pub struct Running<'a> {
 pub fn run(setup: &Setup) -> Result<Figures> {
     setup.traffic.validate()?;
     let rules = Rules::parse(&setup.up_values("--error-rule"))?;
-    let scratch = Scratch::create(setup.scratch_parent.as_deref(), setup.scratch_bytes())?;
+    let mut scratch = Scratch::create(setup.scratch_parent.as_deref(), setup.scratch_bytes())?;
+    if setup.fault.needs_volume {
+        scratch.mount_store(setup.scratch_bytes() - setup.traffic.bytes_estimate())?;
+    }
     let progress = ProgressBar::new(setup.traffic.spans).with_finish(ProgressFinish::AndClear);
     progress.set_prefix(setup.name);
     progress.enable_steady_tick(Duration::from_millis(200));
 
     let ran = Running::start(setup, &scratch, &progress).and_then(|mut running| {
         (setup.script)(&mut running)?;
-        running.finish()
+        let findings = std::mem::take(&mut running.findings);
+        Ok((running.finish()?, findings))
     });
-    let (mut figures, followed, timeline) = ran.map_err(|error| with_log(error, &scratch))?;
+    let ((mut figures, followed, timeline), Findings { checks, outage }) =
+        ran.map_err(|error| with_log(error, &scratch))?;
+    figures.checks = checks;
+    if let Some(times_max) = setup.fault.reads_max {
+        figures.check_reads(times_max);
+    }
 
     show_step(&progress, "timing `wc -l` on the same files");
     figures.floor_cpu_s = floor(&scratch)?.as_secs_f64();
@@ -58,7 +70,7 @@ pub fn run(setup: &Setup) -> Result<Figures> {
     interrupt::check()?;
     let (report, digest) = check_store(&setup.program, &scratch.store(), &expected)?;
     figures.add_answer(&expected, &report, digest == followed.digest);
-    figures.wait = timeline.and_then(|timeline| waits(&followed, &expected, &timeline));
+    figures.wait = timeline.and_then(|timeline| waits(&followed, &expected, &timeline, outage));
     show_step(&progress, "cleaning up");
     drop(scratch);
     Ok(figures)
@@ -82,7 +94,16 @@ impl<'a> Running<'a> {
         let cluster = Cluster::start(setup, scratch)?;
         let follower = Follower::start(&setup.program, &scratch.store())?;
         let began = cluster.started;
-        let mut running = Self { setup, scratch, progress, feed: None, cluster, follower, began };
+        let mut running = Self {
+            setup,
+            scratch,
+            progress,
+            feed: None,
+            cluster,
+            follower,
+            began,
+            findings: Findings::default(),
+        };
         if let Some(streams) = unwritten {
             running.start_feed(streams)?;
         }
@@ -90,7 +111,7 @@ impl<'a> Running<'a> {
     }
 
     fn start_feed(&mut self, streams: Streams) -> Result<()> {
-        while self.cluster.nodes().is_none() {
+        while !self.cluster.is_up() {
             ensure!(self.cluster.started.elapsed() < PATIENCE, "the nodes did not start");
             self.pass(POLL)?;
         }
@@ -110,7 +131,7 @@ impl<'a> Running<'a> {
         let start = Instant::now();
         loop {
             interrupt::check()?;
-            self.cluster.supervisor.poll()?;
+            self.cluster.poll()?;
             self.follower.process.poll()?;
             self.progress.set_position(self.feed.as_ref().map_or(0, Feed::spans_written));
             match time.checked_sub(start.elapsed()) {
@@ -147,7 +168,7 @@ impl<'a> Running<'a> {
         let timeline = self.feed.take().map(Feed::finish).transpose()?;
 
         show_step(self.progress, "waiting for the cluster to finish");
-        let exit = self.cluster.supervisor.wait(PATIENCE)?;
+        let exit = self.cluster.wait(PATIENCE)?;
         let (network_bytes, own_network) =
             (self.cluster.network_bytes(), self.cluster.network.is_own());
         let roles = Role::all(&self.cluster.meter.finish(), self.setup)?;
@@ -181,10 +202,17 @@ fn floor(scratch: &Scratch) -> Result<Duration> {
     Ok(Process::spawn("wc -l", &mut wc)?.wait(Duration::MAX)?.cpu)
 }
 
-fn waits(followed: &Followed, expected: &Expected, timeline: &Timeline) -> Option<Waits> {
+fn waits(
+    followed: &Followed,
+    expected: &Expected,
+    timeline: &Timeline,
+    outage: Option<Range<Instant>>,
+) -> Option<Waits> {
     let waits = followed.traces().filter_map(|(id, arrival)| {
         let passed = timeline.all_reached(expected.highest_position(id)?);
-        Some(arrival.saturating_duration_since(passed))
+        let spanned = outage.as_ref().filter(|outage| outage.start < arrival);
+        let due = spanned.map_or(passed, |outage| outage.end.max(passed));
+        Some(arrival.saturating_duration_since(due))
     });
     Waits::of(waits.collect())
 }
@@ -195,6 +223,7 @@ fn with_log(error: anyhow::Error, scratch: &Scratch) -> anyhow::Error {
     let lines: Vec<_> = log.lines().collect();
     match &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..] {
         [] => error,
+        _ if error.is::<NotPermitted>() => error,
         last => anyhow!("{error:#}. The cluster's log ends:\n{}", last.join("\n")),
     }
 }

@@ -1,0 +1,90 @@
+//! The benchmark's fault scenarios, small: real processes, signals and cuts, on light traffic.
+//!
+//! These assert answers, completion, memory and the log. What depends on the machine's speed is for
+//! `etg bench faults` to judge.
+
+use std::io::Write;
+use std::process::Command;
+use std::thread;
+
+use serde_json::Value;
+
+const SMALL: &str = "--json --seed 1 --streams 2 --collectors 6 --rate 20000 --reach 2000";
+const MATTERS_OF_SPEED: [&str; 3] = ["wait over", "share check", "rereading check"];
+
+/// They mostly sleep, so they run side by side.
+fn survive(scenarios: &[&str]) {
+    thread::scope(|scope| {
+        for scenario in scenarios {
+            scope.spawn(move || run(scenario));
+        }
+    });
+}
+
+fn run(scenario: &str) {
+    let mut bench = Command::new(env!("CARGO_BIN_EXE_etg"));
+    bench.args(["bench", scenario]).args(SMALL.split(' ')).args(["--", "--assemblers", "3"]);
+    let output = bench.output().unwrap();
+    let figures: Value = serde_json::from_slice(&output.stdout)
+        .unwrap_or_else(|_| panic!("{scenario}: {}", String::from_utf8_lossy(&output.stderr)));
+    if let Some(reason) = figures["skipped"].as_str() {
+        // Not `eprintln!`, which the harness would hide.
+        let notice = format!("SKIPPED {scenario}, as {reason}\n");
+        return std::io::stderr().write_all(notice.as_bytes()).unwrap();
+    }
+    assert!(figures["right"] == true && figures["traces"].as_u64() > Some(0), "{figures:#}");
+    for failure in figures["failures"].as_array().unwrap() {
+        let is_speed = |matter: &&str| failure.as_str().unwrap().starts_with(matter);
+        assert!(MATTERS_OF_SPEED.iter().any(is_speed), "{figures:#}");
+    }
+}
+
+#[test]
+fn a_collector_fails() {
+    survive(&["collector-killed", "collector-rerun", "collector-paused", "collector-slowed"]);
+}
+
+#[test]
+fn an_assembler_fails() {
+    survive(&["assembler-killed", "assembler-rerun", "assembler-paused", "assembler-slowed"]);
+}
+
+#[test]
+fn the_planner_fails() {
+    survive(&["planner-killed", "planner-rerun", "planner-paused", "planner-slowed"]);
+}
+
+#[test]
+fn a_collector_is_cut_off() {
+    survive(&["collector-cut", "collector-deaf", "collector-mute", "collector-half-cut"]);
+}
+
+#[test]
+fn an_assembler_is_cut_off() {
+    survive(&["assembler-cut", "assembler-half-cut", "assembler-blind"]);
+}
+
+#[test]
+fn the_planner_is_cut_off() {
+    survive(&["planner-cut", "planner-deaf", "planner-mute", "planner-half-cut", "planner-blind"]);
+}
+
+#[test]
+fn a_collector_fails_in_a_burst() {
+    survive(&["burst-killed", "burst-paused"]);
+}
+
+#[test]
+fn many_nodes_fail() {
+    survive(&["stream-killed", "stream-paused", "half-killed", "half-paused", "all-paused"]);
+}
+
+#[test]
+fn all_nodes_are_restarted() {
+    survive(&["all-killed", "rolling-restart"]);
+}
+
+#[test]
+fn streams_and_store_fail() {
+    survive(&["stream-stalled", "stream-away", "store-away", "store-full", "store-slow"]);
+}
