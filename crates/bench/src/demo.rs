@@ -12,6 +12,7 @@ use etg_traffic::{Burst, Settings};
 use indicatif::{DecimalBytes, HumanCount};
 
 use crate::figures::Figures;
+use crate::process::Process;
 use crate::scenario::Setup;
 use crate::trial::{self, Running};
 use crate::{follower, interrupt};
@@ -58,9 +59,9 @@ pub fn run(args: Args) -> Result<()> {
     let mut out = io::stdout();
     writeln!(
         out,
-        "{}\n400 services write {} spans a second to {} streams, and 1 trace in 200 fails.\n\
-         {} collectors, each a process of its own, find those traces and output them whole.\n\
-         A few are shown here as they come. It takes {} s; Ctrl-C stops it and cleans up.\n",
+        "{}\n400 services write {} spans a second to {} streams. 1 trace in 200 fails.\n\
+         {} collector processes find those traces, and the cluster outputs them whole.\n\
+         A few are shown as they come. This takes {} s; Ctrl-C stops it and cleans up.\n",
         style("A ticket sale opens.").bold(),
         HumanCount(RATE),
         setup.traffic.streams,
@@ -76,7 +77,10 @@ pub fn run(args: Args) -> Result<()> {
 fn show_traces(running: &mut Running) -> Result<()> {
     let (setup, progress) = (running.setup, running.progress);
     let say = |text: String| progress.suspend(|| writeln!(io::stdout(), "{text}"));
-    let mut cat = follower::cat(&setup.program, &running.scratch.store(), &["--follow"])?;
+    let mut command = follower::cat(&setup.program, &running.scratch.store(), &["--follow"]);
+    // It writes to our pipe, and cannot see the terminal behind it.
+    command.envs(console::colors_enabled().then_some(("CLICOLOR_FORCE", "1")));
+    let mut cat = Process::spawn("etg cat", &mut command)?;
     let traces = read_traces(cat.take_stdout());
 
     let burst = setup.traffic.burst.expect("the demonstration has an incident");

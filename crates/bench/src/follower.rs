@@ -20,11 +20,16 @@ const READ_BYTES: usize = 1 << 20;
 /// For `etg cat` to end once the store is complete.
 const PATIENCE: Duration = Duration::from_secs(300);
 
-/// Starts `etg cat` with `flags`, with its output piped.
-pub fn cat(program: &Path, store: &Path, flags: &[&str]) -> Result<Process> {
+/// The command `etg cat` with `flags`, with its output piped.
+pub fn cat(program: &Path, store: &Path, flags: &[&str]) -> Command {
     let mut cat = Command::new(program);
-    cat.arg("cat").arg("--store").arg(store).args(flags);
-    Process::spawn("etg cat", cat.stdin(Stdio::null()).stdout(Stdio::piped()))
+    cat.arg("cat")
+        .arg("--store")
+        .arg(store)
+        .args(flags)
+        .stdin(Stdio::null())
+        .stdout(Stdio::piped());
+    cat
 }
 
 /// A running `etg cat --follow`.
@@ -45,7 +50,8 @@ pub struct Followed {
 
 impl Follower {
     pub fn start(program: &Path, store: &Path) -> Result<Self> {
-        let mut process = cat(program, store, &["--format", "lines", "--follow"])?;
+        let mut command = cat(program, store, &["--format", "lines", "--follow"]);
+        let mut process = Process::spawn("etg cat", &mut command)?;
         let output = process.take_stdout();
         // A wider pipe saves context switches, but the usual one works too.
         #[cfg(target_os = "linux")]
@@ -88,7 +94,7 @@ impl Followed {
 
 /// Holds the whole store against `expected`. Returns the verdict and the digest of the output.
 pub fn check_store(program: &Path, store: &Path, expected: &Expected) -> Result<(Report, u128)> {
-    let mut process = cat(program, store, &["--format", "lines"])?;
+    let mut process = Process::spawn("etg cat", &mut cat(program, store, &["--format", "lines"]))?;
     let mut output = Digesting::buffered(process.take_stdout());
     let report = expected.check(&mut output)?;
     process.wait(PATIENCE)?;

@@ -67,7 +67,7 @@ fn cpu_rows(figures: &Figures) -> Vec<(&'static str, String)> {
         rows.push(cost(role.cpu_s, &format!("  {} x {}", role.nodes, role.name)));
         unsampled_s -= role.cpu_s;
     }
-    rows.push(cost(unsampled_s.max(0.0), "  after their last samples"));
+    rows.push(cost(unsampled_s.max(0.0), "  their exits, after the last sample"));
     rows.push(cost(figures.cat_cpu_s, "`etg cat`, not counted above"));
     if figures.spans > 0 {
         let floors = figures.floors();
