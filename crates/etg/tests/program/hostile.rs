@@ -1,0 +1,186 @@
+//! Garbage and oversized messages on the nodes' ports harm nothing.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, poll_fn};
+use h2::client::SendRequest;
+use h2::{RecvStream, SendStream};
+use tokio::time::timeout;
+
+use crate::harness::{SMALL_BUDGET_BYTES, Traffic, World, noise};
+
+/// How long an attacker waits for a node that neither reads on nor hangs up, as is its right.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Runs `attack` on every node's address at once. What it returns is kept until the work is done.
+fn survives<Kept: Send>(attack: impl Fn(&str) -> Kept + Sync) {
+    let world = World::new(2);
+    Traffic::SMALL.append(&world, 0..20_000);
+    let mut up = world
+        .up_live("--collectors 2 --reach 100 --memory 64MiB --assembler-memory 64MiB --no-restart");
+    world.await_traces(&mut up, 1);
+
+    let nodes = world.nodes();
+    let _kept: Vec<Kept> = std::thread::scope(|scope| {
+        let attackers: Vec<_> =
+            nodes.iter().map(|node| scope.spawn(|| attack(&node.addr))).collect();
+        Traffic::SMALL.append(&world, 20_000..60_000);
+        attackers.into_iter().map(|attacker| attacker.join().unwrap()).collect()
+    });
+    Traffic::SMALL.append(&world, 60_000..100_000);
+    world.pad_streams(100);
+    assert!(nodes.iter().all(|node| node.is_alive()), "a node died");
+    world.await_all_traces(&mut up);
+    for node in &nodes {
+        let peak_bytes = node.peak_memory_bytes().expect("a node died");
+        assert!(
+            peak_bytes <= SMALL_BUDGET_BYTES,
+            "{} {} took {peak_bytes} bytes",
+            node.role,
+            node.id
+        );
+    }
+    world.finish(&mut up);
+}
+
+fn garbage(seed: u64, length_bytes: u64) -> Vec<u8> {
+    (0..length_bytes).map(|index| noise(index, seed) as u8).collect()
+}
+
+fn send_raw(addr: &str, bytes: &[u8]) -> TcpStream {
+    let mut socket = TcpStream::connect(addr).unwrap();
+    socket.set_write_timeout(Some(PATIENCE)).unwrap();
+    // The node may well hang up before we are through.
+    let _ = socket.write_all(bytes);
+    socket
+}
+
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(future)
+}
+
+async fn connect(addr: &str) -> Option<SendRequest<Bytes>> {
+    let socket = tokio::net::TcpStream::connect(addr).await.ok()?;
+    socket.set_nodelay(true).ok()?;
+    let (client, connection) = h2::client::handshake(socket).await.ok()?;
+    tokio::spawn(connection);
+    Some(client)
+}
+
+/// Sends as fast as the node's flow control allows.
+async fn send(stream: &mut SendStream<Bytes>, mut bytes: Bytes) -> Option<()> {
+    while !bytes.is_empty() {
+        stream.reserve_capacity(bytes.len());
+        let granted_bytes = poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
+        stream.send_data(bytes.split_to(granted_bytes.min(bytes.len())), false).ok()?;
+    }
+    Some(())
+}
+
+/// One gRPC call whose message claims a length. If `body` falls short of it, the call stays open.
+async fn call(
+    client: SendRequest<Bytes>,
+    claimed_bytes: u32,
+    body: Bytes,
+) -> Option<http::Response<RecvStream>> {
+    let request = http::Request::post("http://node/etg.v1.Node/Call")
+        .header("content-type", "application/grpc");
+    let request = request.header("te", "trailers").body(()).unwrap();
+    let (response, mut stream) = client.ready().await.ok()?.send_request(request, false).ok()?;
+    let is_whole = body.len() >= claimed_bytes as usize;
+    send(&mut stream, [&[0], &claimed_bytes.to_be_bytes()[..]].concat().into()).await?;
+    send(&mut stream, body).await?;
+    if is_whole {
+        stream.send_data(Bytes::new(), true).ok()?;
+    }
+    response.await.ok()
+}
+
+#[test]
+fn raw_garbage() {
+    survives(|addr| {
+        let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+        for seed in 0..50 {
+            let bytes = garbage(seed, 1 << (seed % 21));
+            send_raw(addr, &bytes);
+            send_raw(addr, &[preface, &bytes[..]].concat());
+        }
+        send_raw(addr, b"GET / HTTP/1.1\r\nHost: node\r\n\r\n");
+        send_raw(addr, &vec![0; 100 << 20]);
+    });
+}
+
+#[test]
+fn connections_that_say_little_and_stay() {
+    survives(|addr| {
+        (0..100)
+            .map(|n| send_raw(addr, &b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..n % 25]))
+            .collect::<Vec<_>>()
+    });
+}
+
+#[test]
+fn well_framed_garbage() {
+    survives(|addr| {
+        block_on(async {
+            let client = connect(addr).await.unwrap();
+            let calls = (0..4000).map(|seed| {
+                // Mostly small numbers and huge ones, which have the best chance to decode as a request.
+                let likely = |byte: u8| {
+                    [0, 0, 0, 1, 1, 2, 0xff, 0xff, byte / 32, byte][usize::from(byte) % 10]
+                };
+                let body: Bytes = garbage(seed, seed % 64).into_iter().map(likely).collect();
+                timeout(PATIENCE, call(client.clone(), body.len() as u32, body))
+            });
+            let mut answered = 0;
+            let mut calls = calls.peekable();
+            while calls.peek().is_some() {
+                answered +=
+                    join_all(calls.by_ref().take(50)).await.into_iter().flatten().flatten().count();
+            }
+            assert!(answered > 0, "the attack never reached the node");
+        });
+    });
+}
+
+#[test]
+fn oversized_messages() {
+    let body = Bytes::from(vec![1; 200 << 20]);
+    survives(|addr| {
+        block_on(async {
+            for claimed_bytes in [u32::MAX, 200 << 20, 60 << 20, 30 << 20, 15 << 20, 3 << 20] {
+                let body = body.slice(..body.len().min(claimed_bytes as usize));
+                let _ = timeout(PATIENCE, async {
+                    call(connect(addr).await?, claimed_bytes, body).await
+                })
+                .await;
+            }
+        });
+    });
+}
+
+#[test]
+fn many_large_messages_that_never_finish() {
+    let body = Bytes::from(vec![1; 4 << 20]);
+    survives(|addr| {
+        block_on(async {
+            for claimed_bytes in [250_000, 1_000_000, 4_000_000] {
+                let connection = async || {
+                    let client = connect(addr).await?;
+                    let unfinished = || {
+                        call(
+                            client.clone(),
+                            claimed_bytes,
+                            body.slice(..claimed_bytes as usize - 1),
+                        )
+                    };
+                    Some(join_all((0..16).map(|_| unfinished())).await)
+                };
+                let _ = timeout(PATIENCE, join_all((0..32).map(|_| connection()))).await;
+            }
+        });
+    });
+}

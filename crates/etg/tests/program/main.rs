@@ -1,0 +1,20 @@
+//! The real program, with real processes, seen from the outside.
+//!
+//! Each test makes a [`harness::World`] (folders for streams, a store and a run), starts `etg` in it,
+//! and holds the output against bytes written out by hand or against the naive reference. Tests wait
+//! for conditions under a generous deadline and assert no speeds. They read `/proc`, so they need Linux.
+
+#![cfg(target_os = "linux")]
+
+mod harness;
+
+mod hostile;
+mod lines;
+mod live;
+mod memory;
+mod nodes;
+mod refusals;
+mod resume;
+mod storage;
+mod verify;
+mod windows;

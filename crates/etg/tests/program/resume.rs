@@ -1,0 +1,129 @@
+//! Running again on a store that holds work already.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::harness::{Traffic, World, linger, span};
+
+#[test]
+fn killing_everything_again_and_again_costs_no_answer() {
+    let (world, traffic) = (World::new(4), Traffic { failing_one_in: 3, ..Traffic::SMALL });
+    let mut earlier = Vec::new();
+    for (round, collectors) in (0..).zip([8, 1, 5, 16, 3, 4]) {
+        traffic.append(&world, round * 100_000..(round + 1) * 100_000);
+        let parts = world.stored("part").len();
+        let mut up = world.up_live(&format!(
+            "--reach 100 --collectors {collectors} --assemblers {}",
+            1 + round % 3
+        ));
+        up.runs_until("one more part", || world.stored("part").len() > parts);
+        world.kill_everything();
+
+        let later = world.cat();
+        assert!(later.starts_with(&earlier), "an earlier read is a prefix of a later one");
+        earlier = later;
+    }
+    fs::remove_dir_all(world.path("run")).unwrap();
+    assert!(world.run("--reach 100 --collectors 7 --memory 64MiB").starts_with(&earlier));
+}
+
+#[test]
+fn a_rerun_does_not_read_from_line_0() {
+    let world = World::new(2);
+    Traffic::SMALL.append(&world, 0..1_000_000);
+    world.pad_streams(100);
+    world.await_all_traces(&mut world.up_live("--reach 100 --collectors 4"));
+    world.kill_everything();
+
+    Traffic::SMALL.append(&world, 1_000_200..1_010_000);
+    world.pad_streams(100);
+    let mut up = world.up_live("--reach 100 --collectors 3");
+    world.await_all_traces(&mut up);
+    let read_bytes: u64 = world.collectors().iter().map(|collector| collector.read_bytes()).sum();
+    assert!(
+        read_bytes < world.streams_bytes() / 4,
+        "read {read_bytes} of {} bytes",
+        world.streams_bytes()
+    );
+    world.finish(&mut up);
+}
+
+#[test]
+fn a_rerun_takes_up_half_a_trace_and_half_a_line() {
+    let world = World::new(1);
+    world.append(
+        0,
+        span("a", 1, "op", "error=1") + "\n" + &span("b", 1, "op", "") + "b|2|||||||err",
+    );
+    let mut up = world.up_live("--reach 2 --collectors 1");
+    world.await_traces(&mut up, 1);
+    world.kill_everything();
+    world.append(0, "or=1\n".to_owned() + &span("b", 0, "op", ""));
+    world.run("--reach 2 --collectors 2");
+}
+
+#[test]
+fn a_rerun_on_a_finished_store_changes_nothing() {
+    let world = World::new(2);
+    Traffic::SMALL.append(&world, 0..10_000);
+    let output = world.run("--reach 100 --collectors 2");
+    // The run folder is stale now, and the streams have ended although no `.done` file says so.
+    assert!(world.run("--reach 100 --collectors 5") == output);
+    assert!(world.run("--reach 100 --collectors 1 --follow") == output);
+}
+
+#[test]
+fn the_streams_and_the_store_may_move_between_runs() {
+    let world = World::new(2);
+    Traffic::SMALL.append(&world, 0..10_000);
+    world.await_traces(&mut world.up_live("--reach 100 --collectors 2"), 1);
+    world.kill_everything();
+
+    let moved = World::new(2);
+    (0..2).for_each(|stream| moved.append(stream, fs::read(world.stream(stream)).unwrap()));
+    fs::rename(world.path("store"), moved.path("store")).unwrap();
+    Traffic::SMALL.append(&moved, 10_000..20_000);
+    moved.run("--reach 100 --collectors 2");
+}
+
+#[test]
+fn a_follower_outlives_the_cluster() {
+    let world = World::new(2);
+    Traffic::SMALL.append(&world, 0..10_000);
+    let mut follower = world.follow();
+    let mut up = world.up_live("--reach 100 --collectors 2");
+    world.await_traces(&mut up, 1);
+    up.signal(Signal::TERM);
+    up.exits();
+    linger(1);
+    assert!(follower.is_running(), "the streams have not ended");
+
+    Traffic::SMALL.append(&world, 10_000..20_000);
+    world.up("--reach 100 --collectors 3").succeeds();
+    let report = world.check(&follower.succeeds().stdout());
+    assert!(report.is_right(), "{report}");
+}
+
+#[test]
+fn a_second_up_on_the_same_store_does_no_harm() {
+    for second_run_dir in ["run", "other-run"] {
+        let world = World::new(4);
+        let flags = "--streams streams --store store --reach 100 --follow";
+        let mut first = world.etg(&format!("up {flags} --run-dir run --collectors 4"));
+        let mut second = world
+            .etg(&format!("up {flags} --run-dir {second_run_dir} --collectors 3 --assemblers 3"));
+        let mut follower = world.follow();
+        for round in 0..40 {
+            Traffic::SMALL.append(&world, round * 5000..(round + 1) * 5000);
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        world.end_streams();
+        // Either of them may refuse to run beside the other.
+        let statuses = [first.exits(), second.exits()];
+        assert!(statuses.iter().any(|status| status.success()), "{statuses:?}");
+        let followed = follower.succeeds().stdout();
+        let winner = if statuses[0].success() { &mut first } else { &mut second };
+        assert!(world.assert_completes(winner) == followed);
+    }
+}

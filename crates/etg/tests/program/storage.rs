@@ -1,0 +1,197 @@
+//! A store that is damaged, full or away.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use crate::harness::{Traffic, World, linger, long_span, wait_for};
+
+const FLAGS: &str = "--collectors 2 --reach 100";
+const REPAIR: &str = "repair --streams streams --store store";
+
+/// A finished store of several windows, and its output.
+fn finished_world() -> (World, Vec<u8>) {
+    let world = World::new(2);
+    let mut up = world.up_live(FLAGS);
+    for round in 0..4 {
+        Traffic::SMALL.append(&world, round * 10_000..round * 10_000 + 9800);
+        world.pad_streams(200);
+        world.await_all_traces(&mut up);
+    }
+    let output = world.finish(&mut up);
+    (world, output)
+}
+
+/// The parts that are large enough to hold traces.
+fn full_parts(world: &World) -> Vec<PathBuf> {
+    world.stored("part").into_iter().filter(|part| part.metadata().unwrap().len() > 1000).collect()
+}
+
+fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+fn flip_middle_bit(bytes: &mut [u8]) {
+    bytes[bytes.len() / 2] ^= 1;
+}
+
+/// Readers must stop at the damage, between two traces, and point to the remedy.
+#[track_caller]
+fn assert_never_shown(world: &World, output: &[u8], remedy: &str) {
+    for command in ["cat --store store --format lines", "cat --store store --format lines --follow"]
+    {
+        let mut cat = world.etg(command);
+        assert!(cat.fails().contains(remedy), "the error should mention `{remedy}`");
+        let shown = cat.stdout();
+        assert!(output.starts_with(&shown) && (shown.is_empty() || shown.ends_with(b"\n\n")));
+    }
+    world.etg("verify --streams streams --store store").fails();
+}
+
+#[test]
+fn a_damaged_part_is_never_shown_and_is_rebuilt_the_same() {
+    let (world, output) = finished_world();
+    let parts = full_parts(&world);
+    let damages: [&dyn Fn(&Path); 8] = [
+        &|part| edit(part, |bytes| flip_middle_bit(bytes)),
+        &|part| edit(part, |bytes| bytes[0] ^= 0x80),
+        &|part| edit(part, |bytes| *bytes.last_mut().unwrap() ^= 0x80),
+        &|part| edit(part, |bytes| bytes.truncate(bytes.len() - 1)),
+        &|part| edit(part, |bytes| bytes.fill(0xff)),
+        &|part| edit(part, Vec::clear),
+        &|part| fs::remove_file(part).unwrap(),
+        // A sound part, but of another window.
+        &|part| _ = fs::copy(&parts[0], part).unwrap(),
+    ];
+    for (damage, part) in damages.iter().zip(parts[1..].iter().cycle()) {
+        damage(part);
+        assert_never_shown(&world, &output, "etg repair");
+        world.etg(REPAIR).succeeds();
+        assert!(world.cat() == output);
+    }
+}
+
+#[test]
+fn no_piece_of_a_large_trace_is_shown_if_another_is_damaged() {
+    let world = World::new(1);
+    (0..40).for_each(|n| world.append(0, long_span("a", 1_000_000, &format!("n={n}&error=1"))));
+    let output = world.run(FLAGS);
+    let pages = world.stored("page");
+    assert!(pages.len() > 1, "the trace should not fit in one object");
+    for page in &pages[..2] {
+        edit(page, |bytes| flip_middle_bit(bytes));
+        assert_never_shown(&world, &output, "etg repair");
+        world.etg(REPAIR).succeeds();
+        assert!(world.cat() == output);
+    }
+}
+
+#[test]
+fn all_parts_can_be_rebuilt_and_a_sound_store_is_left_alone() {
+    let (world, output) = finished_world();
+    world.etg(REPAIR).succeeds();
+    assert!(world.cat() == output);
+    world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
+    world.etg(REPAIR).succeeds();
+    assert!(world.cat() == output);
+}
+
+#[test]
+fn a_part_is_not_rebuilt_from_other_streams() {
+    let (world, output) = finished_world();
+    full_parts(&world).iter().for_each(|part| fs::remove_file(part).unwrap());
+    edit(&world.stream(1), |bytes| {
+        bytes.iter_mut().filter(|b| **b == b'h').for_each(|b| *b = b'H')
+    });
+    assert!(world.etg(REPAIR).fails().contains("s01.log"));
+    assert_never_shown(&world, &output, "etg repair");
+}
+
+#[test]
+fn a_damaged_or_missing_plan_is_not_mistaken_for_the_end() {
+    let (world, output) = finished_world();
+    let plan = &world.stored("plan")[1];
+    edit(plan, |bytes| flip_middle_bit(bytes));
+    assert_never_shown(&world, &output, "plan");
+    fs::remove_file(plan).unwrap();
+    assert_never_shown(&world, &output, "plan");
+}
+
+#[test]
+fn a_damaged_manifest_is_refused() {
+    let (world, output) = finished_world();
+    edit(&world.path("store/manifest"), |bytes| bytes.truncate(bytes.len() / 2));
+    assert!(world.up(FLAGS).fails().contains("manifest"));
+    assert_never_shown(&world, &output, "manifest");
+}
+
+#[test]
+fn output_waits_while_the_store_is_away() {
+    let world = World::new(2);
+    Traffic::SMALL.append(&world, 0..20_000);
+    let mut up = world.up_live(FLAGS);
+    let earlier = world.await_traces(&mut up, 1);
+
+    fs::rename(world.path("store"), world.path("away")).unwrap();
+    Traffic::SMALL.append(&world, 20_000..100_000);
+    world.end_streams();
+    linger(4);
+    assert!(up.is_running());
+    // Output written to an empty mount point would vanish when the real store came back.
+    assert!(!world.path("store").exists(), "a new store was begun in place of the absent one");
+    fs::rename(world.path("away"), world.path("store")).unwrap();
+    assert!(world.assert_completes(&mut up).starts_with(&earlier));
+}
+
+/// A small file system, for as long as this value lives.
+struct Tmpfs(PathBuf);
+
+impl Tmpfs {
+    fn mount(path: PathBuf, size: &str) -> Option<Self> {
+        fs::create_dir(&path).unwrap();
+        let mut mount = Command::new("mount");
+        let status = mount
+            .args(["-t", "tmpfs", "-o", &format!("size={size}"), "tmpfs"])
+            .arg(&path)
+            .stderr(Stdio::null());
+        status.status().is_ok_and(|status| status.success()).then(|| Self(path))
+    }
+}
+
+impl Drop for Tmpfs {
+    fn drop(&mut self) {
+        // Lazily, because after a failure nodes may still have files open there.
+        let _ = Command::new("umount").arg("-l").arg(&self.0).status();
+    }
+}
+
+#[test]
+fn output_waits_while_the_store_is_full() {
+    let world = World::new(2);
+    let Some(_mounted) = Tmpfs::mount(world.path("store"), "32m") else {
+        return eprintln!("skipped: this user may not mount a tmpfs");
+    };
+    Traffic::SMALL.append(&world, 0..20_000);
+    let mut up = world.up_live(FLAGS);
+    world.await_traces(&mut up, 1);
+
+    // First there is room for plans and the start of a part, and then for nothing.
+    let ballast = [world.path("store/ballast-0"), world.path("store/ballast-1")];
+    fs::write(&ballast[0], vec![1; 32 << 20]).expect_err("the store is too small for this");
+    edit(&ballast[0], |bytes| bytes.truncate(bytes.len() - 65_536));
+    Traffic::SMALL.append(&world, 20_000..200_000);
+    linger(2);
+    fs::write(&ballast[1], vec![1; 32 << 20]).expect_err("the store is full");
+    world.end_streams();
+    wait_for("the log to say that the store is full", || {
+        up.stderr().contains("No space").then_some(())
+    });
+    linger(2);
+    let earlier = world.cat();
+    assert!(up.is_running() && world.check(&earlier).is_right_so_far());
+
+    ballast.iter().for_each(|file| fs::remove_file(file).unwrap());
+    assert!(world.assert_completes(&mut up).starts_with(&earlier));
+}

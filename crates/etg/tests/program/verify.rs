@@ -1,0 +1,90 @@
+//! `etg verify` on real stores, held against streams that say otherwise.
+
+use std::fs;
+
+use crate::harness::{Traffic, World, padding, span};
+
+const VERIFY: &str = "verify --streams streams --store store";
+
+fn verdict(world: &World, is_right: bool) -> String {
+    let mut verify = world.etg(VERIFY);
+    assert_eq!(verify.exits().success(), is_right);
+    String::from_utf8(verify.stdout()).unwrap()
+}
+
+#[test]
+fn each_flaw_of_a_store_is_named() {
+    let world = World::new(1);
+    let (root, error) = (span("a1", 5, "root", ""), span("a1", 5, "pay", "error=1"));
+    let other = span("b2", 1, "op", "");
+    world.append(0, [&*root, &error, &other].concat());
+    world.run("--collectors 1 --reach 10");
+    assert!(verdict(&world, true).contains("complete"));
+
+    for (flaw, named, lines) in [
+        ("missing: 1", "trace b2 ", [&*root, &error, &span("b2", 1, "op", "error=1")]),
+        ("partial: 1", "trace a1 ", [&root, &error, &span("a1", 1, "op", "")]),
+        ("misordered: 1", "trace a1 ", [&error, &root, &other]),
+        ("healthy: 1", "trace a1 ", [&root, &error.replace("error=1", "error=0"), &other]),
+        ("altered: 1", "trace a1 ", [&root.replace("root", "ROOT"), &error, &other]),
+        ("foreign: 1", "trace a1 ", ["\n", &error, &other]),
+    ] {
+        fs::write(world.stream(0), lines.concat()).unwrap();
+        let text = verdict(&world, false);
+        assert!(text.contains(flaw) && text.contains(named), "{flaw}: {text}");
+    }
+}
+
+#[test]
+fn a_repeated_trace_is_named_and_blamed_on_the_broken_reach() {
+    // The only way to make a sound cluster repeat a trace is for a producer to use an ID again.
+    let world = World::new(1);
+    let mut up = world.up_live("--collectors 1 --reach 10");
+    for traces in 1..=2 {
+        world.append(0, padding(10_000_000) + &span("a1", traces, "op", "error=1") + &padding(10));
+        world.await_traces(&mut up, traces);
+    }
+    world.end_streams();
+    up.succeeds();
+    let text = verdict(&world, false);
+    assert!(
+        text.contains("repeated: 1") && text.contains("trace a1 ") && text.contains("reach"),
+        "{text}"
+    );
+}
+
+#[test]
+fn an_unfinished_store_is_neither_wrong_nor_complete() {
+    let world = World::new(2);
+    Traffic::SMALL.append(&world, 0..10_000);
+    world.await_traces(&mut world.up_live("--collectors 2 --reach 100"), 1);
+    world.kill_everything();
+    Traffic::SMALL.append(&world, 10_000..20_000);
+    let text = verdict(&world, true);
+    assert!(
+        text.contains("unfinished") && !text.contains("complete") && !text.contains("missing"),
+        "{text}"
+    );
+
+    world.truncate(1, 0);
+    let text = verdict(&world, false);
+    assert!(text.contains("unfinished") && text.contains("foreign"), "{text}");
+}
+
+#[test]
+fn a_store_that_grows_during_the_check_is_not_called_wrong() {
+    let world = World::new(2);
+    let mut up = world.up_live("--collectors 2 --reach 100");
+    Traffic::SMALL.append(&world, 0..500_000);
+    let mut position = 500_000;
+    for _ in 0..5 {
+        let mut verify = world.etg(VERIFY);
+        while verify.is_running() {
+            Traffic::SMALL.append(&world, position..position + 200);
+            position += 200;
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        verify.succeeds();
+    }
+    world.finish(&mut up);
+}
