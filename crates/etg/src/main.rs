@@ -7,6 +7,7 @@ mod log;
 mod node;
 mod repair;
 mod up;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -31,6 +32,8 @@ enum Command {
     Up(up::Args),
     /// Print the error traces in a store
     Cat(cat::Args),
+    /// Check a store against its streams, and name every trace that is wrong
+    Verify(verify::Args),
     /// Rebuild damaged or missing parts of a store from the streams
     Repair(repair::Args),
     /// Make or check a store, for nodes that are started by hand
@@ -66,6 +69,7 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Up(args) => return block_on(up::run(args)),
         Command::Cat(args) => block_on(cat::run(args)),
+        Command::Verify(args) => return block_on(verify::run(args)),
         Command::Repair(args) => block_on(repair::run(args)),
         Command::Init(args) => block_on(init::run(&args)).map(drop),
         Command::Collector(args) => block_on(node::run_collector(args)),

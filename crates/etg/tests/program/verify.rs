@@ -5,10 +5,13 @@ use std::fs;
 use crate::harness::{Traffic, World, padding, span};
 
 const VERIFY: &str = "verify --streams streams --store store";
+const RIGHT: i32 = 0;
+const WRONG: i32 = 1;
+const UNFINISHED: i32 = 4;
 
-fn verdict(world: &World, is_right: bool) -> String {
+fn verdict(world: &World, exit_code: i32) -> String {
     let mut verify = world.etg(VERIFY);
-    assert_eq!(verify.exits().success(), is_right);
+    assert_eq!(verify.exits().code(), Some(exit_code));
     String::from_utf8(verify.stdout()).unwrap()
 }
 
@@ -19,7 +22,7 @@ fn each_flaw_of_a_store_is_named() {
     let other = span("b2", 1, "op", "");
     world.append(0, [&*root, &error, &other].concat());
     world.run("--collectors 1 --reach 10");
-    assert!(verdict(&world, true).contains("complete"));
+    assert!(verdict(&world, RIGHT).contains("complete"));
 
     for (flaw, named, lines) in [
         ("missing: 1", "trace b2 ", [&*root, &error, &span("b2", 1, "op", "error=1")]),
@@ -30,7 +33,7 @@ fn each_flaw_of_a_store_is_named() {
         ("foreign: 1", "trace a1 ", ["\n", &error, &other]),
     ] {
         fs::write(world.stream(0), lines.concat()).unwrap();
-        let text = verdict(&world, false);
+        let text = verdict(&world, WRONG);
         assert!(text.contains(flaw) && text.contains(named), "{flaw}: {text}");
     }
 }
@@ -46,7 +49,7 @@ fn a_repeated_trace_is_named_and_blamed_on_the_broken_reach() {
     }
     world.end_streams();
     up.succeeds();
-    let text = verdict(&world, false);
+    let text = verdict(&world, WRONG);
     assert!(
         text.contains("repeated: 1") && text.contains("trace a1 ") && text.contains("reach"),
         "{text}"
@@ -60,14 +63,14 @@ fn an_unfinished_store_is_neither_wrong_nor_complete() {
     world.await_traces(&mut world.up_live("--collectors 2 --reach 100"), 1);
     world.kill_everything();
     Traffic::SMALL.append(&world, 10_000..20_000);
-    let text = verdict(&world, true);
+    let text = verdict(&world, UNFINISHED);
     assert!(
         text.contains("unfinished") && !text.contains("complete") && !text.contains("missing"),
         "{text}"
     );
 
     world.truncate(1, 0);
-    let text = verdict(&world, false);
+    let text = verdict(&world, WRONG);
     assert!(text.contains("unfinished") && text.contains("foreign"), "{text}");
 }
 
@@ -84,7 +87,7 @@ fn a_store_that_grows_during_the_check_is_not_called_wrong() {
             position += 200;
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
-        verify.succeeds();
+        assert_eq!(verify.exits().code(), Some(UNFINISHED));
     }
     world.finish(&mut up);
 }

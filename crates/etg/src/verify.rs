@@ -1,0 +1,80 @@
+//! `etg verify`: holds a store against what the naive reference makes of its streams.
+
+use std::io::{self, BufReader, Read, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use etg_reference::{Expected, Flaw, Report, Rules};
+use etg_store::Store;
+
+use crate::cat;
+use crate::flags::StoreFlag;
+
+/// Neither success nor failure, so that no script takes a part of the answer for all of it.
+const EXIT_UNFINISHED: u8 = 4;
+const READ_BYTES: usize = 64 << 10;
+
+#[derive(clap::Args)]
+#[command(after_help = "Exits 0 if the store is right and complete, 4 if it is right so far but \
+    unfinished, and 1 if it is wrong or cannot be checked.")]
+pub struct Args {
+    /// The folder with the streams that the store was made from
+    #[arg(long, value_name = "DIR")]
+    streams: PathBuf,
+    #[command(flatten)]
+    store: StoreFlag,
+}
+
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let (store, manifest) = args.store.open().await?;
+    let rules: Vec<_> = manifest.error_rules.iter().map(ToString::to_string).collect();
+
+    // A running cluster may output spans that come after the streams are read here. So how much
+    // of the output to check is settled first.
+    let mut output_bytes = ByteCount(0);
+    let is_finished = cat::copy(store.clone(), false, &mut output_bytes).await?;
+    let expected = Expected::from_streams(&args.streams, &Rules::parse(&rules)?)?;
+    let (spans, malformed) = (expected.spans(), expected.malformed());
+    let report = check(store, output_bytes.0, expected.with_reach(manifest.reach)).await?;
+
+    let (due, is_right) = (report.count(Flaw::Missing), report.is_right());
+    let mut out = io::stdout().lock();
+    writeln!(out, "the streams hold {spans} spans and {malformed} malformed lines")?;
+    if is_finished {
+        writeln!(out, "{report}{}", if is_right { "; the store is complete" } else { "" })?;
+        return Ok(if is_right { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+    }
+    writeln!(out, "the store is unfinished, with {due} traces still to come; so far it is")?;
+    let report = report.excuse_missing();
+    writeln!(out, "{report}")?;
+    Ok(if report.is_right() { EXIT_UNFINISHED.into() } else { ExitCode::FAILURE })
+}
+
+/// Checks the first `output_bytes` of what `etg cat --format lines` would print.
+async fn check(store: Store, output_bytes: u64, expected: Expected) -> Result<Report> {
+    let (reader, mut writer) = io::pipe()?;
+    let checker = tokio::task::spawn_blocking(move || {
+        let mut reader = BufReader::with_capacity(READ_BYTES, reader);
+        let report = expected.check(reader.by_ref().take(output_bytes))?;
+        // The writer goes on to where the store stands by now.
+        io::copy(&mut reader, &mut io::sink())?;
+        Ok(report)
+    });
+    cat::copy(store, false, &mut writer).await?;
+    drop(writer);
+    checker.await?
+}
+
+struct ByteCount(u64);
+
+impl Write for ByteCount {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
