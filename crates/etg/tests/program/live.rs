@@ -10,7 +10,7 @@ fn a_trace_is_output_when_the_last_stream_passes_the_reach_and_never_on_a_timer(
     world.append(1, padding(5000));
     world.append(2, padding(60));
     let mut up = world.up_live("--collectors 3 --reach 50");
-    let follower = world.follow();
+    let mut follower = world.follow();
     // Longer than the promised wait, which must give way to the promise of every span.
     linger(12);
     assert_eq!(
@@ -22,20 +22,24 @@ fn a_trace_is_output_when_the_last_stream_passes_the_reach_and_never_on_a_timer(
     world.append(2, &last);
     let trace = first + &last + "\n";
     up.runs_until("the trace", || follower.stdout() == trace.as_bytes());
-    world.finish(&mut up);
+    world.end_streams();
+    let followed = follower.succeeds().stdout();
+    assert_eq!(followed, world.assert_completes(&mut up));
 }
 
 #[test]
 fn with_a_reach_of_zero_each_trace_is_output_as_its_line_arrives() {
     let world = World::new(2);
     let mut up = world.up_live("--collectors 4 --reach 0");
-    let follower = world.follow();
+    let mut follower = world.follow();
     for traces in 1..=20 {
         world.append(0, span(&traces.to_string(), 2, "op", "error=1"));
         world.append(1, span(&traces.to_string(), 1, "op", ""));
         up.runs_until("the next trace", || count_traces(&follower.stdout()) == traces);
     }
-    world.finish(&mut up);
+    world.end_streams();
+    let followed = follower.succeeds().stdout();
+    assert_eq!(followed, world.assert_completes(&mut up));
 }
 
 #[test]
