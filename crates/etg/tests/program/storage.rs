@@ -75,13 +75,14 @@ fn a_damaged_part_is_never_shown_and_is_rebuilt_the_same() {
 
 #[test]
 fn no_piece_of_a_large_trace_is_shown_if_another_is_damaged() {
-    let world = World::new(1);
-    (0..40).for_each(|n| world.append(0, long_span("a", 1_000_000, &format!("n={n}&error=1"))));
-    let output = world.run(&format!("{FLAGS} --assembler-memory 64MiB"));
-    let pages = world.stored("page");
-    assert!(pages.len() > 1, "the trace should not fit in one object");
-    for page in &pages[..2] {
-        edit(page, |bytes| flip_middle_bit(bytes));
+    // A new store each time, because a rebuilt part may be cut into other pages.
+    for damaged in 0..2 {
+        let world = World::new(1);
+        (0..40).for_each(|n| world.append(0, long_span("a", 1_000_000, &format!("n={n}&error=1"))));
+        let output = world.run(&format!("{FLAGS} --assembler-memory 64MiB"));
+        let pages = world.stored("page");
+        assert!(pages.len() > 1, "the trace should not fit in one object");
+        edit(&pages[damaged], |bytes| flip_middle_bit(bytes));
         assert_never_shown(&world, &output, "etg repair");
         world.etg(REPAIR).succeeds();
         assert!(world.cat() == output);
