@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::{join_all, poll_fn};
 use h2::client::SendRequest;
 use h2::{RecvStream, SendStream};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::time::timeout;
 
 use crate::harness::{SMALL_BUDGET_BYTES, Traffic, World, noise};
@@ -182,5 +183,18 @@ fn many_large_messages_that_never_finish() {
                 let _ = timeout(PATIENCE, join_all((0..32).map(|_| connection()))).await;
             }
         });
+    });
+}
+
+#[test]
+fn a_thousand_connections_with_unfinished_messages() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let body = Bytes::from(vec![1; 200_000]);
+    survives(|addr| {
+        let unfinished = async || call(connect(addr).await?, 200_001, body.clone()).await;
+        block_on(async {
+            timeout(2 * PATIENCE, join_all((0..1000).map(|_| unfinished()))).await.is_ok()
+        })
     });
 }

@@ -1,6 +1,8 @@
 //! Following streams that grow: when a trace is output, and when it must not be.
 
-use crate::harness::{Traffic, World, count_traces, linger, long_span, noise, padding, span};
+use crate::harness::{
+    Traffic, World, count_traces, linger, long_span, noise, padding, span, wait_for,
+};
 
 #[test]
 fn a_trace_is_output_when_the_last_stream_passes_the_reach_and_never_on_a_timer() {
@@ -18,6 +20,8 @@ fn a_trace_is_output_when_the_last_stream_passes_the_reach_and_never_on_a_timer(
         b"",
         "position 60 of the third stream could still belong to the trace"
     );
+
+    wait_for("the log to name the silent stream", || up.stderr().contains("s02.log").then_some(()));
 
     world.append(2, &last);
     let trace = first + &last + "\n";
@@ -55,6 +59,25 @@ fn a_stream_that_has_ended_holds_nothing_back() {
     world.await_traces(&mut up, 1);
     linger(1);
     assert!(up.is_running(), "the first stream has not ended");
+    world.finish(&mut up);
+}
+
+#[test]
+fn traces_wait_for_a_stream_that_no_one_can_read() {
+    let world = World::new(2);
+    Traffic::SMALL.append(&world, 0..20_000);
+    let mut up = world.up_live("--collectors 4 --reach 100");
+    world.await_traces(&mut up, 1);
+
+    std::fs::rename(world.stream(1), world.path("away")).unwrap();
+    Traffic::SMALL.append_to(&world, 0, 20_000..60_000);
+    world.end_stream(0);
+    wait_for("the log to name the stream", || {
+        up.stderr().contains("read stream s01.log").then_some(())
+    });
+    linger(2);
+    std::fs::rename(world.path("away"), world.stream(1)).unwrap();
+    Traffic::SMALL.append_to(&world, 1, 20_000..60_000);
     world.finish(&mut up);
 }
 

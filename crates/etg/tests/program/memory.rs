@@ -126,6 +126,14 @@ fn one_trace_of_several_budgets_in_millions_of_spans() {
 }
 
 #[test]
+fn two_traces_with_millions_of_error_spans() {
+    let world = World::new(4);
+    let pair = format!("{}|1|||||||error=1\n{}|1|||||||error=1\n", "a".repeat(32), "b".repeat(32));
+    (0..4).for_each(|stream| world.append(stream, pair.repeat(500_000)));
+    assert_eq!(count_traces(&run_within_budget(&world, "--collectors 2 --reach 1000000")), 2);
+}
+
+#[test]
 fn one_stream_stalled_while_another_runs_far_ahead() {
     let (world, traffic) = (World::new(2), Traffic { span_bytes: 270, ..Traffic::SMALL });
     let mut up = world.up_live(&format!("{FLAGS} --collectors 2 --reach 100"));

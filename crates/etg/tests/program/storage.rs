@@ -129,6 +129,14 @@ fn a_damaged_manifest_is_refused() {
 }
 
 #[test]
+fn a_store_that_has_lost_its_manifest_is_not_taken_for_a_new_one() {
+    let (world, _) = finished_world();
+    fs::remove_file(world.path("store/manifest")).unwrap();
+    assert!(world.up("--collectors 2 --reach 5").fails().contains("manifest"));
+    assert!(!world.path("store/manifest").exists());
+}
+
+#[test]
 fn output_waits_while_the_store_is_away() {
     let world = World::new(2);
     Traffic::SMALL.append(&world, 0..20_000);
