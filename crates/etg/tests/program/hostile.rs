@@ -5,13 +5,14 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, poll_fn};
+use futures::channel::oneshot;
+use futures::future::{join_all, poll_fn, select};
 use h2::client::SendRequest;
 use h2::{RecvStream, SendStream};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::time::timeout;
 
-use crate::harness::{SMALL_BUDGET_BYTES, Traffic, World, noise};
+use crate::harness::{SMALL_BUDGET_BYTES, Traffic, World, linger, noise};
 
 /// How long an attacker waits for a node that neither reads on nor hangs up, as is its right.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -196,5 +197,22 @@ fn a_thousand_connections_with_unfinished_messages() {
         block_on(async {
             timeout(2 * PATIENCE, join_all((0..1000).map(|_| unfinished()))).await.is_ok()
         })
+    });
+}
+
+#[test]
+fn unfinished_calls_that_stay_do_not_stop_the_work() {
+    survives(|addr| {
+        let (addr, (kept, released)) = (addr.to_owned(), oneshot::channel::<()>());
+        // On a thread that outlives the attack, so that the connections go on answering pings.
+        std::thread::spawn(move || {
+            let connection = async || {
+                let client = connect(&addr).await?;
+                Some(join_all((0..128).map(|_| call(client.clone(), 100, Bytes::new()))).await)
+            };
+            block_on(select(join_all((0..32).map(|_| connection())), released));
+        });
+        linger(2);
+        kept
     });
 }

@@ -1,11 +1,14 @@
 //! [`Node`]s on sockets.
 
+mod strangers;
+
 use std::error::Error;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::TryStreamExt;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tonic::transport::server::TcpIncoming;
@@ -13,6 +16,7 @@ use tonic::transport::{Channel, Endpoint, Server};
 use tonic::{Code, Request, Response, Status};
 use tower::limit::GlobalConcurrencyLimitLayer;
 
+use self::strangers::Strangers;
 use crate::protocol::wire::node_client::NodeClient;
 use crate::protocol::wire::node_server::{self, NodeServer};
 use crate::protocol::{Answer, Call, CallError, Node, wire};
@@ -92,14 +96,19 @@ impl Node for Remote {
 struct Service {
     node: Arc<dyn Node>,
     store_id: u64,
+    strangers: Arc<Strangers>,
 }
 
 #[async_trait]
 impl node_server::Node for Service {
     async fn call(&self, request: Request<wire::Request>) -> Result<Response<wire::Reply>, Status> {
+        let caller = request.remote_addr();
         let wire::Request { store_id, call } = request.into_inner();
         if store_id != self.store_id {
             return Err(Status::permission_denied("it works for another store"));
+        }
+        if let Some(caller) = caller {
+            self.strangers.recognise(caller);
         }
         let call = call.ok_or_else(|| Status::unimplemented("it does not know this call"))?;
         match self.node.call(call).await {
@@ -118,7 +127,11 @@ pub async fn serve(
     store_id: u64,
     intake: Intake,
 ) -> Result<(), tonic::transport::Error> {
-    let service = NodeServer::new(Service { node, store_id });
+    let strangers = Arc::new(Strangers::default());
+    let service = NodeServer::new(Service { node, store_id, strangers: strangers.clone() });
+    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+    let incoming =
+        incoming.try_filter(|socket| std::future::ready(strangers.admit(socket).is_ok()));
     let mut server = Server::builder()
         .http2_keepalive_interval(Some(IDLE_KEEPALIVE_INTERVAL))
         // Twice, as abandoned calls linger for a moment.
@@ -130,6 +143,6 @@ pub async fn serve(
     server
         .layer(GlobalConcurrencyLimitLayer::new(intake.calls))
         .add_service(service.max_decoding_message_size(intake.request_bytes))
-        .serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true)))
+        .serve_with_incoming(incoming)
         .await
 }
