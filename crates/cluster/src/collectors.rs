@@ -5,22 +5,32 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use etg_core::{Block, Garbled, Position, Positions, Shard, StreamId, TraceId};
+use tokio::time::timeout;
+use tracing::warn;
 
 use crate::peers::Peers;
 use crate::protocol::{Answer, Call, CallError, Node, encode_block, encode_slice, wire};
+use crate::throttle::Throttle;
 
 /// Ten times what a call takes under the sale's load, and a tenth of the wait that a fault may cost.
 const PATIENCE_MIN: Duration = Duration::from_millis(300);
+/// Silent collectors take long to fail, the more so the more there are. The log need not wait.
+const SILENCE_NOTICE: Duration = Duration::from_secs(3);
 const WRONG_ANSWER: Garbled = Garbled("answer");
 
 pub struct Collectors {
     pub peers: Peers,
     stream_names: Vec<String>,
+    notices: Throttle,
 }
 
 impl Collectors {
     pub fn new(nodes: Vec<Arc<dyn Node>>, stream_names: Vec<String>) -> Self {
-        Self { peers: Peers::new("collector", nodes, PATIENCE_MIN), stream_names }
+        Self {
+            peers: Peers::new("collector", nodes, PATIENCE_MIN),
+            stream_names,
+            notices: Throttle::new(16, Duration::from_secs(1)),
+        }
     }
 
     pub async fn scan(
@@ -65,14 +75,22 @@ impl Collectors {
 
     async fn ask(&self, stream: StreamId, block: &Block, call: Call) -> Result<Answer, CallError> {
         let order = preference(stream, block.turn, self.stream_names.len(), self.peers.count());
-        self.peers.ask(order, call).await.map_err(|error| {
-            let name = &self.stream_names[stream.index()];
-            match error {
-                CallError::StreamChanged(how) => {
-                    CallError::StreamChanged(format!("stream {name} {how}"))
+        let name = &self.stream_names[stream.index()];
+        let mut answer = std::pin::pin!(self.peers.ask(order, call));
+        let answer = match timeout(SILENCE_NOTICE, &mut answer).await {
+            Ok(answer) => answer,
+            Err(_) => {
+                if self.notices.allows() {
+                    warn!("traces are waiting: no collector answers for stream {name}");
                 }
-                _ => CallError::Unable(format!("no collector can read stream {name} ({error})")),
+                answer.await
             }
+        };
+        answer.map_err(|error| match error {
+            CallError::StreamChanged(how) => {
+                CallError::StreamChanged(format!("stream {name} {how}"))
+            }
+            _ => CallError::Unable(format!("no collector can read stream {name} ({error})")),
         })
     }
 }
