@@ -1,0 +1,165 @@
+//! The store's objects as one host sees them: slow, failing, and deaf to the death of a writer.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use etg_store::Store;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use tokio::time::sleep;
+
+use crate::sim::Sim;
+use crate::{Fault, Host, Operation, Step, millis, pick};
+
+/// The store, for the use of `host`.
+pub fn store(sim: &Arc<Sim>, host: Host) -> Store {
+    Store::new(Arc::new(Bucket { sim: sim.clone(), host }))
+}
+
+#[derive(Clone)]
+struct Bucket {
+    sim: Arc<Sim>,
+    host: Host,
+}
+
+impl Bucket {
+    fn latency(&self) -> Duration {
+        let extra = self.sim.find(|fault, rng| match fault {
+            Fault::StoreSlow(hosts, longest) if hosts.contains(&self.host) => {
+                Some(longest.mul_f64(rng.f64()))
+            }
+            _ => None,
+        });
+        let usual = (millis(1) + self.sim.up_to(millis(2))) * self.sim.slowness(self.host);
+        usual + extra.unwrap_or_default()
+    }
+
+    async fn start(&self, operation: Operation, name: &Path) -> Result<()> {
+        self.sim.note((self.host, operation, name));
+        self.sim.reach(self.host, Step::Starts(operation, name.as_ref())).await;
+        let is_refused = self.sim.has(|fault| match fault {
+            Fault::StoreAway(hosts) => hosts.contains(&self.host),
+            Fault::StoreFull(hosts) => hosts.contains(&self.host) && operation == Operation::Write,
+            _ => false,
+        });
+        if is_refused {
+            sleep(self.latency()).await;
+            return Err(failure("it is away or full"));
+        }
+        Ok(())
+    }
+
+    async fn learn(&self, operation: Operation, name: &Path) {
+        sleep(self.latency()).await;
+        self.sim.reach(self.host, Step::Learns(operation, name.as_ref())).await;
+    }
+
+    async fn apply(self, name: Path, payload: PutPayload, how: PutOptions) -> Result<PutResult> {
+        let existed = self.sim.objects.head(&name).await.is_ok();
+        let result = self.sim.objects.put_opts(&name, payload, how).await;
+        let (now, mut state) = (self.sim.now(), self.sim.state());
+        match (existed, &result) {
+            (true, Ok(_)) => state.record.changed_objects.push(name.to_string()),
+            (true, Err(_)) => state.record.lost_races.push(name.to_string()),
+            (false, _) => {
+                state.excused_until = state.excused_until.max(now);
+                self.sim.object_created.notify_one();
+            }
+        }
+        result
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Bucket {
+    async fn put_opts(&self, name: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
+        self.start(Operation::Write, name).await?;
+        data.iter().for_each(|bytes| self.sim.note(bytes));
+        // If the writer is to be left in doubt: after how long the write takes effect, if ever.
+        let doubt = self.sim.find(|fault, rng| match fault {
+            Fault::StoreUnsure(hosts) if hosts.contains(&self.host) && rng.bool() => {
+                let late = millis(rng.u64(..20_000));
+                Some(pick(rng, &[None, Some(Duration::ZERO), Some(late)]))
+            }
+            _ => None,
+        });
+        let write = |delay| {
+            let write = self.clone().apply(name.clone(), data, how);
+            tokio::spawn(async move {
+                sleep(delay).await;
+                write.await
+            })
+        };
+        if let Some(delay) = doubt {
+            delay.map(write);
+            sleep(self.latency()).await;
+            return Err(failure("the write timed out"));
+        }
+        let write = write(self.latency());
+        self.sim.reach(self.host, Step::Awaits(Operation::Write, name.as_ref())).await;
+        let result = write.await.expect("nothing cancels a write");
+        self.learn(Operation::Write, name).await;
+        result
+    }
+
+    async fn get_opts(&self, name: &Path, options: GetOptions) -> Result<GetResult> {
+        self.start(Operation::Read, name).await?;
+        let result = self.sim.objects.get_opts(name, options).await;
+        self.learn(Operation::Read, name).await;
+        result
+    }
+
+    fn delete_stream(
+        &self,
+        names: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let sim = self.sim.clone();
+        let note = move |name: &Result<Path>| {
+            sim.state().record.changed_objects.extend(name.iter().map(Path::to_string));
+        };
+        self.sim.objects.delete_stream(names).inspect(note).boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.sim.objects.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.sim.objects.list_with_delimiter(prefix).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        Err(failure("an upload in parts cannot create only if absent"))
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        Err(failure("objects are never copied"))
+    }
+}
+
+fn failure(reason: &'static str) -> Error {
+    Error::Generic { store: "simulated", source: reason.into() }
+}
+
+impl fmt::Debug for Bucket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the bucket of {:?}", self.host)
+    }
+}
+
+impl fmt::Display for Bucket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, f)
+    }
+}

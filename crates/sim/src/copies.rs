@@ -1,0 +1,49 @@
+//! The streams as one collector sees them.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use etg_core::StreamId;
+use etg_streams::{Extent, Stream, Streams};
+
+use crate::sim::Sim;
+use crate::{Fault, Host};
+
+pub struct Copies {
+    pub sim: Arc<Sim>,
+    pub host: Host,
+    pub unpaid_bytes: Arc<AtomicU64>,
+}
+
+struct Copy<'a> {
+    copies: &'a Copies,
+    bytes: &'a [u8],
+    extent: Extent,
+}
+
+impl Streams for Copies {
+    fn open(&self, stream: StreamId) -> io::Result<Box<dyn Stream + '_>> {
+        let Self { sim, host, .. } = self;
+        if sim.has(|fault| *fault == Fault::CopyMissing(*host, stream.index())) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        let lag = Fault::CopyLags(*host, stream.index());
+        let frozen_at = sim.state().faults.iter().find(|(fault, _)| *fault == lag).map(|f| f.1);
+        let script = &sim.scenario.world.streams[stream.index()];
+        let extent = script.extent(frozen_at.unwrap_or(sim.now()));
+        Ok(Box::new(Copy { copies: self, bytes: &script.bytes[..extent.bytes as usize], extent }))
+    }
+}
+
+impl Stream for Copy<'_> {
+    fn extent(&self) -> io::Result<Extent> {
+        Ok(self.extent)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.copies.unpaid_bytes.fetch_add(buffer.len() as u64, Ordering::Relaxed);
+        self.copies.sim.state().record.bytes_read += buffer.len() as u64;
+        io::Read::read_exact(&mut self.bytes.get(offset as usize..).unwrap_or_default(), buffer)
+    }
+}

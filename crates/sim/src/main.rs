@@ -1,0 +1,112 @@
+//! Tries a range of seeds on many cores, or tells the story of one.
+
+use std::fmt;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{LazyLock, Mutex};
+use std::time::Duration;
+
+use clap::Parser;
+use etg_sim::{Weather, check_seed, longest_wait};
+use tokio::time::Instant;
+use tracing_subscriber::fmt::format::Writer;
+
+/// Simulates the cluster under faults, and checks its promises.
+#[derive(Parser)]
+struct Args {
+    /// Run only this seed, with its faults and the nodes' logs
+    #[arg(long, conflicts_with_all = ["from", "seeds"])]
+    seed: Option<u64>,
+    /// With --seed: also show every message and store operation
+    #[arg(long, requires = "seed")]
+    verbose: bool,
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many seeds to try
+    #[arg(long, default_value_t = 1_000)]
+    seeds: u64,
+    /// Stop after this many failures
+    #[arg(long, default_value_t = 1)]
+    failures: usize,
+    /// How many seeds to run at once [default: one for each core]
+    #[arg(long)]
+    jobs: Option<usize>,
+}
+
+#[derive(Default)]
+struct Tally {
+    passed: u64,
+    failures: Vec<(u64, String)>,
+    simulated: Duration,
+    calls: u64,
+    lost_races: usize,
+    halts: usize,
+    /// The longest wait of each run.
+    waits: Vec<(Duration, Weather)>,
+}
+
+fn main() -> ExitCode {
+    let mut args = Args::parse();
+    if let Some(seed) = args.seed {
+        let level = if args.verbose { tracing::Level::DEBUG } else { tracing::Level::INFO };
+        let timer: fn(&mut Writer) -> fmt::Result = simulated_time;
+        tracing_subscriber::fmt().with_max_level(level).with_timer(timer).with_ansi(false).init();
+        (args.from, args.seeds) = (seed, 1);
+    }
+    let (next, tally) = (AtomicU64::new(args.from), Mutex::default());
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| {
+        for _ in 0..args.jobs.unwrap_or(cores) {
+            // The reference would otherwise spread each tiny check over all cores.
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread");
+            let (args, next, tally) = (&args, &next, &tally);
+            scope.spawn(move || pool.install(|| try_seeds(args, next, tally)));
+        }
+    });
+    report(tally.into_inner().unwrap())
+}
+
+fn try_seeds(args: &Args, next: &AtomicU64, tally: &Mutex<Tally>) {
+    while tally.lock().unwrap().failures.len() < args.failures {
+        let seed = next.fetch_add(1, Ordering::Relaxed);
+        if seed - args.from >= args.seeds {
+            return;
+        }
+        let result = check_seed(seed);
+        let mut tally = tally.lock().unwrap();
+        match result {
+            Ok((scenario, record)) => {
+                tally.passed += 1;
+                tally.simulated += record.took;
+                tally.calls += record.calls;
+                tally.lost_races += record.lost_races.len();
+                tally.halts += record.halts.len();
+                tally.waits.push((longest_wait(&scenario, &record), Weather::of(seed)));
+            }
+            Err(failure) => tally.failures.push((seed, failure)),
+        }
+    }
+}
+
+fn report(mut tally: Tally) -> ExitCode {
+    tally.failures.sort();
+    tally.failures.iter().for_each(|(_, failure)| println!("{failure}"));
+    let Tally { passed, calls, lost_races, halts, .. } = tally;
+    let (failed, hours) = (tally.failures.len(), tally.simulated.as_secs_f64() / 3600.0);
+    println!("{passed} seeds passed and {failed} failed");
+    println!("{hours:.1} hours, {calls} calls, {lost_races} lost races to write, {halts} halts");
+    tally.waits.sort_by_key(|&(wait, _)| wait);
+    for weather in [Weather::Calm, Weather::OneFault] {
+        let waits: Vec<_> = tally.waits.iter().filter(|run| run.1 == weather).collect();
+        if let (Some(median), Some(worst)) = (waits.get(waits.len() / 2), waits.last()) {
+            println!("{weather:?}: a run's longest wait is {:?}, at worst {:?}", median.0, worst.0);
+        }
+    }
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn simulated_time(log: &mut Writer) -> fmt::Result {
+    static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
+    write!(log, "{:8.3}", STARTED.elapsed().as_secs_f64())
+}

@@ -1,0 +1,122 @@
+//! Plays a scenario, and records what could be seen from outside. It judges nothing.
+
+use std::hash::Hasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use etg_store::{Next, Output, Store, StoreError};
+use tokio::time::sleep;
+
+use crate::sim::Sim;
+use crate::{Host, Scenario, bucket};
+
+/// With no fault left and the streams ended, the store must gain an object this often.
+pub const STANDSTILL_MAX: Duration = Duration::from_secs(30);
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What happened in a run.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Record {
+    /// All that the follower read.
+    pub output: Vec<u8>,
+    /// When it had read how many bytes.
+    pub progress: Vec<(Duration, usize)>,
+    /// How many bytes it had read whenever it was told that there is no more for now.
+    pub rests: Vec<usize>,
+    /// Whether it was told that there will never be more.
+    pub saw_end: bool,
+    /// What a new reader got after the run.
+    pub second_reading: Vec<u8>,
+    /// Whether the store said in the end that all work is done.
+    pub store_has_ended: bool,
+    /// What readers took for damaged or lost.
+    pub damage: Vec<String>,
+    /// The objects that were overwritten or deleted.
+    pub changed_objects: Vec<String>,
+    /// The objects that someone tried to create when they existed.
+    pub lost_races: Vec<String>,
+    /// Why planners gave up.
+    pub halts: Vec<String>,
+    /// How many tasks of nodes panicked.
+    pub panics: usize,
+    /// How many calls nodes made.
+    pub calls: u64,
+    /// How much of the streams collectors read.
+    pub bytes_read: u64,
+    /// Whether the trap's moment came.
+    pub trap_has_sprung: bool,
+    /// The simulated time that the run took.
+    pub took: Duration,
+    /// A hash of every message and store operation, with its time.
+    pub history: u64,
+}
+
+/// Plays `scenario` until all work is done, or has come to a standstill.
+pub fn run(scenario: &Scenario) -> Record {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build().expect("it needs no resources");
+    runtime.block_on(play(scenario.clone()))
+}
+
+async fn play(scenario: Scenario) -> Record {
+    tracing::info!("reach {}, {:?}", scenario.world.reach, scenario.layout);
+    let sim = Sim::new(scenario);
+    let faultless = Store::new(Arc::new(sim.objects.clone()));
+    faultless.initialise(&sim.manifest()).await.expect("memory does not fail");
+    sim.settle_processes();
+    for episode in sim.scenario.episodes.clone() {
+        let sim = sim.clone();
+        tokio::spawn(async move {
+            sleep(episode.at).await;
+            sim.inflict(episode.fault, episode.lasts);
+        });
+    }
+    let follower = tokio::spawn(follow(sim.clone()));
+    let store_has_ended = loop {
+        sleep(Duration::from_secs(1)).await;
+        let has_ended = faultless.has_ended().await.expect("memory does not fail");
+        // Faults are seen out, as a node that wakes or a write that lands late could still do harm.
+        let quiet_for = sim.now().saturating_sub(sim.state().excused_until);
+        let is_done = has_ended && follower.is_finished() && quiet_for > Duration::from_secs(1);
+        if is_done || quiet_for > STANDSTILL_MAX {
+            break has_ended;
+        }
+    };
+    let (mut output, mut second_reading) = (Output::new(faultless), Vec::new());
+    while let Ok(Next::Page(page)) = output.next().await {
+        second_reading.extend(page.0);
+    }
+    let mut state = sim.state();
+    // Processes and the simulation refer to each other.
+    state.processes.clear();
+    let (took, history) = (sim.now(), state.history.finish());
+    Record { second_reading, store_has_ended, took, history, ..state.record.clone() }
+}
+
+/// Reads the output as `etg cat --follow` does.
+async fn follow(sim: Arc<Sim>) {
+    let mut output = Output::new(bucket::store(&sim, Host::Follower));
+    loop {
+        let step = match output.next().await {
+            Ok(Next::Page(page)) => {
+                let (now, record) = (sim.now(), &mut sim.state().record);
+                record.output.extend(page.0);
+                record.progress.push((now, record.output.len()));
+                continue;
+            }
+            Ok(Next::End) => return sim.state().record.saw_end = true,
+            Ok(Next::Pending) => {
+                let read = sim.state().record.output.len();
+                sim.state().record.rests.push(read);
+                output.check_not_lost().await
+            }
+            Err(error) => Err(error),
+        };
+        match step {
+            Ok(()) => sim.object_created.notified().await,
+            Err(StoreError::Unavailable(_)) => {}
+            Err(damage) => return sim.state().record.damage.push(damage.to_string()),
+        }
+        sleep(FOLLOW_INTERVAL).await;
+    }
+}

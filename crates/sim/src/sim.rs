@@ -1,0 +1,150 @@
+//! What all parts of one run share: the clock, the dice, the faults in force and the record.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use etg_store::Manifest;
+use fastrand::Rng;
+use object_store::memory::InMemory;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+use tracing::{debug, info};
+
+use crate::process::Process;
+use crate::{Fault, Host, Moment, Record, Scenario, Step, millis};
+
+/// How long an operator takes to start a node again that has halted.
+const OPERATOR_DELAY: Duration = Duration::from_secs(5);
+
+pub struct Sim {
+    pub scenario: Scenario,
+    pub objects: InMemory,
+    /// Spares the follower from polling a store in which nothing is new.
+    pub object_created: Notify,
+    started: Instant,
+    state: Mutex<State>,
+}
+
+pub struct State {
+    pub rng: Rng,
+    /// Those in force, each with its start.
+    pub faults: Vec<(Fault, Duration)>,
+    pub processes: BTreeMap<Host, Arc<Process>>,
+    pub record: Record,
+    pub history: DefaultHasher,
+    /// Until then, a lack of progress is excused.
+    pub excused_until: Duration,
+    trap_moments: usize,
+}
+
+impl Sim {
+    pub fn new(scenario: Scenario) -> Arc<Self> {
+        let ends = scenario.episodes.iter().map(|e| e.at + e.lasts.unwrap_or_default());
+        let state = Mutex::new(State {
+            rng: Rng::with_seed(scenario.seed),
+            faults: Vec::new(),
+            processes: BTreeMap::new(),
+            record: Record::default(),
+            history: DefaultHasher::new(),
+            excused_until: ends.fold(scenario.world.ends_at(), Duration::max),
+            trap_moments: 0,
+        });
+        let (objects, object_created) = Default::default();
+        Arc::new(Self { scenario, objects, object_created, started: Instant::now(), state })
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    pub fn manifest(&self) -> Manifest {
+        let names = (0..self.scenario.layout.streams).map(|stream| format!("{stream}.log"));
+        Manifest::new(1, names.collect(), self.scenario.world.reach, Vec::new())
+    }
+
+    /// What `effect` makes of the first fault in force that it cares for.
+    pub fn find<T>(&self, mut effect: impl FnMut(&Fault, &mut Rng) -> Option<T>) -> Option<T> {
+        let State { faults, rng, .. } = &mut *self.state();
+        faults.iter().find_map(|(fault, _)| effect(fault, rng))
+    }
+
+    pub fn has(&self, is_it: impl Fn(&Fault) -> bool) -> bool {
+        self.state().faults.iter().any(|(fault, _)| is_it(fault))
+    }
+
+    /// How many times as long as usual the host takes.
+    pub fn slowness(&self, host: Host) -> u32 {
+        let factor = self.find(|fault, _| match fault {
+            Fault::Slow(hosts, factor) if hosts.contains(&host) => Some(*factor),
+            _ => None,
+        });
+        factor.unwrap_or(1)
+    }
+
+    pub fn up_to(&self, longest: Duration) -> Duration {
+        millis(self.state().rng.u64(..=longest.as_millis() as u64))
+    }
+
+    /// Adds to the history, by which two runs are compared.
+    pub fn note(&self, event: impl Hash) {
+        (self.now(), event).hash(&mut self.state().history);
+    }
+
+    pub fn inflict(self: &Arc<Self>, fault: Fault, lasts: Option<Duration>) {
+        info!("{fault:?} starts, for {lasts:?}");
+        let entry = (fault, self.now());
+        let mut state = self.state();
+        state.excused_until = state.excused_until.max(entry.1 + lasts.unwrap_or_default());
+        state.faults.push(entry.clone());
+        drop(state);
+        self.settle_processes();
+        let (sim, Some(lasts)) = (self.clone(), lasts) else { return };
+        tokio::spawn(async move {
+            sleep(lasts).await;
+            info!("{:?} ends", entry.0);
+            let mut state = sim.state();
+            let place = state.faults.iter().position(|other| *other == entry);
+            state.faults.remove(place.expect("only this task ends the fault"));
+            drop(state);
+            sim.settle_processes();
+        });
+    }
+
+    /// Starts, kills, pauses and wakes processes, as the faults in force demand.
+    pub fn settle_processes(self: &Arc<Self>) {
+        for host in self.scenario.layout.hosts() {
+            let process = self.state().processes.remove(&host);
+            if self.has(|fault| fault.kills(host)) {
+                process.inspect(|process| process.kill());
+                continue;
+            }
+            let process = process.unwrap_or_else(|| Process::start(self, host));
+            process.set_paused(self.has(|fault| *fault == Fault::Pause(host)));
+            self.state().processes.insert(host, process);
+        }
+    }
+
+    pub fn halt(self: &Arc<Self>, host: Host, reason: String) {
+        self.state().record.halts.push(reason);
+        self.inflict(Fault::Crash(host), Some(OPERATOR_DELAY));
+    }
+
+    /// Springs the trap if this is its moment. A host that it kills or pauses gets no further.
+    pub async fn reach(self: &Arc<Self>, host: Host, step: Step<'_>) {
+        debug!("{host:?} {step:?}");
+        let Some(trap) = self.scenario.trap else { return };
+        let Some(fault) = (trap.fault_at)(&Moment { host, step }) else { return };
+        self.state().trap_moments += 1;
+        if self.state().trap_moments == trap.skip + 1 {
+            self.state().record.trap_has_sprung = true;
+            self.inflict(fault, trap.lasts);
+            tokio::task::yield_now().await;
+        }
+    }
+}

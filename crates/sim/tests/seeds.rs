@@ -1,0 +1,19 @@
+//! The first few hundred seeds. The binary of this crate tries more.
+
+use etg_sim::{Scenario, check_seed, run};
+
+#[test]
+fn promises_hold() {
+    for seed in 0..500 {
+        if let Err(failure) = check_seed(seed) {
+            panic!("{failure}");
+        }
+    }
+}
+
+#[test]
+fn a_seed_repeats_its_history() {
+    for seed in 0..100 {
+        assert!(run(&Scenario::draw(seed)) == run(&Scenario::draw(seed)), "seed {seed}");
+    }
+}
