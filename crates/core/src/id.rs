@@ -97,6 +97,7 @@ impl Fingerprint {
     /// Stands for a line that is no span. No ID hashes to it.
     pub(crate) const NONE: Self = Self(0);
 
+    #[inline(always)]
     pub(crate) fn of(id_text: &[u8]) -> Self {
         Self((xxhash_rust::xxh3::xxh3_64(id_text) as u32).max(1))
     }

@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use crate::line::{self, LINE_BYTES_MAX, Malformed, Span};
+use fearless_simd::{Level, Simd, dispatch};
+
+use crate::line::{LINE_BYTES_MAX, Malformed, Span};
+use crate::skim;
 use crate::{
     Block, Cursor, Filter, Fingerprint, Framing, Position, Positions, Rules, Shard, TraceId,
 };
@@ -70,9 +73,7 @@ impl BlockIndex {
     /// that took. The rest is the beginning of a line, to be fed again once there is more.
     pub fn feed(&mut self, bytes: &[u8], rules: &Rules) -> usize {
         let offset = self.end.offset;
-        for line in line::lines(bytes) {
-            self.push_line(line, line.len() + 1, rules);
-        }
+        dispatch!(Level::new(), simd => self.push_lines(simd, bytes, rules));
         let rest = bytes.len() - (self.end.offset - offset) as usize;
         if rest > LINE_BYTES_MAX || self.end.framing == Framing::InsideLongLine {
             self.end.framing = Framing::InsideLongLine;
@@ -95,6 +96,27 @@ impl BlockIndex {
         self.end.seal = seal;
     }
 
+    /// The full parser sees only lines that may be errors, or malformed.
+    #[inline(always)]
+    fn push_lines<S: Simd>(&mut self, simd: S, bytes: &[u8], rules: &Rules) {
+        let newlines = skim::newlines(simd, bytes);
+        let whole_lines = &bytes[..newlines.last().map_or(0, |&end| end as usize)];
+        let mut suspects = rules.suspects(simd, whole_lines).into_iter().peekable();
+        let mut start = 0;
+        for end in newlines.into_iter().map(|end| end as usize) {
+            let mut is_plain = self.end.framing == Framing::LineStart;
+            while suspects.next_if(|&at| at < end).is_some() {
+                is_plain = false;
+            }
+            match skim::plain_trace_id(simd, &bytes[start..], end - start) {
+                Some(id) if is_plain => self.push(Fingerprint::of(id), end + 1 - start),
+                _ => self.push_line(&bytes[start..end], end + 1 - start, rules),
+            }
+            start = end + 1;
+        }
+    }
+
+    #[inline(never)]
     fn push_line(&mut self, line: &[u8], stream_bytes: usize, rules: &Rules) {
         let span = match std::mem::take(&mut self.end.framing) {
             Framing::InsideLongLine => Err(Some(Malformed::TooLong)),
@@ -113,6 +135,11 @@ impl BlockIndex {
                 Fingerprint::NONE
             }
         };
+        self.push(fingerprint, stream_bytes);
+    }
+
+    #[inline(always)]
+    fn push(&mut self, fingerprint: Fingerprint, stream_bytes: usize) {
         self.end.position.0 += 1;
         self.end.offset += stream_bytes as u64;
         self.end.digest = (self.end.digest.rotate_left(7) ^ u64::from(fingerprint.0))

@@ -17,6 +17,7 @@ mod index;
 pub mod line;
 mod plan;
 mod rules;
+mod skim;
 mod wanted;
 
 pub use block::{Block, Cursor, Framing, Position, Positions, StreamId};

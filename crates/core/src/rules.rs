@@ -3,10 +3,12 @@
 use std::fmt;
 use std::str::FromStr;
 
+use fearless_simd::Simd;
 use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
 
 use crate::line::parse_u64;
+use crate::skim;
 
 /// A test of one tag, such as `http.status_code>=500`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -142,12 +144,43 @@ impl Rules {
     /// Whether a span with these tags is an error.
     pub fn is_error(&self, tags: &[u8]) -> bool {
         self.keys.iter().any(|rules| {
-            let finder = &rules.key_and_equals;
-            finder.find_iter(tags).filter(|&at| at == 0 || tags[at - 1] == b'&').any(|at| {
-                let rest = &tags[at + finder.needle().len()..];
-                let value = &rest[..memchr::memchr(b'&', rest).unwrap_or(rest.len())];
-                rules.tests.iter().any(|test| test.passes(value))
-            })
+            let keys = rules.key_and_equals.find_iter(tags);
+            rules.passing(tags, keys, b"&").next().is_some()
+        })
+    }
+
+    /// Places in `lines` that look like an error's tag, in order. Every error has one.
+    #[inline(always)]
+    pub(crate) fn suspects<S: Simd>(&self, simd: S, lines: &[u8]) -> Vec<usize> {
+        let mut suspects = Vec::new();
+        for rules in &self.keys {
+            let keys = skim::occurrences(simd, lines, rules.key_and_equals.needle());
+            suspects.extend(rules.passing(lines, keys.into_iter(), b"&|"));
+        }
+        suspects.sort_unstable();
+        suspects
+    }
+}
+
+impl KeyRules {
+    /// Of the places where `text` has the key, those where a tag starts and its value passes.
+    /// A tag starts at the text's start or after one of `separators`.
+    fn passing(
+        &self,
+        text: &[u8],
+        keys: impl Iterator<Item = usize>,
+        separators: &[u8],
+    ) -> impl Iterator<Item = usize> {
+        let tags = keys.filter(|&at| at == 0 || separators.contains(&text[at - 1]));
+        // Remembered, or one tag full of false starts would take quadratic time.
+        let mut end = 0;
+        tags.filter(move |&at| {
+            let start = at + self.key_and_equals.needle().len();
+            if end < start {
+                end =
+                    memchr::memchr2(b'&', b'\n', &text[start..]).map_or(text.len(), |n| start + n);
+            }
+            self.tests.iter().any(|test| test.passes(&text[start..end]))
         })
     }
 }
