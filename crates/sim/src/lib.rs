@@ -19,6 +19,7 @@ mod bucket;
 mod checkers;
 mod copies;
 mod fault;
+pub mod fuzz;
 mod network;
 mod process;
 mod run;

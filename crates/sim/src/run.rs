@@ -53,9 +53,14 @@ pub struct Record {
 
 /// Plays `scenario` until all work is done, or has come to a standstill.
 pub fn run(scenario: &Scenario) -> Record {
+    on_simulated_time(play(scenario.clone()))
+}
+
+/// Runs `work` on this thread, with a clock that jumps whenever every task waits for it.
+pub fn on_simulated_time<T>(work: impl Future<Output = T>) -> T {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_time().start_paused(true).build().expect("it needs no resources");
-    runtime.block_on(play(scenario.clone()))
+    runtime.block_on(work)
 }
 
 async fn play(scenario: Scenario) -> Record {

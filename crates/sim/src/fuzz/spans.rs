@@ -1,0 +1,42 @@
+//! Span lines: the product's reading of any bytes, in any pieces, must be the reference's.
+
+use etg_core::{BlockIndex, Cursor, Filter, Position, Rules, Shard, line};
+use etg_reference::Expected;
+
+/// Indexes `input` as a stream, in pieces whose size is its first byte, and assembles its traces.
+pub fn spans(input: &[u8]) {
+    let Some((&piece_bytes, stream)) = input.split_first() else { return };
+    let index = index_in_pieces(stream, usize::from(piece_bytes) + 1);
+    assert_eq!(index.end(), index_in_pieces(stream, usize::MAX).end());
+
+    let (everywhere, shard) = (Position(0)..Position(u64::MAX), Shard::new(0, 1).unwrap());
+    let mut output = Vec::new();
+    for id in index.error_ids(&everywhere, shard) {
+        let filter = Filter::decode(&Filter::encode([id.fingerprint()].into_iter())).unwrap();
+        let lines = index.matches(&everywhere, &filter).map(|(_, bytes)| &stream[bytes]);
+        let mut lines: Vec<_> =
+            lines.filter(|span| line::sort_key(span).expect("it was indexed").0 == id).collect();
+        lines.sort_by_key(|span| line::sort_key(span));
+        for span in lines {
+            output.extend(span.strip_suffix(b"\n").unwrap_or(span));
+            output.push(b'\n');
+        }
+        output.push(b'\n');
+    }
+
+    let expected = Expected::from_memory(&[stream], &etg_reference::Rules::default());
+    assert_eq!(index.end().malformed, expected.malformed());
+    let report = expected.check(&output[..]).unwrap();
+    assert!(report.is_right(), "{report}");
+}
+
+fn index_in_pieces(stream: &[u8], piece_bytes: usize) -> BlockIndex {
+    let (mut index, rules) = (BlockIndex::new(Cursor::default()), Rules::new(&[]));
+    let mut rest = Vec::new();
+    for piece in stream.chunks(piece_bytes) {
+        rest.extend(piece);
+        rest.drain(..index.feed(&rest, &rules));
+    }
+    index.end_stream(&rest, &rules);
+    index
+}
