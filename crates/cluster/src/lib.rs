@@ -17,6 +17,7 @@ mod collectors;
 pub mod grpc;
 mod peers;
 mod planner;
+mod plausible;
 pub mod protocol;
 mod throttle;
 

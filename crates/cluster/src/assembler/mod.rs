@@ -131,8 +131,12 @@ impl Assembler {
                         .push(SortKey { trace, start_micros, stream: stream.0, sequence }, line)?;
                 }
             }
-            match spans.resume_at {
-                Some(position) => positions.start = Position(position),
+            match spans.resume_at.map(Position) {
+                Some(next) if positions.start < next && next < positions.end => {
+                    positions.start = next;
+                }
+                // Going back would repeat spans, perhaps for ever.
+                Some(_) => return Err(Garbled("page of spans").into()),
                 None => return Ok(()),
             }
         }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use etg_core::{Block, Cursor, Frontier, Position, StreamId};
+use etg_core::{Block, Cursor, Frontier, Garbled, Position, StreamId};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep_until};
@@ -13,6 +13,7 @@ use tracing::{info, warn};
 
 use super::unfinished::Unfinished;
 use super::{Halt, Planner};
+use crate::plausible;
 use crate::protocol::{CallError, decode_cursor, wire};
 
 /// When to first say that a stream is holding everything up. Then at doubling intervals.
@@ -103,7 +104,12 @@ impl<'a> Scanner<'a> {
             let scan = || async {
                 let scanned =
                     assembler.collectors.scan(stream, block, bytes_max, needed_from).await?;
-                Ok::<_, CallError>((decode_cursor(scanned.end)?, scanned))
+                let end = decode_cursor(scanned.end)?;
+                let grown = Block { start: block.end, end, ..*block };
+                if !plausible::block(&grown) || !plausible::block(&Block { end, ..*block }) {
+                    return Err(CallError::from(Garbled("scan")));
+                }
+                Ok((end, scanned))
             };
             let (end, scanned) = self.planner.persist(scan).await?;
             assembler.pulse.beat();
