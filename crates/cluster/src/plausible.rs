@@ -1,7 +1,8 @@
-//! Whether what came from another node could be true. It cannot catch every lie, but what passes
+//! Whether what came from another node or from the store could be true. It cannot catch every lie, but what passes
 //! is safe to compute with.
 
-use etg_core::{Block, Cursor};
+use etg_core::{Block, Cursor, Plan, StreamPlan};
+use etg_store::{Manifest, StoreError};
 use etg_streams::Buffer;
 
 /// Whether scans could have led from the block's start to its end.
@@ -16,9 +17,33 @@ pub fn block(block: &Block) -> bool {
         && block.lines() <= block.bytes() + 1
 }
 
+/// Fails unless a planner of this store could have made `plan`. Its checksum only says that it is
+/// what someone wrote, perhaps for another store.
+pub fn check_plan(plan: &Plan, manifest: &Manifest) -> Result<(), StoreError> {
+    let own_end = plan.streams.iter().map(|stream| stream.own.end).max().unwrap_or_default();
+    let is_whole = |StreamPlan { own, gather, blocks }: &StreamPlan| {
+        let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return false };
+        let (first, scanned) = (first.start.position, last.end.position);
+        blocks.iter().all(block)
+            && blocks.windows(2).all(|pair| pair[0].end == pair[1].start)
+            && [first, gather.start, own.start, own.end, gather.end, scanned].is_sorted()
+            // The next window looks back from there.
+            && first <= own_end.back(manifest.reach)
+            && (last.end.has_ended() || own_end + manifest.reach <= scanned)
+    };
+    let is_plausible = plan.streams.len() == manifest.streams.len()
+        && plan.streams.iter().all(is_whole)
+        && plan.finished_below <= plan.window
+        && u64::from(plan.shards) <= plan.errors_max();
+    is_plausible.then_some(()).ok_or_else(|| StoreError::Damaged {
+        object: format!("the plan of window {}", plan.window),
+        defect: "not one that these streams and this reach can give",
+    })
+}
+
 #[cfg(test)]
 mod tests {
-    use etg_core::Position;
+    use etg_core::{Frontier, Position};
 
     use super::*;
 
@@ -32,5 +57,21 @@ mod tests {
         assert!(ending_at(cursor(5, 50)) && ending_at(cursor(9, 90)));
         assert!(!ending_at(cursor(4, 90)) && !ending_at(cursor(9, 40)));
         assert!(!ending_at(cursor(u64::MAX, 90)) && !ending_at(cursor(9, u64::MAX)));
+    }
+
+    #[test]
+    fn a_plan_must_fit_its_store() {
+        let mut frontier = Frontier::new(1, 3);
+        frontier.blocks_mut().for_each(|blocks| blocks[0].end = cursor(9, 90));
+        let plan = Plan { shards: 0, ..frontier.plan(frontier.provable_end()) };
+        let fits = |plan: &Plan, streams, reach| {
+            check_plan(plan, &Manifest::new(1, vec![String::new(); streams], reach, vec![])).is_ok()
+        };
+        assert!(fits(&plan, 1, 3));
+        assert!(!fits(&plan, 2, 3) && !fits(&plan, 1, 4));
+        assert!(!fits(&Plan { shards: u32::MAX, ..plan.clone() }, 1, 3));
+        let mut without_blocks = plan;
+        without_blocks.streams[0].blocks.clear();
+        assert!(!fits(&without_blocks, 1, 3));
     }
 }

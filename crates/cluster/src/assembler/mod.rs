@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 use self::sorter::{SortKey, Sorter};
 use crate::collectors::Collectors;
 use crate::planner::Pulse;
+use crate::plausible;
 use crate::protocol::{Answer, Call, CallError, Node, wire};
 
 /// How an assembler spends its memory.
@@ -78,6 +79,7 @@ impl Assembler {
     pub async fn assemble(&self, window: WindowId, shard: u32) -> Result<(), CallError> {
         let _permit = self.parts.acquire().await.expect("the semaphore is never closed");
         let plan = self.store.existing_plan(window).await?;
+        plausible::check_plan(&plan, &self.manifest)?;
         let shard = Shard::new(shard, plan.shards).ok_or(Garbled("shard"))?;
         let wanted = self.find_wanted(&plan, shard).await?;
         let spans = self.gather(&plan, &wanted).await?;

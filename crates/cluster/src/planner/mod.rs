@@ -22,10 +22,10 @@ pub(crate) use self::duty::Pulse;
 pub use self::pace::Pace;
 use self::scan::Scanner;
 use self::unfinished::Unfinished;
-use crate::Assembler;
 use crate::peers::Peers;
 use crate::protocol::{Call, CallError, Node, wire};
 use crate::throttle::Throttle;
+use crate::{Assembler, plausible};
 
 /// Long enough for an assembler to get past a silent collector by itself.
 const ASSEMBLER_PATIENCE_MIN: Duration = Duration::from_millis(600);
@@ -130,11 +130,13 @@ impl Planner {
 
     /// Takes on the windows that the maker of `latest` had not seen finished.
     async fn adopt_unfinished(&self, latest: Option<&StoredPlan>) -> Result<Unfinished<'_>, Halt> {
-        let Assembler { store, pulse, .. } = &*self.assembler;
+        let Assembler { store, manifest, pulse, .. } = &*self.assembler;
         let mut unfinished = Unfinished::default();
         let Some(latest) = latest else { return Ok(unfinished) };
+        plausible::check_plan(latest, manifest).map_err(Halt::Store)?;
         for window in (latest.finished_below.0..=latest.window.0).map(WindowId) {
             let plan = Arc::new(pulse.during(self.persist(|| store.existing_plan(window))).await?);
+            plausible::check_plan(&plan, manifest).map_err(Halt::Store)?;
             unfinished.push(&plan, self.finish(plan.clone(), Origin::Adopted).boxed());
         }
         Ok(unfinished)
