@@ -14,6 +14,7 @@
 mod assembler;
 mod collector;
 mod collectors;
+#[allow(clippy::disallowed_methods, reason = "sockets are not simulated")]
 pub mod grpc;
 mod peers;
 mod planner;
