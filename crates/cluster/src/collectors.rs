@@ -33,16 +33,18 @@ impl Collectors {
         }
     }
 
+    /// The first `passed_over` of the block's collectors are asked last.
     pub async fn scan(
         &self,
         stream: StreamId,
         block: &Block,
         bytes_max: usize,
         needed_from: Position,
+        passed_over: usize,
     ) -> Result<wire::Scanned, CallError> {
         let (bytes_max, needed_from) = (bytes_max as u32, needed_from.0);
         let scan = wire::Scan { block: encode_block(stream, block), bytes_max, needed_from };
-        match self.ask(stream, block, Call::Scan(scan)).await? {
+        match self.ask(stream, block, passed_over, Call::Scan(scan)).await? {
             Answer::Scanned(scanned) => Ok(scanned),
             _ => Err(WRONG_ANSWER.into()),
         }
@@ -55,7 +57,7 @@ impl Collectors {
     ) -> Result<Vec<TraceId>, CallError> {
         let slice = encode_slice(stream, block, &positions);
         let list = wire::ListErrors { slice, shard: shard.index(), shards: shard.count() };
-        match self.ask(stream, block, Call::ListErrors(list)).await? {
+        match self.ask(stream, block, 0, Call::ListErrors(list)).await? {
             Answer::ErrorIds(ids) => Ok(TraceId::unpack(&ids.packed)?),
             _ => Err(WRONG_ANSWER.into()),
         }
@@ -67,14 +69,21 @@ impl Collectors {
         filter: Bytes,
     ) -> Result<wire::Spans, CallError> {
         let pull = wire::Pull { slice: encode_slice(stream, block, &positions), filter };
-        match self.ask(stream, block, Call::Pull(pull)).await? {
+        match self.ask(stream, block, 0, Call::Pull(pull)).await? {
             Answer::Spans(spans) => Ok(spans),
             _ => Err(WRONG_ANSWER.into()),
         }
     }
 
-    async fn ask(&self, stream: StreamId, block: &Block, call: Call) -> Result<Answer, CallError> {
+    async fn ask(
+        &self,
+        stream: StreamId,
+        block: &Block,
+        passed_over: usize,
+        call: Call,
+    ) -> Result<Answer, CallError> {
         let order = preference(stream, block.turn, self.stream_names.len(), self.peers.count());
+        let order = order.clone().skip(passed_over).chain(order.take(passed_over));
         let name = &self.stream_names[stream.index()];
         let mut answer = std::pin::pin!(self.peers.ask(order, call));
         let answer = match timeout(SILENCE_NOTICE, &mut answer).await {

@@ -172,3 +172,15 @@ fn overload_does_not_snowball() {
         assert!(growth <= 1.25, "seed {seed}: {growth:.2} times the bytes were read");
     }
 }
+
+/// Such a collector goes on answering that there is nothing new.
+#[test]
+fn a_copy_that_stops_growing_holds_up_no_trace() {
+    for seed in 0..20 {
+        let mut scenario = Scenario::draw_in(Weather::Calm, seed);
+        let fault = Fault::CopyLags(Host::Collector(0), 0);
+        scenario.episodes = vec![Episode { fault, at: Duration::ZERO, lasts: FOR_GOOD }];
+        scenario.wait_max = Some(Duration::from_secs(3));
+        checked(&scenario);
+    }
+}

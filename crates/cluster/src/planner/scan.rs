@@ -18,17 +18,24 @@ use crate::protocol::{CallError, decode_cursor, wire};
 
 /// When to first say that a stream is holding everything up. Then at doubling intervals.
 const STALL_NOTICE: Duration = Duration::from_secs(5);
+/// A collector whose copy of a stream has stopped growing takes the stream for silent. So after this
+/// many rounds without news, one of the next few collectors is asked instead.
+const SECOND_OPINION_ROUNDS: usize = 4;
+const SECOND_OPINIONS: usize = 3;
 
 pub struct Scanner<'a> {
     planner: &'a Planner,
     next_round: Instant,
     /// In the last round some collector was short of memory.
     is_crowded: bool,
+    /// For each stream, how many rounds in a row have found nothing new.
+    silent_rounds: Vec<usize>,
 }
 
 impl<'a> Scanner<'a> {
     pub fn new(planner: &'a Planner) -> Self {
-        Self { planner, next_round: Instant::now(), is_crowded: false }
+        let silent_rounds = vec![0; planner.assembler.manifest.streams.len()];
+        Self { planner, next_round: Instant::now(), is_crowded: false, silent_rounds }
     }
 
     /// Returns where the next window ends.
@@ -76,14 +83,30 @@ impl<'a> Scanner<'a> {
 
     /// Scans every stream to its present end or to `horizon`. Returns whether memory is short.
     async fn round(
-        &self,
+        &mut self,
         frontier: &mut Frontier,
         horizon: Position,
         needed_from: Position,
     ) -> Result<bool, Halt> {
+        let before: Vec<Cursor> = frontier.scanned().copied().collect();
         let streams = (0..).map(StreamId).zip(frontier.blocks_mut());
         let scans = streams.map(|(id, blocks)| self.scan_stream(id, blocks, horizon, needed_from));
-        Ok(try_join_all(scans).await?.contains(&true))
+        let is_crowded = try_join_all(scans).await?.contains(&true);
+        for ((rounds, before), now) in
+            self.silent_rounds.iter_mut().zip(before).zip(frontier.scanned())
+        {
+            *rounds = if *now == before && now.position < horizon { *rounds + 1 } else { 0 };
+        }
+        Ok(is_crowded)
+    }
+
+    /// How many of a stream's collectors to pass over in this round, for a second opinion.
+    fn passed_over(&self, stream: StreamId) -> usize {
+        let rounds = self.silent_rounds[stream.index()];
+        match (rounds / SECOND_OPINION_ROUNDS, rounds % SECOND_OPINION_ROUNDS) {
+            (opinion @ 1.., 0) => 1 + (opinion - 1) % SECOND_OPINIONS,
+            _ => 0,
+        }
     }
 
     async fn scan_stream(
@@ -94,7 +117,7 @@ impl<'a> Scanner<'a> {
         needed_from: Position,
     ) -> Result<bool, Halt> {
         let Planner { pace, assembler, .. } = self.planner;
-        let mut is_crowded = false;
+        let (passed_over, mut is_crowded) = (self.passed_over(stream), false);
         loop {
             let block = blocks.last_mut().expect("a stream has a block");
             if block.end.has_ended() || block.end.position >= horizon {
@@ -102,8 +125,10 @@ impl<'a> Scanner<'a> {
             }
             let bytes_max = pace.block_bytes_at(block.start.offset);
             let scan = || async {
-                let scanned =
-                    assembler.collectors.scan(stream, block, bytes_max, needed_from).await?;
+                let scanned = assembler
+                    .collectors
+                    .scan(stream, block, bytes_max, needed_from, passed_over)
+                    .await?;
                 let end = decode_cursor(scanned.end)?;
                 let grown = Block { start: block.end, end, ..*block };
                 if !plausible::block(&grown) || !plausible::block(&Block { end, ..*block }) {
