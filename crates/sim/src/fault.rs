@@ -113,7 +113,7 @@ impl Episode {
     /// One of the faults of a single node that may cost no trace more than 3 s.
     pub(crate) fn draw_single(rng: &mut Rng, layout: &Layout, during: Duration) -> Self {
         let (host, all) = (layout.any_host(rng), layout.hosts());
-        let fault = match rng.u8(..8) {
+        let fault = match rng.u8(..12) {
             0 => Fault::Crash(host),
             1 => Fault::Vanish(host),
             2 => Fault::Pause(host),
@@ -121,6 +121,10 @@ impl Episode {
             4 => Fault::Cut(vec![host], all),
             5 => Fault::CutOneWay(vec![host], all),
             6 => Fault::CutOneWay(all, vec![host]),
+            7 => Fault::CopyMissing(layout.any_collector(rng), rng.usize(..layout.streams)),
+            8 => Fault::StoreAway(vec![host]),
+            9 => Fault::StoreFull(vec![host]),
+            10 => Fault::CopyLags(layout.any_collector(rng), rng.usize(..layout.streams)),
             _ => Fault::Cut(vec![host], some(rng, &all)),
         };
         let lasts = rng.bool().then(|| millis(rng.u64(..8_000)));

@@ -12,8 +12,9 @@
 //! assert_eq!(etg_sim::check(&scenario, &record), Ok(()));
 //! ```
 //!
-//! `cargo run --release -p etg-sim -- --seeds 100000` tries many seeds, and `--seed N` tells the
-//! story of one.
+//! `cargo run -p etg-sim -- --seeds 100000` tries many seeds, and `--seed N` tells the story of one.
+//! Leave out `--release`, where a panic aborts before its seed is printed and overflow goes unseen.
+//! The script `plant-bugs` shows that the checkers can fail, and [`fuzz`] has the fuzz targets.
 
 mod bucket;
 mod checkers;

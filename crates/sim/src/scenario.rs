@@ -90,9 +90,10 @@ impl Scenario {
 /// The sale in small: the reach passes in under 0.2 s, and a block fills in about as long.
 fn roomy(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
     let collector = CollectorLimits { buffers: 0, ..CollectorLimits::within(512_000_000) };
+    let (streams, collectors) = if chance(rng, 2) { (16, 64) } else { (streams, rng.usize(2..=8)) };
     let layout = Layout {
         streams,
-        collectors: vec![collector; rng.usize(2..=8)],
+        collectors: vec![collector; collectors],
         assemblers: vec![AssemblerLimits::within(512_000_000); rng.usize(2..=4)],
         pace: Pace { block_bytes: 512, shard_errors: pick(rng, &[8, 1_000]), ..Pace::default() },
     };
