@@ -190,9 +190,14 @@ impl Race {
         if std::mem::take(&mut self.has_vacancy) {
             return true;
         }
-        // A few in quick succession get past a dead machine. Beyond that it is not the nodes.
-        let is_late = since.elapsed() >= peers.patience() * (1 << (self.running.len() / 4).min(8));
-        is_late
+        let patience = match self.running.len() {
+            1 => peers.patience(),
+            // Two silent nodes suggest a dead machine, which a few more in quick succession get past.
+            2..=4 => peers.patience() / 2,
+            // Beyond that it is not the nodes.
+            silent => peers.patience() * (1 << (silent / 4).min(8)),
+        };
+        since.elapsed() >= patience
             && self.tried.contains(&false)
             && (peers.is_suspect(newest) || peers.hedges.allows())
     }
