@@ -8,9 +8,11 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 use tracing::info;
 
-use super::{Halt, Planner};
+use super::{Halt, Outcome, Planner};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A planner under load makes more than one plan in this time.
+const YIELD_INTERVAL: Duration = Duration::from_millis(500);
 /// A planner is stuck after waiting for this many times its patience with a collector, which is
 /// enough to get past a few silent ones.
 const STUCK_FACTOR: u32 = 3;
@@ -75,11 +77,25 @@ impl Planner {
             tokio::select! {
                 biased;
                 back = self.await_fit_senior() => senior = Some(back),
-                result = self.plan() => return result,
+                result = self.stand_in() => return result,
             }
             self.assembler.pulse.rest();
             info!("this assembler has handed planning back");
         }
+    }
+
+    /// Plans, except while the store shows that a planner whom we cannot hear is at work. Two at
+    /// once would have every block read more than twice.
+    async fn stand_in(&self) -> Result<(), Halt> {
+        while let Outcome::Overtaken = self.plan_from_latest().await? {
+            let mut seen = None;
+            while let Ok(Some(latest)) = self.assembler.store.latest_plan().await
+                && seen.replace(latest.window) != Some(latest.window)
+            {
+                sleep(YIELD_INTERVAL).await;
+            }
+        }
+        Ok(())
     }
 
     async fn await_fit_senior(&self) -> usize {
