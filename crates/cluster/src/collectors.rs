@@ -1,21 +1,25 @@
 //! The collectors as an assembler sees them: which one to ask about a block, and what.
 
+use std::iter::StepBy;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use etg_core::{Block, Garbled, Position, Positions, Shard, StreamId, TraceId};
+use etg_core::{Block, Garbled, Position, Shard, Slice, StreamId};
 use tokio::time::timeout;
 use tracing::warn;
 
 use crate::peers::Peers;
-use crate::protocol::{Answer, Call, CallError, Node, encode_block, encode_slice, wire};
+use crate::protocol::{Answer, Call, CallError, Node, wire};
 use crate::throttle::Throttle;
 
 /// Ten times what a call takes under the sale's load, and a tenth of the wait that a fault may cost.
 const PATIENCE_MIN: Duration = Duration::from_millis(300);
 /// Silent collectors take long to fail, the more so the more there are. The log need not wait.
 const SILENCE_NOTICE: Duration = Duration::from_secs(3);
+/// Keeps a request small, and its work short.
+const CALL_BLOCKS_MAX: usize = 256;
 const WRONG_ANSWER: Garbled = Garbled("answer");
 
 pub struct Collectors {
@@ -33,6 +37,19 @@ impl Collectors {
         }
     }
 
+    /// Splits `slice` by the collectors that hold its blocks, so that each is called once.
+    pub fn split(&self, slice: Slice) -> Vec<Slice> {
+        let seats = self.seats(slice.stream);
+        let mut blocks = slice.blocks;
+        blocks.sort_by_key(|block| block.turn % seats);
+        let shares = blocks.chunk_by(|a, b| a.turn % seats == b.turn % seats);
+        let calls = shares.flat_map(|share| share.chunks(CALL_BLOCKS_MAX));
+        let (stream, positions) = (slice.stream, slice.positions);
+        calls
+            .map(|call| Slice { stream, blocks: call.into(), positions: positions.clone() })
+            .collect()
+    }
+
     /// The first `passed_over` of the block's collectors are asked last.
     pub async fn scan(
         &self,
@@ -43,36 +60,52 @@ impl Collectors {
         passed_over: usize,
     ) -> Result<wire::Scanned, CallError> {
         let (bytes_max, needed_from) = (bytes_max as u32, needed_from.0);
-        let scan = wire::Scan { block: encode_block(stream, block), bytes_max, needed_from };
+        let scan =
+            wire::Scan { stream: stream.0, block: Some(block.into()), bytes_max, needed_from };
         match self.ask(stream, block, passed_over, Call::Scan(scan)).await? {
             Answer::Scanned(scanned) => Ok(scanned),
             _ => Err(WRONG_ANSWER.into()),
         }
     }
 
-    pub async fn error_ids(
+    pub async fn list_errors(
         &self,
-        (stream, block, positions): (StreamId, &Block, Positions),
+        slice: &Slice,
         shard: Shard,
-    ) -> Result<Vec<TraceId>, CallError> {
-        let slice = encode_slice(stream, block, &positions);
-        let list = wire::ListErrors { slice, shard: shard.index(), shards: shard.count() };
-        match self.ask(stream, block, 0, Call::ListErrors(list)).await? {
-            Answer::ErrorIds(ids) => Ok(TraceId::unpack(&ids.packed)?),
+        own_from: Position,
+    ) -> Result<wire::ErrorIds, CallError> {
+        let (shard, own_from) = (Some(shard.into()), own_from.0);
+        let call =
+            Call::ListErrors(wire::ListErrors { slice: Some(slice.into()), shard, own_from });
+        match self.ask(slice.stream, &slice.blocks[0], 0, call).await? {
+            Answer::ErrorIds(ids) => Ok(ids),
             _ => Err(WRONG_ANSWER.into()),
         }
     }
 
-    pub async fn pull(
+    pub async fn list_spans(
         &self,
-        (stream, block, positions): (StreamId, &Block, Positions),
-        filter: Bytes,
-    ) -> Result<wire::Spans, CallError> {
-        let pull = wire::Pull { slice: encode_slice(stream, block, &positions), filter };
-        match self.ask(stream, block, 0, Call::Pull(pull)).await? {
+        slice: &Slice,
+        shard: Shard,
+        bits: u32,
+    ) -> Result<wire::Fingerprints, CallError> {
+        let list = wire::ListSpans { slice: Some(slice.into()), shard: Some(shard.into()), bits };
+        match self.ask(slice.stream, &slice.blocks[0], 0, Call::ListSpans(list)).await? {
+            Answer::Fingerprints(fingerprints) => Ok(fingerprints),
+            _ => Err(WRONG_ANSWER.into()),
+        }
+    }
+
+    pub async fn pull(&self, slice: &Slice, filter: Bytes) -> Result<wire::Spans, CallError> {
+        let call = Call::Pull(wire::Pull { slice: Some(slice.into()), filter });
+        match self.ask(slice.stream, &slice.blocks[0], 0, call).await? {
             Answer::Spans(spans) => Ok(spans),
             _ => Err(WRONG_ANSWER.into()),
         }
+    }
+
+    fn seats(&self, stream: StreamId) -> u64 {
+        at_home(stream, self.stream_names.len(), self.peers.count()).len() as u64
     }
 
     async fn ask(
@@ -104,26 +137,27 @@ impl Collectors {
     }
 }
 
-/// Every collector once, in the order in which they are asked for a block.
+/// Collector `c` is at home on stream `c % streams`. With fewer collectors than streams, each is at
+/// home on several.
+fn at_home(stream: StreamId, streams: usize, collectors: usize) -> StepBy<Range<usize>> {
+    (stream.index() % collectors..collectors).step_by(streams)
+}
+
+/// Every collector once, in the order in which they are asked for the blocks of a turn.
 ///
-/// Collector `c` is at home on stream `c % streams`. Those at home take turns by blocks and stand
-/// in for each other. The rest follow, from a start that moves, so that no one gets all of an
-/// orphaned stream.
+/// Those at home on the stream take turns and stand in for each other. The rest follow, from a
+/// different start for each of them, so that no one gets all of an orphaned stream.
 fn preference(
     stream: StreamId,
     turn: u64,
     streams: usize,
     collectors: usize,
 ) -> impl Iterator<Item = usize> + Clone {
+    let home = at_home(stream, streams, collectors);
+    let (seats, seat) = (home.len(), turn as usize % home.len());
     let first = stream.index() % collectors;
-    let at_home = (collectors - first).div_ceil(streams);
-    let turn = turn as usize % (at_home * collectors);
-    // The first stand-in changes from round to round, which spreads a dead node's share.
-    let stand_in = move |rank: usize| 1 + (turn / at_home + rank) % (at_home - 1);
-    let ranks = std::iter::once(0).chain((0..at_home - 1).map(stand_in));
-    let home = ranks.map(move |rank| first + (turn + rank) % at_home * streams);
-    let others = (0..collectors).map(move |rank| (first + turn + rank) % collectors);
-    home.chain(others.filter(move |node| node % streams != first))
+    let others = (0..collectors).map(move |rank| (first + seat * streams + rank) % collectors);
+    home.cycle().skip(seat).take(seats).chain(others.filter(move |node| node % streams != first))
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! The messages of `proto/etg.proto`, and the one trait through which nodes exchange them.
 
 use async_trait::async_trait;
-use etg_core::{Block, Cursor, Framing, Garbled, Position, Positions, StreamId};
+use etg_core::{Block, Cursor, Framing, Garbled, Position, Shard, Slice, StreamId};
 pub use wire::reply::Answer;
 pub use wire::request::Call;
 
@@ -10,6 +10,9 @@ pub use wire::request::Call;
 pub mod wire {
     tonic::include_proto!("etg.v1");
 }
+
+/// A reply has no more bytes of spans than this, and that is room for the longest line.
+pub(crate) const REPLY_BYTES_MAX: usize = 2 << 20;
 
 /// A collector or an assembler, here or far away.
 #[async_trait]
@@ -51,14 +54,27 @@ impl From<Cursor> for wire::Cursor {
     }
 }
 
-pub(crate) fn encode_block(stream: StreamId, block: &Block) -> Option<wire::Block> {
-    let (start, end) = (Some(block.start.into()), Some(block.end.into()));
-    Some(wire::Block { stream: stream.0, start, end })
+impl From<&Block> for wire::Block {
+    fn from(block: &Block) -> Self {
+        Self { start: Some(block.start.into()), end: Some(block.end.into()) }
+    }
 }
 
-pub(crate) fn encode_slice(stream: StreamId, block: &Block, at: &Positions) -> Option<wire::Slice> {
-    let block = encode_block(stream, block);
-    Some(wire::Slice { block, from_position: at.start.0, to_position: at.end.0 })
+impl From<&Slice> for wire::Slice {
+    fn from(slice: &Slice) -> Self {
+        Self {
+            stream: slice.stream.0,
+            blocks: slice.pieces().map(|(block, _)| block.into()).collect(),
+            from_position: slice.positions.start.0,
+            to_position: slice.positions.end.0,
+        }
+    }
+}
+
+impl From<Shard> for wire::Shard {
+    fn from(shard: Shard) -> Self {
+        Self { index: shard.index(), count: shard.count() }
+    }
 }
 
 pub(crate) fn decode_cursor(cursor: Option<wire::Cursor>) -> Result<Cursor, Garbled> {
@@ -73,16 +89,22 @@ pub(crate) fn decode_cursor(cursor: Option<wire::Cursor>) -> Result<Cursor, Garb
 }
 
 /// The block's turn is not sent, as it only serves to choose the collector.
-pub(crate) fn decode_block(block: Option<wire::Block>) -> Result<(StreamId, Block), Garbled> {
+pub(crate) fn decode_block(block: Option<wire::Block>) -> Result<Block, Garbled> {
     let block = block.ok_or(Garbled("block"))?;
-    let (start, end) = (decode_cursor(block.start)?, decode_cursor(block.end)?);
-    Ok((StreamId(block.stream), Block { turn: 0, start, end }))
+    Ok(Block { turn: 0, start: decode_cursor(block.start)?, end: decode_cursor(block.end)? })
 }
 
-pub(crate) fn decode_slice(
-    slice: Option<wire::Slice>,
-) -> Result<(StreamId, Block, Positions), Garbled> {
+pub(crate) fn decode_slice(slice: Option<wire::Slice>) -> Result<Slice, Garbled> {
     let slice = slice.ok_or(Garbled("slice"))?;
-    let (stream, block) = decode_block(slice.block)?;
-    Ok((stream, block, Position(slice.from_position)..Position(slice.to_position)))
+    let blocks = slice.blocks.into_iter().map(Some).map(decode_block);
+    let blocks: Vec<_> = blocks.collect::<Result<_, _>>()?;
+    if !blocks.iter().flat_map(|block| [block.start.position, block.end.position]).is_sorted() {
+        return Err(Garbled("slice"));
+    }
+    let positions = Position(slice.from_position)..Position(slice.to_position);
+    Ok(Slice { stream: StreamId(slice.stream), blocks, positions })
+}
+
+pub(crate) fn decode_shard(shard: Option<wire::Shard>) -> Result<Shard, Garbled> {
+    shard.and_then(|shard| Shard::new(shard.index, shard.count)).ok_or(Garbled("shard"))
 }

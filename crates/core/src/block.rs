@@ -98,7 +98,7 @@ impl Cursor {
 /// A stretch of one stream that one collector reads. A stream's newest block may still grow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
-    /// Counts a stream's blocks. Its collectors take turns by this number.
+    /// A stream's collectors take turns by this number. A turn lasts one block or a few.
     pub turn: u64,
     /// Where it starts, which is where the block before it ends.
     pub start: Cursor,
@@ -107,7 +107,7 @@ pub struct Block {
 }
 
 impl Block {
-    /// The empty block that follows this one.
+    /// The empty block that follows this one, in the next turn.
     pub fn next(&self) -> Self {
         Self { turn: self.turn + 1, start: self.end, end: self.end }
     }
@@ -132,5 +132,39 @@ impl Block {
         let overlap =
             positions.start.max(self.start.position)..positions.end.min(self.end.position);
         (!overlap.is_empty()).then_some(overlap)
+    }
+}
+
+/// Those of some `positions` of a stream that lie in some `blocks`: what one call asks about.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Slice {
+    /// The stream.
+    pub stream: StreamId,
+    /// In order, but not always next to each other.
+    pub blocks: Vec<Block>,
+    /// The positions.
+    pub positions: Positions,
+}
+
+impl Slice {
+    /// Each block that holds some of the positions, and which of them.
+    pub fn pieces(&self) -> impl Iterator<Item = (&Block, Positions)> {
+        self.blocks.iter().filter_map(|block| Some((block, block.overlap(&self.positions)?)))
+    }
+
+    /// How many lines it has.
+    pub fn lines(&self) -> u64 {
+        self.pieces().map(|(_, piece)| piece.end - piece.start).sum()
+    }
+
+    /// About how many bytes it has.
+    pub fn bytes(&self) -> u64 {
+        let line_bytes = |block: &Block| block.bytes() / block.lines();
+        self.pieces().map(|(block, piece)| line_bytes(block) * (piece.end - piece.start)).sum()
+    }
+
+    /// It has at most this many error spans.
+    pub fn errors_max(&self) -> u64 {
+        self.pieces().map(|(block, piece)| block.errors().min(piece.end - piece.start)).sum()
     }
 }

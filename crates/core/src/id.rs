@@ -23,9 +23,10 @@ impl TraceId {
         if !Self::is_valid(text) {
             return None;
         }
-        let nibble = |digit: u8| u128::from((digit & 0xf) + 9 * (digit >> 6));
-        let value = text.iter().fold(0, |value, &digit| value << 4 | nibble(digit));
-        Some(Self::new(value, text.len() as u8))
+        let nibble = |digit: u8| u64::from((digit & 0xf) + 9 * (digit >> 6));
+        let half = |digits: &[u8]| digits.iter().fold(0, |half, &digit| half << 4 | nibble(digit));
+        let (high, low) = text.split_at(text.len().saturating_sub(Self::DIGITS_MAX / 2));
+        Some(Self { high: half(high), low: half(low), digits: text.len() as u8 })
     }
 
     pub(crate) fn is_valid(text: &[u8]) -> bool {

@@ -194,6 +194,16 @@ impl BlockIndex {
         ids
     }
 
+    /// The fingerprints of the spans of `shard` at `positions`.
+    pub fn fingerprints(
+        &self,
+        positions: &Positions,
+        shard: Shard,
+    ) -> impl Iterator<Item = Fingerprint> {
+        let all = self.fingerprints[self.lines_at(positions)].iter().copied();
+        all.filter(move |&print| shard.holds(print) && print != Fingerprint::NONE)
+    }
+
     /// The spans at `positions` that pass `filter`, in order: each one's position, and its bytes
     /// counted from the block's start, newline included.
     pub fn matches<'a>(

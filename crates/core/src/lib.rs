@@ -20,7 +20,7 @@ mod rules;
 mod skim;
 mod wanted;
 
-pub use block::{Block, Cursor, Framing, Position, Positions, StreamId};
+pub use block::{Block, Cursor, Framing, Position, Positions, Slice, StreamId};
 pub use filter::Filter;
 pub use frontier::Frontier;
 pub use id::{Fingerprint, Shard, TraceId};

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, Cursor, Positions, Shard, StreamId};
+use crate::{Block, Cursor, Positions, Shard, Slice, StreamId};
 
 /// A window's number, from 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,6 +51,11 @@ impl StreamPlan {
     /// How far the stream was scanned: the saved position from which a restart goes on.
     pub fn scanned(&self) -> Cursor {
         self.blocks.last().map(|block| block.end).unwrap_or_default()
+    }
+
+    /// Where the error spans are that decide which traces the window has: `own`, and all before it.
+    pub fn deciding(&self) -> Positions {
+        self.gather.start..self.own.end
     }
 
     /// What is gathered from before `own`.
@@ -101,21 +106,17 @@ impl Plan {
         (0..count).filter_map(move |index| Shard::new(index, count))
     }
 
-    /// For each stream, the blocks that hold some of the `chosen` positions, and which of them.
-    pub fn blocks(
-        &self,
-        chosen: fn(&StreamPlan) -> Positions,
-    ) -> impl Iterator<Item = (StreamId, &Block, Positions)> {
-        (0..).map(StreamId).zip(&self.streams).flat_map(move |(id, stream)| {
-            let positions = chosen(stream);
-            let blocks = stream.blocks.iter();
-            blocks.filter_map(move |block| Some((id, block, block.overlap(&positions)?)))
-        })
+    /// At most this many error spans have a say in which traces the window has.
+    pub fn errors_max(&self) -> u64 {
+        self.slices(StreamPlan::deciding).map(|slice| slice.errors_max()).sum()
     }
 
-    /// The window owns at most this many error spans.
-    pub fn errors_max(&self) -> u64 {
-        let blocks = self.blocks(|stream| stream.own.clone());
-        blocks.map(|(_, block, own)| block.errors().min(own.end - own.start)).sum()
+    /// The `chosen` positions of each stream, with the blocks that hold them.
+    pub fn slices(&self, chosen: fn(&StreamPlan) -> Positions) -> impl Iterator<Item = Slice> {
+        (0..).map(StreamId).zip(&self.streams).map(move |(stream, plan)| {
+            let positions = chosen(plan);
+            let blocks = plan.blocks.iter().filter(|block| block.overlap(&positions).is_some());
+            Slice { stream, blocks: blocks.copied().collect(), positions }
+        })
     }
 }

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use etg_core::{
-    Block, Cursor, Framing, Frontier, Plan, Position, Positions, StreamPlan, TraceId, Wanted,
-    WindowId,
+    Block, Cursor, Framing, Frontier, Plan, Position, Positions, Slice, StreamPlan, TraceId,
+    Wanted, WindowId,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -65,13 +65,16 @@ impl World {
         let mut output = Traces::new();
         for plan in plans {
             let spans = |chosen: fn(&StreamPlan) -> Positions| {
-                plan.blocks(chosen).flat_map(|(stream, _, at)| {
+                let pieces = |slice: Slice| {
+                    slice.pieces().map(|(_, at)| (slice.stream, at)).collect::<Vec<_>>()
+                };
+                plan.slices(chosen).flat_map(pieces).flat_map(|(stream, at)| {
                     self.spans.range((stream.index(), at.start.0)..(stream.index(), at.end.0))
                 })
             };
             let errors = |chosen| spans(chosen).filter(|(_, span)| span.1).map(|(_, span)| span.0);
-            let mut wanted = Wanted::new(errors(|stream| stream.own.clone()).collect());
-            errors(StreamPlan::behind).filter(|_| cedes).for_each(|id| wanted.cede(id));
+            let earlier = errors(StreamPlan::behind).filter(|_| cedes).collect();
+            let wanted = Wanted::new(errors(|stream| stream.own.clone()).collect(), earlier);
             let mut traces = BTreeMap::<_, Vec<_>>::new();
             for (&place, &(id, _)) in spans(|stream| stream.gather.clone()) {
                 if wanted.rank(id).is_some() {

@@ -81,7 +81,7 @@ fn some_lost_a_race(records: &[Record], suffix: &str) -> bool {
 #[test]
 fn collector_dies_after_reporting_an_id() {
     with_and_without_restart(|moment| match moment.step {
-        Step::Hears(collector, Answer::ErrorIds(ids)) if !ids.packed.is_empty() => {
+        Step::Hears(collector, Answer::ErrorIds(ids)) if !ids.owned.is_empty() => {
             Some(Fault::Crash(collector))
         }
         _ => None,

@@ -6,6 +6,8 @@
 //! content frame | SKIPPABLE | length | header | length | checksum
 //! ```
 
+use std::io::{BufWriter, IntoInnerError, Read, Write};
+
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -15,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const CONTENT_BYTES_MAX: usize = 256 << 20;
 const SKIPPABLE: u32 = 0x184d_2a5e;
 const ZSTD_LEVEL: i32 = 1;
+const IN_MEMORY: &str = "compressing into memory cannot fail";
 /// The second length and the checksum.
 const FOOTER_BYTES: usize = 4 + 8;
 
@@ -26,11 +29,41 @@ pub struct Envelope {
     checksum: u64,
 }
 
+/// An object's content, compressed as it comes, while it is still in the processor's cache.
+pub struct Content {
+    frame: BufWriter<zstd::Encoder<'static, Vec<u8>>>,
+    bytes: usize,
+}
+
+impl Default for Content {
+    fn default() -> Self {
+        let level = std::env::var("ETG_TRY_ZSTD").map_or(ZSTD_LEVEL, |text| text.parse().unwrap());
+        let encoder = zstd::Encoder::new(Vec::new(), level).expect(IN_MEMORY);
+        Self { frame: BufWriter::with_capacity(32 << 10, encoder), bytes: 0 }
+    }
+}
+
+impl Content {
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.bytes += bytes.len();
+        self.frame.write_all(bytes).expect(IN_MEMORY);
+    }
+
+    /// Before compression.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
 impl Envelope {
     /// Wraps `content`, with a `header` that can be read without unpacking it.
-    pub fn new(header: &impl Serialize, content: &[u8]) -> Self {
-        assert!(content.len() <= CONTENT_BYTES_MAX, "no reader would accept this object");
-        let mut bytes = zstd::bulk::compress(content, ZSTD_LEVEL).expect("zstd has its memory");
+    pub fn new(header: &impl Serialize, content: Content) -> Self {
+        assert!(content.bytes <= CONTENT_BYTES_MAX, "no reader would accept this object");
+        let encoder = content.frame.into_inner().map_err(IntoInnerError::into_error);
+        Self::wrap(header, encoder.and_then(zstd::Encoder::finish).expect(IN_MEMORY))
+    }
+
+    fn wrap(header: &impl Serialize, mut bytes: Vec<u8>) -> Self {
         let content_end = bytes.len();
         let header = serde_json::to_vec(header).expect("headers are plain data");
         let length = ((header.len() + FOOTER_BYTES) as u32).to_le_bytes();
@@ -42,7 +75,8 @@ impl Envelope {
 
     /// An object that holds `value` as JSON.
     pub fn of_json(value: &impl Serialize) -> Self {
-        Self::new(&(), &serde_json::to_vec(value).expect("stored values are plain data"))
+        let json = serde_json::to_vec(value).expect("stored values are plain data");
+        Self::wrap(&(), zstd::bulk::compress(&json, ZSTD_LEVEL).expect(IN_MEMORY))
     }
 
     /// The object in `bytes`, unless they are damaged.
@@ -74,9 +108,10 @@ impl Envelope {
     /// The content, unpacked.
     pub fn content(&self) -> Option<Vec<u8>> {
         let frame = &self.bytes[..self.content_end];
-        let size = zstd::zstd_safe::get_frame_content_size(frame).ok()??;
-        let size = usize::try_from(size).ok().filter(|&size| size <= CONTENT_BYTES_MAX)?;
-        zstd::bulk::decompress(frame, size).ok()
+        let mut content = Vec::with_capacity((8 * frame.len()).min(CONTENT_BYTES_MAX));
+        let decoder = zstd::Decoder::with_buffer(frame).ok()?;
+        decoder.take(CONTENT_BYTES_MAX as u64 + 1).read_to_end(&mut content).ok()?;
+        (content.len() <= CONTENT_BYTES_MAX).then_some(content)
     }
 
     /// The content, if it is a `T` as JSON.
@@ -91,7 +126,9 @@ mod tests {
 
     #[test]
     fn any_flipped_bit_or_lost_tail_is_noticed() {
-        let bytes = Envelope::new(&"header", b"content").bytes();
+        let mut content = Content::default();
+        content.push(b"content");
+        let bytes = Envelope::new(&"header", content).bytes();
         let intact = Envelope::open(bytes.clone()).unwrap();
         assert_eq!(intact.header(), Some("header".to_owned()));
         assert_eq!(intact.content().unwrap(), b"content");

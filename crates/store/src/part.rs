@@ -8,7 +8,7 @@ use etg_core::{Shard, WindowId};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::{CONTENT_BYTES_MAX, Envelope};
+use crate::envelope::{CONTENT_BYTES_MAX, Content, Envelope};
 use crate::store::{part_name, window_object};
 use crate::{Store, StoreError, StoredPlan};
 
@@ -32,13 +32,12 @@ fn page_name(window: WindowId, shard: Shard, checksum: u64) -> Path {
 pub struct Page(pub Vec<u8>);
 
 /// Writes one part. Dropping it leaves nothing that a reader would see.
-#[derive(Debug)]
 pub struct PartWriter<'a> {
     store: &'a Store,
     window: WindowId,
     shard: Shard,
     header: Header,
-    text: Vec<u8>,
+    text: Content,
     page_bytes: usize,
 }
 
@@ -47,26 +46,25 @@ impl<'a> PartWriter<'a> {
     pub fn new(store: &'a Store, plan: &StoredPlan, shard: Shard, page_bytes: usize) -> Self {
         let header = Header { plan: plan.checksum, shard: shard.index(), pages: Vec::new() };
         let page_bytes = page_bytes.min(CONTENT_BYTES_MAX / 2);
-        Self { store, window: plan.window, shard, header, text: Vec::new(), page_bytes }
+        Self { store, window: plan.window, shard, header, text: Content::default(), page_bytes }
     }
 
     /// Adds a span to the current trace. Call [`Self::flush_page`] when this returns true.
     #[must_use]
     pub fn push_span(&mut self, line: &[u8]) -> bool {
-        self.text.extend_from_slice(line);
-        self.text.push(b'\n');
-        self.text.len() >= self.page_bytes
+        self.text.push(line);
+        self.text.push(b"\n");
+        self.text.bytes() >= self.page_bytes
     }
 
     /// Ends the current trace.
     pub fn end_trace(&mut self) {
-        self.text.push(b'\n');
+        self.text.push(b"\n");
     }
 
     /// Moves the text so far out of memory.
     pub async fn flush_page(&mut self) -> Result<(), StoreError> {
-        let page = Envelope::new(&(), &self.text);
-        self.text.clear();
+        let page = Envelope::new(&(), std::mem::take(&mut self.text));
         self.store.create(&page_name(self.window, self.shard, page.checksum()), &page).await?;
         self.header.pages.push(page.checksum());
         Ok(())
@@ -74,8 +72,7 @@ impl<'a> PartWriter<'a> {
 
     /// Publishes the part. If another writer was first, it wrote the same traces.
     pub async fn finish(self) -> Result<(), StoreError> {
-        let part = Envelope::new(&self.header, &self.text);
-        drop(self.text);
+        let part = Envelope::new(&self.header, self.text);
         self.store.create(&part_name(self.window, self.shard), &part).await.map(drop)
     }
 }

@@ -128,6 +128,7 @@ pub struct BlockReader {
     rules: Rules,
     /// For blocks whose bytes are not kept.
     scratch: Box<[u8]>,
+    read_bytes: u64,
 }
 
 /// Where a read stops.
@@ -141,7 +142,12 @@ struct Stop {
 impl BlockReader {
     /// A reader that marks errors by `rules`.
     pub fn new(rules: Rules) -> Self {
-        Self { rules, scratch: vec![0; SCRATCH_BYTES].into() }
+        Self { rules, scratch: vec![0; SCRATCH_BYTES].into(), read_bytes: 0 }
+    }
+
+    /// How much it has read so far.
+    pub fn read_bytes(&self) -> u64 {
+        self.read_bytes
     }
 
     /// Lengthens `loaded` by what is new in the stream, until it has about `bytes_max` bytes.
@@ -215,6 +221,7 @@ impl BlockReader {
             let step = (stop.offset - offset).min(STEP_BYTES.min(bytes_max) as u64) as usize;
             stream.read_at(offset, &mut room[rest.end..rest.end + step])?;
             rest.end += step;
+            self.read_bytes += step as u64;
             rest.start += index.feed(&room[rest.clone()], &self.rules);
         };
         if got_there && stop.ends_stream {

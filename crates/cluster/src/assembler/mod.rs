@@ -1,24 +1,24 @@
 //! The assembler: from a plan to one of its parts.
 
+mod gather;
 mod sorter;
 
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
-use bytes::Bytes;
-use etg_core::{
-    Block, Filter, Garbled, Plan, Position, Positions, Shard, StreamId, StreamPlan, Wanted,
-    WindowId, line,
-};
+use etg_core::{Garbled, Shard, WindowId};
 use etg_store::{Manifest, PartWriter, Store, StoreError, StoredPlan};
-use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
-use self::sorter::{SortKey, Sorter};
+use self::gather::Gathering;
+use self::sorter::{Sorted, Sorter};
 use crate::collectors::Collectors;
 use crate::planner::Pulse;
 use crate::plausible;
-use crate::protocol::{Answer, Call, CallError, Node, wire};
+use crate::protocol::{Answer, Call, CallError, Node, REPLY_BYTES_MAX, wire};
+
+/// The planner and the probes share the thread, so writing lets them in every few milliseconds.
+const SPANS_BETWEEN_YIELDS: u64 = 4096;
 
 /// How an assembler spends its memory.
 #[derive(Clone, Copy, Debug)]
@@ -36,8 +36,8 @@ pub struct AssemblerLimits {
 impl AssemblerLimits {
     /// Limits that keep the whole process within `memory_bytes`.
     pub fn within(memory_bytes: u64) -> Self {
-        // The longest line, and what it was copied from.
-        const CALL_BYTES: usize = 2 * line::LINE_BYTES_MAX;
+        // A reply, and what it was copied from.
+        const CALL_BYTES: usize = 2 * REPLY_BYTES_MAX;
         let data_bytes = crate::data_bytes(memory_bytes);
         let parts = if data_bytes < 128 << 20 { 1 } else { 2 };
         let part_bytes = (data_bytes / parts).min(1 << 30);
@@ -59,6 +59,8 @@ pub struct Assembler {
     pub(crate) pulse: Pulse,
     limits: AssemblerLimits,
     parts: Semaphore,
+    /// Kept for their memory, which costs more to touch for the first time than to sort in.
+    spare_sorters: Mutex<Vec<Sorter>>,
 }
 
 impl Assembler {
@@ -72,7 +74,8 @@ impl Assembler {
     ) -> Self {
         let collectors = Collectors::new(collectors, manifest.streams.clone());
         let parts = Semaphore::new(limits.parts);
-        Self { store, manifest, collectors, pulse: Pulse::default(), limits, parts }
+        let (pulse, spare_sorters) = Default::default();
+        Self { store, manifest, collectors, pulse, limits, parts, spare_sorters }
     }
 
     /// Writes one part, but only with an answer for every block that the window gathers.
@@ -81,73 +84,26 @@ impl Assembler {
         let plan = self.store.existing_plan(window).await?;
         plausible::check_plan(&plan, &self.manifest)?;
         let shard = Shard::new(shard, plan.shards).ok_or(Garbled("shard"))?;
-        let wanted = self.find_wanted(&plan, shard).await?;
-        let spans = self.gather(&plan, &wanted).await?;
-        self.write(&plan, shard, spans).await
+        let (collectors, calls) = (&self.collectors, self.limits.calls);
+        let gathering = Gathering { collectors, plan: &plan, shard, calls };
+        let wanted = gathering.find_wanted().await?;
+        let spare = self.spare_sorters.lock().unwrap().pop();
+        let mut sorter = spare.unwrap_or_else(|| Sorter::new(self.limits.sort_bytes));
+        gathering.pull_spans(&wanted, &mut sorter).await?;
+        self.write(&plan, shard, sorter.sorted()?).await?;
+        sorter.clear();
+        self.spare_sorters.lock().unwrap().push(sorter);
+        Ok(())
     }
 
-    async fn find_wanted(&self, plan: &Plan, shard: Shard) -> Result<Wanted, CallError> {
-        let error_ids = |chosen| {
-            let slices = plan.blocks(chosen).filter(|(_, block, _)| block.errors() > 0);
-            let calls = slices.map(|slice| self.collectors.error_ids(slice, shard));
-            stream::iter(calls).buffer_unordered(self.limits.calls).boxed()
-        };
-        let mut wanted = Wanted::new(error_ids(|stream| stream.own.clone()).try_concat().await?);
-        if !wanted.is_empty() {
-            let mut earlier = error_ids(StreamPlan::behind);
-            while let Some(ids) = earlier.try_next().await? {
-                ids.into_iter().for_each(|id| wanted.cede(id));
-            }
-        }
-        Ok(wanted)
-    }
-
-    async fn gather(&self, plan: &Plan, wanted: &Wanted) -> Result<Sorter, CallError> {
-        let sorter = Mutex::new(Sorter::new(self.limits.sort_bytes));
-        if !wanted.is_empty() {
-            let filter = Bytes::from(Filter::encode(wanted.fingerprints()));
-            let slices = plan.blocks(|stream| stream.gather.clone());
-            let pulls = slices.map(|slice| self.pull(slice, &filter, wanted, &sorter));
-            let pulls = stream::iter(pulls).buffer_unordered(self.limits.calls).boxed();
-            pulls.try_collect::<()>().await?;
-        }
-        Ok(sorter.into_inner().unwrap())
-    }
-
-    async fn pull(
+    async fn write(
         &self,
-        (stream, block, mut positions): (StreamId, &Block, Positions),
-        filter: &Bytes,
-        wanted: &Wanted,
-        sorter: &Mutex<Sorter>,
+        plan: &StoredPlan,
+        shard: Shard,
+        mut spans: Sorted<'_>,
     ) -> Result<(), CallError> {
-        loop {
-            let spans = self.collectors.pull((stream, block, positions.clone()), filter.clone());
-            let spans = spans.await?;
-            let mut sorter = sorter.lock().unwrap();
-            // Not the spans' true positions, but in the same order as those.
-            for (sequence, line) in (positions.start.0..).zip(line::lines(&spans.lines)) {
-                let (id, start_micros) = line::sort_key(line).ok_or(Garbled("span"))?;
-                if let Some(trace) = wanted.rank(id) {
-                    sorter
-                        .push(SortKey { trace, start_micros, stream: stream.0, sequence }, line)?;
-                }
-            }
-            match spans.resume_at.map(Position) {
-                Some(next) if positions.start < next && next < positions.end => {
-                    positions.start = next;
-                }
-                // Going back would repeat spans, perhaps for ever.
-                Some(_) => return Err(Garbled("page of spans").into()),
-                None => return Ok(()),
-            }
-        }
-    }
-
-    async fn write(&self, plan: &StoredPlan, shard: Shard, spans: Sorter) -> Result<(), CallError> {
         let mut part = PartWriter::new(&self.store, plan, shard, self.limits.page_bytes);
-        let mut spans = spans.finish()?;
-        let mut current = None;
+        let (mut current, mut count) = (None, 0u64);
         while let Some((key, line)) = spans.next()? {
             if current.replace(key.trace).is_some_and(|previous| previous != key.trace) {
                 part.end_trace();
@@ -155,11 +111,14 @@ impl Assembler {
             if part.push_span(line) {
                 part.flush_page().await?;
             }
+            count += 1;
+            if count % SPANS_BETWEEN_YIELDS == 0 {
+                tokio::task::yield_now().await;
+            }
         }
         if current.is_some() {
             part.end_trace();
         }
-        drop(spans);
         Ok(part.finish().await?)
     }
 }

@@ -48,22 +48,31 @@ impl Sorter {
         let start = lines.len() as u32;
         lines.extend_from_slice(line);
         spans.push((key, start..lines.len() as u32));
-        if lines.len() + size_of_val(&spans[..]) > self.bytes_max {
+        // Each list has its own limit, as neither gives its memory back.
+        if lines.len() > self.bytes_max / 4 * 3 || size_of_val(&spans[..]) > self.bytes_max / 4 {
             self.spill()?;
         }
         Ok(())
     }
 
-    pub fn finish(mut self) -> Result<Sorted, SpillError> {
+    /// All that was pushed. Call [`Self::clear`] before pushing more.
+    pub fn sorted(&mut self) -> Result<Sorted<'_>, SpillError> {
         if self.runs.is_empty() {
-            return Ok(Sorted::of_batch(self.batch));
+            return Ok(Sorted::of_batch(&mut self.batch));
         }
         self.spill()?;
-        Sorted::of_runs(self.runs)
+        Sorted::of_runs(std::mem::take(&mut self.runs))
+    }
+
+    /// Forgets the spans in memory, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.batch.lines.clear();
+        self.batch.spans.clear();
     }
 
     fn spill(&mut self) -> Result<(), SpillError> {
-        self.runs.push(Sorted::of_batch(std::mem::take(&mut self.batch)).into_run()?);
+        self.runs.push(Sorted::of_batch(&mut self.batch).into_run()?);
+        self.clear();
         if self.runs.len() == RUNS_MAX {
             self.runs = vec![Sorted::of_runs(std::mem::take(&mut self.runs))?.into_run()?];
         }
@@ -72,16 +81,16 @@ impl Sorter {
 }
 
 /// Spans on their way out, in order.
-pub enum Sorted {
-    Batch { batch: Batch, next: usize },
+pub enum Sorted<'a> {
+    Batch { batch: &'a Batch, next: usize },
     Runs { runs: Vec<BufReader<File>>, heads: BinaryHeap<Reverse<Head>>, line: Vec<u8> },
 }
 
 /// The key and length of a run's next line, and the run's number.
 type Head = (SortKey, usize, usize);
 
-impl Sorted {
-    fn of_batch(mut batch: Batch) -> Self {
+impl<'a> Sorted<'a> {
+    fn of_batch(batch: &'a mut Batch) -> Self {
         batch.spans.sort_unstable_by_key(|(key, _)| *key);
         Self::Batch { batch, next: 0 }
     }
@@ -160,7 +169,7 @@ mod tests {
                 expected.push((key, line));
             }
             expected.sort();
-            let mut sorted = sorter.finish().unwrap();
+            let mut sorted = sorter.sorted().unwrap();
             for (key, line) in expected {
                 prop_assert_eq!(sorted.next().unwrap(), Some((key, &line[..])));
             }

@@ -2,14 +2,20 @@
 
 mod cache;
 
+use std::ops::Range;
 use std::sync::Mutex;
 
 use async_trait::async_trait;
-use etg_core::{Block, Filter, Garbled, Position, Rules, Shard, StreamId};
+use etg_core::{Block, Filter, Position, Positions, Rules, Slice, StreamId};
 use etg_streams::{BlockReader, Buffer, LoadedBlock, ReadError, Stream, Streams};
 
 use self::cache::Cache;
-use crate::protocol::{Answer, Call, CallError, Node, decode_block, decode_slice, wire};
+use crate::protocol::{
+    Answer, Call, CallError, Node, REPLY_BYTES_MAX, decode_block, decode_shard, decode_slice, wire,
+};
+
+/// A call is answered in part once it has made the collector read this much.
+const CALL_READ_BYTES_MAX: u64 = 32 << 20;
 
 /// How a collector spends its memory.
 #[derive(Clone, Copy, Debug)]
@@ -27,9 +33,9 @@ impl CollectorLimits {
     pub fn within(memory_bytes: u64) -> Self {
         let data_bytes = crate::data_bytes(memory_bytes);
         Self {
-            buffers: data_bytes / 2 / Buffer::BYTES,
+            buffers: (data_bytes / 2 / Buffer::BYTES).min(crate::knob("BUFFERS", 0) as usize),
             index_bytes: data_bytes / 2,
-            reply_bytes: (data_bytes / 256).min(1 << 20),
+            reply_bytes: (data_bytes / 128).min(REPLY_BYTES_MAX),
         }
     }
 }
@@ -50,7 +56,7 @@ impl Collector {
     }
 
     fn scan(&self, scan: wire::Scan) -> Result<wire::Scanned, CallError> {
-        let (stream, block) = decode_block(scan.block)?;
+        let (stream, block) = (StreamId(scan.stream), decode_block(scan.block)?);
         self.state.lock().unwrap().0.prepare_scan(stream, &block, Position(scan.needed_from));
         let mut scanned = self.with_block(stream, &block, |stream, loaded, reader| {
             // Those that reading the block again turned up were reported by whoever scanned it.
@@ -67,34 +73,82 @@ impl Collector {
     }
 
     fn list_errors(&self, list: wire::ListErrors) -> Result<wire::ErrorIds, CallError> {
-        let (stream, block, positions) = decode_slice(list.slice)?;
-        let shard = Shard::new(list.shard, list.shards).ok_or(Garbled("shard"))?;
-        self.with_block(stream, &block, |_, loaded, _| {
-            let mut packed = Vec::new();
-            for id in loaded.index.error_ids(&positions, shard) {
-                id.pack(&mut packed);
+        let (slice, shard) = (decode_slice(list.slice)?, decode_shard(list.shard)?);
+        let own_from = Position(list.own_from);
+        let (mut owned, mut earlier) = (Vec::new(), Vec::new());
+        let resume_at = self.walk(&slice, |_, loaded, Range { start, end }| {
+            if owned.len() + earlier.len() > self.reply_bytes / 2 {
+                return Ok(Some(start));
             }
-            Ok(wire::ErrorIds { packed: packed.into() })
-        })
+            let split = own_from.clamp(start, end);
+            for (positions, list) in [(start..split, &mut earlier), (split..end, &mut owned)] {
+                loaded.index.error_ids(&positions, shard).into_iter().for_each(|id| id.pack(list));
+            }
+            Ok(None)
+        })?;
+        Ok(wire::ErrorIds { owned: owned.into(), earlier: earlier.into(), resume_at })
+    }
+
+    fn list_spans(&self, list: wire::ListSpans) -> Result<wire::Fingerprints, CallError> {
+        let (slice, shard) = (decode_slice(list.slice)?, decode_shard(list.shard)?);
+        let mut held = Vec::new();
+        let resume_at = self.walk(&slice, |_, loaded, positions| {
+            // Few enough that a filter of all of them fits a request.
+            if held.len() > self.reply_bytes / 32 {
+                return Ok(Some(positions.start));
+            }
+            held.extend(loaded.index.fingerprints(&positions, shard));
+            Ok(None)
+        })?;
+        let fingerprints = Filter::encode(list.bits.clamp(1, u32::BITS), held.into_iter()).into();
+        Ok(wire::Fingerprints { fingerprints, resume_at })
     }
 
     fn pull(&self, pull: wire::Pull) -> Result<wire::Spans, CallError> {
-        let (stream, block, positions) = decode_slice(pull.slice)?;
-        let filter = Filter::decode(&pull.filter)?;
-        self.with_block(stream, &block, |stream, loaded, _| {
-            let (mut spans, mut bytes, mut resume_at) = (Vec::new(), 0, None);
+        let (slice, filter) = (decode_slice(pull.slice)?, Filter::decode(&pull.filter)?);
+        let (mut lines, mut steps, mut previous) = (Vec::new(), Vec::new(), Position(0));
+        let resume_at = self.walk(&slice, |stream, loaded, positions| {
+            let (mut spans, mut bytes, mut resume_at) = (Vec::new(), lines.len(), None);
             for (position, span) in loaded.index.matches(&positions, &filter) {
                 if bytes > 0 && bytes + span.len() > self.reply_bytes {
-                    resume_at = Some(position.0);
+                    resume_at = Some(position);
                     break;
                 }
                 bytes += span.len();
+                steps.push(position - std::mem::replace(&mut previous, position));
                 spans.push((position, span));
             }
-            let mut lines = Vec::with_capacity(bytes + 1);
+            lines.reserve(bytes + 1 - lines.len());
             loaded.copy_spans(stream, &spans, &mut lines)?;
-            Ok(wire::Spans { lines: lines.into(), resume_at })
-        })
+            Ok(resume_at)
+        })?;
+        Ok(wire::Spans { lines: lines.into(), steps, resume_at })
+    }
+
+    /// Visits the blocks of `slice` until `visit` returns a position to resume at, or until so much
+    /// had to be read again that the caller should hear from us. Returns where to resume.
+    fn walk(
+        &self,
+        slice: &Slice,
+        mut visit: impl FnMut(
+            &dyn Stream,
+            &LoadedBlock,
+            Positions,
+        ) -> Result<Option<Position>, ReadError>,
+    ) -> Result<Option<u64>, CallError> {
+        let read_bytes = || self.state.lock().unwrap().1.read_bytes();
+        let read_bytes_max = read_bytes() + CALL_READ_BYTES_MAX;
+        for (block, positions) in slice.pieces() {
+            if read_bytes() > read_bytes_max {
+                return Ok(Some(positions.start.0));
+            }
+            let work =
+                |stream: &dyn Stream, loaded: &mut _, _: &mut _| visit(stream, loaded, positions);
+            if let Some(position) = self.with_block(slice.stream, block, work)? {
+                return Ok(Some(position.0));
+            }
+        }
+        Ok(None)
     }
 
     /// Runs `work` on `block`, after reading whatever part of it is not in the cache.
@@ -126,6 +180,7 @@ impl Node for Collector {
             Call::Probe(_) => Ok(Answer::Health(wire::Health::default())),
             Call::Scan(scan) => self.scan(scan).map(Answer::Scanned),
             Call::ListErrors(list) => self.list_errors(list).map(Answer::ErrorIds),
+            Call::ListSpans(list) => self.list_spans(list).map(Answer::Fingerprints),
             Call::Pull(pull) => self.pull(pull).map(Answer::Spans),
             Call::Assemble(_) => Err(CallError::Unable("this node is a collector".into())),
         }

@@ -21,8 +21,8 @@ use crate::protocol::wire::node_client::NodeClient;
 use crate::protocol::wire::node_server::{self, NodeServer};
 use crate::protocol::{Answer, Call, CallError, Node, wire};
 
-/// The longest line or the IDs of a block full of errors, with room to spare.
-const REPLY_BYTES_MAX: usize = 4 << 20;
+/// A reply full of spans, or the IDs of a block full of errors, with room to spare.
+const MESSAGE_BYTES_MAX: usize = 4 << 20;
 /// These only clear away dead connections. Takeover does not wait for them.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -68,7 +68,7 @@ impl Remote {
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
             .connect_lazy();
-        let client = NodeClient::new(channel).max_decoding_message_size(REPLY_BYTES_MAX);
+        let client = NodeClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
         Self { client, store_id, calls: Semaphore::new(intake.calls_per_caller) }
     }
 }

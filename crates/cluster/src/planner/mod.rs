@@ -117,7 +117,7 @@ impl Planner {
             };
             let end = scanner.scan_until_due(&mut frontier, &mut unfinished).await?;
             let mut plan = frontier.plan(end);
-            plan.shards = self.pace.shards(plan.errors_max(), self.assemblers.count());
+            plan.shards = self.pace.shards(&plan, self.assemblers.count());
             plan.finished_below = unfinished.oldest_window().unwrap_or(plan.window);
             let create = pulse.during(self.persist(|| store.create_plan(plan.clone())));
             let Some(plan) = unfinished.meanwhile(create).await?.map(Arc::new) else {

@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+use etg_core::{Block, Plan};
+
+/// A guess at how many spans are output for each error span. Only speed depends on it.
+const SPANS_PER_ERROR: u64 = 8;
+
 /// The planner's sizes and intervals.
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
@@ -16,29 +21,51 @@ pub struct Pace {
     pub unfinished_max: usize,
     /// The size of a block.
     pub block_bytes: usize,
-    /// A window gets a shard for this many error spans, while there are assemblers to take them.
+    /// How much of a stream one collector reads before the next has its turn. The longer, the fewer
+    /// collectors a window has to call.
+    pub turn_bytes: u64,
+    /// A shard decides on no more error spans than this, which bounds its memory for IDs.
     pub shard_errors: u64,
+    /// A window gets a shard for about this much output, while there are assemblers to take them.
+    pub shard_bytes: u64,
 }
 
 impl Default for Pace {
     fn default() -> Self {
         Self {
-            round_interval: Duration::from_millis(200),
+            round_interval: Duration::from_millis(crate::knob("ROUND_MS", 200)),
             short_window_interval: Duration::from_secs(1),
             window_lines_max: 4 << 20,
             unfinished_max: 4,
             block_bytes: etg_streams::BLOCK_BYTES_MAX,
-            shard_errors: 32 << 10,
+            turn_bytes: crate::knob("TURN_MB", 32) << 20,
+            shard_errors: 128 << 10,
+            shard_bytes: 32 << 20,
         }
     }
 }
 
 impl Pace {
-    /// Each shard asks about every block, so there are no more than time or memory calls for.
-    pub(super) fn shards(&self, errors: u64, assemblers: usize) -> u32 {
-        let for_time = errors.div_ceil(self.shard_errors).min(assemblers as u64);
-        let for_memory = errors.div_ceil(4 * self.shard_errors);
-        for_time.max(for_memory) as u32
+    /// Each shard calls every collector, so there are no more than time or memory calls for.
+    pub(super) fn shards(&self, plan: &Plan, assemblers: usize) -> u32 {
+        let own = || plan.slices(|stream| stream.own.clone());
+        let output_bytes = own().filter(|own| own.errors_max() > 0).map(|own| {
+            let spans = own.lines().min(own.errors_max() * SPANS_PER_ERROR);
+            (own.bytes() / own.lines() * spans).max(1)
+        });
+        let for_time = output_bytes.sum::<u64>().div_ceil(self.shard_bytes);
+        if for_time == 0 {
+            return 0;
+        }
+        let errors = plan.errors_max();
+        for_time.min(8 * assemblers as u64).clamp(errors.div_ceil(self.shard_errors), errors) as u32
+    }
+
+    /// The empty block after `block`. A stream's first blocks each have a turn of their own.
+    pub(super) fn block_after(&self, block: &Block) -> Block {
+        let [start, end] = [block.start, block.end].map(|cursor| cursor.offset / self.turn_bytes);
+        let is_same_turn = start == end && start >= 4;
+        Block { turn: block.turn + u64::from(!is_same_turn), ..block.next() }
     }
 
     /// The first blocks of a stream are smaller, so that all collectors share even a short one.

@@ -143,7 +143,7 @@ impl<'a> Scanner<'a> {
             block.end = end;
             // Closed at half its size, or nearly every round would need two scans.
             if !end.has_ended() && (!scanned.caught_up || block.bytes() >= bytes_max as u64 / 2) {
-                let next = block.next();
+                let next = pace.block_after(block);
                 blocks.push(next);
             }
             if scanned.caught_up {

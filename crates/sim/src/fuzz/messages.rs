@@ -53,8 +53,13 @@ fn tamper_with_call(input: &mut Unstructured, call: &mut Call) -> Option<()> {
     match (call, choose(input, 4)) {
         (Call::Scan(scan), 0) => scan.bytes_max = forge(input, scan.bytes_max.into()) as u32,
         (Call::Scan(scan), 1) => scan.needed_from = forge(input, scan.needed_from),
+        (Call::Scan(scan), 2) => scan.stream = forge(input, scan.stream.into()) as u32,
         (Call::Scan(scan), _) => tamper_with_block(input, scan.block.as_mut()?)?,
-        (Call::ListErrors(list), 0) => list.shards = forge(input, list.shards.into()) as u32,
+        (Call::ListErrors(list), 0) => tamper_with_shard(input, list.shard.as_mut()?),
+        (Call::ListErrors(list), 1) => list.own_from = forge(input, list.own_from),
+        (Call::ListSpans(list), 0) => tamper_with_shard(input, list.shard.as_mut()?),
+        (Call::ListSpans(list), 1) => list.bits = forge(input, list.bits.into()) as u32,
+        (Call::ListSpans(list), _) => tamper_with_slice(input, list.slice.as_mut()?)?,
         (Call::ListErrors(list), _) => tamper_with_slice(input, list.slice.as_mut()?)?,
         (Call::Pull(pull), 0) => pull.filter = some_bytes(input).into(),
         (Call::Pull(pull), _) => tamper_with_slice(input, pull.slice.as_mut()?)?,
@@ -65,19 +70,24 @@ fn tamper_with_call(input: &mut Unstructured, call: &mut Call) -> Option<()> {
     Some(())
 }
 
+fn tamper_with_shard(input: &mut Unstructured, shard: &mut wire::Shard) {
+    shard.count = forge(input, shard.count.into()) as u32;
+}
+
 fn tamper_with_slice(input: &mut Unstructured, slice: &mut wire::Slice) -> Option<()> {
-    match choose(input, 4) {
+    match choose(input, 6) {
         0 => slice.from_position = forge(input, slice.from_position),
         1 => slice.to_position = forge(input, slice.to_position),
-        _ => tamper_with_block(input, slice.block.as_mut()?)?,
+        2 => slice.stream = forge(input, slice.stream.into()) as u32,
+        3 => slice.blocks.push(*slice.blocks.first()?),
+        _ => tamper_with_block(input, slice.blocks.last_mut()?)?,
     }
     Some(())
 }
 
 fn tamper_with_block(input: &mut Unstructured, block: &mut wire::Block) -> Option<()> {
     match choose(input, 6) {
-        0 => block.stream = forge(input, block.stream.into()) as u32,
-        1 => block.end = block.start,
+        0 | 1 => block.end = block.start,
         2 | 3 => tamper_with_cursor(input, block.start.as_mut()?),
         _ => tamper_with_cursor(input, block.end.as_mut()?),
     }
@@ -116,7 +126,8 @@ fn tamper_with_answer(input: &mut Unstructured, answer: &mut Answer) {
         (Answer::Scanned(scanned), _) => {
             tamper_with_cursor(input, scanned.end.get_or_insert_default())
         }
-        (Answer::ErrorIds(ids), _) => ids.packed = some_bytes(input).into(),
+        (Answer::ErrorIds(ids), _) => ids.owned = some_bytes(input).into(),
+        (Answer::Fingerprints(held), _) => held.fingerprints = some_bytes(input).into(),
         (Answer::Spans(spans), 1 | 2) => spans.lines = some_bytes(input).into(),
         (Answer::Spans(spans), _) => {
             spans.resume_at = Some(forge(input, spans.resume_at.unwrap_or(0)));

@@ -12,7 +12,7 @@ pub fn spans(input: &[u8]) {
     let (everywhere, shard) = (Position(0)..Position(u64::MAX), Shard::new(0, 1).unwrap());
     let mut output = Vec::new();
     for id in index.error_ids(&everywhere, shard) {
-        let filter = Filter::decode(&Filter::encode([id.fingerprint()].into_iter())).unwrap();
+        let filter = Filter::decode(&Filter::encode(32, [id.fingerprint()].into_iter())).unwrap();
         let lines = index.matches(&everywhere, &filter).map(|(_, bytes)| &stream[bytes]);
         let mut lines: Vec<_> =
             lines.filter(|span| line::sort_key(span).expect("it was indexed").0 == id).collect();

@@ -1,0 +1,140 @@
+//! The two rounds of calls to collectors that a part takes: error IDs, then spans.
+
+use std::sync::Mutex;
+
+use bytes::Bytes;
+use etg_core::{Filter, Garbled, Plan, Position, Shard, Slice, StreamPlan, TraceId, Wanted, line};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::sorter::{SortKey, Sorter};
+use crate::collectors::Collectors;
+use crate::protocol::CallError;
+
+/// The work on one shard of one window.
+pub struct Gathering<'a> {
+    pub collectors: &'a Collectors,
+    pub plan: &'a Plan,
+    pub shard: Shard,
+    /// How many calls may be under way at once.
+    pub calls: usize,
+}
+
+/// What all the pulls of a shard share.
+struct Pulling<'a> {
+    wanted: &'a Wanted,
+    filter: Filter,
+    message: Bytes,
+    sorter: Mutex<&'a mut Sorter>,
+}
+
+impl Gathering<'_> {
+    /// Applies the window rule.
+    pub async fn find_wanted(&self) -> Result<Wanted, CallError> {
+        let slices = self.plan.slices(StreamPlan::deciding).flat_map(|mut slice| {
+            slice.blocks.retain(|block| block.errors() > 0);
+            self.collectors.split(slice)
+        });
+        let lists = Mutex::default();
+        self.run(slices.map(|slice| self.list_errors(slice, &lists))).await?;
+        let (owned, earlier) = lists.into_inner().unwrap();
+        Ok(Wanted::new(owned, earlier))
+    }
+
+    async fn list_errors(
+        &self,
+        mut slice: Slice,
+        lists: &Mutex<(Vec<TraceId>, Vec<TraceId>)>,
+    ) -> Result<(), CallError> {
+        let own_from = self.plan.streams[slice.stream.index()].own.start;
+        while !slice.positions.is_empty() {
+            let ids = self.collectors.list_errors(&slice, self.shard, own_from).await?;
+            slice.positions.start = answered_up_to(&slice, ids.resume_at)?;
+            let (owned, earlier) = &mut *lists.lock().unwrap();
+            owned.extend(TraceId::unpack(&ids.owned)?);
+            earlier.extend(TraceId::unpack(&ids.earlier)?);
+        }
+        Ok(())
+    }
+
+    /// Puts every span of the wanted traces into `sorter`.
+    pub async fn pull_spans(&self, wanted: &Wanted, sorter: &mut Sorter) -> Result<(), CallError> {
+        let slices = self.plan.slices(|stream| stream.gather.clone());
+        let slices: Vec<_> = slices.flat_map(|slice| self.collectors.split(slice)).collect();
+        if wanted.fingerprints().is_empty() || slices.is_empty() {
+            return Ok(());
+        }
+        let bits =
+            Filter::bits_for(slices.iter().map(Slice::bytes).sum::<u64>() / slices.len() as u64);
+        let message = Bytes::from(Filter::encode(bits, wanted.fingerprints().iter().copied()));
+        let filter = Filter::decode(&message)?;
+        let pulling = Pulling { wanted, filter, message, sorter: Mutex::new(sorter) };
+        self.run(slices.into_iter().map(|slice| self.pull_slice(slice, &pulling))).await
+    }
+
+    /// The smaller side's fingerprints travel. In a burst on a large cluster a collector holds far
+    /// fewer spans than there are traces wanted, and gets a filter of only those that it has.
+    async fn pull_slice(&self, mut slice: Slice, pulling: &Pulling<'_>) -> Result<(), CallError> {
+        let held = slice.lines() / u64::from(self.shard.count());
+        let forward = match crate::knob("EXCHANGE", 2) {
+            0 => true,
+            1 => false,
+            _ => pulling.wanted.fingerprints().len() as u64 <= held + held / 2,
+        };
+        if forward {
+            return self.pull(slice, &pulling.message, pulling).await;
+        }
+        while !slice.positions.is_empty() {
+            let held =
+                self.collectors.list_spans(&slice, self.shard, pulling.filter.bits()).await?;
+            let listed = slice.positions.start..answered_up_to(&slice, held.resume_at)?;
+            slice.positions.start = listed.end;
+            if let Some(narrowed) = pulling.filter.narrow_to(&held.fingerprints)? {
+                self.pull(Slice { positions: listed, ..slice.clone() }, &narrowed.into(), pulling)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn pull(
+        &self,
+        mut slice: Slice,
+        filter: &Bytes,
+        pulling: &Pulling<'_>,
+    ) -> Result<(), CallError> {
+        while slice.pieces().next().is_some() {
+            let spans = self.collectors.pull(&slice, filter.clone()).await?;
+            slice.positions.start = answered_up_to(&slice, spans.resume_at)?;
+            let mut sorter = pulling.sorter.lock().unwrap();
+            let mut position = Position(0);
+            for (line, &step) in line::lines(&spans.lines).zip(&spans.steps) {
+                position = position + step;
+                // The filter passes some spans of other traces. Whole IDs decide.
+                let (id, start_micros) = line::sort_key(line).ok_or(Garbled("span"))?;
+                if let Some(trace) = pulling.wanted.rank(id) {
+                    let (stream, sequence) = (slice.stream.0, position.0);
+                    sorter.push(SortKey { trace, start_micros, stream, sequence }, line)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn run(
+        &self,
+        calls: impl Iterator<Item: Future<Output = Result<(), CallError>> + Send> + Send,
+    ) -> Result<(), CallError> {
+        stream::iter(calls).buffer_unordered(self.calls).boxed().try_collect().await
+    }
+}
+
+/// Where an answer about `slice` stopped. It must have got somewhere.
+fn answered_up_to(slice: &Slice, resume_at: Option<u64>) -> Result<Position, Garbled> {
+    match resume_at.map(Position) {
+        None => Ok(slice.positions.end),
+        Some(position) if slice.positions.start < position && position < slice.positions.end => {
+            Ok(position)
+        }
+        Some(_) => Err(Garbled("answer")),
+    }
+}
