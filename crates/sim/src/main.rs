@@ -42,8 +42,8 @@ struct Tally {
     calls: u64,
     lost_races: usize,
     halts: usize,
-    /// The longest wait of each run.
-    waits: Vec<(Duration, Weather)>,
+    /// The longest wait of each run, and its seed.
+    waits: Vec<(Duration, u64)>,
 }
 
 fn main() -> ExitCode {
@@ -82,7 +82,7 @@ fn try_seeds(args: &Args, next: &AtomicU64, tally: &Mutex<Tally>) {
                 tally.calls += record.calls;
                 tally.lost_races += record.lost_races.len();
                 tally.halts += record.halts.len();
-                tally.waits.push((longest_wait(&scenario, &record), Weather::of(seed)));
+                tally.waits.push((longest_wait(&scenario, &record), seed));
             }
             Err(failure) => tally.failures.push((seed, failure)),
         }
@@ -96,11 +96,15 @@ fn report(mut tally: Tally) -> ExitCode {
     let (failed, hours) = (tally.failures.len(), tally.simulated.as_secs_f64() / 3600.0);
     println!("{passed} seeds passed and {failed} failed");
     println!("{hours:.1} hours, {calls} calls, {lost_races} lost races to write, {halts} halts");
-    tally.waits.sort_by_key(|&(wait, _)| wait);
+    tally.waits.sort();
     for weather in [Weather::Calm, Weather::OneFault] {
-        let waits: Vec<_> = tally.waits.iter().filter(|run| run.1 == weather).collect();
-        if let (Some(median), Some(worst)) = (waits.get(waits.len() / 2), waits.last()) {
-            println!("{weather:?}: a run's longest wait is {:?}, at worst {:?}", median.0, worst.0);
+        let waits: Vec<_> =
+            tally.waits.iter().filter(|run| Weather::of(run.1) == weather).collect();
+        if let (Some((median, _)), Some((worst, seed))) = (waits.get(waits.len() / 2), waits.last())
+        {
+            println!(
+                "{weather:?}: longest wait {median:?} in the median run, {worst:?} in seed {seed}"
+            );
         }
     }
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
