@@ -11,7 +11,7 @@ pub fn block(block: &Block) -> bool {
     let counts = |cursor: &Cursor| [cursor.offset, cursor.position.0, cursor.errors];
     counts(start).into_iter().zip(counts(end)).all(|(start, end)| start <= end)
         && end.position.0.max(end.errors) <= end.offset
-        && end.offset <= i64::MAX as u64
+        && end.offset.max(block.turn) <= i64::MAX as u64
         && block.bytes() <= Buffer::BYTES as u64
         // A long line's bytes may all lie in earlier blocks.
         && block.lines() <= block.bytes() + 1
@@ -57,6 +57,11 @@ mod tests {
         assert!(ending_at(cursor(5, 50)) && ending_at(cursor(9, 90)));
         assert!(!ending_at(cursor(4, 90)) && !ending_at(cursor(9, 40)));
         assert!(!ending_at(cursor(u64::MAX, 90)) && !ending_at(cursor(9, u64::MAX)));
+    }
+
+    #[test]
+    fn a_block_leaves_room_for_the_next_turn() {
+        assert!(!block(&Block { turn: u64::MAX, start: cursor(5, 50), end: cursor(9, 90) }));
     }
 
     #[test]
