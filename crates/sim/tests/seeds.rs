@@ -17,3 +17,9 @@ fn a_seed_repeats_its_history() {
         assert!(run(&Scenario::draw(seed)) == run(&Scenario::draw(seed)), "seed {seed}");
     }
 }
+
+/// The progress of some streams hid that the planner could hardly reach the others' collectors.
+#[test]
+fn a_planner_cut_off_from_most_collectors_hands_over() {
+    check_seed(24_421).unwrap();
+}

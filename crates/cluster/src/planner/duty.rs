@@ -20,30 +20,33 @@ const STUCK_FACTOR: u32 = 3;
 /// Tells a planner that is cut off from streams or store from one that merely has nothing to do.
 #[derive(Default)]
 pub struct Pulse {
-    waiting_since: Mutex<Option<Instant>>,
+    /// When each step that is under way began, oldest first.
+    steps: Mutex<Vec<Instant>>,
 }
 
+/// A step's entry in the pulse, which goes when the step ends or is dropped.
+struct Step<'a>(&'a Pulse, Instant);
+
 impl Pulse {
-    /// Awaits something that the planner cannot go on without.
+    /// Awaits something that the planner cannot go on without. Other steps' progress is no excuse
+    /// for this one, as a window needs them all.
     pub async fn during<T>(&self, step: impl Future<Output = T>) -> T {
-        self.beat();
-        let result = step.await;
-        self.rest();
-        result
-    }
-
-    /// The step is getting somewhere.
-    pub fn beat(&self) {
-        *self.waiting_since.lock().unwrap() = Some(Instant::now());
-    }
-
-    fn rest(&self) {
-        *self.waiting_since.lock().unwrap() = None;
+        let entry = Step(self, Instant::now());
+        self.steps.lock().unwrap().push(entry.1);
+        step.await
     }
 
     pub fn is_stuck(&self, patience: Duration) -> bool {
-        let waiting_since = *self.waiting_since.lock().unwrap();
-        waiting_since.is_some_and(|since| since.elapsed() > patience * STUCK_FACTOR)
+        let oldest = self.steps.lock().unwrap().first().copied();
+        oldest.is_some_and(|since| since.elapsed() > patience * STUCK_FACTOR)
+    }
+}
+
+impl Drop for Step<'_> {
+    fn drop(&mut self) {
+        let mut steps = self.0.steps.lock().unwrap();
+        let place = steps.iter().position(|&since| since == self.1);
+        steps.remove(place.expect("only a step removes its entry"));
     }
 }
 
@@ -79,7 +82,6 @@ impl Planner {
                 back = self.await_fit_senior() => senior = Some(back),
                 result = self.stand_in() => return result,
             }
-            self.assembler.pulse.rest();
             info!("this assembler has handed planning back");
         }
     }

@@ -63,7 +63,7 @@ impl<'a> Scanner<'a> {
             let end_max = frontier.start() + lines_max.max(1);
             let needed_from = unfinished.needed_from().unwrap_or(frontier.start().back(reach));
             let round = self.round(frontier, end_max + reach, needed_from);
-            self.is_crowded = unfinished.meanwhile(assembler.pulse.during(round)).await?;
+            self.is_crowded = unfinished.meanwhile(round).await?;
 
             let end = frontier.provable_end().min(end_max);
             if end == end_max || frontier.has_ended() {
@@ -136,8 +136,7 @@ impl<'a> Scanner<'a> {
                 }
                 Ok((end, scanned))
             };
-            let (end, scanned) = self.planner.persist(scan).await?;
-            assembler.pulse.beat();
+            let (end, scanned) = assembler.pulse.during(self.planner.persist(scan)).await?;
             self.report_malformed(stream, &scanned.malformed, &end);
             is_crowded |= scanned.is_crowded;
             block.end = end;
