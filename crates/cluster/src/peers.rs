@@ -17,6 +17,8 @@ use crate::throttle::Throttle;
 
 /// A call is late at this multiple of the usual latency, so overload alone makes none late.
 const LATE_FACTOR: u32 = 4;
+/// A node is not too slow while its usual latency is within this share of the least patience.
+const STRAGGLER_DIVISOR: u32 = 3;
 /// Each answered call earns this much of a hedge, which bounds the extra work that hedges cause.
 const HEDGES_PER_ANSWER: f64 = 0.05;
 const HEDGE_INTERVAL: Duration = Duration::from_millis(250);
@@ -41,14 +43,20 @@ struct Standing {
     is_suspect: bool,
     since: Instant,
     avoid_for: Duration,
+    /// This node's own usual latency; zero until it has answered since it was last suspected.
+    latency: Duration,
 }
 
 impl Peers {
     /// No call counts as late before `patience_min`.
     pub fn new(role: &'static str, nodes: Vec<Arc<dyn Node>>, patience_min: Duration) -> Self {
         assert!(!nodes.is_empty(), "a cluster needs a {role}");
-        let standing =
-            Standing { is_suspect: false, since: Instant::now(), avoid_for: Duration::ZERO };
+        let standing = Standing {
+            is_suspect: false,
+            since: Instant::now(),
+            avoid_for: Duration::ZERO,
+            latency: Duration::ZERO,
+        };
         Self {
             role,
             patience_min,
@@ -115,11 +123,28 @@ impl Peers {
                 let mut latency = self.latency.lock().unwrap();
                 *latency = (*latency * 7 + sample) / 8;
                 self.hedges.credit(HEDGES_PER_ANSWER);
+                if self.is_straggler(node, sample) {
+                    self.suspect(node, "it is far slower than the others");
+                }
             }
             Err(CallError::Unreachable(reason)) => self.suspect(node, reason),
             Err(_) => {}
         }
         (node, result)
+    }
+
+    /// Takes note of an answer's latency. A slow node can hold everything up without ever being
+    /// late, as its own answers raise the patience. Only one is avoided for that at a time.
+    fn is_straggler(&self, node: usize, sample: Duration) -> bool {
+        let mut standings = self.standings.lock().unwrap();
+        let own = (standings[node].latency * 7 + sample) / 8;
+        standings[node].latency = own;
+        if own < self.patience_min / STRAGGLER_DIVISOR || standings.iter().any(|s| s.is_suspect) {
+            return false;
+        }
+        let known = standings.iter().map(|other| other.latency).filter(|usual| !usual.is_zero());
+        let faster = known.clone().filter(|&usual| usual * LATE_FACTOR < own).count();
+        2 * faster >= known.count()
     }
 
     /// The node's health, unless it fails to tell in time.
@@ -138,7 +163,12 @@ impl Peers {
             let is_relapse = standing.since.elapsed() < RELAPSE_WITHIN;
             let avoid_for = if is_relapse { standing.avoid_for * 2 } else { AVOID_MIN };
             let avoid_for = avoid_for.clamp(AVOID_MIN, AVOID_MAX);
-            *standing = Standing { is_suspect: true, since: Instant::now(), avoid_for };
+            *standing = Standing {
+                is_suspect: true,
+                since: Instant::now(),
+                avoid_for,
+                latency: Duration::ZERO,
+            };
         }
     }
 

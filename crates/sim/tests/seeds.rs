@@ -23,3 +23,9 @@ fn a_seed_repeats_its_history() {
 fn a_planner_cut_off_from_most_collectors_hands_over() {
     check_seed(24_421).unwrap();
 }
+
+/// The slow collector's calls queued up, but each stayed just short of being late.
+#[test]
+fn a_collector_that_is_slow_but_never_late_is_avoided() {
+    check_seed(59_792).unwrap();
+}
