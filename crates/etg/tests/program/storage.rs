@@ -111,6 +111,17 @@ fn a_part_is_not_rebuilt_from_other_streams() {
 }
 
 #[test]
+#[ignore = "a known gap: a plan pins the IDs and lengths of lines, but only the last bytes of a block"]
+fn a_part_is_not_rebuilt_from_a_stream_with_one_changed_byte() {
+    let world = World::new(1);
+    (0..2000).for_each(|n| world.append(0, long_span(&format!("{n:x}"), 100, "error=1")));
+    world.run(FLAGS);
+    world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
+    edit(&world.stream(0), |bytes| *bytes.iter_mut().find(|b| **b == b'x').unwrap() = b'y');
+    assert!(world.etg(REPAIR).fails().contains("s00.log"));
+}
+
+#[test]
 fn a_damaged_or_missing_plan_is_not_mistaken_for_the_end() {
     let (world, output) = finished_world();
     let plan = &world.stored("plan")[1];
