@@ -32,11 +32,13 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
     // A running cluster may output spans that come after the streams are read here. So how much
     // of the output to check is settled first.
-    let mut output_bytes = ByteCount(0);
-    let is_finished = cat::copy(store.clone(), false, &mut output_bytes).await?;
+    let mut so_far = ByteCount(0);
+    let is_finished =
+        store.has_ended().await? || cat::copy(store.clone(), false, &mut so_far).await?;
+    let output_bytes = if is_finished { u64::MAX } else { so_far.0 };
     let expected = Expected::from_streams(&args.streams, &Rules::parse(&rules)?)?;
     let (spans, malformed) = (expected.spans(), expected.malformed());
-    let report = check(store, output_bytes.0, expected.with_reach(manifest.reach)).await?;
+    let report = check(store, output_bytes, expected.with_reach(manifest.reach)).await?;
 
     let (due, is_right) = (report.count(Flaw::Missing), report.is_right());
     let mut out = io::stdout().lock();
