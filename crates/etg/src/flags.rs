@@ -19,6 +19,21 @@ pub fn memory_bytes(text: &str) -> Result<u64, String> {
     Ok(size.0)
 }
 
+/// What an assembler's budget leaves once it is connected to so many collectors.
+pub fn memory_after_connections(memory_bytes: u64, collectors: usize, flag: &str) -> Result<u64> {
+    // Measured at 60 kB each. The smallest budget has room for the first ones.
+    const CONNECTION_BYTES: u64 = 96 << 10;
+    const CONNECTIONS_INCLUDED: usize = 128;
+    let extra_bytes = collectors.saturating_sub(CONNECTIONS_INCLUDED) as u64 * CONNECTION_BYTES;
+    let needed_bytes = MEMORY_BYTES_MIN + extra_bytes;
+    ensure!(
+        memory_bytes >= needed_bytes,
+        "an assembler needs more memory for {collectors} collectors; give {flag} at least {}MiB",
+        needed_bytes.div_ceil(1 << 20)
+    );
+    Ok(memory_bytes - extra_bytes)
+}
+
 #[derive(clap::Args)]
 pub struct StoreFlag {
     /// The folder that holds the output and the saved positions

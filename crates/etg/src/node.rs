@@ -14,7 +14,7 @@ use etg_streams::Folder;
 use tokio::net::TcpListener;
 use tracing::info;
 
-use crate::flags::{MEMORY_DEFAULT, StoreFlag, memory_bytes};
+use crate::flags::{MEMORY_DEFAULT, StoreFlag, memory_after_connections, memory_bytes};
 use crate::{log, up};
 
 /// How often a node looks whether the work is done. `etg up` does not wait for that.
@@ -69,6 +69,7 @@ pub async fn run_collector(args: CollectorArgs) -> Result<()> {
 
 pub async fn run_assembler(args: AssemblerArgs) -> Result<()> {
     ensure!(args.id < args.assemblers.len(), "--id must be a place in --assemblers, from 0");
+    let memory = memory_after_connections(args.node.memory, args.collectors.len(), "--memory")?;
     let (store, manifest) = args.node.start(format!("assembler {}", args.id)).await?;
     let remotes = |addresses: &[SocketAddr], intake| {
         let remote =
@@ -76,7 +77,7 @@ pub async fn run_assembler(args: AssemblerArgs) -> Result<()> {
         addresses.iter().map(remote).collect()
     };
     let collectors = remotes(&args.collectors, Intake::COLLECTOR);
-    let limits = AssemblerLimits::within(args.node.memory);
+    let limits = AssemblerLimits::within(memory);
     let assembler = Arc::new(Assembler::new(store.clone(), manifest.clone(), collectors, limits));
     let assemblers = remotes(&args.assemblers, Intake::ASSEMBLER);
     let planner = Planner::new(assembler.clone(), args.id, assemblers, Pace::default());

@@ -17,7 +17,7 @@ use tracing::info;
 pub use self::process::die_with_supervisor;
 use self::process::{Port, Process, Role};
 use self::supervisor::{Ending, Supervisor};
-use crate::flags::{MEMORY_DEFAULT, memory_bytes};
+use crate::flags::{MEMORY_DEFAULT, memory_after_connections, memory_bytes};
 use crate::{init, log};
 
 #[derive(clap::Args)]
@@ -52,6 +52,7 @@ fn node_count() -> clap::builder::RangedI64ValueParser<u16> {
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
+    memory_after_connections(args.assembler_memory, args.collectors.into(), "--assembler-memory")?;
     log::start("up".into());
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;

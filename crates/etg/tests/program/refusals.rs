@@ -61,6 +61,7 @@ fn bad_flags_are_refused() {
         ("--memory lots", "--memory"),
         ("--memory 1MB", "--memory"),
         ("--assembler-memory 1MB", "--assembler-memory"),
+        ("--assembler-memory 64MiB --collectors 1024", "--assembler-memory"),
         ("--reach=-1", "--reach"),
         ("--error-rule code", "code"),
         ("--error-rule code>=high", "code>=high"),
