@@ -1,0 +1,75 @@
+//! A server that ends when we do, however we end.
+
+use std::fs::{self, File};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+
+/// Becomes the program, and leaves a watcher that kills it once our end of the pipe closes.
+const WATCHED: &str = r#"exec 3<&0; (read -r _ <&3; kill -9 $$) & exec "$@" </dev/null 3<&-"#;
+const START_TIME_MAX: Duration = Duration::from_secs(180);
+
+/// A running program. Dropping it is a `kill -9`.
+#[derive(Debug)]
+pub struct Daemon {
+    child: Child,
+    log: PathBuf,
+}
+
+impl Daemon {
+    /// Starts the program of `command`, with its arguments and variables. It writes `log` anew.
+    pub fn start(command: &Command, log: &Path) -> Result<Self> {
+        let output = File::create(log)?;
+        let child = Command::new("sh")
+            .args(["-c", WATCHED, "sh"])
+            .arg(command.get_program())
+            .args(command.get_args())
+            .envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))))
+            .stdin(Stdio::piped())
+            .stdout(output.try_clone()?)
+            .stderr(output)
+            .spawn()?;
+        Ok(Self { child, log: log.into() })
+    }
+
+    /// Its process ID.
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// What it has printed.
+    pub fn log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned()
+    }
+
+    /// Waits until it has printed `text`.
+    pub fn wait_for_text(&mut self, text: &str) -> Result<()> {
+        self.wait_until(|daemon| daemon.log().contains(text))
+    }
+
+    /// Waits until it listens on `port` of loopback.
+    pub fn wait_for_port(&mut self, port: u16) -> Result<()> {
+        self.wait_until(|_| TcpStream::connect(("127.0.0.1", port)).is_ok())
+    }
+
+    fn wait_until(&mut self, is_ready: impl Fn(&Self) -> bool) -> Result<()> {
+        let started = Instant::now();
+        while !is_ready(self) {
+            if self.child.try_wait()?.is_some() || started.elapsed() > START_TIME_MAX {
+                bail!("a server did not start:\n{}", self.log());
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        // Waiting closes the pipe.
+        self.child.wait().ok();
+    }
+}

@@ -1,0 +1,185 @@
+//! Apache Kafka on loopback. It takes Java 17 and, the first time, Maven.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Result;
+use tempfile::TempDir;
+
+use crate::{Daemon, cached, free_port, run};
+
+const CLUSTER_ID: &str = "ZXRnLXRlc3RzLWNsdXN0ZQ";
+
+/// What kind of cluster to start.
+#[derive(Clone, Debug)]
+pub struct KafkaOptions {
+    /// With three, every topic has three replicas, and any one broker may be down.
+    pub brokers: usize,
+    /// More lines for each broker's properties, which win over ours.
+    pub properties: String,
+    /// A second listener, named `SECURE`, with this protocol. Its keys go into `properties`.
+    pub secure_protocol: Option<&'static str>,
+    /// The folder in which to make a temporary one for the data.
+    pub scratch: PathBuf,
+}
+
+impl Default for KafkaOptions {
+    fn default() -> Self {
+        let scratch = std::env::temp_dir();
+        Self { brokers: 1, properties: String::new(), secure_protocol: None, scratch }
+    }
+}
+
+/// A running cluster. Dropping it kills the brokers and deletes their data.
+#[derive(Debug)]
+pub struct Kafka {
+    brokers: Vec<Broker>,
+    libraries: PathBuf,
+    folder: TempDir,
+}
+
+#[derive(Debug)]
+struct Broker {
+    port: u16,
+    secure_port: u16,
+    controller_port: u16,
+    daemon: Option<Daemon>,
+}
+
+impl Kafka {
+    /// Starts one broker.
+    pub fn start() -> Result<Self> {
+        Self::start_with(&KafkaOptions::default())
+    }
+
+    /// Starts a cluster, and waits until it serves.
+    pub fn start_with(options: &KafkaOptions) -> Result<Self> {
+        let libraries = cached("kafka-4.4.0", |folder| {
+            fs::write(folder.join("pom.xml"), include_str!("kafka.pom.xml"))?;
+            let goal = ["-q", "-B", "dependency:copy-dependencies", "-DoutputDirectory=libs"];
+            run(Command::new("mvn").args(goal).current_dir(folder)).map(drop)
+        })?;
+        let brokers = (0..options.brokers).map(|_| {
+            let (port, secure_port, controller_port) = (free_port()?, free_port()?, free_port()?);
+            Ok(Broker { port, secure_port, controller_port, daemon: None })
+        });
+        let mut kafka = Self {
+            brokers: brokers.collect::<Result<_>>()?,
+            libraries: libraries.join("libs/*"),
+            folder: TempDir::with_prefix_in("etg-kafka-", &options.scratch)?,
+        };
+        for broker in 0..options.brokers {
+            let file = kafka.file(broker, "properties");
+            fs::write(&file, kafka.properties(broker, options))?;
+            let mut format = kafka.java("kafka.tools.StorageTool");
+            run(format.args(["format", "-t", CLUSTER_ID, "-c"]).arg(file))?;
+        }
+        kafka.restart()?;
+        Ok(kafka)
+    }
+
+    /// The brokers' addresses, with commas between them.
+    pub fn bootstrap(&self) -> String {
+        self.join(|_, broker| format!("127.0.0.1:{}", broker.port))
+    }
+
+    /// The same for the second listener.
+    pub fn secure_bootstrap(&self) -> String {
+        self.join(|_, broker| format!("127.0.0.1:{}", broker.secure_port))
+    }
+
+    /// The process IDs of the brokers that run.
+    pub fn pids(&self) -> Vec<u32> {
+        self.brokers.iter().filter_map(|broker| Some(broker.daemon.as_ref()?.pid())).collect()
+    }
+
+    /// Kills a broker, counted from 0, as `kill -9` does.
+    pub fn kill(&mut self, broker: usize) {
+        self.brokers[broker].daemon = None;
+    }
+
+    /// Starts every broker that is down, on its old data and ports, and waits until it serves.
+    pub fn restart(&mut self) -> Result<()> {
+        for broker in 0..self.brokers.len() {
+            if self.brokers[broker].daemon.is_none() {
+                let mut java = Command::new("java");
+                java.args(["-Xmx1g", "-cp"]).arg(&self.libraries).arg("kafka.Kafka");
+                java.arg(self.file(broker, "properties"));
+                let daemon = Daemon::start(&java, &self.file(broker, "log"))?;
+                self.brokers[broker].daemon = Some(daemon);
+            }
+        }
+        let mut daemons = self.brokers.iter_mut().filter_map(|broker| broker.daemon.as_mut());
+        daemons.try_for_each(|daemon| daemon.wait_for_text("Kafka Server started"))
+    }
+
+    /// Creates a topic, with `settings` such as `retention.ms=1000`.
+    pub fn create_topic(&self, topic: &str, partitions: u32, settings: &[&str]) -> Result<()> {
+        let partitions = partitions.to_string();
+        let mut arguments = vec!["--create", "--topic", topic, "--partitions", &partitions];
+        arguments.extend(settings.iter().flat_map(|setting| ["--config", setting]));
+        self.tool("TopicCommand", &arguments).map(drop)
+    }
+
+    /// Runs one of Kafka's own tools, a class in `org.apache.kafka.tools`, on this cluster.
+    pub fn tool(&self, class: &str, arguments: &[&str]) -> Result<String> {
+        let mut java = self.java(&format!("org.apache.kafka.tools.{class}"));
+        run(java.args(["--bootstrap-server", &self.bootstrap()]).args(arguments))
+    }
+
+    /// The folder of its settings, logs and data.
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    fn java(&self, class: &str) -> Command {
+        let mut java = Command::new("java");
+        java.args(["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp"]).arg(&self.libraries);
+        java.arg(class);
+        java
+    }
+
+    fn file(&self, broker: usize, extension: &str) -> PathBuf {
+        self.folder().join(format!("{broker}.{extension}"))
+    }
+
+    fn join(&self, show: impl Fn(usize, &Broker) -> String) -> String {
+        let shown = self.brokers.iter().enumerate().map(|(id, broker)| show(id, broker));
+        shown.collect::<Vec<_>>().join(",")
+    }
+
+    fn properties(&self, id: usize, options: &KafkaOptions) -> String {
+        let Broker { port, secure_port, controller_port, .. } = self.brokers[id];
+        let voters = self.join(|id, broker| format!("{id}@127.0.0.1:{}", broker.controller_port));
+        let (secure, protocol) = match options.secure_protocol {
+            Some(protocol) => (format!(",SECURE://127.0.0.1:{secure_port}"), protocol),
+            None => (String::new(), "SSL"),
+        };
+        let replicas = options.brokers.min(3);
+        format!(
+            "process.roles=broker,controller
+             node.id={id}
+             controller.quorum.voters={voters}
+             listeners=PLAINTEXT://127.0.0.1:{port},CONTROLLER://127.0.0.1:{controller_port}{secure}
+             listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SECURE:{protocol}
+             controller.listener.names=CONTROLLER
+             log.dirs={data}
+             auto.create.topics.enable=false
+             default.replication.factor={replicas}
+             min.insync.replicas={majority}
+             offsets.topic.replication.factor={replicas}
+             offsets.topic.num.partitions=1
+             transaction.state.log.replication.factor={replicas}
+             transaction.state.log.min.isr={majority}
+             transaction.state.log.num.partitions=1
+             group.initial.rebalance.delay.ms=0
+             broker.heartbeat.interval.ms=500
+             broker.session.timeout.ms=4000
+             {more}\n",
+            data = self.file(id, "data").display(),
+            majority = replicas / 2 + 1,
+            more = options.properties,
+        )
+    }
+}

@@ -1,0 +1,51 @@
+//! Real third-party programs, for tests and benchmarks.
+//!
+//! [`cached`] fetches a pinned program once for each machine, a [`Daemon`] is a process that cannot
+//! outlive us, and [`Kafka`] is a cluster of Apache Kafka brokers made with the two.
+
+mod daemon;
+mod kafka;
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+pub use daemon::Daemon;
+pub use kafka::{Kafka, KafkaOptions};
+
+/// The folder that holds the tool `name`, which should include its version. If there is none yet,
+/// `install` fills an empty one, while other processes wait.
+pub fn cached(name: &str, install: impl FnOnce(&Path) -> Result<()>) -> Result<PathBuf> {
+    let cache = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
+    let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache")));
+    let cache = cache.context("set HOME or XDG_CACHE_HOME")?.join("etg-tools");
+    fs::create_dir_all(&cache)?;
+    let lock = File::create(cache.join(format!("{name}.lock")))?;
+    lock.lock()?;
+    let folder = cache.join(name);
+    if !folder.exists() {
+        let partial = tempfile::tempdir_in(&cache)?;
+        install(partial.path()).with_context(|| format!("cannot fetch {name}"))?;
+        fs::rename(partial.keep(), &folder)?;
+    }
+    Ok(folder)
+}
+
+/// Runs `command` to its end, and returns what it printed.
+pub fn run(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|out| String::from_utf8_lossy(out));
+    ensure!(output.status.success(), "{command:?} failed: {stdout}{stderr}");
+    Ok(stdout.into_owned())
+}
+
+/// A free port on loopback. It lies below those that the system hands out by itself, so that no
+/// connection takes it while its server starts or restarts.
+pub fn free_port() -> Result<u16> {
+    use std::hash::{BuildHasher, RandomState};
+    let random = RandomState::new();
+    let mut ports = (0..1_000).map(|n| 10_000 + (random.hash_one(n) % 22_000) as u16);
+    ports.find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok()).context("no port is free")
+}
