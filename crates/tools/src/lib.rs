@@ -2,9 +2,12 @@
 //!
 //! [`cached`] fetches a pinned program once for each machine, a [`Daemon`] is a process that cannot
 //! outlive us, and [`Kafka`] is a cluster of Apache Kafka brokers made with the two.
+//! [`start_otelcol`], [`Jaeger`] and [`Shop`] are built with Go, from the modules pinned in `go/`.
 
 mod daemon;
+mod go;
 mod kafka;
+mod otel;
 
 use std::fs::{self, File};
 use std::net::TcpListener;
@@ -14,6 +17,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 pub use daemon::Daemon;
 pub use kafka::{Kafka, KafkaOptions};
+pub use otel::{Jaeger, Shop, start_otelcol};
 
 /// The folder that holds the tool `name`, which should include its version. If there is none yet,
 /// `install` fills an empty one, while other processes wait.
