@@ -1,0 +1,79 @@
+# Simulation and fuzzing
+
+**Problem.** The promises must hold for every order of crashes, pauses, cuts and half-done writes. Runs with real
+processes try a handful of orders a minute, and cannot repeat one.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| A model in TLA+ or Stateright | Exhaustive, but about the model. Every bug below was in a detail that a model leaves out |
+| turmoil or madsim under tonic | Covers the gRPC layer too, but pays for HTTP/2 on every call and needs a `--cfg` for the whole build. Not measured |
+| **tokio's paused clock, with our own network behind `Node`** | Chosen. The nodes spawn nothing and read no other clock, and clippy keeps it so |
+
+`crates/sim` runs the real collector, assembler, planner, store and reader through their public interfaces. A seed
+draws the streams, the limits and the faults. One seed in ten is calm, two have one fault of one node, and seven have up
+to twenty faults and absurd limits: blocks of one line, no room for an index, replies of one span, pages of one byte.
+Twelve named checkers judge the record, with `etg-reference` as the oracle.
+
+    cargo run -p etg-sim -- --seeds 100000     # ./test runs the first 500, and 100 of them twice
+    cargo run -p etg-sim -- --seed 24421       # its faults and logs; --verbose adds every message
+
+**Not simulated:** gRPC (size limits, flow control, a node's limit on concurrent calls), the local folder's syncing and
+loss of power, real memory, the time that an assembler computes, clocks that jump, `etg up`, `etg repair`, and nodes
+leaving at the end. A collector's time is a guess: 1 ms a call and 1 ms a block. Simulated waits therefore measure the
+timeouts, not the machine. A seed's meaning changes whenever the code or the drawing does.
+
+## Numbers
+
+100,000 seeds pass, in 19 ms of CPU each: 846 simulated hours, 65 million calls and 171,000 lost races to create an
+object. That run was made before calls were merged into slices of several blocks.
+
+| A run's longest wait | Median | Worst | Checked against |
+|---|---|---|---|
+| No fault (10,000 runs) | 0.28 s | 0.66 s | 1 s |
+| One fault (20,000 runs) | 0.47 s | 1.95 s | 3 s |
+
+`tests/moments.rs` kills or pauses a node at every moment of a kind, one run for each, about 550 in all. With every
+node 10 to 50 times slower, collectors read at most 1.02 times the bytes of a calm run; the test allows 1.25.
+
+## Planted bugs
+
+`crates/sim/plant-bugs` plants each in a copy of the tree, and tries seeds from 0 on. The first seed varies a little with
+the code.
+
+| Bug | Caught by | At seed |
+|---|---|---|
+| Gather one line too few behind | `at_most_once` | 0 |
+| Gather one line too few ahead | `whole_and_sorted` | 0 |
+| Keep a trace that an earlier window owns | `at_most_once` | 0 |
+| Overwrite, instead of create if absent | `objects_never_change` | 3 |
+| A planner that lost goes on from its own plan | `progress_after_faults` | 15 |
+| A failed write of a page counts as done | `nothing_looks_damaged` | 157 |
+| A reader skips a missing part | `always_a_prefix` | 2 |
+| A failed pull counts as empty | `whole_and_sorted` | 23 |
+| The next page of a pull starts a line late | `whole_and_sorted` | 3 |
+| Fingerprints are trusted as IDs | `only_error_traces` | 3 |
+| A new planner adopts only the latest window | `nothing_looks_damaged` | 3 |
+| One short copy of a stream halts the work | `no_needless_halt` | 2,699 |
+| A late call is never hedged | `wait_is_bounded` | 2 |
+| Every call is hedged after 50 ms | the overload test, with 1.63 times the bytes | 1 |
+
+The 500 seeds of `./test` would miss the twelfth, and may miss the sixth. Run 20,000 after a change to the protocol.
+
+## Fuzzing
+
+Four targets (see `fuzz/README.md`) ran for two minutes each under AddressSanitizer and a limit on allocations, and for
+three and a half without: 1.6 million inputs of spans, 210,000 series of requests, 94,000 runs with a lying collector and
+over 70,000 with a spoilt store. Mere random bytes would pass no seal or checksum, so three of the targets forge fields
+of genuine messages and objects. What they found is in [bugs.md](bugs.md).
+
+## Wrong guesses
+
+- *Faults would find a wrong answer.* None did. The first 100,000 seeds all passed, and all that later ones found was
+  waiting. That took a wider draw, not more seeds: 64 collectors, and a copy that lags for good.
+- *A checksum makes a plan safe to use.* It only shows that someone wrote it.
+- *A block's turn cannot exceed its offset.* With a block size of one byte, empty blocks are closed too. Seed 395 caught
+  this mistake in a fix before it was pushed.
+- *Twice the bytes is a fair bound on overload.* In streams this small the seals are much of what is read, and hedging
+  every call came to only 1.44.
