@@ -27,7 +27,8 @@ timeouts, not the machine. A seed's meaning changes whenever the code or the dra
 ## Numbers
 
 100,000 seeds pass, in 19 ms of CPU each: 846 simulated hours, 65 million calls and 171,000 lost races to create an
-object. That run was made before calls were merged into slices of several blocks.
+object. That run was made before calls were merged into slices of several blocks; 30,000 seeds pass since, with a
+worst wait of 2.73 s under one fault (seed 4,722).
 
 | A run's longest wait | Median | Worst | Checked against |
 |---|---|---|---|
@@ -39,7 +40,7 @@ node 10 to 50 times slower, collectors read at most 1.02 times the bytes of a ca
 
 ## Planted bugs
 
-`crates/sim/plant-bugs` plants each in a copy of the tree, and tries seeds from 0 on. The first seed varies a little with
+`crates/sim/plant-bugs` plants each in a copy of the tree, and tries seeds from 0 on. The first seed varies with
 the code.
 
 | Bug | Caught by | At seed |
@@ -48,25 +49,27 @@ the code.
 | Gather one line too few ahead | `whole_and_sorted` | 0 |
 | Keep a trace that an earlier window owns | `at_most_once` | 0 |
 | Overwrite, instead of create if absent | `objects_never_change` | 3 |
-| A planner that lost goes on from its own plan | `progress_after_faults` | 15 |
-| A failed write of a page counts as done | `nothing_looks_damaged` | 157 |
+| A planner that lost goes on from its own plan | `nothing_looks_damaged` | 42 |
+| A failed write of a page counts as done | `nothing_looks_damaged` | 634 |
 | A reader skips a missing part | `always_a_prefix` | 2 |
-| A failed pull counts as empty | `whole_and_sorted` | 23 |
+| A failed pull counts as empty | `whole_and_sorted` | 169 |
 | The next page of a pull starts a line late | `whole_and_sorted` | 3 |
-| Fingerprints are trusted as IDs | `only_error_traces` | 3 |
-| A new planner adopts only the latest window | `nothing_looks_damaged` | 3 |
-| One short copy of a stream halts the work | `no_needless_halt` | 2,699 |
+| Fingerprints are trusted as IDs | `at_most_once` | 0 |
+| A new planner adopts only the latest window | `nothing_looks_damaged` | 69 |
+| One short copy of a stream halts the work | `no_needless_halt` | 287 |
 | A late call is never hedged | `wait_is_bounded` | 2 |
-| Every call is hedged after 50 ms | the overload test, with 1.63 times the bytes | 1 |
+| Every call is hedged after 50 ms | the overload test, with 1.64 times the bytes | 1 |
 
-The 500 seeds of `./test` would miss the twelfth, and may miss the sixth. Run 20,000 after a change to the protocol.
+The 500 seeds of `./test` miss the sixth, and on earlier code the twelfth took 5,687. Run 20,000 after a change to the
+protocol.
 
 ## Fuzzing
 
 Four targets (see `fuzz/README.md`) ran for two minutes each under AddressSanitizer and a limit on allocations, and for
 three and a half without: 1.6 million inputs of spans, 210,000 series of requests, 94,000 runs with a lying collector and
 over 70,000 with a spoilt store. Mere random bytes would pass no seal or checksum, so three of the targets forge fields
-of genuine messages and objects. What they found is in [bugs.md](bugs.md).
+of genuine messages and objects. These runs too predate the slices. What they found is in
+[bugs.md](bugs.md).
 
 ## Wrong guesses
 
