@@ -29,6 +29,18 @@ impl TraceId {
         Some(Self { high: half(high), low: half(low), digits: text.len() as u8 })
     }
 
+    /// The ID with these 16 bytes. OTLP forbids all zeros.
+    #[inline]
+    pub fn of_otlp(bytes: [u8; 16]) -> Option<Self> {
+        let value = u128::from_be_bytes(bytes);
+        (value != 0).then(|| Self::new(value, Self::DIGITS_MAX as u8))
+    }
+
+    /// The ID as OTLP has it, padded with zeros in front.
+    pub fn to_otlp(self) -> [u8; 16] {
+        self.value().to_be_bytes()
+    }
+
     pub(crate) fn is_valid(text: &[u8]) -> bool {
         (1..=Self::DIGITS_MAX).contains(&text.len())
             && text.iter().fold(true, |hex, digit| hex & matches!(digit, b'0'..=b'9' | b'a'..=b'f'))

@@ -2,7 +2,8 @@
 //!
 //! In the order in which a span meets them:
 //!
-//! - [`line`] parses a span line, and [`Rules`] say whether it is an error.
+//! - A stream has a [`Format`]. [`line`] parses a span line, [`otlp`] walks a record of spans, and
+//!   [`Rules`] say whether a span is an error.
 //! - A [`BlockIndex`] remembers a [`Fingerprint`] for each line of a [`Block`], and the
 //!   [`TraceId`]s of its errors. A block lies between two [`Cursor`]s.
 //! - The [`Frontier`] knows how far each stream was scanned, and cuts a window once every stream
@@ -11,10 +12,12 @@
 
 mod block;
 mod filter;
+mod format;
 mod frontier;
 mod id;
 mod index;
 pub mod line;
+pub mod otlp;
 mod plan;
 mod rules;
 mod skim;
@@ -22,6 +25,7 @@ mod wanted;
 
 pub use block::{Block, Cursor, Framing, Position, Positions, Slice, StreamId};
 pub use filter::Filter;
+pub use format::Format;
 pub use frontier::Frontier;
 pub use id::{Fingerprint, Shard, TraceId};
 pub use index::{BlockIndex, MalformedLine};

@@ -2,11 +2,12 @@
 //! `traceId|startTime|spanId|parentSpanId|duration|serviceName|spanName|host|tags`.
 
 use crate::TraceId;
+use crate::otlp::RECORD_BYTES_MAX;
 
 /// The longest line that is still a span, without its newline.
 pub const LINE_BYTES_MAX: usize = 1 << 20;
 
-/// Why a line belongs to no trace.
+/// Why a line, a record or one span of a record belongs to no trace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
     /// Longer than [`LINE_BYTES_MAX`].
@@ -21,6 +22,21 @@ pub enum Malformed {
     /// A bad second field.
     #[error("its startTime is not a number that fits 64 bits")]
     StartTime,
+    /// A record longer than [`RECORD_BYTES_MAX`].
+    #[error("it is longer than {RECORD_BYTES_MAX} bytes")]
+    RecordTooLong,
+    /// A record that the end of its stream cuts off.
+    #[error("the stream ends in the middle of it")]
+    RecordCutOff,
+    /// A record whose spans cannot be told apart.
+    #[error("it is not an OTLP trace request in the encoding that --input names")]
+    Record,
+    /// A span of a record, with fields that cannot be told apart.
+    #[error("one of its spans cannot be decoded; the others are kept")]
+    Span,
+    /// A span of a record, without a valid ID.
+    #[error("one of its spans has a trace ID that is zero or not 16 bytes; the others are kept")]
+    SpanTraceId,
 }
 
 /// A well-formed line, split into its fields. Only the first two are validated.

@@ -118,6 +118,17 @@ fn parse_i64(text: &[u8]) -> Option<i64> {
 #[derive(Clone, Debug)]
 pub struct Rules {
     keys: Vec<KeyRules>,
+    added: Vec<Rule>,
+    /// For the first byte of a key, the lengths that such keys have, as bits modulo 64.
+    key_lengths: Box<[u64; 256]>,
+}
+
+/// The value of an OTLP attribute, if it is of a type that rules can test.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Attribute<'a> {
+    Text(&'a [u8]),
+    Bool(bool),
+    Integer(i64),
 }
 
 /// All the rules for one key, so that it is searched for once.
@@ -138,7 +149,29 @@ impl Rules {
             key_and_equals: Finder::new(&format!("{}=", rules[0].key)).into_owned(),
             tests: rules.iter().map(|rule| rule.test.clone()).collect(),
         });
-        Self { keys: keys.collect() }
+        let mut key_lengths = Box::new([0; 256]);
+        for key in rules.iter().map(|rule| rule.key.as_bytes()) {
+            key_lengths[usize::from(key[0])] |= 1 << (key.len() % 64);
+        }
+        Self { keys: keys.collect(), added: added.into(), key_lengths }
+    }
+
+    /// False if no rule has a key of this length and first byte.
+    #[inline(always)]
+    pub(crate) fn may_name(&self, key_bytes: usize, first: u8) -> bool {
+        self.key_lengths[usize::from(first)] >> (key_bytes % 64) & 1 != 0
+    }
+
+    /// Whether an OTLP span with this attribute is an error. The user's rules see it as text.
+    pub(crate) fn is_error_attribute(&self, key: &[u8], value: Attribute<'_>) -> bool {
+        let mut digits = itoa::Buffer::new();
+        let (text, is_true): (&[u8], _) = match value {
+            Attribute::Text(text) => (text, matches!(text, b"1" | b"true")),
+            Attribute::Bool(truth) => (if truth { b"true" } else { b"false" }, truth),
+            Attribute::Integer(number) => (digits.format(number).as_bytes(), false),
+        };
+        (is_true && key == b"error")
+            || self.added.iter().any(|rule| rule.key.as_bytes() == key && rule.test.passes(text))
     }
 
     /// Whether a span with these tags is an error.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use etg_core::{Rule, StreamId};
+use etg_core::{Format, Rule, StreamId};
 use etg_store::{Manifest, Store};
 use etg_streams::{Folder, ReadError, Streams, check_cursor};
 
@@ -17,6 +17,9 @@ pub struct Args {
     pub streams: PathBuf,
     #[command(flatten)]
     pub store: StoreFlag,
+    /// How the streams are encoded: lines, otlp-proto or otlp-json
+    #[arg(long, value_name = "FORMAT", default_value_t)]
+    input: Format,
     /// The most that the line numbers of one trace's spans differ, over all streams
     #[arg(long, value_name = "LINES", default_value_t = 20_000)]
     reach: u64,
@@ -32,6 +35,7 @@ pub async fn run(args: &Args) -> Result<(Store, Manifest)> {
     })?;
     ensure!(!names.is_empty(), "{streams} has no *.log file; create every stream's file first");
     let wanted = Manifest::new(fastrand::u64(..), names, args.reach, args.error_rules.clone());
+    let wanted = Manifest { input: args.input, ..wanted };
 
     let store = Store::in_new_folder(path).with_context(|| {
         format!("cannot use {}; give --store a folder that can be written", path.display())
@@ -44,6 +48,12 @@ pub async fn run(args: &Args) -> Result<(Store, Manifest)> {
 }
 
 fn check_settings(stored: &Manifest, wanted: &Manifest) -> Result<()> {
+    ensure!(
+        stored.input == wanted.input,
+        "the store was made with --input {}, not {}; give that input, or start a new store",
+        stored.input,
+        wanted.input
+    );
     ensure!(
         stored.reach == wanted.reach,
         "the store was made with --reach {}, not {}; give that reach, or start a new store",

@@ -8,7 +8,8 @@
 //! | `windows/G/N-S.HASH.page` | Earlier pages of a part that is too large for one object |
 //! | `end` | Says that the streams have ended and every part is there |
 //!
-//! Each is a checksummed zstd file. [`Output`] reads the traces back, in an order that is fixed.
+//! Each is a checksummed zstd file. [`Output`] reads the traces back, in an order that is fixed,
+//! a page at a time. [`Traces`] does so a trace at a time, from any [`Bookmark`].
 
 mod envelope;
 mod folder;
@@ -16,11 +17,13 @@ mod manifest;
 mod output;
 mod part;
 mod store;
+mod traces;
 
 pub use manifest::Manifest;
 pub use output::{Next, Output};
 pub use part::{Page, PartWriter};
 pub use store::{Store, StoredPlan};
+pub use traces::{Bookmark, NextTrace, Trace, Traces};
 
 /// Why the store could not do something.
 #[derive(Debug, thiserror::Error)]

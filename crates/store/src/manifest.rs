@@ -1,6 +1,6 @@
 //! The settings that a store keeps for life.
 
-use etg_core::Rule;
+use etg_core::{Format, Rule};
 use serde::{Deserialize, Serialize};
 
 /// All that the output depends on, besides the streams' bytes and the plans.
@@ -10,6 +10,9 @@ pub struct Manifest {
     pub format: u32,
     /// Chosen at random, so that the nodes of two stores never take each other's requests.
     pub id: u64,
+    /// How the streams are encoded, and so the parts.
+    #[serde(default)]
+    pub input: Format,
     /// The streams' names, in order.
     pub streams: Vec<String>,
     /// The most that the positions of one trace's spans differ.
@@ -26,6 +29,6 @@ impl Manifest {
     pub fn new(id: u64, streams: Vec<String>, reach: u64, mut error_rules: Vec<Rule>) -> Self {
         error_rules.sort();
         error_rules.dedup();
-        Self { format: Self::FORMAT, id, streams, reach, error_rules }
+        Self { format: Self::FORMAT, id, input: Format::Lines, streams, reach, error_rules }
     }
 }

@@ -1,5 +1,7 @@
 //! Reading the traces back: window by window, part by part, never skipping one.
 
+use std::sync::Arc;
+
 use etg_core::{Shard, WindowId};
 
 use crate::part::PartReader;
@@ -11,9 +13,11 @@ use crate::{Page, Store, StoreError, StoredPlan};
 pub struct Output {
     store: Store,
     window: WindowId,
-    plan: Option<StoredPlan>,
+    plan: Option<Arc<StoredPlan>>,
     shard: u32,
     part: Option<PartReader>,
+    /// The shard after which to stop, in the first window.
+    last_shard: Option<u32>,
 }
 
 /// What comes next in the output.
@@ -30,7 +34,22 @@ pub enum Next {
 impl Output {
     /// Reads `store` from its first trace.
     pub fn new(store: Store) -> Self {
-        Self { store, window: WindowId(0), plan: None, shard: 0, part: None }
+        Self::from_part(store, WindowId(0), 0)
+    }
+
+    /// Reads `store` from the first trace of a part.
+    pub fn from_part(store: Store, window: WindowId, shard: u32) -> Self {
+        Self { store, window, plan: None, shard, part: None, last_shard: None }
+    }
+
+    /// Reads one part, and then ends.
+    pub fn of_part(store: Store, window: WindowId, shard: u32) -> Self {
+        Self { last_shard: Some(shard), ..Self::from_part(store, window, shard) }
+    }
+
+    /// After [`Next::Page`]: the plan and the shard that the page belongs to.
+    pub(crate) fn current_part(&self) -> (&Arc<StoredPlan>, u32) {
+        (self.plan.as_ref().expect("a page was read"), self.shard)
     }
 
     /// Moves on. After an error, another call tries the same thing again.
@@ -42,8 +61,11 @@ impl Output {
                     None => (self.part, self.shard) = (None, self.shard + 1),
                 }
             }
+            if self.last_shard.is_some_and(|last| self.shard > last) {
+                return Ok(Next::End);
+            }
             if self.plan.is_none() {
-                self.plan = self.store.plan(self.window).await?;
+                self.plan = self.store.plan(self.window).await?.map(Arc::new);
             }
             let Some(plan) = &self.plan else { return Ok(Next::Pending) };
             match Shard::new(self.shard, plan.shards) {
@@ -51,7 +73,7 @@ impl Output {
                     None => return Ok(Next::Pending),
                     part => self.part = part,
                 },
-                None if plan.is_last() => return Ok(Next::End),
+                None if plan.is_last() || self.last_shard.is_some() => return Ok(Next::End),
                 None => (self.window, self.plan, self.shard) = (self.window.next(), None, 0),
             }
         }

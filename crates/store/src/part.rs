@@ -1,10 +1,11 @@
 //! A part: the traces of one shard of one window.
 //!
-//! Its text is that of `etg cat --format lines`, cut into pages between lines. The last page is in
+//! Its content is framed items, with an empty one after each trace: for lines, just what
+//! `etg cat --format lines` prints. That is cut into pages between items. The last page is in
 //! the part's own object, which lists the others and is written after them. So a part of any size
 //! appears all at once, and neither its writer nor its reader holds more than a page.
 
-use etg_core::{Shard, WindowId};
+use etg_core::{Format, Shard, WindowId};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +27,7 @@ fn page_name(window: WindowId, shard: Shard, checksum: u64) -> Path {
     window_object(window, &format!("-{}.{checksum:016x}.page", shard.index()))
 }
 
-/// Some output: whole span lines, with an empty line after each trace's last. A trace may go on
+/// Some output: whole framed items, with an empty one after each trace's last. A trace may go on
 /// in the next page.
 #[derive(Debug)]
 pub struct Page(pub Vec<u8>);
@@ -36,6 +37,7 @@ pub struct PartWriter<'a> {
     store: &'a Store,
     window: WindowId,
     shard: Shard,
+    format: Format,
     header: Header,
     text: Content,
     page_bytes: usize,
@@ -43,23 +45,36 @@ pub struct PartWriter<'a> {
 
 impl<'a> PartWriter<'a> {
     /// Starts the part of `shard`, with pages of about `page_bytes` before compression.
-    pub fn new(store: &'a Store, plan: &StoredPlan, shard: Shard, page_bytes: usize) -> Self {
+    pub fn new(
+        store: &'a Store,
+        plan: &StoredPlan,
+        shard: Shard,
+        format: Format,
+        page_bytes: usize,
+    ) -> Self {
         let header = Header { plan: plan.checksum, shard: shard.index(), pages: Vec::new() };
         let page_bytes = page_bytes.min(CONTENT_BYTES_MAX / 2);
-        Self { store, window: plan.window, shard, header, text: Content::default(), page_bytes }
+        Self {
+            store,
+            window: plan.window,
+            shard,
+            format,
+            header,
+            text: Content::default(),
+            page_bytes,
+        }
     }
 
     /// Adds a span to the current trace. Call [`Self::flush_page`] when this returns true.
     #[must_use]
-    pub fn push_span(&mut self, line: &[u8]) -> bool {
-        self.text.push(line);
-        self.text.push(b"\n");
+    pub fn push_span(&mut self, item: &[u8]) -> bool {
+        self.format.frame(item, |bytes| self.text.push(bytes));
         self.text.bytes() >= self.page_bytes
     }
 
     /// Ends the current trace.
     pub fn end_trace(&mut self) {
-        self.text.push(b"\n");
+        self.format.frame(&[], |bytes| self.text.push(bytes));
     }
 
     /// Moves the text so far out of memory.

@@ -102,7 +102,8 @@ impl Assembler {
         shard: Shard,
         mut spans: Sorted<'_>,
     ) -> Result<(), CallError> {
-        let mut part = PartWriter::new(&self.store, plan, shard, self.limits.page_bytes);
+        let mut part =
+            PartWriter::new(&self.store, plan, shard, self.manifest.input, self.limits.page_bytes);
         let (mut current, mut count) = (None, 0u64);
         while let Some((key, line)) = spans.next()? {
             if current.replace(key.trace).is_some_and(|previous| previous != key.trace) {

@@ -1,0 +1,255 @@
+//! JSON, read in place. It checks the whole syntax, and tells where each value lies.
+//!
+//! Strings need not be UTF-8: exporters pass on whatever bytes an application gave them, and one
+//! such byte must not cost a whole record.
+
+use std::borrow::Cow;
+
+/// Nothing is nested deeper, so that no input can exhaust the stack.
+const DEPTH_MAX: usize = 100;
+
+/// A place in some JSON. After a method has returned `None`, the text is not JSON.
+#[derive(Clone, Copy, Debug)]
+pub struct Reader<'a> {
+    text: &'a [u8],
+    at: usize,
+    depth: usize,
+}
+
+/// A string between its quotes, with its escapes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Text<'a> {
+    raw: &'a [u8],
+    has_escapes: bool,
+}
+
+/// A value, as far as it needs no further reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the kinds are those of JSON")]
+pub enum Value<'a> {
+    Text(Text<'a>),
+    Number(&'a [u8]),
+    Bool(bool),
+    Null,
+    /// An object or an array, which was passed over.
+    Nested,
+}
+
+impl<'a> Reader<'a> {
+    /// At the start of `text`.
+    pub fn new(text: &'a [u8]) -> Self {
+        Self { text, at: 0, depth: 0 }
+    }
+
+    /// How many bytes were read.
+    pub fn offset(&self) -> usize {
+        self.at
+    }
+
+    /// Passes white space, and returns the byte after it.
+    #[inline(always)]
+    pub fn peek(&mut self) -> Option<u8> {
+        loop {
+            match *self.text.get(self.at)? {
+                byte @ b'!'.. => return Some(byte),
+                b' ' | b'\t' | b'\r' | b'\n' => self.at += 1,
+                byte => return Some(byte),
+            }
+        }
+    }
+
+    /// Reads an object. `member` gets each key and the offset of its quote, and reads the value.
+    #[inline(always)]
+    pub fn object(
+        &mut self,
+        mut member: impl FnMut(&mut Self, Text<'a>, usize) -> Option<()>,
+    ) -> Option<()> {
+        self.sequence(b'{', b'}', |reader| {
+            reader.peek()?;
+            let (start, key) = (reader.at, reader.string()?);
+            reader.take(b':').then_some(())?;
+            member(reader, key, start)
+        })
+    }
+
+    /// Reads an array. `element` reads each value.
+    #[inline(always)]
+    pub fn array(&mut self, element: impl FnMut(&mut Self) -> Option<()>) -> Option<()> {
+        self.sequence(b'[', b']', element)
+    }
+
+    /// Reads any value.
+    #[inline(always)]
+    pub fn value(&mut self) -> Option<Value<'a>> {
+        if self.peek()? == b'"' { self.string().map(Value::Text) } else { self.other_value() }
+    }
+
+    /// Reads any value, for its syntax alone.
+    #[inline(always)]
+    pub fn skip(&mut self) -> Option<()> {
+        self.value().map(drop)
+    }
+
+    fn other_value(&mut self) -> Option<Value<'a>> {
+        match self.peek()? {
+            b'{' => self.object(|reader, _, _| reader.skip()).map(|()| Value::Nested),
+            b'[' => self.array(Self::skip).map(|()| Value::Nested),
+            b't' => self.word(b"true", Value::Bool(true)),
+            b'f' => self.word(b"false", Value::Bool(false)),
+            b'n' => self.word(b"null", Value::Null),
+            _ => self.number().map(Value::Number),
+        }
+    }
+
+    #[inline(always)]
+    fn sequence(
+        &mut self,
+        open: u8,
+        close: u8,
+        mut element: impl FnMut(&mut Self) -> Option<()>,
+    ) -> Option<()> {
+        (self.take(open) && self.depth < DEPTH_MAX).then_some(())?;
+        self.depth += 1;
+        if self.peek()? != close {
+            loop {
+                element(self)?;
+                if !self.take(b',') {
+                    break;
+                }
+            }
+        }
+        self.depth -= 1;
+        self.take(close).then_some(())
+    }
+
+    #[inline(always)]
+    fn take(&mut self, byte: u8) -> bool {
+        let is_there = self.peek() == Some(byte);
+        self.at += usize::from(is_there);
+        is_there
+    }
+
+    fn word(&mut self, word: &[u8], value: Value<'a>) -> Option<Value<'a>> {
+        self.text[self.at..].starts_with(word).then_some(())?;
+        self.at += word.len();
+        Some(value)
+    }
+
+    fn number(&mut self) -> Option<&'a [u8]> {
+        let start = self.at;
+        self.take_one_of(b"-");
+        if !self.take_one_of(b"0") {
+            self.digits()?;
+        }
+        if self.take_one_of(b".") {
+            self.digits()?;
+        }
+        if self.take_one_of(b"eE") {
+            self.take_one_of(b"+-");
+            self.digits()?;
+        }
+        Some(&self.text[start..self.at])
+    }
+
+    fn take_one_of(&mut self, bytes: &[u8]) -> bool {
+        let is_there = self.text.get(self.at).is_some_and(|byte| bytes.contains(byte));
+        self.at += usize::from(is_there);
+        is_there
+    }
+
+    fn digits(&mut self) -> Option<()> {
+        let count = self.text[self.at..].iter().take_while(|byte| byte.is_ascii_digit()).count();
+        self.at += count;
+        (count > 0).then_some(())
+    }
+
+    #[inline(always)]
+    fn string(&mut self) -> Option<Text<'a>> {
+        self.take(b'"').then_some(())?;
+        let (start, mut has_escapes) = (self.at, false);
+        loop {
+            self.at += plain_bytes(&self.text[self.at..]);
+            self.at += match self.text[self.at..] {
+                [b'"', ..] => break,
+                [b'\\', b'"' | b'\\' | b'/' | b'b' | b'f' | b'n' | b'r' | b't', ..] => 2,
+                ref escape => code_unit(escape).map(|_| 6)?,
+            };
+            has_escapes = true;
+        }
+        self.at += 1;
+        Some(Text { raw: &self.text[start..self.at - 1], has_escapes })
+    }
+}
+
+/// How many bytes come before a quote, a backslash or a control character. Eight at a time.
+#[inline(always)]
+fn plain_bytes(text: &[u8]) -> usize {
+    const ONES: u64 = u64::MAX / 0xff;
+    let (words, tail) = text.as_chunks::<8>();
+    for (number, word) in words.iter().enumerate() {
+        let word = u64::from_le_bytes(*word);
+        let below = |word: u64, bound: u8| word.wrapping_sub(ONES * u64::from(bound)) & !word;
+        let equal = |byte: u8| below(word ^ (ONES * u64::from(byte)), 1);
+        let special = (equal(b'"') | equal(b'\\') | below(word, b' ')) & ONES << 7;
+        if special != 0 {
+            return 8 * number + special.trailing_zeros() as usize / 8;
+        }
+    }
+    8 * words.len() + tail.iter().take_while(|byte| !matches!(byte, b'"' | b'\\' | ..b' ')).count()
+}
+
+/// The value of the `\uXXXX` that `text` starts with.
+fn code_unit(text: &[u8]) -> Option<u16> {
+    let digits = text.strip_prefix(b"\\u")?.get(..4)?;
+    digits
+        .iter()
+        .try_fold(0, |unit, &digit| Some(unit << 4 | char::from(digit).to_digit(16)? as u16))
+}
+
+impl<'a> Text<'a> {
+    /// What it says. Only a string with escapes is copied. Half a surrogate pair becomes U+FFFD.
+    #[inline(always)]
+    pub fn unescaped(self) -> Cow<'a, [u8]> {
+        if self.has_escapes { unescape(self.raw).into() } else { self.raw.into() }
+    }
+}
+
+#[cold]
+fn unescape(mut raw: &[u8]) -> Vec<u8> {
+    let mut text = Vec::with_capacity(raw.len());
+    while let Some(backslash) = memchr::memchr(b'\\', raw) {
+        text.extend(&raw[..backslash]);
+        raw = &raw[backslash..];
+        if raw[1] == b'u' {
+            let units = std::iter::from_fn(|| code_unit(raw).inspect(|_| raw = &raw[6..])).fuse();
+            for character in char::decode_utf16(units) {
+                let character = character.unwrap_or(char::REPLACEMENT_CHARACTER);
+                text.extend(character.encode_utf8(&mut [0; 4]).as_bytes());
+            }
+        } else {
+            let control = b"bfnrt".iter().position(|&letter| letter == raw[1]);
+            text.push(control.map_or(raw[1], |which| b"\x08\x0c\n\r\t"[which]));
+            raw = &raw[2..];
+        }
+    }
+    text.extend(raw);
+    text
+}
+
+impl Value<'_> {
+    /// A number, which protobuf's JSON may also write as a string.
+    pub fn number<T: std::str::FromStr>(self) -> Option<T> {
+        let text = match self {
+            Self::Text(text) => text.unescaped(),
+            Self::Number(digits) => digits.into(),
+            _ => return None,
+        };
+        str::from_utf8(&text).ok()?.parse().ok()
+    }
+
+    /// A whole number that fits a `T`, also if it is written as `5e2` or `500.0`.
+    pub fn integer<T: TryFrom<i128>>(self) -> Option<T> {
+        let rounded = || self.number().filter(|number: &f64| number.fract() == 0.0);
+        self.number().or_else(|| Some(rounded()? as i128))?.try_into().ok()
+    }
+}

@@ -1,0 +1,117 @@
+//! Protobuf's wire format, read without copying or allocating.
+
+/// A field's value, as far as the wire format tells it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Value<'a> {
+    /// An integer, a boolean or an enum.
+    Varint(u64),
+    /// A time or a double.
+    Fixed64(u64),
+    /// Flags.
+    Fixed32(u32),
+    /// A string, bytes or a message.
+    Bytes(&'a [u8]),
+    /// A group, which OTLP never uses, though an unknown field may.
+    Group,
+}
+
+/// The fields of a message that were not read yet.
+#[derive(Clone, Copy, Debug)]
+pub struct Fields<'a>(pub &'a [u8]);
+
+impl<'a> Fields<'a> {
+    /// The next field's number and value. `None` if it is broken, or if there is none.
+    #[inline(always)]
+    pub fn read(&mut self) -> Option<(u32, Value<'a>)> {
+        let tag = self.tag()?;
+        if tag & 7 == START_GROUP {
+            self.0 = after_group(*self)?;
+            return Some((tag >> 3, Value::Group));
+        }
+        Some((tag >> 3, self.value(tag)?))
+    }
+
+    /// The fields up to the first that is broken.
+    pub fn intact(mut self) -> impl Iterator<Item = (u32, Value<'a>)> {
+        std::iter::from_fn(move || self.read()).fuse()
+    }
+
+    #[inline(always)]
+    fn tag(&mut self) -> Option<u32> {
+        u32::try_from(self.varint()?).ok().filter(|tag| tag >> 3 != 0)
+    }
+
+    #[inline(always)]
+    fn value(&mut self, tag: u32) -> Option<Value<'a>> {
+        match tag & 7 {
+            LENGTH_DELIMITED => {
+                let length = self.varint()?.try_into().ok()?;
+                self.0.split_off(..length).map(Value::Bytes)
+            }
+            0 => self.varint().map(Value::Varint),
+            1 => self.fixed().map(u64::from_le_bytes).map(Value::Fixed64),
+            5 => self.fixed().map(u32::from_le_bytes).map(Value::Fixed32),
+            _ => None,
+        }
+    }
+
+    #[inline(always)]
+    fn fixed<const BYTES: usize>(&mut self) -> Option<[u8; BYTES]> {
+        let bytes;
+        (bytes, self.0) = self.0.split_first_chunk()?;
+        Some(*bytes)
+    }
+
+    #[inline(always)]
+    fn varint(&mut self) -> Option<u64> {
+        let value;
+        (value, self.0) = match *self.0 {
+            [low @ ..0x80, ..] => (low.into(), &self.0[1..]),
+            [low, high @ ..0x80, ..] => {
+                (u64::from(low & 0x7f) | u64::from(high) << 7, &self.0[2..])
+            }
+            _ => long_varint(self.0)?,
+        };
+        Some(value)
+    }
+}
+
+const LENGTH_DELIMITED: u32 = 2;
+const START_GROUP: u32 = 3;
+const END_GROUP: u32 = 4;
+
+#[cold]
+fn long_varint(bytes: &[u8]) -> Option<(u64, &[u8])> {
+    let (digits, rest) = bytes.split_at(bytes.iter().take(10).position(|&byte| byte < 0x80)? + 1);
+    let value = digits.iter().rfold(0, |value, digit| value << 7 | u128::from(digit & 0x7f));
+    Some((value.try_into().ok()?, rest))
+}
+
+#[cold]
+fn after_group(mut fields: Fields<'_>) -> Option<&[u8]> {
+    let mut depth = 1usize;
+    while depth > 0 {
+        match fields.tag()? {
+            tag if tag & 7 == START_GROUP => depth += 1,
+            tag if tag & 7 == END_GROUP => depth -= 1,
+            tag => _ = fields.value(tag)?,
+        }
+    }
+    Some(fields.0)
+}
+
+/// Appends what stands before the `length` bytes of a field with a `number` below 16.
+pub fn put_header(number: u32, mut length: usize, out: &mut Vec<u8>) {
+    assert!(number < 16, "the tag must fit a byte");
+    out.push((number << 3 | LENGTH_DELIMITED) as u8);
+    while length >= 0x80 {
+        out.push(length as u8 | 0x80);
+        length >>= 7;
+    }
+    out.push(length as u8);
+}
+
+/// The size of such a field, with its header.
+pub fn field_bytes(length: usize) -> usize {
+    2 + length.max(1).ilog2() as usize / 7 + length
+}

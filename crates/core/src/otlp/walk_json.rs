@@ -1,0 +1,143 @@
+//! The walk of a JSON record.
+//!
+//! It takes what protobuf's JSON mapping allows: either spelling of a key, numbers as strings,
+//! enums by name, and `null` for nothing. Of a repeated key the last counts, but lists add up.
+
+use super::json::{Reader, Text, Value};
+use super::{Facts, Level, STATUS_CODE_ERROR, Visitor};
+use crate::line::Malformed;
+use crate::rules::Attribute;
+use crate::{Rules, TraceId};
+
+pub fn walk(record: &[u8], rules: Option<&Rules>, visitor: &mut impl Visitor) -> Option<()> {
+    let mut reader = Reader::new(record);
+    message(&mut reader, Level::Request, rules, visitor)?;
+    reader.peek().is_none().then_some(())
+}
+
+fn message(
+    reader: &mut Reader<'_>,
+    level: Level,
+    rules: Option<&Rules>,
+    visitor: &mut impl Visitor,
+) -> Option<()> {
+    let mut others = None;
+    reader.object(|reader, key, start| {
+        if !holds_children(level, &key.unescaped()) {
+            reader.skip()?;
+            others.get_or_insert(start..start).end = reader.offset();
+            return Some(());
+        }
+        if let Some(others) = others.take() {
+            visitor.fields(level, others);
+        }
+        if reader.peek()? == b'n' {
+            return reader.skip();
+        }
+        reader.array(|reader| match level.inner() {
+            Some(inner) => message(reader, inner, rules, visitor),
+            None => {
+                reader.peek()?;
+                let (start, facts) = (reader.offset(), span(reader, rules)?);
+                visitor.span(start..reader.offset(), facts);
+                Some(())
+            }
+        })
+    })?;
+    if let Some(others) = others {
+        visitor.fields(level, others);
+    }
+    visitor.close(level);
+    Some(())
+}
+
+fn holds_children(level: Level, key: &[u8]) -> bool {
+    matches!(
+        (level, key),
+        (Level::Request, b"resourceSpans" | b"resource_spans")
+            | (Level::Resource, b"scopeSpans" | b"scope_spans")
+            | (Level::Scope, b"spans")
+    )
+}
+
+fn span(reader: &mut Reader<'_>, rules: Option<&Rules>) -> Option<Result<Facts, Malformed>> {
+    let (mut id, mut start, mut code) = (Value::Null, Value::Null, Value::Null);
+    let mut is_error = false;
+    members(reader, |reader, key| {
+        match (key, rules) {
+            (b"traceId" | b"trace_id", _) => id = reader.value()?,
+            (b"startTimeUnixNano" | b"start_time_unix_nano", _) => start = reader.value()?,
+            (b"attributes", Some(rules)) if reader.peek()? == b'[' => {
+                reader.array(|reader| matches(reader, rules).map(|matches| is_error |= matches))?;
+            }
+            (b"status", _) => members(reader, |reader, key| match key {
+                b"code" => reader.value().map(|value| code = value),
+                _ => reader.skip(),
+            })?,
+            _ => reader.skip()?,
+        }
+        Some(())
+    })?;
+    is_error |= code.integer() == Some(STATUS_CODE_ERROR)
+        || matches!(code, Value::Text(name) if *name.unescaped() == *b"STATUS_CODE_ERROR");
+    let start_nanos = start.integer().unwrap_or(0);
+    let facts = trace_id(id).map(|trace_id| Facts { trace_id, start_nanos, is_error });
+    Some(facts.ok_or(Malformed::SpanTraceId))
+}
+
+fn trace_id(value: Value<'_>) -> Option<TraceId> {
+    let Value::Text(text) = value else { return None };
+    let mut id = [0; 16];
+    const_hex::decode_to_slice(<[u8; 32]>::try_from(&*text.unescaped()).ok()?, &mut id).ok()?;
+    TraceId::of_otlp(id)
+}
+
+/// Reads an attribute, and says whether it makes its span an error.
+#[inline(always)]
+fn matches(reader: &mut Reader<'_>, rules: &Rules) -> Option<bool> {
+    let (mut key, mut value) = (Value::Null, None);
+    members(reader, |reader, name| match name {
+        b"key" => reader.value().map(|text| key = text),
+        b"value" => {
+            value = Some(*reader);
+            reader.skip()
+        }
+        _ => reader.skip(),
+    })?;
+    let (Value::Text(key), Some(mut value)) = (key, value) else { return Some(false) };
+    let key = key.unescaped();
+    let is_named = key.first().is_some_and(|&first| rules.may_name(key.len(), first));
+    if is_named { value_matches(&key, &mut value, rules) } else { Some(false) }
+}
+
+#[inline(never)]
+fn value_matches(key: &[u8], reader: &mut Reader<'_>, rules: &Rules) -> Option<bool> {
+    let test = |value| rules.is_error_attribute(key, value);
+    let mut matches = false;
+    members(reader, |reader, kind| {
+        matches |= match (kind, reader.value()?) {
+            (b"stringValue" | b"string_value", Value::Text(text)) => {
+                rules.is_error_attribute(key, Attribute::Text(&text.unescaped()))
+            }
+            (b"boolValue" | b"bool_value", Value::Bool(truth)) => test(Attribute::Bool(truth)),
+            (b"intValue" | b"int_value", number) => {
+                number.integer().map(Attribute::Integer).is_some_and(test)
+            }
+            _ => false,
+        };
+        Some(())
+    })?;
+    Some(matches)
+}
+
+/// Reads an object. Any other value has no members.
+#[inline(always)]
+fn members<'a>(
+    reader: &mut Reader<'a>,
+    mut member: impl FnMut(&mut Reader<'a>, &[u8]) -> Option<()>,
+) -> Option<()> {
+    if reader.peek()? != b'{' {
+        return reader.skip();
+    }
+    reader.object(|reader, key: Text<'_>, _| member(reader, &key.unescaped()))
+}

@@ -1,0 +1,133 @@
+//! The walk of a protobuf record.
+//!
+//! Fields may come in any order. Of a repeated scalar the last counts, and the parts of a repeated
+//! message are merged. A field with an unexpected wire type is an unknown field.
+
+use std::ops::Range;
+
+use super::protobuf::{Fields, Value};
+use super::{Facts, Level, STATUS_CODE_ERROR, Visitor};
+use crate::line::Malformed;
+use crate::rules::Attribute;
+use crate::{Rules, TraceId};
+
+const SPAN_TRACE_ID: u32 = 1;
+const SPAN_START_TIME: u32 = 7;
+const SPAN_ATTRIBUTE: u32 = 9;
+const SPAN_STATUS: u32 = 15;
+const STATUS_CODE: u32 = 3;
+const KEY: u32 = 1;
+const VALUE: u32 = 2;
+
+pub fn walk(record: &[u8], rules: Option<&Rules>, visitor: &mut impl Visitor) -> Option<()> {
+    message(record, Level::Request, 0..record.len(), rules, visitor)
+}
+
+fn message(
+    record: &[u8],
+    level: Level,
+    bytes: Range<usize>,
+    rules: Option<&Rules>,
+    visitor: &mut impl Visitor,
+) -> Option<()> {
+    let mut fields = Fields(&record[bytes.clone()]);
+    let mut others = bytes.start..bytes.start;
+    while !fields.0.is_empty() {
+        let field = fields.read()?;
+        let end = bytes.end - fields.0.len();
+        match field {
+            (number, Value::Bytes(child)) if number == level.children_number() => {
+                if !others.is_empty() {
+                    visitor.fields(level, others);
+                }
+                others = end..end;
+                match level.inner() {
+                    Some(inner) => message(record, inner, end - child.len()..end, rules, visitor)?,
+                    None => visitor.span(end - child.len()..end, span(child, rules)),
+                }
+            }
+            _ => others.end = end,
+        }
+    }
+    if !others.is_empty() {
+        visitor.fields(level, others);
+    }
+    visitor.close(level);
+    Some(())
+}
+
+#[inline(always)]
+fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, Malformed> {
+    let (mut id, mut start_nanos, mut code, mut is_error) = (&bytes[..0], 0, 0, false);
+    let mut fields = Fields(bytes);
+    while !fields.0.is_empty() {
+        match fields.read().ok_or(Malformed::Span)? {
+            (SPAN_ATTRIBUTE, Value::Bytes(pair)) => {
+                is_error |=
+                    rules.is_some_and(|rules| may_match(pair, rules) && matches(pair, rules));
+            }
+            (SPAN_TRACE_ID, Value::Bytes(bytes)) => id = bytes,
+            (SPAN_START_TIME, Value::Fixed64(nanos)) => start_nanos = nanos,
+            (SPAN_STATUS, Value::Bytes(status)) => {
+                code = status_code(status, code).ok_or(Malformed::Span)?;
+            }
+            _ => {}
+        }
+    }
+    let trace_id = id.try_into().ok().and_then(TraceId::of_otlp).ok_or(Malformed::SpanTraceId)?;
+    Ok(Facts { trace_id, start_nanos, is_error: is_error || code == STATUS_CODE_ERROR })
+}
+
+#[inline(always)]
+fn status_code(status: &[u8], mut code: i32) -> Option<i32> {
+    let mut fields = Fields(status);
+    while !fields.0.is_empty() {
+        if let (STATUS_CODE, Value::Varint(value)) = fields.read()? {
+            code = value as i32;
+        }
+    }
+    Some(code)
+}
+
+/// A shortcut. Nearly every attribute is a short key and then a short value that fills the rest,
+/// and the key's length and first byte show that no rule names it.
+#[inline(always)]
+fn may_match(pair: &[u8], rules: &Rules) -> bool {
+    let [0x0a, key_bytes @ 1..0x80, ref rest @ ..] = *pair else { return true };
+    match rest.get(key_bytes.into()..) {
+        Some([0x12, value_bytes @ ..0x80, value @ ..]) if value.len() == (*value_bytes).into() => {
+            rules.may_name(key_bytes.into(), rest[0])
+        }
+        _ => true,
+    }
+}
+
+/// An attribute that is broken matches no rule.
+#[inline(never)]
+fn matches(pair: &[u8], rules: &Rules) -> bool {
+    key_and_value(pair).is_some_and(|(key, value)| rules.is_error_attribute(key, value))
+}
+
+fn key_and_value(pair: &[u8]) -> Option<(&[u8], Attribute<'_>)> {
+    let (mut key, mut value) = (&pair[..0], None);
+    let mut fields = Fields(pair);
+    while !fields.0.is_empty() {
+        match fields.read()? {
+            (KEY, Value::Bytes(bytes)) => key = bytes,
+            (VALUE, Value::Bytes(any_value)) => {
+                let mut choices = Fields(any_value);
+                while !choices.0.is_empty() {
+                    value = match choices.read()? {
+                        (1, Value::Bytes(text)) => Some(Attribute::Text(text)),
+                        (2, Value::Varint(truth)) => Some(Attribute::Bool(truth != 0)),
+                        (3, Value::Varint(number)) => Some(Attribute::Integer(number as i64)),
+                        (4, Value::Fixed64(_)) | (5..=7, Value::Bytes(_)) => None,
+                        _ => value,
+                    };
+                }
+            }
+            _ => {}
+        }
+    }
+    Some((key, value?))
+}

@@ -1,0 +1,127 @@
+//! Joins items into one request. Neighbours with the same resource, or scope too, share it.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use etg_core::otlp::json::Reader;
+use etg_core::otlp::{Level, protobuf};
+
+use crate::{Encoder, Parts};
+
+/// OTLP defines no field of a request beside its spans. This many unknown ones are kept in JSON.
+const REQUEST_MEMBERS_MAX: usize = 64;
+
+/// The outermost level at which two items differ.
+fn first_difference(a: &[impl AsRef<[u8]>; 3], b: &[Cow<'_, [u8]>; 3]) -> Option<Level> {
+    Level::ALL.into_iter().find(|&level| *a[level as usize].as_ref() != *b[level as usize])
+}
+
+#[derive(Default)]
+pub struct ProtobufWriter<'a> {
+    context: Option<[Cow<'a, [u8]>; 3]>,
+    /// The open message of each level.
+    open: [Vec<u8>; 3],
+}
+
+impl<'a> ProtobufWriter<'a> {
+    pub fn push(&mut self, Parts { context, span }: Parts<'a>) {
+        let differs = match &self.context {
+            Some(open) => first_difference(open, &context),
+            None => Some(Level::Request),
+        };
+        if let Some(level) = differs {
+            self.close_from(level);
+            for level in level as usize..Level::ALL.len() {
+                self.open[level].extend_from_slice(&context[level]);
+            }
+            self.context = Some(context);
+        }
+        self.put_child(Level::Scope, &span);
+    }
+
+    pub fn finish(mut self) -> Vec<u8> {
+        self.close_from(Level::Request);
+        std::mem::take(&mut self.open[Level::Request as usize])
+    }
+
+    /// The request itself stays open, as requests that follow each other are one request.
+    fn close_from(&mut self, outermost: Level) {
+        for (level, parent) in [(Level::Scope, Level::Resource), (Level::Resource, Level::Request)]
+        {
+            if self.context.is_some() && level as usize >= outermost as usize {
+                let message = std::mem::take(&mut self.open[level as usize]);
+                self.put_child(parent, &message);
+            }
+        }
+    }
+
+    fn put_child(&mut self, level: Level, child: &[u8]) {
+        let message = &mut self.open[level as usize];
+        protobuf::put_header(level.children_number(), child.len(), message);
+        message.extend_from_slice(child);
+    }
+}
+
+/// Writes requests in OTLP JSON a span at a time, so that a trace need not fit in memory.
+#[derive(Debug, Default)]
+pub struct JsonWriter {
+    context: Option<[Vec<u8>; 3]>,
+    /// By key, as an object can have each only once.
+    request_members: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl JsonWriter {
+    /// Appends a span to the request in `out`, which may be emptied between calls.
+    pub fn push(&mut self, encoder: &Encoder, item: &[u8], out: &mut Vec<u8>) {
+        let Some(Parts { context, span }) = encoder.as_json(item) else { return };
+        let (closing, opened): (&[u8], &[Level]) =
+            match self.context.as_ref().map(|open| first_difference(open, &context)) {
+                None => (br#"{"resourceSpans":["#, &[Level::Resource, Level::Scope]),
+                Some(None) => (b",", &[]),
+                Some(Some(Level::Scope)) => (b"]},", &[Level::Scope]),
+                Some(Some(_)) => (b"]}]},", &[Level::Resource, Level::Scope]),
+            };
+        out.extend(closing);
+        for &level in opened {
+            let members = &context[level as usize];
+            out.push(b'{');
+            put_utf8(members, out);
+            out.extend((!members.is_empty()).then_some(b','));
+            out.extend(level.children_opening());
+        }
+        put_utf8(&span, out);
+        if !opened.is_empty() {
+            self.note_request_members(&context[Level::Request as usize]);
+            self.context = Some(context.map(Cow::into_owned));
+        }
+    }
+
+    /// Ends the request. The next span starts another.
+    pub fn finish(&mut self, out: &mut Vec<u8>) {
+        let Self { context, request_members } = std::mem::take(self);
+        out.extend(if context.is_some() { &b"]}]}]"[..] } else { br#"{"resourceSpans":[]"# });
+        for member in request_members.into_values() {
+            out.push(b',');
+            put_utf8(&member, out);
+        }
+        out.push(b'}');
+    }
+
+    fn note_request_members(&mut self, members: &[u8]) {
+        let object = [b"{", members, b"}"].concat();
+        Reader::new(&object).object(|reader, key, start| {
+            reader.skip()?;
+            let member = || object[start..reader.offset()].into();
+            (self.request_members.len() < REQUEST_MEMBERS_MAX).then(|| {
+                _ = self.request_members.entry(key.unescaped().into()).or_insert_with(member)
+            })
+        });
+    }
+}
+
+/// A raw carriage return can only be white space, and some readers would take it for a line's end.
+fn put_utf8(json: &[u8], out: &mut Vec<u8>) {
+    let start = out.len();
+    out.extend_from_slice(String::from_utf8_lossy(json).as_bytes());
+    out[start..].iter_mut().for_each(|byte| *byte = if *byte == b'\r' { b' ' } else { *byte });
+}

@@ -1,0 +1,219 @@
+//! Reading the output trace by trace, from any [`Bookmark`].
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use etg_core::{Format, Shard, TraceId, WindowId};
+use serde::{Deserialize, Serialize};
+
+use crate::store::part_name;
+use crate::{Next, Output, Page, Store, StoreError, StoredPlan};
+
+const PIECE_BYTES_DEFAULT: usize = 4 << 20;
+
+/// A place in the output, between two spans. It stays valid for good, also when a part is rebuilt.
+///
+/// Bookmarks are ordered as the output is, and are written `WINDOW-SHARD-SPANS`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Bookmark {
+    /// The window of the part that it is in.
+    pub window: WindowId,
+    /// That part's shard.
+    pub shard: u32,
+    /// The spans of that part that come before it.
+    pub spans: u64,
+}
+
+impl fmt::Display for Bookmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{}", self.window, self.shard, self.spans)
+    }
+}
+
+impl FromStr for Bookmark {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (window, rest) = text.split_once('-')?;
+            let (shard, spans) = rest.split_once('-')?;
+            let window = WindowId(window.parse().ok()?);
+            Some(Self { window, shard: shard.parse().ok()?, spans: spans.parse().ok()? })
+        };
+        parse().ok_or("a bookmark is WINDOW-SHARD-SPANS, such as 12-0-340")
+    }
+}
+
+impl TryFrom<String> for Bookmark {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<Bookmark> for String {
+    fn from(bookmark: Bookmark) -> Self {
+        bookmark.to_string()
+    }
+}
+
+/// A trace, or one of the consecutive pieces of a giant one.
+#[derive(Clone, Debug)]
+pub struct Trace {
+    /// Its ID.
+    pub id: TraceId,
+    /// How its spans are encoded.
+    pub format: Format,
+    /// The plan of its window: the evidence that it is whole.
+    pub plan: Arc<StoredPlan>,
+    /// Where this piece starts, which names its part. A reader from here gets it again.
+    pub start: Bookmark,
+    /// Where to resume once this piece is dealt with.
+    pub end: Bookmark,
+    /// How many of the trace's spans are in earlier pieces.
+    pub spans_before: u64,
+    /// Whether the trace ends with this piece.
+    pub is_last: bool,
+    /// The spans of this piece, as framed items. At least one.
+    pub framed: Vec<u8>,
+}
+
+impl Trace {
+    /// The spans of this piece in order, each as an item.
+    pub fn items(&self) -> impl Iterator<Item = &[u8]> + Clone {
+        self.format.items(&self.framed)
+    }
+
+    /// Whether this piece is all of the trace.
+    pub fn is_whole(&self) -> bool {
+        self.spans_before == 0 && self.is_last
+    }
+}
+
+/// What comes next in the output.
+#[derive(Debug)]
+pub enum NextTrace {
+    /// A trace, or a piece of one.
+    Trace(Trace),
+    /// Nothing yet. Never between the pieces of a trace.
+    Pending,
+    /// Nothing ever: the streams have ended, or the one part that was asked for has.
+    End,
+}
+
+/// A reader of traces. It holds a page and a piece, however large a trace is.
+#[derive(Debug)]
+pub struct Traces {
+    output: Output,
+    format: Format,
+    piece_bytes: usize,
+    /// Spans before this are passed over.
+    from: Bookmark,
+    /// Of the next span in the page.
+    at: Bookmark,
+    page: Vec<u8>,
+    page_offset: usize,
+    /// The spans of the current trace before `at`.
+    trace_spans: u64,
+    piece: Option<Trace>,
+}
+
+impl Traces {
+    /// Reads `store`, whose manifest names `format`, from a bookmark. The default one is the start.
+    pub fn new(store: Store, format: Format, from: Bookmark) -> Self {
+        Self::of_output(Output::from_part(store, from.window, from.shard), format, from)
+    }
+
+    /// Reads from a bookmark to the end of its part only.
+    pub fn of_part(store: Store, format: Format, from: Bookmark) -> Self {
+        Self::of_output(Output::of_part(store, from.window, from.shard), format, from)
+    }
+
+    fn of_output(output: Output, format: Format, from: Bookmark) -> Self {
+        let (at, piece_bytes) = (Bookmark { spans: 0, ..from }, PIECE_BYTES_DEFAULT);
+        let (page, page_offset, trace_spans, piece) = Default::default();
+        Self { output, format, piece_bytes, from, at, page, page_offset, trace_spans, piece }
+    }
+
+    /// Cuts traces into pieces whose items have at most this many bytes, rather than 4 MiB. A larger
+    /// span is a piece of its own. The cuts depend on nothing else, so every reader makes the same.
+    pub fn with_piece_bytes(self, piece_bytes: usize) -> Self {
+        Self { piece_bytes, ..self }
+    }
+
+    /// Moves on. After an error, or if the future is dropped, another call loses nothing.
+    pub async fn next(&mut self) -> Result<NextTrace, StoreError> {
+        loop {
+            if let Some(trace) = self.next_in_page()? {
+                return Ok(NextTrace::Trace(trace));
+            }
+            (self.page, self.page_offset) = (Vec::new(), 0);
+            match self.output.next().await? {
+                Next::Page(Page(page)) => self.page = page,
+                Next::Pending => return Ok(NextTrace::Pending),
+                Next::End => return Ok(NextTrace::End),
+            }
+            let (plan, shard) = self.output.current_part();
+            if (plan.window, shard) != (self.at.window, self.at.shard) {
+                self.at = Bookmark { window: plan.window, shard, spans: 0 };
+            }
+        }
+    }
+
+    /// After [`NextTrace::Pending`]: fails if what is awaited is not late but lost.
+    pub async fn check_not_lost(&self) -> Result<(), StoreError> {
+        self.output.check_not_lost().await
+    }
+
+    fn next_in_page(&mut self) -> Result<Option<Trace>, StoreError> {
+        while self.page_offset < self.page.len() {
+            let unread = &self.page[self.page_offset..];
+            let (item, rest) = self.format.split_first(unread).ok_or_else(|| self.damaged())?;
+            let framed = &unread[..unread.len() - rest.len()];
+            if item.is_empty() {
+                (self.page_offset, self.trace_spans) = (self.page_offset + framed.len(), 0);
+                match self.piece.take() {
+                    Some(piece) => return Ok(Some(Trace { is_last: true, ..piece })),
+                    None => continue,
+                }
+            }
+            let is_full = |piece: &mut Trace| piece.framed.len() + framed.len() > self.piece_bytes;
+            if let Some(piece) = self.piece.take_if(is_full) {
+                return Ok(Some(piece));
+            }
+            if self.piece.is_none() && self.at >= self.from {
+                self.piece = Some(self.start_piece(item)?);
+            }
+            self.page_offset += framed.len();
+            self.at.spans += 1;
+            self.trace_spans += 1;
+            if let Some(piece) = &mut self.piece {
+                piece.framed.extend_from_slice(framed);
+                piece.end = self.at;
+            }
+        }
+        Ok(None)
+    }
+
+    fn start_piece(&self, item: &[u8]) -> Result<Trace, StoreError> {
+        Ok(Trace {
+            id: self.format.sort_key(item).ok_or_else(|| self.damaged())?.0,
+            format: self.format,
+            plan: self.output.current_part().0.clone(),
+            start: self.at,
+            end: self.at,
+            spans_before: self.trace_spans,
+            is_last: false,
+            framed: Vec::new(),
+        })
+    }
+
+    fn damaged(&self) -> StoreError {
+        let (plan, shard) = self.output.current_part();
+        let shard = Shard::new(shard, plan.shards).expect("a page of it was read");
+        StoreError::damaged(&part_name(plan.window, shard), "not in the store's format")
+    }
+}
