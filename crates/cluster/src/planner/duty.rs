@@ -3,8 +3,10 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
+use etg_core::WindowId;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tracing::info;
 
@@ -13,6 +15,8 @@ use super::{Halt, Outcome, Planner};
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A planner under load makes more than one plan in this time.
 const YIELD_INTERVAL: Duration = Duration::from_millis(500);
+/// A planner that has been at one window for this long looks whether another has planned it.
+const STALE_AFTER: Duration = Duration::from_secs(1);
 /// A planner is stuck after waiting for this many times its patience with a collector, which is
 /// enough to get past a few silent ones.
 const STUCK_FACTOR: u32 = 3;
@@ -22,6 +26,7 @@ const STUCK_FACTOR: u32 = 3;
 pub struct Pulse {
     /// When each step that is under way began, oldest first.
     steps: Mutex<Vec<Instant>>,
+    beats: Notify,
 }
 
 /// A step's entry in the pulse, which goes when the step ends or is dropped.
@@ -33,7 +38,9 @@ impl Pulse {
     pub async fn during<T>(&self, step: impl Future<Output = T>) -> T {
         let entry = Step(self, Instant::now());
         self.steps.lock().unwrap().push(entry.1);
-        step.await
+        let result = step.await;
+        self.beats.notify_waiters();
+        result
     }
 
     pub fn is_stuck(&self, patience: Duration) -> bool {
@@ -98,6 +105,19 @@ impl Planner {
             }
         }
         Ok(())
+    }
+
+    /// Returns if another has planned `window`. Else a planner that was away would read a whole
+    /// window of old lines before it found out, while its stand-in has already stepped back.
+    pub(super) async fn await_overtaking(&self, window: WindowId) {
+        loop {
+            sleep(STALE_AFTER).await;
+            // Starting afresh while still cut off would make it look fit.
+            self.assembler.pulse.beats.notified().await;
+            if let Ok(Some(_)) = self.assembler.store.plan(window).await {
+                return;
+            }
+        }
     }
 
     async fn await_fit_senior(&self) -> usize {

@@ -115,7 +115,12 @@ impl Planner {
                 Some(plan) => Frontier::after(plan, manifest.reach),
                 None => Frontier::new(manifest.streams.len(), manifest.reach),
             };
-            let end = scanner.scan_until_due(&mut frontier, &mut unfinished).await?;
+            let window = WindowId(latest.as_ref().map_or(0, |plan| plan.window.0 + 1));
+            let end = tokio::select! {
+                biased;
+                end = scanner.scan_until_due(&mut frontier, &mut unfinished) => end?,
+                () = self.await_overtaking(window) => return Ok(Outcome::Overtaken),
+            };
             let mut plan = frontier.plan(end);
             plan.shards = self.pace.shards(&plan, self.assemblers.count());
             plan.finished_below = unfinished.oldest_window().unwrap_or(plan.window);
