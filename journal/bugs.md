@@ -13,3 +13,15 @@
 - **A plan with a right checksum and impossible content crashed the planner**, for example one without blocks. It now
   halts and names the plan. Fuzzing of objects, with random inputs.
 - **A forged turn in a plan overflowed**, which the check above had missed. Fuzzing of objects, with coverage.
+
+## Found by fault runs (`etg bench faults`)
+
+None gave a wrong answer. Figures are in [takeover.md](takeover.md).
+
+- **With all collectors silent, the log did not name the stream**, as a call failed only once all 64 had timed out. It now
+  says so after 3 s. `all-paused`; with 4 collectors it passed.
+- **Two planners worked side by side for as long as they could not hear each other**, and nearly doubled the reading. The
+  stand-in now yields to new plans in the store. `planner-half-cut`, by its bytes read.
+- **A planner back from a cut read a whole window of old lines** after its stand-in had stepped back. It now looks at the
+  store first. `planner-deaf` and `planner-mute`.
+- **Four silent collectors took 1.5 s to get past**, and a planner counts as stuck after 0.9 s. `stream-paused`.
