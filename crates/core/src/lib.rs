@@ -7,8 +7,9 @@
 //! - A [`BlockIndex`] remembers a [`Fingerprint`] for each line of a [`Block`], and the
 //!   [`TraceId`]s of its errors. A block lies between two [`Cursor`]s.
 //! - The [`Frontier`] knows how far each stream was scanned, and cuts a window once every stream
-//!   has passed it by the reach. Its [`Plan`] says what the window owns and what it gathers.
+//!   has passed it by the reach of the [`Bounds`], in lines or by the [`Timeline`]. Its [`Plan`] says what the window owns and what it gathers.
 //! - [`Wanted`] applies the window rule to the error IDs, and a [`Filter`] picks the lines to pull.
+//! - [`Strays`] counts the traces that broke the reach.
 
 mod block;
 mod filter;
@@ -19,17 +20,21 @@ mod index;
 pub mod line;
 pub mod otlp;
 mod plan;
+mod reach;
 mod rules;
 mod skim;
+mod strays;
 mod wanted;
 
 pub use block::{Block, Cursor, Framing, Position, Positions, Slice, StreamId};
 pub use filter::Filter;
 pub use format::Format;
-pub use frontier::Frontier;
+pub use frontier::{Front, Frontier};
 pub use id::{Fingerprint, Shard, TraceId};
 pub use index::{BlockIndex, MalformedLine};
 pub use plan::{Plan, StreamPlan, WindowId};
+pub use reach::{Bounds, Cut, Moment, Spread, Timeline};
+pub use strays::{Strays, Stretch};
 pub use rules::{Rule, RuleError, Rules};
 pub use wanted::Wanted;
 

@@ -1,10 +1,11 @@
 //! A window's plan: all that its output depends on, besides the streams.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, Cursor, Positions, Shard, Slice, StreamId};
+use crate::{Block, Cursor, Position, Positions, Shard, Slice, StreamId, Timeline};
 
 /// A window's number, from 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,8 +31,13 @@ pub struct Plan {
     pub window: WindowId,
     /// Every window before this number had all its parts when the plan was made.
     pub finished_below: WindowId,
-    /// How many parts the window has. None if it owns no error span.
+    /// How many parts the window has. None if it can have no output.
     pub shards: u32,
+    /// Earlier plans that list its older blocks and cuts, so that a long look back does not make
+    /// every plan long. See [`Self::with_inherited`].
+    pub inherits: Vec<WindowId>,
+    /// When the lines entered the streams.
+    pub timeline: Timeline,
     /// One for each stream.
     pub streams: Vec<StreamPlan>,
 }
@@ -43,6 +49,8 @@ pub struct StreamPlan {
     pub own: Positions,
     /// Where the other spans of those traces can be.
     pub gather: Positions,
+    /// No earlier window gathered anything from here on.
+    pub fresh_from: Position,
     /// Consecutive blocks that cover `gather`, up to where the stream was scanned. At least one.
     pub blocks: Vec<Block>,
 }
@@ -58,6 +66,11 @@ impl StreamPlan {
         self.gather.start..self.own.end
     }
 
+    /// What no earlier window could see. A span here is late if its trace has an error span behind.
+    pub fn fresh(&self) -> Positions {
+        self.fresh_from..self.gather.end
+    }
+
     /// What is gathered from before `own`.
     pub fn behind(&self) -> Positions {
         self.gather.start..self.own.start
@@ -65,31 +78,25 @@ impl StreamPlan {
 }
 
 impl Plan {
-    /// The plan of a window that owns `own` of each stream, or `None` while some stream has
-    /// neither ended nor been scanned to `reach` lines past the highest owned position.
-    ///
-    /// `blocks` are each stream's, from `reach` lines before the lowest owned position.
-    pub fn new(
-        window: WindowId,
-        own: Vec<Positions>,
-        blocks: Vec<Vec<Block>>,
-        reach: u64,
-    ) -> Option<Self> {
-        let owned = || own.iter().filter(|own| !own.is_empty());
-        let lowest = owned().map(|own| own.start.back(reach)).min();
-        let highest = owned().map(|own| own.end + reach).max();
-        let mut streams = Vec::with_capacity(own.len());
-        for (own, blocks) in own.into_iter().zip(blocks) {
-            let scanned = blocks.last()?.end;
-            let (start, end) = (lowest.unwrap_or(own.start), highest.unwrap_or(own.end));
-            if scanned.position < end && !scanned.has_ended() {
-                return None;
+    /// This plan with all its blocks and cuts listed, taken from the plans that it inherits.
+    pub fn with_inherited(&self, inherited: &[Arc<Plan>]) -> Self {
+        let mut whole = Self { inherits: Vec::new(), ..self.clone() };
+        let cuts = inherited.iter().map(AsRef::as_ref).chain([self]).flat_map(|plan| &plan.timeline.cuts);
+        whole.timeline.cuts = cuts.cloned().collect();
+        for (index, stream) in whole.streams.iter_mut().enumerate() {
+            let mut newest_first: Vec<Block> = stream.blocks.drain(..).rev().collect();
+            for earlier in inherited.iter().rev().filter_map(|plan| plan.streams.get(index)) {
+                // A plan's last block is its heir's first, unless the heir no longer needed it.
+                match (earlier.blocks.split_last(), newest_first.last()) {
+                    (Some((last, rest)), Some(first)) if last.start == first.start => {
+                        newest_first.extend(rest.iter().rev());
+                    }
+                    _ => break,
+                }
             }
-            let gather = start.min(scanned.position)..end.min(scanned.position);
-            assert!(blocks[0].start.position <= gather.start, "a needed block was forgotten");
-            streams.push(StreamPlan { own, gather, blocks });
+            stream.blocks.extend(newest_first.into_iter().rev());
         }
-        Some(Self { window, finished_below: WindowId(0), shards: 1, streams })
+        whole
     }
 
     /// Whether every stream has ended, and no line is left for another window.

@@ -1,5 +1,7 @@
 //! The window rule: a trace belongs to the first window that owns one of its error spans.
 
+use std::collections::BTreeSet;
+
 use foldhash::{HashMap, HashSet};
 
 use crate::{Fingerprint, TraceId};
@@ -16,13 +18,19 @@ impl Wanted {
     /// gathers. By the reach, an earlier error span of the same trace can be nowhere else.
     ///
     /// Both lists may be in any order, and have repeats.
-    pub fn new(mut owned: Vec<TraceId>, earlier: Vec<TraceId>) -> Self {
-        let earlier: HashSet<TraceId> = earlier.into_iter().collect();
+    pub fn new(mut owned: Vec<TraceId>, earlier: &[TraceId]) -> Self {
+        let earlier: HashSet<&TraceId> = earlier.iter().collect();
         owned.retain(|id| !earlier.contains(id));
         owned.sort_unstable();
         owned.dedup();
         let fingerprints = owned.iter().map(|id| id.fingerprint()).collect();
         Self { ranks: owned.into_iter().zip(0..).collect(), fingerprints }
+    }
+
+    /// Those whose rank is among `ranks`, ranked anew.
+    pub fn only(&self, ranks: &BTreeSet<u32>) -> Self {
+        let kept = self.ranks.iter().filter(|(_, rank)| ranks.contains(rank));
+        Self::new(kept.map(|(&id, _)| id).collect(), &[])
     }
 
     /// A number that orders this trace within the part, if it is wanted.

@@ -1,12 +1,12 @@
 //! The window rule against a model that knows no windows, in worlds small enough that nearly
 //! every trace touches a boundary.
 
+mod common;
+
 use std::collections::BTreeMap;
 
-use etg_core::{
-    Block, Cursor, Framing, Frontier, Plan, Position, Positions, Slice, StreamPlan, TraceId,
-    Wanted, WindowId,
-};
+use common::{advance, cursor, places};
+use etg_core::{Block, Bounds, Frontier, Plan, Position, Positions, StreamPlan, TraceId, Wanted};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
@@ -28,7 +28,8 @@ struct World {
 
 fn worlds() -> impl Strategy<Value = World> {
     (0..5u64, vec(0..40u64, 1..5)).prop_flat_map(|(reach, lengths)| {
-        let span = (0..lengths.len(), 0..=reach, prop::bool::weighted(0.4));
+        let lag = prop_oneof![Just(0), Just(reach), 0..=reach];
+        let span = (0..lengths.len(), lag, prop::bool::weighted(0.4));
         let traces = vec((0..40u64, vec(span, 1..6)), 0..30);
         (traces, vec(vec(0..7u64, lengths.len()), 0..20)).prop_map(move |(traces, steps)| {
             let mut spans = BTreeMap::new();
@@ -43,11 +44,6 @@ fn worlds() -> impl Strategy<Value = World> {
             World { reach, lengths: lengths.clone(), spans, steps }
         })
     })
-}
-
-fn cursor(position: u64, has_ended: bool) -> Cursor {
-    let framing = if has_ended { Framing::Ended } else { Framing::LineStart };
-    Cursor { position: Position(position), framing, ..Cursor::default() }
 }
 
 impl World {
@@ -65,16 +61,11 @@ impl World {
         let mut output = Traces::new();
         for plan in plans {
             let spans = |chosen: fn(&StreamPlan) -> Positions| {
-                let pieces = |slice: Slice| {
-                    slice.pieces().map(|(_, at)| (slice.stream, at)).collect::<Vec<_>>()
-                };
-                plan.slices(chosen).flat_map(pieces).flat_map(|(stream, at)| {
-                    self.spans.range((stream.index(), at.start.0)..(stream.index(), at.end.0))
-                })
+                places(plan, chosen).filter_map(|place| self.spans.get_key_value(&place))
             };
             let errors = |chosen| spans(chosen).filter(|(_, span)| span.1).map(|(_, span)| span.0);
-            let earlier = errors(StreamPlan::behind).filter(|_| cedes).collect();
-            let wanted = Wanted::new(errors(|stream| stream.own.clone()).collect(), earlier);
+            let earlier: Vec<_> = errors(StreamPlan::behind).filter(|_| cedes).collect();
+            let wanted = Wanted::new(errors(|stream| stream.own.clone()).collect(), &earlier);
             let mut traces = BTreeMap::<_, Vec<_>>::new();
             for (&place, &(id, _)) in spans(|stream| stream.gather.clone()) {
                 if wanted.rank(id).is_some() {
@@ -89,23 +80,21 @@ impl World {
 
     /// Each stream is cut on its own, by the steps, and a last window takes the rest.
     fn uneven_plans(&self, reach: u64) -> Vec<Plan> {
-        let whole = |&length| vec![Block { end: cursor(length, true), ..Block::default() }];
-        let mut cut = vec![0; self.lengths.len()];
-        let steps = self.steps.iter().chain([&self.lengths]);
-        let plans = (0..).zip(steps).map(|(window, step)| {
-            let own = cut.iter_mut().zip(step).zip(&self.lengths).map(|((cut, step), &length)| {
-                let start = std::mem::replace(cut, length.min(*cut + step));
-                Position(start)..Position(*cut)
-            });
-            let blocks = self.lengths.iter().map(whole).collect();
-            Plan::new(WindowId(window), own.collect(), blocks, reach).unwrap()
+        let mut frontier = Frontier::new(self.lengths.len(), Bounds::lines(reach));
+        for (blocks, &length) in frontier.blocks_mut().zip(&self.lengths) {
+            blocks[0].end = cursor(length, true);
+        }
+        let plans = self.steps.iter().chain([&self.lengths]).map(|step| {
+            let ends = frontier.start().into_iter().zip(step).zip(&self.lengths);
+            let end = ends.map(|((start, &step), &length)| Position(length).min(start + step));
+            advance(&mut frontier, &end.collect(), Bounds::lines(reach))
         });
         plans.collect()
     }
 
     /// The streams grow by the steps, and a window is cut whenever one is provable.
     fn live_plans(&self) -> Vec<Plan> {
-        let mut frontier = Frontier::new(self.lengths.len(), self.reach);
+        let mut frontier = Frontier::new(self.lengths.len(), Bounds::lines(self.reach));
         let mut plans = Vec::new();
         for step in self.steps.iter().chain([&vec![100; self.lengths.len()]]) {
             for ((blocks, step), &length) in frontier.blocks_mut().zip(step).zip(&self.lengths) {
@@ -114,9 +103,8 @@ impl World {
                 let end = cursor(end.min(length), end > length || next.start.has_ended());
                 blocks.push(Block { end, ..next });
             }
-            let plan = frontier.plan(frontier.provable_end());
-            frontier = Frontier::after(&plan, self.reach);
-            plans.push(plan);
+            let end = frontier.provable_end();
+            plans.push(advance(&mut frontier, &end, Bounds::lines(self.reach)));
         }
         plans
     }
@@ -156,12 +144,10 @@ fn nothing_in_the_rule_is_spare() {
 
 #[test]
 fn no_plan_until_every_stream_has_passed_the_reach() {
-    let plan = |lines| {
-        let blocks =
-            [15, lines].map(|at| vec![Block { end: cursor(at, false), ..Block::default() }]);
-        let own = vec![Position(0)..Position(10), Position(0)..Position(0)];
-        Plan::new(WindowId(0), own, blocks.into(), 5)
+    let end = |lines| {
+        let mut frontier = Frontier::new(2, Bounds::lines(5));
+        frontier.blocks_mut().zip([30, lines]).for_each(|(b, at)| b[0].end = cursor(at, false));
+        frontier.provable_end()[0]
     };
-    assert!(plan(14).is_none());
-    assert!(plan(15).is_some());
+    assert_eq!([end(4), end(14), end(15)], [0, 9, 10].map(Position));
 }
