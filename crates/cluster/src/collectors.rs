@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use etg_core::{Block, Garbled, Position, Shard, Slice, StreamId};
+use etg_core::{Block, Front, Garbled, Position, Shard, Slice, StreamId};
+use etg_store::Manifest;
 use tokio::time::timeout;
 use tracing::warn;
 
@@ -20,19 +21,31 @@ const PATIENCE_MIN: Duration = Duration::from_millis(300);
 const SILENCE_NOTICE: Duration = Duration::from_secs(3);
 /// Keeps a request small, and its work short.
 const CALL_BLOCKS_MAX: usize = 256;
+const STREAMS_MAX: u32 = 100_000;
 const WRONG_ANSWER: Garbled = Garbled("answer");
+
+/// What the planner wants scanned.
+pub struct ScanOrder<'a> {
+    pub stream: StreamId,
+    pub block: Block,
+    pub bytes_max: usize,
+    pub needed_from: &'a Front,
+    /// So many of the block's collectors are asked last instead of first.
+    pub passed_over: usize,
+}
 
 pub struct Collectors {
     pub peers: Peers,
-    stream_names: Vec<String>,
+    /// Collectors stay at home on their streams when more are added.
+    manifest: Manifest,
     notices: Throttle,
 }
 
 impl Collectors {
-    pub fn new(nodes: Vec<Arc<dyn Node>>, stream_names: Vec<String>) -> Self {
+    pub fn new(nodes: Vec<Arc<dyn Node>>, manifest: Manifest) -> Self {
         Self {
             peers: Peers::new("collector", nodes, PATIENCE_MIN),
-            stream_names,
+            manifest,
             notices: Throttle::new(16, Duration::from_secs(1)),
         }
     }
@@ -50,19 +63,25 @@ impl Collectors {
             .collect()
     }
 
-    /// The first `passed_over` of the block's collectors are asked last.
-    pub async fn scan(
-        &self,
-        stream: StreamId,
-        block: &Block,
-        bytes_max: usize,
-        needed_from: Position,
-        passed_over: usize,
-    ) -> Result<wire::Scanned, CallError> {
-        let (bytes_max, needed_from) = (bytes_max as u32, needed_from.0);
-        let scan =
-            wire::Scan { stream: stream.0, block: Some(block.into()), bytes_max, needed_from };
-        match self.ask(stream, block, passed_over, Call::Scan(scan)).await? {
+    pub async fn count_streams(&self) -> Result<usize, CallError> {
+        let call = Call::CountStreams(wire::CountStreams {});
+        match self.ask(StreamId(0), &Block::default(), 0, call).await? {
+            Answer::StreamCount(count) if count.streams <= STREAMS_MAX => {
+                Ok(count.streams as usize)
+            }
+            _ => Err(WRONG_ANSWER.into()),
+        }
+    }
+
+    pub async fn scan(&self, order: &ScanOrder<'_>) -> Result<wire::Scanned, CallError> {
+        let ScanOrder { stream, block, bytes_max, needed_from, passed_over } = *order;
+        let scan = wire::Scan {
+            stream: stream.0,
+            block: Some((&block).into()),
+            bytes_max: bytes_max as u32,
+            needed_from: needed_from.iter().map(|position| position.0).collect(),
+        };
+        match self.ask(stream, &block, passed_over, Call::Scan(scan)).await? {
             Answer::Scanned(scanned) => Ok(scanned),
             _ => Err(WRONG_ANSWER.into()),
         }
@@ -105,7 +124,7 @@ impl Collectors {
     }
 
     fn seats(&self, stream: StreamId) -> u64 {
-        at_home(stream, self.stream_names.len(), self.peers.count()).len() as u64
+        at_home(stream, self.manifest.streams.len(), self.peers.count()).len() as u64
     }
 
     async fn ask(
@@ -115,9 +134,9 @@ impl Collectors {
         passed_over: usize,
         call: Call,
     ) -> Result<Answer, CallError> {
-        let order = preference(stream, block.turn, self.stream_names.len(), self.peers.count());
+        let order = preference(stream, block.turn, self.manifest.streams.len(), self.peers.count());
         let order = order.clone().skip(passed_over).chain(order.take(passed_over));
-        let name = &self.stream_names[stream.index()];
+        let name = self.manifest.stream_name(stream);
         let mut answer = std::pin::pin!(self.peers.ask(order, call));
         let answer = match timeout(SILENCE_NOTICE, &mut answer).await {
             Ok(answer) => answer,
@@ -157,7 +176,8 @@ fn preference(
     let (seats, seat) = (home.len(), turn as usize % home.len());
     let first = stream.index() % collectors;
     let others = (0..collectors).map(move |rank| (first + seat * streams + rank) % collectors);
-    home.cycle().skip(seat).take(seats).chain(others.filter(move |node| node % streams != first))
+    let is_stranger = move |&node: &usize| node < first || !(node - first).is_multiple_of(streams);
+    home.cycle().skip(seat).take(seats).chain(others.filter(is_stranger))
 }
 
 #[cfg(test)]
@@ -172,7 +192,7 @@ mod tests {
         #[test]
         fn everyone_has_a_share_and_can_stand_in(streams in 1..20usize, collectors in 1..70usize) {
             let mut preferred = BTreeSet::new();
-            for (stream, turn) in (0..streams as u32).flat_map(|s| (0..70).map(move |t| (s, t))) {
+            for (stream, turn) in (0..streams as u32 + 3).flat_map(|s| (0..70).map(move |t| (s, t))) {
                 let mut order: Vec<_> =
                     preference(StreamId(stream), turn, streams, collectors).collect();
                 preferred.insert(order[0]);

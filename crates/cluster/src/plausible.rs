@@ -21,20 +21,33 @@ pub fn block(block: &Block) -> bool {
 /// what someone wrote, perhaps for another store.
 pub fn check_plan(plan: &Plan, manifest: &Manifest) -> Result<(), StoreError> {
     let own_end = plan.streams.iter().map(|stream| stream.own.end).max().unwrap_or_default();
-    let is_whole = |StreamPlan { own, gather, blocks }: &StreamPlan| {
+    let is_proven = |scanned: &Cursor| {
+        let reach = manifest.bounds.lines_alone();
+        scanned.has_ended() || reach.is_none_or(|reach| own_end + reach <= scanned.position)
+    };
+    let is_whole = |StreamPlan { own, gather, fresh_from, blocks }: &StreamPlan| {
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return false };
         let (first, scanned) = (first.start.position, last.end.position);
         blocks.iter().all(block)
             && blocks.windows(2).all(|pair| pair[0].end == pair[1].start)
             && [first, gather.start, own.start, own.end, gather.end, scanned].is_sorted()
-            // The next window looks back from there.
-            && first <= own_end.back(manifest.reach)
-            && (last.end.has_ended() || own_end + manifest.reach <= scanned)
+            && (own.start..=gather.end).contains(fresh_from)
+            && is_proven(&last.end)
     };
-    let is_plausible = plan.streams.len() == manifest.streams.len()
+    let (streams, at_first) = (plan.streams.len(), manifest.streams.len());
+    let is_plausible = (streams == at_first || streams > at_first && manifest.topic.is_some())
         && plan.streams.iter().all(is_whole)
         && plan.finished_below <= plan.window
         && u64::from(plan.shards) <= plan.errors_max();
+    verdict(plan, is_plausible)
+}
+
+/// Fails unless `plan` inherits from earlier plans only, and from each once.
+pub fn check_inherits(plan: &Plan) -> Result<(), StoreError> {
+    verdict(plan, plan.inherits.iter().chain([&plan.window]).is_sorted_by(|a, b| a < b))
+}
+
+fn verdict(plan: &Plan, is_plausible: bool) -> Result<(), StoreError> {
     is_plausible.then_some(()).ok_or_else(|| StoreError::Damaged {
         object: format!("the plan of window {}", plan.window),
         defect: "not one that these streams and this reach can give",
@@ -43,7 +56,7 @@ pub fn check_plan(plan: &Plan, manifest: &Manifest) -> Result<(), StoreError> {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::{Frontier, Position};
+    use etg_core::{Bounds, Frontier, Position};
 
     use super::*;
 
@@ -66,11 +79,15 @@ mod tests {
 
     #[test]
     fn a_plan_must_fit_its_store() {
-        let mut frontier = Frontier::new(1, 3);
+        let mut frontier = Frontier::new(1, Bounds::lines(3));
         frontier.blocks_mut().for_each(|blocks| blocks[0].end = cursor(9, 90));
-        let plan = Plan { shards: 0, ..frontier.plan(frontier.provable_end()) };
+        let plan = frontier.plan(&frontier.provable_end());
         let fits = |plan: &Plan, streams, reach| {
-            check_plan(plan, &Manifest::new(1, vec![String::new(); streams], reach, vec![])).is_ok()
+            check_plan(
+                plan,
+                &Manifest::new(1, vec![String::new(); streams], Bounds::lines(reach), vec![]),
+            )
+            .is_ok()
         };
         assert!(fits(&plan, 1, 3));
         assert!(!fits(&plan, 2, 3) && !fits(&plan, 1, 4));

@@ -188,9 +188,8 @@ impl Frontier {
             None => Some(Position(u64::MAX)),
         };
         let by_time = self.bounds.reach.millis.and_then(|reach| {
-            let is_proven = |cut: &&Cut| {
-                cut.closed.max(self.timeline.resumed).plus(reach) <= self.caught_up_at
-            };
+            let is_proven =
+                |cut: &&Cut| cut.closed.max(self.timeline.resumed).plus(reach) <= self.caught_up_at;
             self.cuts().rfind(is_proven)
         });
         let ends = (0..).map(StreamId).zip(&self.streams).map(|(id, stream)| {

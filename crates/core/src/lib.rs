@@ -34,8 +34,8 @@ pub use id::{Fingerprint, Shard, TraceId};
 pub use index::{BlockIndex, MalformedLine};
 pub use plan::{Plan, StreamPlan, WindowId};
 pub use reach::{Bounds, Cut, Moment, Spread, Timeline};
-pub use strays::{Strays, Stretch};
 pub use rules::{Rule, RuleError, Rules};
+pub use strays::{Strays, Stretch};
 pub use wanted::Wanted;
 
 /// Bytes from another node that do not decode.

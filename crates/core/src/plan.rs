@@ -81,7 +81,8 @@ impl Plan {
     /// This plan with all its blocks and cuts listed, taken from the plans that it inherits.
     pub fn with_inherited(&self, inherited: &[Arc<Plan>]) -> Self {
         let mut whole = Self { inherits: Vec::new(), ..self.clone() };
-        let cuts = inherited.iter().map(AsRef::as_ref).chain([self]).flat_map(|plan| &plan.timeline.cuts);
+        let cuts =
+            inherited.iter().map(AsRef::as_ref).chain([self]).flat_map(|plan| &plan.timeline.cuts);
         whole.timeline.cuts = cuts.cloned().collect();
         for (index, stream) in whole.streams.iter_mut().enumerate() {
             let mut newest_first: Vec<Block> = stream.blocks.drain(..).rev().collect();

@@ -76,7 +76,8 @@ impl World {
             (real, lost) = (real + round.pause, lost + round.lost);
             let asked = Moment(real - lost);
             // A stream exists from its first line on.
-            let exists = |stream: &Vec<Span>| stream.first().is_some_and(|span| span.entered < real);
+            let exists =
+                |stream: &Vec<Span>| stream.first().is_some_and(|span| span.entered < real);
             frontier.grow_to(self.streams.iter().rposition(exists).map_or(0, |last| last + 1));
             for (index, blocks) in frontier.blocks_mut().enumerate() {
                 let seen = real + round.delays[index];
@@ -123,7 +124,8 @@ impl World {
     }
 
     fn model(&self) -> Records {
-        let all = || (0..STREAMS).flat_map(|s| (0..self.streams[s].len() as u64).map(move |p| (s, p)));
+        let all =
+            || (0..STREAMS).flat_map(|s| (0..self.streams[s].len() as u64).map(move |p| (s, p)));
         self.records(all(), &self.failing(all()))
     }
 

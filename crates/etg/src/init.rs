@@ -7,6 +7,7 @@ use etg_core::{Format, Rule, StreamId};
 use etg_store::{Manifest, Store};
 use etg_streams::{Folder, ReadError, Streams, check_cursor};
 
+use crate::bounds::{self, BoundsFlags};
 use crate::flags::{StoreFlag, check_format};
 
 #[derive(clap::Args)]
@@ -20,9 +21,8 @@ pub struct Args {
     /// How the streams are encoded: lines, otlp-proto or otlp-json
     #[arg(long, value_name = "FORMAT", default_value_t)]
     input: Format,
-    /// The most that the line numbers of one trace's spans differ, over all streams
-    #[arg(long, value_name = "LINES", default_value_t = 20_000)]
-    reach: u64,
+    #[command(flatten)]
+    bounds: BoundsFlags,
     /// Also count spans with such a tag as errors, as in 'http.status_code>=500'. May be repeated
     #[arg(long = "error-rule", value_name = "RULE")]
     error_rules: Vec<Rule>,
@@ -34,7 +34,12 @@ pub async fn run(args: &Args) -> Result<(Store, Manifest)> {
         format!("cannot read {streams}; give --streams a folder with a *.log file for each stream")
     })?;
     ensure!(!names.is_empty(), "{streams} has no *.log file; create every stream's file first");
-    let wanted = Manifest::new(fastrand::u64(..), names, args.reach, args.error_rules.clone());
+    let wanted = Manifest::new(
+        fastrand::u64(..),
+        names,
+        args.bounds.resolve(false)?,
+        args.error_rules.clone(),
+    );
     let wanted = Manifest { input: args.input, ..wanted };
 
     let store = Store::in_new_folder(path).with_context(|| {
@@ -55,10 +60,10 @@ fn check_settings(stored: &Manifest, wanted: &Manifest) -> Result<()> {
         wanted.input
     );
     ensure!(
-        stored.reach == wanted.reach,
-        "the store was made with --reach {}, not {}; give that reach, or start a new store",
-        stored.reach,
-        wanted.reach
+        stored.bounds == wanted.bounds,
+        "the store was made with {}, not {}; give the same, or start a new store",
+        bounds::flags(&stored.bounds),
+        bounds::flags(&wanted.bounds),
     );
     if stored.error_rules != wanted.error_rules {
         let flags: Vec<_> =

@@ -1,5 +1,6 @@
 //! `etg`: the command line. Each command is a module with its `Args` and a `run`.
 
+mod bounds;
 mod cat;
 mod flags;
 mod init;

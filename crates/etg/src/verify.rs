@@ -38,7 +38,12 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let output_bytes = if is_finished { u64::MAX } else { so_far.0 };
     let expected = Expected::from_streams(&args.streams, &Rules::parse(&rules)?)?;
     let (spans, malformed) = (expected.spans(), expected.malformed());
-    let report = check(store, output_bytes, expected.with_reach(manifest.reach)).await?;
+    let report = check(
+        store,
+        output_bytes,
+        expected.with_reach(manifest.bounds.reach.lines.unwrap_or(u64::MAX)),
+    )
+    .await?;
 
     let (due, is_right) = (report.count(Flaw::Missing), report.is_right());
     let mut out = io::stdout().lock();

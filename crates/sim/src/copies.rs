@@ -23,6 +23,10 @@ struct Copy<'a> {
 }
 
 impl Streams for Copies {
+    fn count(&self) -> io::Result<usize> {
+        Ok(self.sim.scenario.world.streams.len())
+    }
+
     fn open(&self, stream: StreamId) -> io::Result<Box<dyn Stream + '_>> {
         let Self { sim, host, .. } = self;
         if sim.has(|fault| *fault == Fault::CopyMissing(*host, stream.index())) {

@@ -133,6 +133,7 @@ fn cramped(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
             false => pick(rng, &[16, 150, 600, 1 << 16]),
         },
         shard_errors: pick(rng, &[1, 4, 1_000]),
+        listed_max: pick(rng, &[1, 3, 16]),
         turn_bytes: pick(rng, &[1, 300, 1 << 25]),
         shard_bytes: pick(rng, &[500, 1 << 25]),
     };

@@ -65,7 +65,12 @@ impl Sim {
 
     pub fn manifest(&self) -> Manifest {
         let names = (0..self.scenario.layout.streams).map(|stream| format!("{stream}.log"));
-        Manifest::new(1, names.collect(), self.scenario.world.reach, Vec::new())
+        Manifest::new(
+            1,
+            names.collect(),
+            etg_core::Bounds::lines(self.scenario.world.reach),
+            Vec::new(),
+        )
     }
 
     /// What `effect` makes of the first fault in force that it cares for.

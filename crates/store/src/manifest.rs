@@ -1,6 +1,6 @@
 //! The settings that a store keeps for life.
 
-use etg_core::{Format, Rule};
+use etg_core::{Bounds, Format, Rule, StreamId};
 use serde::{Deserialize, Serialize};
 
 /// All that the output depends on, besides the streams' bytes and the plans.
@@ -11,12 +11,13 @@ pub struct Manifest {
     /// Chosen at random, so that the nodes of two stores never take each other's requests.
     pub id: u64,
     /// How the streams are encoded, and so the parts.
-    #[serde(default)]
     pub input: Format,
-    /// The streams' names, in order.
+    /// The names of the streams that the store was made with, in order.
     pub streams: Vec<String>,
-    /// The most that the positions of one trace's spans differ.
-    pub reach: u64,
+    /// If the streams are a Kafka topic's partitions, its name. More of them may then be added.
+    pub topic: Option<String>,
+    /// The reach and the horizon.
+    pub bounds: Bounds,
     /// The rules that the user added, sorted.
     pub error_rules: Vec<Rule>,
 }
@@ -26,9 +27,23 @@ impl Manifest {
     pub const FORMAT: u32 = 1;
 
     /// The manifest of a new store.
-    pub fn new(id: u64, streams: Vec<String>, reach: u64, mut error_rules: Vec<Rule>) -> Self {
+    pub fn new(id: u64, streams: Vec<String>, bounds: Bounds, mut error_rules: Vec<Rule>) -> Self {
         error_rules.sort();
         error_rules.dedup();
-        Self { format: Self::FORMAT, id, input: Format::Lines, streams, reach, error_rules }
+        Self {
+            format: Self::FORMAT,
+            id,
+            input: Format::Lines,
+            streams,
+            topic: None,
+            bounds,
+            error_rules,
+        }
+    }
+
+    /// What to call a stream, also one that was added since the store was made.
+    pub fn stream_name(&self, stream: StreamId) -> String {
+        let added = || format!("{}-{}", self.topic.as_deref().unwrap_or_default(), stream.0);
+        self.streams.get(stream.index()).cloned().unwrap_or_else(added)
     }
 }

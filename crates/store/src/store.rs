@@ -26,8 +26,15 @@ pub struct Store {
 /// A plan that is in the store: the only kind from which a part can be written.
 #[derive(Debug)]
 pub struct StoredPlan {
-    plan: Plan,
+    plan: Arc<Plan>,
     pub(crate) checksum: u64,
+}
+
+impl StoredPlan {
+    /// The plan alone.
+    pub fn shared(&self) -> Arc<Plan> {
+        self.plan.clone()
+    }
 }
 
 impl std::ops::Deref for StoredPlan {
@@ -89,7 +96,7 @@ impl Store {
     pub async fn plan(&self, window: WindowId) -> Result<Option<StoredPlan>, StoreError> {
         self.get_as(&plan_name(window), |envelope| {
             let plan = envelope.json().filter(|plan: &Plan| plan.window == window)?;
-            Some(StoredPlan { plan, checksum: envelope.checksum() })
+            Some(StoredPlan { plan: Arc::new(plan), checksum: envelope.checksum() })
         })
         .await
     }
@@ -122,7 +129,7 @@ impl Store {
     pub async fn create_plan(&self, plan: Plan) -> Result<Option<StoredPlan>, StoreError> {
         let envelope = Envelope::of_json(&plan);
         let is_ours = self.create(&plan_name(plan.window), &envelope).await?;
-        Ok(is_ours.then(|| StoredPlan { plan, checksum: envelope.checksum() }))
+        Ok(is_ours.then(|| StoredPlan { plan: Arc::new(plan), checksum: envelope.checksum() }))
     }
 
     /// Whether a part was written.

@@ -40,6 +40,10 @@ impl Folder {
 }
 
 impl Streams for Folder {
+    fn count(&self) -> io::Result<usize> {
+        Ok(self.files.len())
+    }
+
     fn open(&self, stream: StreamId) -> io::Result<Box<dyn Stream + '_>> {
         let path = self.files.get(stream.index()).ok_or(io::ErrorKind::NotFound)?;
         Ok(Box::new(OpenFile { file: File::open(path)?, path, follow: self.follow }))

@@ -15,6 +15,9 @@ pub use reader::{BLOCK_BYTES_MAX, BlockReader, Buffer, LoadedBlock, ReadError, c
 
 /// A set of replayable, append-only streams.
 pub trait Streams: Send + Sync {
+    /// How many there are, as of now and not of some time ago.
+    fn count(&self) -> io::Result<usize>;
+
     /// The stream as it is now. It is opened anew for each request, so that a replacement shows.
     fn open(&self, stream: StreamId) -> io::Result<Box<dyn Stream + '_>>;
 }

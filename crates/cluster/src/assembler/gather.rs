@@ -37,7 +37,7 @@ impl Gathering<'_> {
         let lists = Mutex::default();
         self.run(slices.map(|slice| self.list_errors(slice, &lists))).await?;
         let (owned, earlier) = lists.into_inner().unwrap();
-        Ok(Wanted::new(owned, earlier))
+        Ok(Wanted::new(owned, &earlier))
     }
 
     async fn list_errors(

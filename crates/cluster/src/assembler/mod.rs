@@ -1,20 +1,21 @@
 //! The assembler: from a plan to one of its parts.
 
 mod gather;
+mod plans;
 mod sorter;
 
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
-use etg_core::{Garbled, Shard, WindowId};
+use etg_core::{Garbled, Plan, Shard, WindowId};
 use etg_store::{Manifest, PartWriter, Store, StoreError, StoredPlan};
 use tokio::sync::Semaphore;
 
 use self::gather::Gathering;
+use self::plans::Inheritance;
 use self::sorter::{Sorted, Sorter};
 use crate::collectors::Collectors;
 use crate::planner::Pulse;
-use crate::plausible;
 use crate::protocol::{Answer, Call, CallError, Node, REPLY_BYTES_MAX, wire};
 
 /// The planner and the probes share the thread, so writing lets them in every few milliseconds.
@@ -57,6 +58,7 @@ pub struct Assembler {
     pub(crate) collectors: Collectors,
     /// Kept by this node's planner, and shown to whoever probes.
     pub(crate) pulse: Pulse,
+    inheritance: Inheritance,
     limits: AssemblerLimits,
     parts: Semaphore,
     /// Kept for their memory, which costs more to touch for the first time than to sort in.
@@ -72,20 +74,20 @@ impl Assembler {
         collectors: Vec<Arc<dyn Node>>,
         limits: AssemblerLimits,
     ) -> Self {
-        let collectors = Collectors::new(collectors, manifest.streams.clone());
+        let collectors = Collectors::new(collectors, manifest.clone());
         let parts = Semaphore::new(limits.parts);
-        let (pulse, spare_sorters) = Default::default();
-        Self { store, manifest, collectors, pulse, limits, parts, spare_sorters }
+        let (pulse, inheritance, spare_sorters) = Default::default();
+        Self { store, manifest, collectors, pulse, inheritance, limits, parts, spare_sorters }
     }
 
     /// Writes one part, but only with an answer for every block that the window gathers.
     pub async fn assemble(&self, window: WindowId, shard: u32) -> Result<(), CallError> {
         let _permit = self.parts.acquire().await.expect("the semaphore is never closed");
         let plan = self.store.existing_plan(window).await?;
-        plausible::check_plan(&plan, &self.manifest)?;
+        let (whole, _) = self.complete(&plan).await?;
         let shard = Shard::new(shard, plan.shards).ok_or(Garbled("shard"))?;
         let (collectors, calls) = (&self.collectors, self.limits.calls);
-        let gathering = Gathering { collectors, plan: &plan, shard, calls };
+        let gathering = Gathering { collectors, plan: &whole, shard, calls };
         let wanted = gathering.find_wanted().await?;
         let spare = self.spare_sorters.lock().unwrap().pop();
         let mut sorter = spare.unwrap_or_else(|| Sorter::new(self.limits.sort_bytes));
@@ -94,6 +96,11 @@ impl Assembler {
         sorter.clear();
         self.spare_sorters.lock().unwrap().push(sorter);
         Ok(())
+    }
+
+    /// `plan` with all its blocks listed and checked, and the plans that it inherits.
+    pub(crate) async fn complete(&self, plan: &Plan) -> Result<(Plan, Vec<Arc<Plan>>), StoreError> {
+        self.inheritance.complete(plan, &self.store, &self.manifest).await
     }
 
     async fn write(

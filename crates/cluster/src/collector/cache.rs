@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use etg_core::{Block, BlockIndex, Position, StreamId};
+use etg_core::{Block, BlockIndex, StreamId};
 use etg_streams::{Buffer, LoadedBlock};
 
 use super::CollectorLimits;
@@ -28,11 +28,13 @@ impl Cache {
 
     /// Frees what finished windows held. Also forgets `block` if it was scanned further than the
     /// planner knows, as when a reply was lost: the planner must hear of all that is new to it.
-    pub fn prepare_scan(&mut self, stream: StreamId, block: &Block, needed_from: Position) {
+    pub fn prepare_scan(&mut self, stream: StreamId, block: &Block, needed_from: &[u64]) {
         let scanned = (stream, block.start.offset);
         let stale = self.blocks.iter().filter(|&(key, (loaded, _))| {
             let end = loaded.index.end();
-            end.position < needed_from || (*key == scanned && *end != block.end)
+            let is_passed =
+                needed_from.get(key.0.index()).is_some_and(|&from| end.position.0 < from);
+            is_passed || (*key == scanned && *end != block.end)
         });
         for key in stale.map(|(&key, _)| key).collect::<Vec<_>>() {
             self.evict(key);

@@ -57,7 +57,7 @@ impl Collector {
 
     fn scan(&self, scan: wire::Scan) -> Result<wire::Scanned, CallError> {
         let (stream, block) = (StreamId(scan.stream), decode_block(scan.block)?);
-        self.state.lock().unwrap().0.prepare_scan(stream, &block, Position(scan.needed_from));
+        self.state.lock().unwrap().0.prepare_scan(stream, &block, &scan.needed_from);
         let mut scanned = self.with_block(stream, &block, |stream, loaded, reader| {
             // Those that reading the block again turned up were reported by whoever scanned it.
             loaded.index.take_malformed();
@@ -66,7 +66,7 @@ impl Collector {
                 wire::MalformedLine { position: line.position.0, defect: line.defect.to_string() }
             });
             let (end, malformed) = (Some((*loaded.index.end()).into()), malformed.collect());
-            Ok(wire::Scanned { end, caught_up, is_crowded: false, malformed })
+            Ok(wire::Scanned { end, caught_up, malformed, ..Default::default() })
         })?;
         scanned.is_crowded = self.state.lock().unwrap().0.is_crowded();
         Ok(scanned)
@@ -178,6 +178,10 @@ impl Node for Collector {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
         match call {
             Call::Probe(_) => Ok(Answer::Health(wire::Health::default())),
+            Call::CountStreams(_) => {
+                let streams = self.streams.count().map_err(ReadError::Io)? as u32;
+                Ok(Answer::StreamCount(wire::StreamCount { streams }))
+            }
             Call::Scan(scan) => self.scan(scan).map(Answer::Scanned),
             Call::ListErrors(list) => self.list_errors(list).map(Answer::ErrorIds),
             Call::ListSpans(list) => self.list_spans(list).map(Answer::Fingerprints),

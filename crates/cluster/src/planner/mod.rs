@@ -4,15 +4,17 @@
 //! and it is safe for several to run: of two plans for a window the store takes one, and the loser
 //! goes on from the winner's.
 
+mod clock;
 mod duty;
 mod pace;
+mod round;
 mod scan;
 mod unfinished;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_core::{Frontier, Shard, WindowId};
+use etg_core::{Frontier, Plan, Shard, WindowId};
 use etg_store::{StoreError, StoredPlan};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
@@ -22,10 +24,10 @@ pub(crate) use self::duty::Pulse;
 pub use self::pace::Pace;
 use self::scan::Scanner;
 use self::unfinished::Unfinished;
+use crate::Assembler;
 use crate::peers::Peers;
 use crate::protocol::{Call, CallError, Node, wire};
 use crate::throttle::Throttle;
-use crate::{Assembler, plausible};
 
 /// Long enough for an assembler to get past a silent collector by itself.
 const ASSEMBLER_PATIENCE_MIN: Duration = Duration::from_millis(600);
@@ -102,53 +104,60 @@ impl Planner {
 
     async fn plan_from_latest(&self) -> Result<Outcome, Halt> {
         let Assembler { store, manifest, pulse, .. } = &*self.assembler;
-        let mut latest = pulse.during(self.persist(|| store.latest_plan())).await?.map(Arc::new);
-        let mut unfinished = self.adopt_unfinished(latest.as_deref()).await?;
-        let mut scanner = Scanner::new(self);
-        loop {
-            let mut frontier = match &latest {
-                Some(last) if last.is_last() => {
-                    unfinished.wait_until_at_most(0).await?;
-                    self.persist(|| store.end(last)).await?;
-                    return Ok(Outcome::AllDone);
-                }
-                Some(plan) => Frontier::after(plan, manifest.reach),
-                None => Frontier::new(manifest.streams.len(), manifest.reach),
-            };
-            let window = WindowId(latest.as_ref().map_or(0, |plan| plan.window.0 + 1));
+        let latest = pulse.during(self.persist(|| store.latest_plan())).await?;
+        let (mut frontier, mut unfinished) = match &latest {
+            Some(latest) => self.resume_after(latest).await?,
+            None => (Frontier::new(manifest.streams.len(), manifest.bounds), Unfinished::default()),
+        };
+        let mut scanner = Scanner::new(self, frontier.now());
+        let mut last = latest.filter(|latest| latest.is_last());
+        let last = loop {
+            if let Some(last) = last {
+                break last;
+            }
+            let window = frontier.window();
             let end = tokio::select! {
                 biased;
                 end = scanner.scan_until_due(&mut frontier, &mut unfinished) => end?,
                 () = self.await_overtaking(window) => return Ok(Outcome::Overtaken),
             };
-            let mut plan = frontier.plan(end);
-            plan.shards = self.pace.shards(&plan, self.assemblers.count());
+            let mut plan = frontier.plan(&end);
+            let whole = plan.with_inherited(frontier.inherited());
+            plan.shards = self.pace.shards(&whole, &manifest.bounds, self.assemblers.count());
             plan.finished_below = unfinished.oldest_window().unwrap_or(plan.window);
             let create = pulse.during(self.persist(|| store.create_plan(plan.clone())));
-            let Some(plan) = unfinished.meanwhile(create).await?.map(Arc::new) else {
+            let Some(plan) = unfinished.meanwhile(create).await? else {
                 return Ok(Outcome::Overtaken);
             };
-            unfinished.push(&plan, self.finish(plan.clone(), Origin::Own).boxed());
-            latest = Some(plan);
-        }
+            unfinished.push(&plan, self.finish(plan.shared(), Origin::Own).boxed());
+            frontier = self.frontier_after(&plan, frontier.inherited().to_vec());
+            last = plan.is_last().then_some(plan);
+        };
+        unfinished.wait_until_at_most(0).await?;
+        self.persist(|| store.end(&last)).await?;
+        Ok(Outcome::AllDone)
     }
 
-    /// Takes on the windows that the maker of `latest` had not seen finished.
-    async fn adopt_unfinished(&self, latest: Option<&StoredPlan>) -> Result<Unfinished<'_>, Halt> {
-        let Assembler { store, manifest, pulse, .. } = &*self.assembler;
+    /// Goes on from `latest`, and takes on the windows that its maker had not seen finished.
+    async fn resume_after(&self, latest: &StoredPlan) -> Result<(Frontier, Unfinished<'_>), Halt> {
+        let Assembler { store, pulse, .. } = &*self.assembler;
+        let (_, inherited) = pulse.during(self.persist(|| self.assembler.complete(latest))).await?;
         let mut unfinished = Unfinished::default();
-        let Some(latest) = latest else { return Ok(unfinished) };
-        plausible::check_plan(latest, manifest).map_err(Halt::Store)?;
         for window in (latest.finished_below.0..=latest.window.0).map(WindowId) {
-            let plan = Arc::new(pulse.during(self.persist(|| store.existing_plan(window))).await?);
-            plausible::check_plan(&plan, manifest).map_err(Halt::Store)?;
-            unfinished.push(&plan, self.finish(plan.clone(), Origin::Adopted).boxed());
+            let plan = pulse.during(self.persist(|| store.existing_plan(window))).await?;
+            pulse.during(self.persist(|| self.assembler.complete(&plan))).await?;
+            unfinished.push(&plan, self.finish(plan.shared(), Origin::Adopted).boxed());
         }
-        Ok(unfinished)
+        Ok((self.frontier_after(latest, inherited), unfinished))
+    }
+
+    fn frontier_after(&self, plan: &StoredPlan, inherited: Vec<Arc<Plan>>) -> Frontier {
+        let bounds = self.assembler.manifest.bounds;
+        Frontier::after(&plan.shared(), inherited, bounds, self.pace.listed_max)
     }
 
     /// Returns once every part of the window is in the store.
-    async fn finish(&self, plan: Arc<StoredPlan>, origin: Origin) -> Result<(), Halt> {
+    async fn finish(&self, plan: Arc<Plan>, origin: Origin) -> Result<(), Halt> {
         let parts = plan.shards().map(|shard| self.finish_part(plan.window, shard, origin));
         stream::iter(parts).buffer_unordered(self.assemblers.count()).boxed().try_collect().await
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_core::{Block, Plan};
+use etg_core::{Block, Bounds, Plan, Spread, StreamPlan};
 
 /// A guess at how many spans are output for each error span. Only speed depends on it.
 const SPANS_PER_ERROR: u64 = 8;
@@ -13,12 +13,14 @@ pub struct Pace {
     /// How often streams that have caught up are scanned.
     pub round_interval: Duration,
     /// A window shorter than the reach gathers far more than it owns, so it waits for up to this
-    /// long to grow.
+    /// long to grow. With a reach in time, this is how often the streams are cut.
     pub short_window_interval: Duration,
     /// The lines that a window owns when catching up, over all streams.
     pub window_lines_max: u64,
     /// Reading stops while this many windows lack parts.
     pub unfinished_max: usize,
+    /// A plan lists up to this many old blocks of a stream. For more it refers to earlier plans.
+    pub listed_max: usize,
     /// The size of a block.
     pub block_bytes: usize,
     /// How much of a stream one collector reads before the next has its turn. The longer, the fewer
@@ -37,6 +39,7 @@ impl Default for Pace {
             short_window_interval: Duration::from_secs(1),
             window_lines_max: 4 << 20,
             unfinished_max: 4,
+            listed_max: 16,
             block_bytes: etg_streams::BLOCK_BYTES_MAX,
             turn_bytes: crate::knob("TURN_MB", 32) << 20,
             shard_errors: 128 << 10,
@@ -47,18 +50,28 @@ impl Default for Pace {
 
 impl Pace {
     /// Each shard calls every collector, so there are no more than time or memory calls for.
-    pub(super) fn shards(&self, plan: &Plan, assemblers: usize) -> u32 {
+    pub(super) fn shards(&self, plan: &Plan, bounds: &Bounds, assemblers: usize) -> u32 {
         let own = || plan.slices(|stream| stream.own.clone());
         let output_bytes = own().filter(|own| own.errors_max() > 0).map(|own| {
             let spans = own.lines().min(own.errors_max() * SPANS_PER_ERROR);
             (own.bytes() / own.lines() * spans).max(1)
         });
         let for_time = output_bytes.sum::<u64>().div_ceil(self.shard_bytes);
-        if for_time == 0 {
+        let may_have_late_spans = bounds.horizon.is_some()
+            && plan.streams.iter().any(|stream| !stream.fresh().is_empty())
+            && plan.slices(StreamPlan::behind).any(|behind| behind.errors_max() > 0);
+        if for_time == 0 && !may_have_late_spans {
             return 0;
         }
         let errors = plan.errors_max();
         for_time.min(8 * assemblers as u64).clamp(errors.div_ceil(self.shard_errors), errors) as u32
+    }
+
+    /// How many lines of each stream one round may add to a window. Where memory is short, as few as
+    /// are worth the window's neighbours.
+    pub(super) fn round_lines(&self, streams: usize, reach: Spread, is_crowded: bool) -> u64 {
+        let (share, reach) = (self.window_lines_max / streams as u64, reach.lines.unwrap_or(0));
+        if is_crowded { reach.max(share / 8) } else { reach.saturating_mul(2).max(share) }.max(1)
     }
 
     /// The empty block after `block`. A stream's first blocks each have a turn of their own.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use etg_core::{Plan, Position, WindowId};
+use etg_core::{Front, Plan, WindowId};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
@@ -13,15 +13,14 @@ use super::Halt;
 #[derive(Default)]
 pub struct Unfinished<'a> {
     work: FuturesOrdered<BoxFuture<'a, Result<(), Halt>>>,
-    /// Each window with the lowest position that it gathers, oldest first.
-    windows: VecDeque<(WindowId, Position)>,
+    /// Each window with where it starts to gather, oldest first.
+    windows: VecDeque<(WindowId, Front)>,
 }
 
 impl<'a> Unfinished<'a> {
     pub fn push(&mut self, plan: &Plan, work: BoxFuture<'a, Result<(), Halt>>) {
-        // A stream that ended long ago gathers nothing, at its old end.
-        let start = plan.streams.iter().map(|stream| stream.gather.start).max();
-        self.windows.push_back((plan.window, start.unwrap_or_default()));
+        let start = plan.streams.iter().map(|stream| stream.gather.start).collect();
+        self.windows.push_back((plan.window, start));
         self.work.push_back(work);
     }
 
@@ -30,8 +29,8 @@ impl<'a> Unfinished<'a> {
     }
 
     /// Where the oldest starts to gather.
-    pub fn needed_from(&self) -> Option<Position> {
-        self.windows.front().map(|&(_, start)| start)
+    pub fn needed_from(&self) -> Option<Front> {
+        self.windows.front().map(|(_, start)| start.clone())
     }
 
     pub async fn wait_until_at_most(&mut self, count: usize) -> Result<(), Halt> {

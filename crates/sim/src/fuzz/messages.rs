@@ -52,7 +52,7 @@ fn draw_call(input: &mut Unstructured) -> Option<Call> {
 fn tamper_with_call(input: &mut Unstructured, call: &mut Call) -> Option<()> {
     match (call, choose(input, 4)) {
         (Call::Scan(scan), 0) => scan.bytes_max = forge(input, scan.bytes_max.into()) as u32,
-        (Call::Scan(scan), 1) => scan.needed_from = forge(input, scan.needed_from),
+        (Call::Scan(scan), 1) => scan.needed_from = vec![forge(input, 0); choose(input, 4)],
         (Call::Scan(scan), 2) => scan.stream = forge(input, scan.stream.into()) as u32,
         (Call::Scan(scan), _) => tamper_with_block(input, scan.block.as_mut()?)?,
         (Call::ListErrors(list), 0) => tamper_with_shard(input, list.shard.as_mut()?),

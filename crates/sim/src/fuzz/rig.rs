@@ -71,7 +71,12 @@ pub fn collector(buffers: usize) -> Collector {
 }
 
 pub fn assembler(store: &Store, collector: Arc<dyn Node>) -> Arc<Assembler> {
-    let manifest = Manifest::new(1, vec!["a.log".into(), "b.log".into()], 3, Vec::new());
+    let manifest = Manifest::new(
+        1,
+        vec!["a.log".into(), "b.log".into()],
+        etg_core::Bounds::lines(3),
+        Vec::new(),
+    );
     let limits = AssemblerLimits { parts: 1, calls: 2, sort_bytes: 1 << 20, page_bytes: 100 };
     Arc::new(Assembler::new(store.clone(), manifest, vec![collector], limits))
 }
@@ -105,6 +110,10 @@ struct Texts;
 struct Text(&'static [u8]);
 
 impl Streams for Texts {
+    fn count(&self) -> io::Result<usize> {
+        Ok(2)
+    }
+
     fn open(&self, stream: StreamId) -> io::Result<Box<dyn Stream + '_>> {
         Ok(Box::new(Text(STREAMS.get(stream.index()).ok_or(io::ErrorKind::NotFound)?.as_bytes())))
     }

@@ -1,0 +1,160 @@
+//! One round: every stream is scanned to its present end, or as far as is useful.
+
+use std::time::Duration;
+
+use etg_core::{Block, Cursor, Front, Frontier, Garbled, Position, StreamId};
+use futures::future::try_join_all;
+use tokio::time::Instant;
+use tracing::{info, warn};
+
+use super::{Halt, Planner};
+use crate::collectors::ScanOrder;
+use crate::plausible;
+use crate::protocol::{CallError, decode_cursor, wire};
+
+/// A collector whose copy of a stream has stopped growing takes the stream for silent. So after this
+/// many rounds without news, one of the next few collectors is asked instead.
+const SECOND_OPINION_ROUNDS: usize = 4;
+const SECOND_OPINIONS: usize = 3;
+/// A scan that takes this many times our patience was held up by its stream, not by a collector.
+const OUTAGE_FACTOR: u32 = 5;
+
+/// What a round found, besides new lines. Each is true if it is of any stream.
+#[derive(Clone, Copy, Default)]
+pub struct Findings {
+    /// A collector is short of memory.
+    pub is_crowded: bool,
+    /// The scan stopped at its limit, before the stream's present end.
+    pub has_more: bool,
+    /// The stream could not be read for a time, so neither could producers write it.
+    pub had_outage: bool,
+}
+
+pub struct Rounds<'a> {
+    planner: &'a Planner,
+    /// For each stream, how many rounds in a row have found nothing new.
+    silent_rounds: Vec<usize>,
+}
+
+impl<'a> Rounds<'a> {
+    pub fn new(planner: &'a Planner) -> Self {
+        Self { planner, silent_rounds: Vec::new() }
+    }
+
+    /// Scans each stream, up to the position that `limit` makes of how far it was scanned.
+    pub async fn run(
+        &mut self,
+        frontier: &mut Frontier,
+        limit: impl Fn(Position) -> Position,
+        needed_from: &Front,
+    ) -> Result<Findings, Halt> {
+        let (started, patience) =
+            (Instant::now(), self.planner.assembler.collectors.peers.patience());
+        self.take_in_new_streams(frontier).await?;
+        let listing_had_outage = started.elapsed() > patience * OUTAGE_FACTOR;
+        let before: Vec<Cursor> = frontier.scanned().copied().collect();
+        self.silent_rounds.resize(before.len(), 0);
+        let streams = (0..).map(StreamId).zip(frontier.blocks_mut()).zip(&before);
+        let scans = streams.map(|((id, blocks), before)| {
+            self.scan_stream(id, blocks, limit(before.position), needed_from, patience)
+        });
+        let found = try_join_all(scans).await?;
+        for (index, now) in frontier.scanned().enumerate() {
+            let is_silent = *now == before[index] && !found[index].has_more;
+            self.silent_rounds[index] = if is_silent { self.silent_rounds[index] + 1 } else { 0 };
+        }
+        Ok(Findings {
+            is_crowded: found.iter().any(|found| found.is_crowded),
+            has_more: found.iter().any(|found| found.has_more),
+            had_outage: listing_had_outage || found.iter().any(|found| found.had_outage),
+        })
+    }
+
+    /// Asked in every round: a cut that missed a new stream would prove nothing.
+    async fn take_in_new_streams(&self, frontier: &mut Frontier) -> Result<(), Halt> {
+        let assembler = &self.planner.assembler;
+        if assembler.manifest.topic.is_none() {
+            return Ok(());
+        }
+        let count = self.planner.persist(|| assembler.collectors.count_streams());
+        let (count, known) = (assembler.pulse.during(count).await?, frontier.scanned().len());
+        if count > known {
+            info!("there are {count} streams now, {} of them new", count - known);
+            frontier.grow_to(count);
+        }
+        Ok(())
+    }
+
+    /// How many of a stream's collectors to pass over in this round, for a second opinion.
+    fn passed_over(&self, stream: StreamId) -> usize {
+        let rounds = self.silent_rounds[stream.index()];
+        match (rounds / SECOND_OPINION_ROUNDS, rounds % SECOND_OPINION_ROUNDS) {
+            (opinion @ 1.., 0) => 1 + (opinion - 1) % SECOND_OPINIONS,
+            _ => 0,
+        }
+    }
+
+    async fn scan_stream(
+        &self,
+        stream: StreamId,
+        blocks: &mut Vec<Block>,
+        limit: Position,
+        needed_from: &Front,
+        patience: Duration,
+    ) -> Result<Findings, Halt> {
+        let Planner { pace, assembler, .. } = self.planner;
+        let mut found = Findings::default();
+        loop {
+            let block = blocks.last_mut().expect("a stream has a block");
+            if block.end.has_ended() || block.end.position >= limit {
+                return Ok(Findings { has_more: !block.end.has_ended(), ..found });
+            }
+            let (bytes_max, passed_over) =
+                (pace.block_bytes_at(block.start.offset), self.passed_over(stream));
+            let order = ScanOrder { stream, block: *block, bytes_max, needed_from, passed_over };
+            let started = Instant::now();
+            let scan = self.planner.persist(|| self.scan(&order));
+            let (end, scanned) = assembler.pulse.during(scan).await?;
+            self.report(stream, &scanned, &end);
+            found.is_crowded |= scanned.is_crowded;
+            found.had_outage |=
+                scanned.is_held_back || started.elapsed() > patience * OUTAGE_FACTOR;
+            block.end = end;
+            // Closed at half its size, or nearly every round would need two scans.
+            if !end.has_ended() && (!scanned.caught_up || block.bytes() >= bytes_max as u64 / 2) {
+                let next = pace.block_after(block);
+                blocks.push(next);
+            }
+            if scanned.caught_up {
+                return Ok(found);
+            }
+        }
+    }
+
+    async fn scan(&self, order: &ScanOrder<'_>) -> Result<(Cursor, wire::Scanned), CallError> {
+        let scanned = self.planner.assembler.collectors.scan(order).await?;
+        let (block, end) = (order.block, decode_cursor(scanned.end)?);
+        let growth = Block { start: block.end, end, ..block };
+        if !plausible::block(&growth) || !plausible::block(&Block { end, ..block }) {
+            return Err(Garbled("scan").into());
+        }
+        Ok((end, scanned))
+    }
+
+    fn report(&self, stream: StreamId, scanned: &wire::Scanned, end: &Cursor) {
+        let Planner { assembler, malformed_reports, reminders, .. } = self.planner;
+        let name = || assembler.manifest.stream_name(stream);
+        for line in scanned.malformed.iter().take_while(|_| malformed_reports.allows()) {
+            warn!(
+                "malformed line in stream {} at position {}: {} ({} in this stream so far)",
+                name(),
+                line.position,
+                line.defect,
+                end.malformed
+            );
+        }
+        if scanned.is_held_back && reminders.allows() {
+            warn!("traces are waiting: a producer's open transaction holds back stream {}", name());
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The flags for the reach and the horizon.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use etg_core::{Bounds, Spread};
+
+const REACH_LINES: u64 = 20_000;
+/// The export interval of the OpenTelemetry SDKs. It leaves half of the promised 10 s for faults.
+const REACH_MILLIS: u64 = 5_000;
+const HORIZON_MILLIS: u64 = 60_000;
+const HORIZON_LINES: u64 = 1_000_000;
+
+#[derive(clap::Args)]
+pub struct BoundsFlags {
+    /// The most that the positions of one trace's spans differ, over all streams [default for files: 20000]
+    #[arg(long, value_name = "LINES")]
+    reach: Option<u64>,
+    /// The most time between one trace's spans entering the streams. With --reach too, both must hold [default
+    /// for Kafka: 5s]
+    #[arg(long, value_name = "TIME", value_parser = millis)]
+    reach_time: Option<u64>,
+    /// If the reach is broken, earlier spans this close to the error are still gathered, and later
+    /// ones become late records. 0 turns it off [default with a reach in time: 1m]
+    #[arg(long, value_name = "TIME", value_parser = millis)]
+    horizon: Option<u64>,
+    /// The same as a distance in positions, which suits --reach
+    #[arg(long, value_name = "LINES")]
+    horizon_lines: Option<u64>,
+}
+
+fn millis(text: &str) -> Result<u64, String> {
+    let time =
+        humantime::parse_duration(text).map_err(|_| "write a time such as 500ms, 5s or 5m")?;
+    time.as_nanos().div_ceil(1_000_000).try_into().map_err(|_| "give a shorter time".into())
+}
+
+impl BoundsFlags {
+    /// With the defaults for files, or for Kafka if `is_topic`.
+    pub fn resolve(&self, is_topic: bool) -> Result<Bounds> {
+        let reach = match (self.reach, self.reach_time) {
+            (None, None) if is_topic => Spread::millis(REACH_MILLIS),
+            (None, None) => Spread::lines(REACH_LINES),
+            (lines, millis) => Spread { lines, millis },
+        };
+        let horizon = match (self.horizon_lines, self.horizon) {
+            (Some(0), _) | (_, Some(0)) => None,
+            // A backlog has no times, so a reach in lines is what keeps its look back short.
+            (None, None) => reach.millis.map(|millis| Spread {
+                lines: reach.lines.map(|lines| lines.saturating_mul(10).max(HORIZON_LINES)),
+                millis: Some(millis.max(HORIZON_MILLIS)),
+            }),
+            (lines, millis) => Some(Spread { lines, millis }),
+        };
+        let Spread { lines, millis } = horizon.unwrap_or_default();
+        ensure!(
+            lines.is_none_or(|lines| reach.lines <= Some(lines))
+                && millis.is_none_or(|millis| reach.millis <= Some(millis)),
+            "the horizon is shorter than the reach; give a longer one, or 0 for none"
+        );
+        Ok(Bounds { reach, horizon })
+    }
+}
+
+/// The flags that give `bounds`.
+pub fn flags(bounds: &Bounds) -> String {
+    let time = |millis| humantime::format_duration(Duration::from_millis(millis)).to_string();
+    let time = |millis| time(millis).replace(' ', "");
+    let horizon =
+        bounds.horizon.unwrap_or(Spread { lines: None, millis: bounds.reach.millis.and(Some(0)) });
+    let flags = [
+        bounds.reach.lines.map(|lines| format!("--reach {lines}")),
+        bounds.reach.millis.map(|millis| format!("--reach-time {}", time(millis))),
+        horizon.millis.map(|millis| format!("--horizon {}", time(millis))),
+        horizon.lines.map(|lines| format!("--horizon-lines {lines}")),
+    ];
+    flags.into_iter().flatten().collect::<Vec<_>>().join(" ")
+}
