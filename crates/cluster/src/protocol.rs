@@ -1,7 +1,7 @@
 //! The messages of `proto/etg.proto`, and the one trait through which nodes exchange them.
 
 use async_trait::async_trait;
-use etg_core::{Block, Cursor, Framing, Garbled, Position, Shard, Slice, StreamId};
+use etg_core::{Block, Cursor, Framing, Garbled, Position, Shard, Slice, Spread, Strays, StreamId};
 pub use wire::reply::Answer;
 pub use wire::request::Call;
 
@@ -74,6 +74,21 @@ impl From<&Slice> for wire::Slice {
 impl From<Shard> for wire::Shard {
     fn from(shard: Shard) -> Self {
         Self { index: shard.index(), count: shard.count() }
+    }
+}
+
+impl From<Strays> for wire::Strays {
+    fn from(Strays { early_traces, late_traces, late_spans, covering }: Strays) -> Self {
+        let (covering_lines, covering_millis) = (covering.lines, covering.millis);
+        Self { early_traces, late_traces, late_spans, covering_lines, covering_millis }
+    }
+}
+
+impl From<wire::Strays> for Strays {
+    fn from(strays: wire::Strays) -> Self {
+        let wire::Strays { early_traces, late_traces, late_spans, .. } = strays;
+        let covering = Spread { lines: strays.covering_lines, millis: strays.covering_millis };
+        Self { early_traces, late_traces, late_spans, covering }
     }
 }
 

@@ -1,5 +1,7 @@
 //! Traces whose producers broke the reach, and the reach that would have covered them.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Moment, Position, Spread, StreamId, Timeline};
@@ -7,7 +9,7 @@ use crate::{Moment, Position, Spread, StreamId, Timeline};
 /// A count of broken promises.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Strays {
-    /// Traces with spans from before the reach, which were output whole all the same.
+    /// Traces that stretched beyond the reach when they were output.
     pub early_traces: u64,
     /// Late records: traces that got more spans after they were output.
     pub late_traces: u64,
@@ -29,6 +31,18 @@ impl Strays {
         self.late_traces = self.late_traces.saturating_add(other.late_traces);
         self.late_spans = self.late_spans.saturating_add(other.late_spans);
         self.covering = self.covering.max(other.covering);
+    }
+}
+
+impl fmt::Display for Strays {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { early_traces, late_traces, late_spans, covering } = self;
+        write!(
+            f,
+            "{late_traces} late records with {late_spans} spans (`etg cat --late`), and \
+             {early_traces} traces that were whole only by luck or the horizon; a reach of \
+             {covering} would have covered them"
+        )
     }
 }
 

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use etg_reference::{Expected, Flaw, Report, Rules};
-use etg_store::Store;
+use etg_store::{Output, Store};
 
 use crate::cat;
 use crate::flags::StoreFlag;
@@ -33,8 +33,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     // A running cluster may output spans that come after the streams are read here. So how much
     // of the output to check is settled first.
     let mut so_far = ByteCount(0);
-    let is_finished =
-        store.has_ended().await? || cat::copy(store.clone(), false, &mut so_far).await?;
+    let is_finished = store.has_ended().await?
+        || cat::copy(&mut Output::new(store.clone()), false, &mut so_far).await?;
     let output_bytes = if is_finished { u64::MAX } else { so_far.0 };
     let expected = Expected::from_streams(&args.streams, &Rules::parse(&rules)?)?;
     let (spans, malformed) = (expected.spans(), expected.malformed());
@@ -68,7 +68,7 @@ async fn check(store: Store, output_bytes: u64, expected: Expected) -> Result<Re
         io::copy(&mut reader, &mut io::sink())?;
         Ok(report)
     });
-    cat::copy(store, false, &mut writer).await?;
+    cat::copy(&mut Output::new(store), false, &mut writer).await?;
     drop(writer);
     checker.await?
 }

@@ -21,7 +21,7 @@ mod traces;
 
 pub use manifest::Manifest;
 pub use output::{Next, Output};
-pub use part::{Page, PartWriter};
+pub use part::{Page, PartWriter, Records};
 pub use store::{Store, StoredPlan};
 pub use traces::{Bookmark, NextTrace, Trace, Traces};
 

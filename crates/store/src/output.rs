@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use etg_core::{Shard, WindowId};
+use etg_core::{Shard, Strays, WindowId};
 
 use crate::part::PartReader;
 use crate::store::{part_name, plan_name};
-use crate::{Page, Store, StoreError, StoredPlan};
+use crate::{Page, Records, Store, StoreError, StoredPlan};
 
 /// A reader of a store's output. What it returns is a prefix of what any later reader will.
 #[derive(Debug)]
@@ -18,6 +18,8 @@ pub struct Output {
     part: Option<PartReader>,
     /// The shard after which to stop, in the first window.
     last_shard: Option<u32>,
+    records: Records,
+    strays: Strays,
 }
 
 /// What comes next in the output.
@@ -39,12 +41,34 @@ impl Output {
 
     /// Reads `store` from the first trace of a part.
     pub fn from_part(store: Store, window: WindowId, shard: u32) -> Self {
-        Self { store, window, plan: None, shard, part: None, last_shard: None }
+        let (records, strays) = Default::default();
+        Self { store, window, plan: None, shard, part: None, last_shard: None, records, strays }
     }
 
     /// Reads one part, and then ends.
     pub fn of_part(store: Store, window: WindowId, shard: u32) -> Self {
         Self { last_shard: Some(shard), ..Self::from_part(store, window, shard) }
+    }
+
+    /// Reads these records, rather than the traces.
+    pub fn with_records(self, records: Records) -> Self {
+        Self { records, ..self }
+    }
+
+    /// The traces that broke the reach, in all parts that were read to their end.
+    pub fn strays(&self) -> &Strays {
+        &self.strays
+    }
+
+    /// After [`Next::Page`]: whether it holds late records.
+    pub fn is_late(&self) -> bool {
+        self.part.as_ref().is_some_and(PartReader::is_late)
+    }
+
+    /// After [`Next::Page`]: how many spans at the start of its part this reader passes over.
+    pub(crate) fn spans_passed_over(&self) -> u64 {
+        let part = self.part.as_ref().filter(|_| self.records == Records::Traces);
+        part.map_or(0, |part| part.strays.late_spans)
     }
 
     /// After [`Next::Page`]: the plan and the shard that the page belongs to.
@@ -56,10 +80,11 @@ impl Output {
     pub async fn next(&mut self) -> Result<Next, StoreError> {
         loop {
             if let Some(part) = &mut self.part {
-                match part.next_page(&self.store).await? {
+                match part.next_page(&self.store, self.records).await? {
                     Some(page) => return Ok(Next::Page(page)),
-                    None => (self.part, self.shard) = (None, self.shard + 1),
+                    None => self.strays.add(&part.strays),
                 }
+                (self.part, self.shard) = (None, self.shard + 1);
             }
             if self.last_shard.is_some_and(|last| self.shard > last) {
                 return Ok(Next::End);

@@ -1,11 +1,11 @@
-//! A part: the traces of one shard of one window.
+//! A part: the late records, if any, and then the traces of one shard of one window.
 //!
 //! Its content is framed items, with an empty one after each trace: for lines, just what
 //! `etg cat --format lines` prints. That is cut into pages between items. The last page is in
 //! the part's own object, which lists the others and is written after them. So a part of any size
 //! appears all at once, and neither its writer nor its reader holds more than a page.
 
-use etg_core::{Format, Shard, WindowId};
+use etg_core::{Format, Shard, Strays, WindowId};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
@@ -13,13 +13,16 @@ use crate::envelope::{CONTENT_BYTES_MAX, Content, Envelope};
 use crate::store::{part_name, window_object};
 use crate::{Store, StoreError, StoredPlan};
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Header {
     /// The checksum of the plan that the part was made from.
     plan: u64,
     shard: u32,
     /// The checksums of the pages before the last.
     pages: Vec<u64>,
+    /// So many of them hold late records. They come first.
+    late_pages: usize,
+    strays: Strays,
 }
 
 /// Pages are named by their content, so that two writers of one part cannot mix theirs.
@@ -52,7 +55,7 @@ impl<'a> PartWriter<'a> {
         format: Format,
         page_bytes: usize,
     ) -> Self {
-        let header = Header { plan: plan.checksum, shard: shard.index(), pages: Vec::new() };
+        let header = Header { plan: plan.checksum, shard: shard.index(), ..Header::default() };
         let page_bytes = page_bytes.min(CONTENT_BYTES_MAX / 2);
         Self {
             store,
@@ -85,11 +88,32 @@ impl<'a> PartWriter<'a> {
         Ok(())
     }
 
+    /// Makes all that was added so far the part's late records. What follows is its traces.
+    pub async fn end_late_records(&mut self) -> Result<(), StoreError> {
+        if self.text.bytes() > 0 {
+            self.flush_page().await?;
+        }
+        self.header.late_pages = self.header.pages.len();
+        Ok(())
+    }
+
     /// Publishes the part. If another writer was first, it wrote the same traces.
-    pub async fn finish(self) -> Result<(), StoreError> {
-        let part = Envelope::new(&self.header, self.text);
+    pub async fn finish(self, strays: Strays) -> Result<(), StoreError> {
+        let part = Envelope::new(&Header { strays, ..self.header }, self.text);
         self.store.create(&part_name(self.window, self.shard), &part).await.map(drop)
     }
+}
+
+/// Which records a reader wants.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Records {
+    /// The traces.
+    #[default]
+    Traces,
+    /// Spans that came after their trace was output, grouped by trace as traces are.
+    Late,
+    /// Both, in an order in which a trace comes before its late records.
+    All,
 }
 
 /// A part whose pages were all found intact.
@@ -99,6 +123,8 @@ pub(crate) struct PartReader {
     earlier_pages: Vec<(Path, u64)>,
     last_page: Envelope,
     pages_read: usize,
+    late_pages: usize,
+    pub strays: Strays,
 }
 
 impl PartReader {
@@ -118,6 +144,8 @@ impl PartReader {
                 earlier_pages,
                 last_page,
                 pages_read: 0,
+                late_pages: header.late_pages.min(header.pages.len()),
+                strays: header.strays,
             })
         };
         let Some(part) = store.get_as(&name, decode).await? else { return Ok(None) };
@@ -128,7 +156,16 @@ impl PartReader {
     }
 
     /// The next page. After an error, another call tries the same page again.
-    pub async fn next_page(&mut self, store: &Store) -> Result<Option<Page>, StoreError> {
+    pub async fn next_page(
+        &mut self,
+        store: &Store,
+        records: Records,
+    ) -> Result<Option<Page>, StoreError> {
+        match records {
+            Records::Traces => self.pages_read = self.pages_read.max(self.late_pages),
+            Records::Late if self.pages_read >= self.late_pages => return Ok(None),
+            Records::Late | Records::All => {}
+        }
         let text = match self.earlier_pages.get(self.pages_read) {
             Some((name, checksum)) => get_page(store, name, *checksum).await?.content(),
             None if self.pages_read == self.earlier_pages.len() => self.last_page.content(),
@@ -137,6 +174,11 @@ impl PartReader {
         let text = text.ok_or_else(|| StoreError::damaged(&self.name, "damaged"))?;
         self.pages_read += 1;
         Ok(Some(Page(text)))
+    }
+
+    /// Whether the page just read holds late records.
+    pub fn is_late(&self) -> bool {
+        self.pages_read <= self.late_pages
     }
 }
 

@@ -8,7 +8,7 @@ use etg_core::{Format, Shard, TraceId, WindowId};
 use serde::{Deserialize, Serialize};
 
 use crate::store::part_name;
-use crate::{Next, Output, Page, Store, StoreError, StoredPlan};
+use crate::{Next, Output, Page, Records, Store, StoreError, StoredPlan};
 
 const PIECE_BYTES_DEFAULT: usize = 4 << 20;
 
@@ -65,6 +65,8 @@ impl From<Bookmark> for String {
 pub struct Trace {
     /// Its ID.
     pub id: TraceId,
+    /// Whether this is a late record: spans that came after the trace with this ID was output.
+    pub is_late: bool,
     /// How its spans are encoded.
     pub format: Format,
     /// The plan of its window: the evidence that it is whole.
@@ -138,6 +140,11 @@ impl Traces {
         Self { output, format, piece_bytes, from, at, page, page_offset, trace_spans, piece }
     }
 
+    /// Reads these records, rather than the traces. Bookmarks mean the same whichever are read.
+    pub fn with_records(self, records: Records) -> Self {
+        Self { output: self.output.with_records(records), ..self }
+    }
+
     /// Cuts traces into pieces whose items have at most this many bytes, rather than 4 MiB. A larger
     /// span is a piece of its own. The cuts depend on nothing else, so every reader makes the same.
     pub fn with_piece_bytes(self, piece_bytes: usize) -> Self {
@@ -160,6 +167,7 @@ impl Traces {
             if (plan.window, shard) != (self.at.window, self.at.shard) {
                 self.at = Bookmark { window: plan.window, shard, spans: 0 };
             }
+            self.at.spans = self.at.spans.max(self.output.spans_passed_over());
         }
     }
 
@@ -201,6 +209,7 @@ impl Traces {
     fn start_piece(&self, item: &[u8]) -> Result<Trace, StoreError> {
         Ok(Trace {
             id: self.format.sort_key(item).ok_or_else(|| self.damaged())?.0,
+            is_late: self.output.is_late(),
             format: self.format,
             plan: self.output.current_part().0.clone(),
             start: self.at,

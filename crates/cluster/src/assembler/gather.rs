@@ -3,12 +3,17 @@
 use std::sync::Mutex;
 
 use bytes::Bytes;
-use etg_core::{Filter, Garbled, Plan, Position, Shard, Slice, StreamPlan, TraceId, Wanted, line};
+use etg_core::{
+    Filter, Garbled, Plan, Position, Positions, Shard, Slice, StreamPlan, TraceId, Wanted, line,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::sorter::{SortKey, Sorter};
+use super::sorter::SortKey;
 use crate::collectors::Collectors;
 use crate::protocol::CallError;
+
+/// A collector refuses a much larger request.
+const FILTER_BYTES_MAX: usize = 512 << 10;
 
 /// The work on one shard of one window.
 pub struct Gathering<'a> {
@@ -19,28 +24,30 @@ pub struct Gathering<'a> {
     pub calls: usize,
 }
 
+/// Takes the spans that were pulled, in no particular order.
+pub type Sink<'a> = dyn FnMut(SortKey, &[u8]) -> Result<(), CallError> + Send + 'a;
+
 /// What all the pulls of a shard share.
 struct Pulling<'a> {
     wanted: &'a Wanted,
     filter: Filter,
     message: Bytes,
-    sorter: Mutex<&'a mut Sorter>,
+    sink: Mutex<&'a mut Sink<'a>>,
 }
 
 impl Gathering<'_> {
-    /// Applies the window rule.
-    pub async fn find_wanted(&self) -> Result<Wanted, CallError> {
+    /// The IDs of the error spans that the window owns, and of those behind it.
+    pub async fn list_errors(&self) -> Result<(Vec<TraceId>, Vec<TraceId>), CallError> {
         let slices = self.plan.slices(StreamPlan::deciding).flat_map(|mut slice| {
             slice.blocks.retain(|block| block.errors() > 0);
             self.collectors.split(slice)
         });
         let lists = Mutex::default();
-        self.run(slices.map(|slice| self.list_errors(slice, &lists))).await?;
-        let (owned, earlier) = lists.into_inner().unwrap();
-        Ok(Wanted::new(owned, &earlier))
+        self.run(slices.map(|slice| self.list_errors_of(slice, &lists))).await?;
+        Ok(lists.into_inner().unwrap())
     }
 
-    async fn list_errors(
+    async fn list_errors_of(
         &self,
         mut slice: Slice,
         lists: &Mutex<(Vec<TraceId>, Vec<TraceId>)>,
@@ -56,9 +63,14 @@ impl Gathering<'_> {
         Ok(())
     }
 
-    /// Puts every span of the wanted traces into `sorter`.
-    pub async fn pull_spans(&self, wanted: &Wanted, sorter: &mut Sorter) -> Result<(), CallError> {
-        let slices = self.plan.slices(|stream| stream.gather.clone());
+    /// Gives `sink` every span of the wanted traces at the `chosen` positions.
+    pub async fn pull_spans<'a>(
+        &self,
+        wanted: &'a Wanted,
+        chosen: fn(&StreamPlan) -> Positions,
+        sink: &'a mut Sink<'a>,
+    ) -> Result<(), CallError> {
+        let slices = self.plan.slices(chosen);
         let slices: Vec<_> = slices.flat_map(|slice| self.collectors.split(slice)).collect();
         if wanted.fingerprints().is_empty() || slices.is_empty() {
             return Ok(());
@@ -67,7 +79,7 @@ impl Gathering<'_> {
             Filter::bits_for(slices.iter().map(Slice::bytes).sum::<u64>() / slices.len() as u64);
         let message = Bytes::from(Filter::encode(bits, wanted.fingerprints().iter().copied()));
         let filter = Filter::decode(&message)?;
-        let pulling = Pulling { wanted, filter, message, sorter: Mutex::new(sorter) };
+        let pulling = Pulling { wanted, filter, message, sink: Mutex::new(sink) };
         self.run(slices.into_iter().map(|slice| self.pull_slice(slice, &pulling))).await
     }
 
@@ -80,7 +92,7 @@ impl Gathering<'_> {
             1 => false,
             _ => pulling.wanted.fingerprints().len() as u64 <= held + held / 2,
         };
-        if forward {
+        if forward && pulling.message.len() <= FILTER_BYTES_MAX {
             return self.pull(slice, &pulling.message, pulling).await;
         }
         while !slice.positions.is_empty() {
@@ -105,7 +117,7 @@ impl Gathering<'_> {
         while slice.pieces().next().is_some() {
             let spans = self.collectors.pull(&slice, filter.clone()).await?;
             slice.positions.start = answered_up_to(&slice, spans.resume_at)?;
-            let mut sorter = pulling.sorter.lock().unwrap();
+            let mut sink = pulling.sink.lock().unwrap();
             let mut position = Position(0);
             for (line, &step) in line::lines(&spans.lines).zip(&spans.steps) {
                 position = position + step;
@@ -113,7 +125,7 @@ impl Gathering<'_> {
                 let (id, start_micros) = line::sort_key(line).ok_or(Garbled("span"))?;
                 if let Some(trace) = pulling.wanted.rank(id) {
                     let (stream, sequence) = (slice.stream.0, position.0);
-                    sorter.push(SortKey { trace, start_micros, stream, sequence }, line)?;
+                    sink(SortKey { trace, start_micros, stream, sequence }, line)?;
                 }
             }
         }

@@ -1,25 +1,24 @@
 //! The assembler: from a plan to one of its parts.
 
 mod gather;
+mod part;
 mod plans;
 mod sorter;
 
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
-use etg_core::{Garbled, Plan, Shard, WindowId};
-use etg_store::{Manifest, PartWriter, Store, StoreError, StoredPlan};
+use etg_core::{Garbled, Plan, Shard, Strays, WindowId};
+use etg_store::{Manifest, PartWriter, Store, StoreError};
 use tokio::sync::Semaphore;
 
 use self::gather::Gathering;
+use self::part::PartMaker;
 use self::plans::Inheritance;
-use self::sorter::{Sorted, Sorter};
+use self::sorter::Sorter;
 use crate::collectors::Collectors;
 use crate::planner::Pulse;
 use crate::protocol::{Answer, Call, CallError, Node, REPLY_BYTES_MAX, wire};
-
-/// The planner and the probes share the thread, so writing lets them in every few milliseconds.
-const SPANS_BETWEEN_YIELDS: u64 = 4096;
 
 /// How an assembler spends its memory.
 #[derive(Clone, Copy, Debug)]
@@ -81,53 +80,27 @@ impl Assembler {
     }
 
     /// Writes one part, but only with an answer for every block that the window gathers.
-    pub async fn assemble(&self, window: WindowId, shard: u32) -> Result<(), CallError> {
+    pub async fn assemble(&self, window: WindowId, shard: u32) -> Result<Strays, CallError> {
         let _permit = self.parts.acquire().await.expect("the semaphore is never closed");
         let plan = self.store.existing_plan(window).await?;
         let (whole, _) = self.complete(&plan).await?;
         let shard = Shard::new(shard, plan.shards).ok_or(Garbled("shard"))?;
         let (collectors, calls) = (&self.collectors, self.limits.calls);
         let gathering = Gathering { collectors, plan: &whole, shard, calls };
-        let wanted = gathering.find_wanted().await?;
+        let Manifest { input, bounds, .. } = self.manifest;
+        let part = PartWriter::new(&self.store, &plan, shard, input, self.limits.page_bytes);
         let spare = self.spare_sorters.lock().unwrap().pop();
         let mut sorter = spare.unwrap_or_else(|| Sorter::new(self.limits.sort_bytes));
-        gathering.pull_spans(&wanted, &mut sorter).await?;
-        self.write(&plan, shard, sorter.sorted()?).await?;
-        sorter.clear();
+        let maker =
+            PartMaker { gathering, bounds, sorter: &mut sorter, part, strays: Strays::default() };
+        let strays = maker.run().await?;
         self.spare_sorters.lock().unwrap().push(sorter);
-        Ok(())
+        Ok(strays)
     }
 
     /// `plan` with all its blocks listed and checked, and the plans that it inherits.
     pub(crate) async fn complete(&self, plan: &Plan) -> Result<(Plan, Vec<Arc<Plan>>), StoreError> {
         self.inheritance.complete(plan, &self.store, &self.manifest).await
-    }
-
-    async fn write(
-        &self,
-        plan: &StoredPlan,
-        shard: Shard,
-        mut spans: Sorted<'_>,
-    ) -> Result<(), CallError> {
-        let mut part =
-            PartWriter::new(&self.store, plan, shard, self.manifest.input, self.limits.page_bytes);
-        let (mut current, mut count) = (None, 0u64);
-        while let Some((key, line)) = spans.next()? {
-            if current.replace(key.trace).is_some_and(|previous| previous != key.trace) {
-                part.end_trace();
-            }
-            if part.push_span(line) {
-                part.flush_page().await?;
-            }
-            count += 1;
-            if count % SPANS_BETWEEN_YIELDS == 0 {
-                tokio::task::yield_now().await;
-            }
-        }
-        if current.is_some() {
-            part.end_trace();
-        }
-        Ok(part.finish().await?)
     }
 }
 
@@ -140,8 +113,8 @@ impl Node for Assembler {
                 Ok(Answer::Health(wire::Health { is_stuck }))
             }
             Call::Assemble(part) => {
-                self.assemble(WindowId(part.window), part.shard).await?;
-                Ok(Answer::Assembled(wire::Assembled {}))
+                let strays = self.assemble(WindowId(part.window), part.shard).await?;
+                Ok(Answer::Assembled(wire::Assembled { strays: Some(strays.into()) }))
             }
             _ => Err(CallError::Unable("this node is an assembler".into())),
         }

@@ -9,6 +9,7 @@ mod duty;
 mod pace;
 mod round;
 mod scan;
+mod strays;
 mod unfinished;
 
 use std::sync::Arc;
@@ -23,10 +24,11 @@ use tracing::warn;
 pub(crate) use self::duty::Pulse;
 pub use self::pace::Pace;
 use self::scan::Scanner;
+use self::strays::StrayTally;
 use self::unfinished::Unfinished;
 use crate::Assembler;
 use crate::peers::Peers;
-use crate::protocol::{Call, CallError, Node, wire};
+use crate::protocol::{Answer, Call, CallError, Node, wire};
 use crate::throttle::Throttle;
 
 /// Long enough for an assembler to get past a silent collector by itself.
@@ -54,6 +56,7 @@ pub struct Planner {
     complaints: Throttle,
     reminders: Throttle,
     malformed_reports: Throttle,
+    strays: StrayTally,
 }
 
 /// Why a planner stopped planning.
@@ -93,6 +96,7 @@ impl Planner {
             complaints: Throttle::new(16, Duration::from_secs(1)),
             reminders: Throttle::new(1, Duration::from_secs(10)),
             malformed_reports: Throttle::new(100, Duration::from_secs(1)),
+            strays: StrayTally::default(),
         }
     }
 
@@ -176,7 +180,12 @@ impl Planner {
         let first = (window.0 + u64::from(shard.index())) as usize % count;
         let call = Call::Assemble(wire::Assemble { window: window.0, shard: shard.index() });
         let ask = || self.assemblers.ask((first..count).chain(0..first), call.clone());
-        self.persist(ask).await.map(drop)
+        if let Answer::Assembled(wire::Assembled { strays: Some(strays) }) =
+            self.persist(ask).await?
+        {
+            self.strays.add(&strays.into(), self.assembler.manifest.bounds.reach);
+        }
+        Ok(())
     }
 
     /// Tries `step` until it works or never can, and says meanwhile what traces are waiting for.

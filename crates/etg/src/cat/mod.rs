@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use etg_core::Rules;
-use etg_store::{Next, Output, Page, Store, StoreError};
+use etg_store::{Next, Output, Page, Records, StoreError};
 use tracing::warn;
 
 use self::tree::TreePrinter;
@@ -28,6 +28,9 @@ pub struct Args {
     /// Wait for the store and for new traces, until the streams have ended
     #[arg(long, short)]
     follow: bool,
+    /// Print the late records instead: spans that came after their trace was output
+    #[arg(long)]
+    late: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -42,14 +45,19 @@ pub async fn run(args: Args) -> Result<()> {
     log::start("cat".into());
     let (store, manifest) =
         if args.follow { args.store.wait().await? } else { args.store.open().await? };
+    let records = if args.late { Records::Late } else { Records::Traces };
+    let mut output = Output::new(store).with_records(records);
     let printed = match args.format {
-        Format::Lines => copy(store, args.follow, &mut io::stdout().lock()).await,
+        Format::Lines => copy(&mut output, args.follow, &mut io::stdout().lock()).await,
         Format::Tree => {
             let out = anstream::AutoStream::auto(io::stdout().lock());
             let mut trees = TreePrinter::new(Rules::new(&manifest.error_rules), out);
-            copy(store, args.follow, &mut trees).await
+            copy(&mut output, args.follow, &mut trees).await
         }
     };
+    if !output.strays().is_empty() {
+        warn!("producers broke the reach of {}: {}", manifest.bounds.reach, output.strays());
+    }
     // As with `etg cat | head`: the reader has all that it wants.
     let is_closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     match printed {
@@ -60,8 +68,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Writes the output to `out` as lines, a page at a time. Returns whether that was all there will
 /// ever be.
-pub async fn copy(store: Store, follow: bool, out: &mut impl Write) -> Result<bool> {
-    let mut output = Output::new(store);
+pub async fn copy(output: &mut Output, follow: bool, out: &mut impl Write) -> Result<bool> {
     let mut last_news = Instant::now();
     let mut has_warned = false;
     loop {

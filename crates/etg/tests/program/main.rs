@@ -16,5 +16,6 @@ mod nodes;
 mod refusals;
 mod resume;
 mod storage;
+mod time;
 mod verify;
 mod windows;
