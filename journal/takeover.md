@@ -28,40 +28,40 @@ overloaded must not set off a storm of takeovers.
 
 `etg bench faults --seed 1`: 2M spans/s, 16 streams, 64 collectors, 4 assemblers, a fault of 8 s in 15 s. One run each,
 three at a time on a busy 32-core machine, while the fixes below went in. Every answer was right and every node within
-its budget. A star marks a run whose feed fell over 0.5 s behind. The longest wait, in seconds (limit 3; 0.45 is usual):
+its budget. A star marks a run whose feed fell over 0.5 s behind. The longest wait, in seconds (limit 3):
 
 | Fault | Collector | Assembler | Planner |
 |---|---|---|---|
 | Killed for good | 0.6 | 0.5 | 0.7 |
 | Killed, then run by hand | 0.6 | 0.5 | 0.7 |
-| Paused | 1.0 | 1.0 | 1.2 |
-| Slowed to a tenth | 1.0 | 1.0 | 1.4 |
-| Cut both ways | 1.0 | 1.3* | 1.6 |
-| Receives nothing | 1.0 | 1.4* | 1.6 |
-| Sends into a void | 1.0 | 1.8* | 1.7 |
-| Cut from some assemblers | 0.8 | 1.0 | 1.0 |
-| Cut from all collectors |  | 1.1 | 1.8 |
-| Killed; paused, in a burst | 1.5; 1.2 | | |
+| Paused | 0.9 | 1.0 | 1.1 |
+| Slowed to a tenth | 1.1 | 1.0 | 1.7 |
+| Cut both ways | 1.0 | 1.0 | 1.6 |
+| Receives nothing | 1.0 | 1.0 | 1.6 |
+| Sends into a void | 1.0 | 1.0 | 1.7 |
+| Cut from some assemblers | 0.8 | 1.0 | 1.1* |
+| Cut from all collectors |  | 1.2* | 1.5 |
+| Killed; paused, in a burst | 1.3; 1.1 | | |
 | **Paused, without takeover** | 9.8* | 8.8* | 9.5* |
 
 The last row is a throw-away build that asks only the preferred node and has no standby: the wait is the fault's length.
-Every node that returned was reading its share again within 2.3 s. Larger faults have the limit of 10 s:
+Each single node that returned was reading its share again 2 to 5 s later. Larger faults have the limit of 10 s:
 
 | Scenario | Longest wait | Streams read, times |
 |---|---|---|
 | `stream-killed` | 0.5 | 1.00 |
-| `stream-paused` | 1.9 | 1.00 |
+| `stream-paused` | 1.8 | 1.01 |
 | `half-killed` | 0.7 | 1.02 |
-| `half-paused` | 2.6 | 1.04 |
-| `rolling-restart` | 0.7 | 1.05 |
+| `half-paused` | 3.9* | 1.16 |
+| `rolling-restart` | 0.8 | 1.06 |
 | `all-killed` | 0.6 after it ends | 1.01 |
-| `all-paused` | 5.2* after it ends | 1.35 |
-| `stream-stalled` | 0.6 after it ends | 1.00 |
-| `stream-away` | 1.1 after it ends | 1.45 |
-| `store-away` | 1.2* after it ends | 1.04 |
-| `store-full` | 1.4* after it ends | 1.39 |
-| `store-slow` | 1.3* after it ends | 1.08 |
-| `overload` | 0.5 after it ends | 1.08 |
+| `all-paused` | 1.2 after it ends | 1.67 |
+| `stream-stalled` | 0.7* after it ends | 1.01 |
+| `stream-away` | 0.8 after it ends | 1.38 |
+| `store-away` | 0.8 after it ends | 1.18 |
+| `store-full` | 0.8 after it ends | 1.37 |
+| `store-slow` | 0.7 after it ends | 1.01 |
+| `overload` | 0.4 after it ends | 1.01 |
 
 Where no output is possible the wait counts from the fault's end. That includes a stalled stream: a trace within the
 reach of the stall may have a span yet to come.
