@@ -115,8 +115,13 @@ impl Collectors {
         }
     }
 
-    pub async fn pull(&self, slice: &Slice, filter: Bytes) -> Result<wire::Spans, CallError> {
-        let call = Call::Pull(wire::Pull { slice: Some(slice.into()), filter });
+    pub async fn pull(
+        &self,
+        slice: &Slice,
+        filter: Bytes,
+        skip_bytes: u64,
+    ) -> Result<wire::Spans, CallError> {
+        let call = Call::Pull(wire::Pull { slice: Some(slice.into()), filter, skip_bytes });
         match self.ask(slice.stream, &slice.blocks[0], 0, call).await? {
             Answer::Spans(spans) => Ok(spans),
             _ => Err(WRONG_ANSWER.into()),

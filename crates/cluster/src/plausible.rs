@@ -3,16 +3,16 @@
 
 use etg_core::{Block, Cursor, Plan, StreamPlan};
 use etg_store::{Manifest, StoreError};
-use etg_streams::Buffer;
+use etg_streams::BLOCK_BYTES_POSSIBLE;
 
 /// Whether scans could have led from the block's start to its end.
 pub fn block(block: &Block) -> bool {
     let Block { start, end, .. } = block;
-    let counts = |cursor: &Cursor| [cursor.offset, cursor.position.0, cursor.errors];
+    let counts = |cursor: &Cursor| [cursor.offset, cursor.position.0, cursor.spans, cursor.errors];
     counts(start).into_iter().zip(counts(end)).all(|(start, end)| start <= end)
-        && end.position.0.max(end.errors) <= end.offset
+        && end.position.0.max(end.spans).max(end.errors) <= end.offset
         && end.offset.max(block.turn) <= i64::MAX as u64
-        && block.bytes() <= Buffer::BYTES as u64
+        && block.bytes() <= BLOCK_BYTES_POSSIBLE as u64
         // A long line's bytes may all lie in earlier blocks.
         && block.lines() <= block.bytes() + 1
 }

@@ -43,14 +43,17 @@ impl From<Garbled> for CallError {
 
 impl From<Cursor> for wire::Cursor {
     fn from(cursor: Cursor) -> Self {
-        let Cursor { position, offset, framing, errors, malformed, digest, seal } = cursor;
-        let framing = match framing {
-            Framing::LineStart => wire::Framing::LineStart,
-            Framing::InsideLongLine => wire::Framing::InsideLongLine,
-            Framing::Ended => wire::Framing::Ended,
+        let Cursor { position, offset, framing, spans, errors, malformed, digest, seal } = cursor;
+        let (framing, bytes_left) = match framing {
+            Framing::LineStart => (wire::Framing::LineStart, 0),
+            Framing::InsideLongLine => (wire::Framing::InsideLongLine, 0),
+            Framing::InsideLongRecord { bytes_left } => {
+                (wire::Framing::InsideLongRecord, bytes_left)
+            }
+            Framing::Ended => (wire::Framing::Ended, 0),
         };
         let (position, framing) = (position.0, framing.into());
-        Self { position, offset, framing, errors, malformed, digest, seal }
+        Self { position, offset, framing, bytes_left, spans, errors, malformed, digest, seal }
     }
 }
 
@@ -93,14 +96,33 @@ impl From<wire::Strays> for Strays {
 }
 
 pub(crate) fn decode_cursor(cursor: Option<wire::Cursor>) -> Result<Cursor, Garbled> {
-    let wire::Cursor { position, offset, framing, errors, malformed, digest, seal } =
-        cursor.ok_or(Garbled("cursor"))?;
+    let wire::Cursor {
+        position,
+        offset,
+        framing,
+        bytes_left,
+        spans,
+        errors,
+        malformed,
+        digest,
+        seal,
+    } = cursor.ok_or(Garbled("cursor"))?;
     let framing = match framing.try_into().map_err(|_| Garbled("cursor"))? {
         wire::Framing::LineStart => Framing::LineStart,
         wire::Framing::InsideLongLine => Framing::InsideLongLine,
+        wire::Framing::InsideLongRecord => Framing::InsideLongRecord { bytes_left },
         wire::Framing::Ended => Framing::Ended,
     };
-    Ok(Cursor { position: Position(position), offset, framing, errors, malformed, digest, seal })
+    Ok(Cursor {
+        position: Position(position),
+        offset,
+        framing,
+        spans,
+        errors,
+        malformed,
+        digest,
+        seal,
+    })
 }
 
 /// The block's turn is not sent, as it only serves to choose the collector.

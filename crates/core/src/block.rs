@@ -16,7 +16,7 @@ impl StreamId {
     }
 }
 
-/// A line's number in its stream, from 0. Not a byte offset.
+/// A line's or a record's number in its stream, from 0. Not a byte offset.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position(pub u64);
 
@@ -65,6 +65,9 @@ pub struct Cursor {
     pub offset: u64,
     /// What the next byte means.
     pub framing: Framing,
+    /// The spans before this point, if they come in records. Lines are not counted.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub spans: u64,
     /// The error spans before this point.
     pub errors: u64,
     /// The malformed lines before this point.
@@ -75,15 +78,24 @@ pub struct Cursor {
     pub seal: u64,
 }
 
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
 /// How the bytes after a [`Cursor`] are to be read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Framing {
-    /// A line starts here.
+    /// A line or a record starts here.
     #[default]
     LineStart,
     /// A line that is already too long goes on here, and is being skipped.
     InsideLongLine,
+    /// A record whose length is too great goes on here, and is being skipped.
+    InsideLongRecord {
+        /// How far it is to the next record.
+        bytes_left: u32,
+    },
     /// The stream has ended here.
     Ended,
 }
@@ -127,6 +139,18 @@ impl Block {
         self.end.errors.saturating_sub(self.start.errors)
     }
 
+    /// About how many spans are at `piece`, which lies in this block.
+    fn spans_at(&self, piece: &Positions) -> u64 {
+        let spans_each = self.end.spans.saturating_sub(self.start.spans).div_ceil(self.lines());
+        spans_each.max(1).saturating_mul(piece.end - piece.start)
+    }
+
+    /// At most this many error spans are at `piece`. One record may hold all of the block's.
+    fn errors_max_at(&self, piece: &Positions) -> u64 {
+        let has_records = self.end.spans > 0;
+        if has_records { self.errors() } else { self.errors().min(piece.end - piece.start) }
+    }
+
     /// Those of `positions` that lie in this block, if any do.
     pub fn overlap(&self, positions: &Positions) -> Option<Positions> {
         let overlap =
@@ -157,6 +181,11 @@ impl Slice {
         self.pieces().map(|(_, piece)| piece.end - piece.start).sum()
     }
 
+    /// About how many spans it has.
+    pub fn spans(&self) -> u64 {
+        self.pieces().map(|(block, piece)| block.spans_at(&piece)).sum()
+    }
+
     /// About how many bytes it has.
     pub fn bytes(&self) -> u64 {
         let line_bytes = |block: &Block| block.bytes() / block.lines();
@@ -165,6 +194,6 @@ impl Slice {
 
     /// It has at most this many error spans.
     pub fn errors_max(&self) -> u64 {
-        self.pieces().map(|(block, piece)| block.errors().min(piece.end - piece.start)).sum()
+        self.pieces().map(|(block, piece)| block.errors_max_at(&piece)).sum()
     }
 }

@@ -55,13 +55,11 @@ impl TraceId {
     }
 
     /// The fingerprint that a scan gives to this trace's spans.
+    #[inline(always)]
     pub fn fingerprint(self) -> Fingerprint {
-        let mut text = [0; Self::DIGITS_MAX];
-        let text = &mut text[..usize::from(self.digits)];
-        for (place, digit) in text.iter_mut().rev().enumerate() {
-            *digit = b"0123456789abcdef"[(self.value() >> (4 * place)) as usize & 0xf];
-        }
-        Fingerprint::of(text)
+        let quarters = [self.high >> 32, self.high, self.low >> 32, self.low];
+        let text = quarters.map(|quarter| hex_digits(quarter as u32));
+        Fingerprint::of(&text.as_flattened()[Self::DIGITS_MAX - usize::from(self.digits)..])
     }
 
     /// Appends the ID to a packed list: its number of digits, then two digits to a byte.
@@ -86,6 +84,17 @@ impl TraceId {
         }
         Ok(ids)
     }
+}
+
+/// All eight at once, as the ID of every OTLP span is spelt out for its fingerprint.
+#[inline(always)]
+fn hex_digits(value: u32) -> [u8; 8] {
+    const ONES: u64 = u64::MAX / 0xff;
+    let spread = |bits: u64, by: u32, mask: u64| (bits | bits << by) & mask;
+    let halves = spread(value.into(), 16, 0x0000_ffff_0000_ffff);
+    let nibbles = spread(spread(halves, 8, 0x00ff_00ff_00ff_00ff), 4, 0x0f * ONES);
+    let letters = (nibbles + 6 * ONES) >> 4 & ONES;
+    (nibbles + u64::from(b'0') * ONES + u64::from(b'a' - b'9' - 1) * letters).to_be_bytes()
 }
 
 impl fmt::Display for TraceId {

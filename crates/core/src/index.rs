@@ -1,19 +1,31 @@
 //! What a collector remembers of a block: eight bytes a line, and the IDs of its errors.
+//!
+//! A block of OTLP records takes twelve bytes a span, and a few for each resource and scope.
+
+mod item;
+mod records;
 
 use std::ops::Range;
 
 use fearless_simd::{Level, Simd, dispatch};
 
+pub use self::item::ItemLayout;
+pub use self::records::RECORD_INDEX_BYTES_MAX;
+use self::records::Records;
 use crate::line::{LINE_BYTES_MAX, Malformed, Span};
 use crate::skim;
 use crate::{
-    Block, Cursor, Filter, Fingerprint, Framing, Position, Positions, Rules, Shard, TraceId,
+    Block, Cursor, Filter, Fingerprint, Format, Framing, Position, Positions, Rules, Shard, TraceId,
 };
 
 /// Malformed lines beyond this many are counted, but not kept for a report.
 const MALFORMED_KEPT_MAX: usize = 32;
 
-/// A line that belongs to no trace.
+fn held<T>(items: &Vec<T>) -> usize {
+    items.capacity() * size_of::<T>()
+}
+
+/// A line, a record or a span of one that belongs to no trace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MalformedLine {
     /// Where it is.
@@ -25,20 +37,30 @@ pub struct MalformedLine {
 /// The index of one block, built by feeding it the block's bytes in pieces of any size.
 #[derive(Debug, PartialEq, Eq)]
 pub struct BlockIndex {
+    format: Format,
     start: Cursor,
     end: Cursor,
+    /// One for each line, or for each span of the records.
     fingerprints: Vec<Fingerprint>,
-    /// Where each line ends, after its newline, in bytes from the block's start.
+    /// Where each line or record ends, after its newline, in bytes from the block's start.
     line_ends: Vec<u32>,
-    /// The line number in the block and the trace of each error span.
+    /// The place among the fingerprints and the trace of each error span.
     errors: Vec<(u32, TraceId)>,
     malformed: Vec<MalformedLine>,
+    records: Records,
 }
 
 impl BlockIndex {
-    /// The index of an empty block at `start`.
+    /// The index of an empty block of lines at `start`.
     pub fn new(start: Cursor) -> Self {
+        Self::of_format(Format::Lines, start)
+    }
+
+    /// The index of an empty block at `start`.
+    pub fn of_format(format: Format, start: Cursor) -> Self {
         Self {
+            format,
+            records: Records::default(),
             start,
             end: start,
             fingerprints: Vec::new(),
@@ -60,18 +82,19 @@ impl BlockIndex {
 
     /// The memory that it holds.
     pub fn heap_bytes(&self) -> usize {
-        fn held<T>(items: &Vec<T>) -> usize {
-            items.capacity() * size_of::<T>()
-        }
         held(&self.fingerprints)
             + held(&self.line_ends)
             + held(&self.errors)
             + held(&self.malformed)
+            + self.records.heap_bytes()
     }
 
     /// Indexes the whole lines in `bytes`, which follow [`Self::end`], and returns how many bytes
     /// that took. The rest is the beginning of a line, to be fed again once there is more.
     pub fn feed(&mut self, bytes: &[u8], rules: &Rules) -> usize {
+        if self.format != Format::Lines {
+            return self.feed_records(bytes, rules);
+        }
         let offset = self.end.offset;
         dispatch!(Level::new(), simd => self.push_lines(simd, bytes, rules));
         let rest = bytes.len() - (self.end.offset - offset) as usize;
@@ -85,8 +108,11 @@ impl BlockIndex {
 
     /// Ends the stream. `rest` is what [`Self::feed`] left: a last line without a newline.
     pub fn end_stream(&mut self, rest: &[u8], rules: &Rules) {
-        if !rest.is_empty() || self.end.framing == Framing::InsideLongLine {
-            self.push_line(rest, rest.len(), rules);
+        if !rest.is_empty() || !matches!(self.end.framing, Framing::LineStart | Framing::Ended) {
+            match self.format {
+                Format::Lines => self.push_line(rest, rest.len(), rules),
+                _ => self.push_last_record(rest, rules),
+            }
         }
         self.end.framing = Framing::Ended;
     }
@@ -184,9 +210,9 @@ impl BlockIndex {
 
     /// The traces of `shard` that have an error span at `positions`, each once.
     pub fn error_ids(&self, positions: &Positions, shard: Shard) -> Vec<TraceId> {
-        let lines = self.lines_at(positions);
-        let errors = self.errors.iter().filter(|&&(line, _)| {
-            lines.contains(&(line as usize)) && shard.holds(self.fingerprints[line as usize])
+        let spans = self.spans_at(positions);
+        let errors = self.errors.iter().filter(|&&(span, _)| {
+            spans.contains(&(span as usize)) && shard.holds(self.fingerprints[span as usize])
         });
         let mut ids: Vec<TraceId> = errors.map(|&(_, id)| id).collect();
         ids.sort_unstable();
@@ -200,11 +226,11 @@ impl BlockIndex {
         positions: &Positions,
         shard: Shard,
     ) -> impl Iterator<Item = Fingerprint> {
-        let all = self.fingerprints[self.lines_at(positions)].iter().copied();
+        let all = self.fingerprints[self.spans_at(positions)].iter().copied();
         all.filter(move |&print| shard.holds(print) && print != Fingerprint::NONE)
     }
 
-    /// The spans at `positions` that pass `filter`, in order: each one's position, and its bytes
+    /// The lines at `positions` that pass `filter`, in order: each one's position, and its bytes
     /// counted from the block's start, newline included.
     pub fn matches<'a>(
         &'a self,
@@ -229,6 +255,18 @@ impl BlockIndex {
 
     fn line_start(&self, line: usize) -> u32 {
         line.checked_sub(1).map_or(0, |previous| self.line_ends[previous])
+    }
+
+    /// Which of the fingerprints are at `positions`.
+    fn spans_at(&self, positions: &Positions) -> Range<usize> {
+        let lines = self.lines_at(positions);
+        let spans_before = |record: usize| {
+            record.checked_sub(1).map_or(0, |previous| self.records.span_ends[previous] as usize)
+        };
+        match self.format {
+            Format::Lines => lines,
+            _ => spans_before(lines.start)..spans_before(lines.end),
+        }
     }
 
     fn lines_at(&self, positions: &Positions) -> Range<usize> {

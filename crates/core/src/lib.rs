@@ -31,7 +31,7 @@ pub use filter::Filter;
 pub use format::Format;
 pub use frontier::{Front, Frontier};
 pub use id::{Fingerprint, Shard, TraceId};
-pub use index::{BlockIndex, MalformedLine};
+pub use index::{BlockIndex, ItemLayout, MalformedLine, RECORD_INDEX_BYTES_MAX};
 pub use plan::{Plan, StreamPlan, WindowId};
 pub use reach::{Bounds, Cut, Moment, Spread, Timeline};
 pub use rules::{Rule, RuleError, Rules};

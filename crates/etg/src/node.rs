@@ -63,7 +63,8 @@ pub async fn run_collector(args: CollectorArgs) -> Result<()> {
     let (store, manifest) = args.node.start(format!("collector {}", args.node.listen)).await?;
     let streams = Box::new(Folder::new(&args.streams, &manifest.streams, args.follow));
     let limits = CollectorLimits::within(args.node.memory);
-    let collector = Collector::new(streams, Rules::new(&manifest.error_rules), limits);
+    let collector =
+        Collector::new(streams, manifest.input, Rules::new(&manifest.error_rules), limits);
     args.node.serve(Arc::new(collector), Intake::COLLECTOR, &store, &manifest).await
 }
 

@@ -26,7 +26,12 @@ pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) = args.store.open().await?;
     let streams = Box::new(Folder::new(&args.streams, &manifest.streams, false));
     let limits = CollectorLimits::within(MEMORY_BYTES_PER_ROLE);
-    let collector = Arc::new(Collector::new(streams, Rules::new(&manifest.error_rules), limits));
+    let collector = Arc::new(Collector::new(
+        streams,
+        manifest.input,
+        Rules::new(&manifest.error_rules),
+        limits,
+    ));
     let limits = AssemblerLimits::within(MEMORY_BYTES_PER_ROLE);
     let assembler = Assembler::new(store.clone(), manifest, vec![collector], limits);
 

@@ -20,6 +20,7 @@ mod from_line;
 mod request;
 mod schema;
 mod to_json;
+mod to_line;
 
 use std::borrow::Cow;
 
@@ -82,6 +83,15 @@ impl Encoder {
             let mended = from_json::message(&schema::REQUEST, &json);
             ExportTraceServiceRequest::decode(&mended[..]).unwrap_or_default()
         })
+    }
+
+    /// A span line, without a newline. Of an OTLP span it has the attributes but not the events.
+    pub fn line<'a>(&self, item: &'a [u8]) -> Cow<'a, [u8]> {
+        if self.format == Format::Lines {
+            return item.into();
+        }
+        let line = to_line::line(&self.decoded([item]), self.is_error(item));
+        line.unwrap_or_default().into_bytes().into()
     }
 
     /// Whether this item is an error span, by its status or by the store's rules.

@@ -31,8 +31,8 @@ impl<'a> ProtobufWriter<'a> {
         };
         if let Some(level) = differs {
             self.close_from(level);
-            for level in level as usize..Level::ALL.len() {
-                self.open[level].extend_from_slice(&context[level]);
+            for (message, fields) in self.open.iter_mut().zip(&context).skip(level as usize) {
+                message.extend_from_slice(fields);
             }
             self.context = Some(context);
         }

@@ -40,7 +40,15 @@ impl Process {
             Host::Collector(id) => {
                 let copies = Copies { sim: sim.clone(), host, unpaid_bytes: unpaid_bytes.clone() };
                 let rules = Rules::new(&manifest.error_rules);
-                (Arc::new(Collector::new(Box::new(copies), rules, layout.collectors[id])), None)
+                (
+                    Arc::new(Collector::new(
+                        Box::new(copies),
+                        etg_core::Format::Lines,
+                        rules,
+                        layout.collectors[id],
+                    )),
+                    None,
+                )
             }
             Host::Assembler(id) => {
                 let collectors = links(Host::Collector, layout.collectors.len());

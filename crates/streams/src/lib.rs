@@ -5,13 +5,17 @@
 //! is room for them. Nothing outside this crate knows what a cursor's offset means.
 
 mod folder;
+mod items;
 mod reader;
 
 use std::io;
 
 use etg_core::StreamId;
 pub use folder::Folder;
-pub use reader::{BLOCK_BYTES_MAX, BlockReader, Buffer, LoadedBlock, ReadError, check_cursor};
+pub use reader::{
+    BLOCK_BYTES_MAX, BLOCK_BYTES_POSSIBLE, BlockReader, Buffer, LoadedBlock, ReadError,
+    check_cursor,
+};
 
 /// A set of replayable, append-only streams.
 pub trait Streams: Send + Sync {

@@ -4,7 +4,8 @@ use std::io;
 use std::ops::Range;
 
 use etg_core::line::LINE_BYTES_MAX;
-use etg_core::{Block, BlockIndex, Cursor, Position, Rules};
+use etg_core::otlp::RECORD_BYTES_MAX;
+use etg_core::{Block, BlockIndex, Cursor, Position, RECORD_INDEX_BYTES_MAX, Rules};
 
 use crate::Stream;
 
@@ -12,9 +13,13 @@ use crate::Stream;
 pub const BLOCK_BYTES_MAX: usize = 8 << 20;
 /// It also stops at this many lines, so that short lines cannot make an index huge.
 const BLOCK_LINES_MAX: u64 = 64 << 10;
+/// And at this much index of OTLP records.
+const BLOCK_INDEX_BYTES_MAX: usize = 1 << 20;
+/// No block is larger, though the longest record may start just before a scan would stop.
+pub const BLOCK_BYTES_POSSIBLE: usize = Buffer::BYTES + RECORD_BYTES_MAX;
 /// Bytes are indexed in steps that stay in the processor's cache.
 const STEP_BYTES: usize = 128 << 10;
-/// The most that a scan holds unindexed: the longest line, and a step.
+/// The most that a scan of lines holds unindexed: the longest, and a step. Records may need more.
 const SCRATCH_BYTES: usize = LINE_BYTES_MAX + STEP_BYTES;
 /// How many bytes before a cursor go into its seal.
 const SEAL_BYTES: usize = 512;
@@ -69,7 +74,7 @@ fn seal_at(stream: &dyn Stream, offset: u64) -> Result<u64, ReadError> {
     Ok(xxhash_rust::xxh3::xxh3_64(tail))
 }
 
-/// Room for the bytes of any one block. Worth recycling: fresh memory costs more than a scan.
+/// Room for the bytes of any block of lines. Worth recycling: fresh memory costs more than a scan.
 #[derive(Debug)]
 pub struct Buffer(Box<[u8]>);
 
@@ -94,6 +99,10 @@ pub struct LoadedBlock {
 }
 
 impl LoadedBlock {
+    pub(crate) fn kept_bytes(&self) -> Option<&[u8]> {
+        self.buffer.as_ref().map(|Buffer(bytes)| &bytes[..])
+    }
+
     /// Appends the `spans` that [`BlockIndex::matches`] found to `out`, each with a newline.
     pub fn copy_spans(
         &self,
@@ -127,7 +136,7 @@ impl LoadedBlock {
 pub struct BlockReader {
     rules: Rules,
     /// For blocks whose bytes are not kept.
-    scratch: Box<[u8]>,
+    scratch: Vec<u8>,
     read_bytes: u64,
 }
 
@@ -142,7 +151,7 @@ struct Stop {
 impl BlockReader {
     /// A reader that marks errors by `rules`.
     pub fn new(rules: Rules) -> Self {
-        Self { rules, scratch: vec![0; SCRATCH_BYTES].into(), read_bytes: 0 }
+        Self { rules, scratch: vec![0; SCRATCH_BYTES], read_bytes: 0 }
     }
 
     /// How much it has read so far.
@@ -197,12 +206,15 @@ impl BlockReader {
         stop: &Stop,
     ) -> Result<bool, ReadError> {
         let block_bytes = |index: &BlockIndex| (index.end().offset - index.start().offset) as usize;
-        let (bytes_max, lines_max) = match stop.block_bytes_max {
-            Some(bytes_max) => (bytes_max, BLOCK_LINES_MAX),
-            None => (usize::MAX, BLOCK_LINES_MAX + STEP_BYTES as u64),
+        let (bytes_max, lines_max, index_bytes_max) = match stop.block_bytes_max {
+            Some(bytes_max) => (bytes_max, BLOCK_LINES_MAX, BLOCK_INDEX_BYTES_MAX),
+            None => (
+                usize::MAX,
+                BLOCK_LINES_MAX + STEP_BYTES as u64,
+                BLOCK_INDEX_BYTES_MAX + RECORD_INDEX_BYTES_MAX + 16 * STEP_BYTES,
+            ),
         };
         let is_kept = buffer.is_some();
-        let room = buffer.as_mut().map_or(&mut self.scratch, |Buffer(buffer)| buffer);
         // What was read but is not indexed yet: the beginning of a line.
         let mut rest = if is_kept { block_bytes(index)..block_bytes(index) } else { 0..0 };
         let got_there = loop {
@@ -211,20 +223,21 @@ impl BlockReader {
                 break true;
             }
             let lines = index.end().position - index.start().position;
-            if block_bytes(index) >= bytes_max || lines >= lines_max {
+            if block_bytes(index) >= bytes_max
+                || lines >= lines_max
+                || index.records_bytes() >= index_bytes_max
+            {
                 break false;
             }
-            if !is_kept {
-                room.copy_within(rest.clone(), 0);
-                rest = 0..rest.len();
-            }
             let step = (stop.offset - offset).min(STEP_BYTES.min(bytes_max) as u64) as usize;
+            let room = room_for(step, &mut rest, buffer, &mut self.scratch);
             stream.read_at(offset, &mut room[rest.end..rest.end + step])?;
             rest.end += step;
             self.read_bytes += step as u64;
             rest.start += index.feed(&room[rest.clone()], &self.rules);
         };
         if got_there && stop.ends_stream {
+            let room = room_for(0, &mut rest, buffer, &mut self.scratch);
             index.end_stream(&room[rest], &self.rules);
         }
         index.seal(seal_at(stream, index.end().offset)?);
@@ -232,10 +245,34 @@ impl BlockReader {
     }
 }
 
+/// Memory that holds `rest`, with room for `step` more bytes after it. A block that outgrows its
+/// buffer goes on without one.
+fn room_for<'a>(
+    step: usize,
+    rest: &mut Range<usize>,
+    buffer: &'a mut Option<Buffer>,
+    scratch: &'a mut Vec<u8>,
+) -> &'a mut [u8] {
+    if let Some(Buffer(outgrown)) = buffer.take_if(|_| rest.end + step > Buffer::BYTES) {
+        (*scratch, *rest) = (outgrown[rest.clone()].into(), 0..rest.len());
+    }
+    if let Some(Buffer(buffer)) = buffer {
+        return buffer;
+    }
+    if rest.start > 0 {
+        scratch.copy_within(rest.clone(), 0);
+        *rest = 0..rest.len();
+    }
+    if scratch.len() < rest.end + step {
+        scratch.resize(rest.end + step, 0);
+    }
+    scratch
+}
+
 /// Keeps a made-up request from making a reader overrun its buffer or its counters.
 fn could_be_scanned(block: &Block) -> bool {
-    let Cursor { position, offset, errors, malformed, .. } = block.start;
-    position.0.max(errors).max(malformed) <= offset
+    let Cursor { position, offset, spans, errors, malformed, .. } = block.start;
+    position.0.max(spans).max(errors).max(malformed) <= offset
         && (offset..=i64::MAX as u64).contains(&block.end.offset)
-        && block.bytes() <= Buffer::BYTES as u64
+        && block.bytes() <= BLOCK_BYTES_POSSIBLE as u64
 }

@@ -4,10 +4,11 @@ use std::sync::Mutex;
 
 use bytes::Bytes;
 use etg_core::{
-    Filter, Garbled, Plan, Position, Positions, Shard, Slice, StreamPlan, TraceId, Wanted, line,
+    Filter, Format, Garbled, Plan, Position, Positions, Shard, Slice, StreamPlan, TraceId, Wanted,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::receiver::Receiver;
 use super::sorter::SortKey;
 use crate::collectors::Collectors;
 use crate::protocol::CallError;
@@ -18,6 +19,7 @@ const FILTER_BYTES_MAX: usize = 512 << 10;
 /// The work on one shard of one window.
 pub struct Gathering<'a> {
     pub collectors: &'a Collectors,
+    pub format: Format,
     pub plan: &'a Plan,
     pub shard: Shard,
     /// How many calls may be under way at once.
@@ -33,6 +35,7 @@ struct Pulling<'a> {
     filter: Filter,
     message: Bytes,
     sink: Mutex<&'a mut Sink<'a>>,
+    room_for_giant: tokio::sync::Mutex<()>,
 }
 
 impl Gathering<'_> {
@@ -79,14 +82,20 @@ impl Gathering<'_> {
             Filter::bits_for(slices.iter().map(Slice::bytes).sum::<u64>() / slices.len() as u64);
         let message = Bytes::from(Filter::encode(bits, wanted.fingerprints().iter().copied()));
         let filter = Filter::decode(&message)?;
-        let pulling = Pulling { wanted, filter, message, sink: Mutex::new(sink) };
+        let pulling = Pulling {
+            wanted,
+            filter,
+            message,
+            sink: Mutex::new(sink),
+            room_for_giant: Default::default(),
+        };
         self.run(slices.into_iter().map(|slice| self.pull_slice(slice, &pulling))).await
     }
 
     /// The smaller side's fingerprints travel. In a burst on a large cluster a collector holds far
     /// fewer spans than there are traces wanted, and gets a filter of only those that it has.
     async fn pull_slice(&self, mut slice: Slice, pulling: &Pulling<'_>) -> Result<(), CallError> {
-        let held = slice.lines() / u64::from(self.shard.count());
+        let held = slice.spans() / u64::from(self.shard.count());
         let forward = match crate::knob("EXCHANGE", 2) {
             0 => true,
             1 => false,
@@ -114,18 +123,19 @@ impl Gathering<'_> {
         filter: &Bytes,
         pulling: &Pulling<'_>,
     ) -> Result<(), CallError> {
+        let mut receiver = Receiver::new(self.format, &pulling.room_for_giant);
         while slice.pieces().next().is_some() {
-            let spans = self.collectors.pull(&slice, filter.clone()).await?;
-            slice.positions.start = answered_up_to(&slice, spans.resume_at)?;
+            let spans = self.collectors.pull(&slice, filter.clone(), receiver.skip_bytes).await?;
+            let framed = receiver.receive(&mut slice, &spans).await?;
             let mut sink = pulling.sink.lock().unwrap();
             let mut position = Position(0);
-            for (line, &step) in line::lines(&spans.lines).zip(&spans.steps) {
+            for (line, &step) in self.format.items(&framed).zip(&spans.steps) {
                 position = position + step;
                 // The filter passes some spans of other traces. Whole IDs decide.
-                let (id, start_micros) = line::sort_key(line).ok_or(Garbled("span"))?;
+                let (id, start_time) = self.format.sort_key(line).ok_or(Garbled("span"))?;
                 if let Some(trace) = pulling.wanted.rank(id) {
                     let (stream, sequence) = (slice.stream.0, position.0);
-                    sink(SortKey { trace, start_micros, stream, sequence }, line)?;
+                    sink(SortKey { trace, start_time, stream, sequence }, line)?;
                 }
             }
         }

@@ -3,6 +3,7 @@
 mod gather;
 mod part;
 mod plans;
+mod receiver;
 mod sorter;
 
 use std::sync::{Arc, Mutex};
@@ -86,7 +87,8 @@ impl Assembler {
         let (whole, _) = self.complete(&plan).await?;
         let shard = Shard::new(shard, plan.shards).ok_or(Garbled("shard"))?;
         let (collectors, calls) = (&self.collectors, self.limits.calls);
-        let gathering = Gathering { collectors, plan: &whole, shard, calls };
+        let gathering =
+            Gathering { collectors, format: self.manifest.input, plan: &whole, shard, calls };
         let Manifest { input, bounds, .. } = self.manifest;
         let part = PartWriter::new(&self.store, &plan, shard, input, self.limits.page_bytes);
         let spare = self.spare_sorters.lock().unwrap().pop();

@@ -10,12 +10,14 @@ use std::ops::Range;
 /// At this many runs they are merged into one, which bounds the open files.
 const RUNS_MAX: usize = 64;
 const RUN_BUFFER_BYTES: usize = 32 << 10;
+/// A larger span is a run of its own, so that a batch never grows by it.
+const BATCHED_BYTES_MAX: usize = 1 << 20;
 
-/// The order of the output.
+/// The order of the output. Spans of one record may have equal keys, and keep their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SortKey {
     pub trace: u32,
-    pub start_micros: u64,
+    pub start_time: u64,
     pub stream: u32,
     pub sequence: u64,
 }
@@ -44,6 +46,10 @@ impl Sorter {
     }
 
     pub fn push(&mut self, key: SortKey, line: &[u8]) -> Result<(), SpillError> {
+        if line.len() > BATCHED_BYTES_MAX {
+            self.spill()?;
+            return self.add_run(Sorted::One(Some((key, line))).into_run()?);
+        }
         let Batch { lines, spans } = &mut self.batch;
         let start = lines.len() as u32;
         lines.extend_from_slice(line);
@@ -71,8 +77,13 @@ impl Sorter {
     }
 
     fn spill(&mut self) -> Result<(), SpillError> {
-        self.runs.push(Sorted::of_batch(&mut self.batch).into_run()?);
+        let run = Sorted::of_batch(&mut self.batch).into_run()?;
         self.clear();
+        self.add_run(run)
+    }
+
+    fn add_run(&mut self, run: File) -> Result<(), SpillError> {
+        self.runs.push(run);
         if self.runs.len() == RUNS_MAX {
             self.runs = vec![Sorted::of_runs(std::mem::take(&mut self.runs))?.into_run()?];
         }
@@ -82,16 +93,17 @@ impl Sorter {
 
 /// Spans on their way out, in order.
 pub enum Sorted<'a> {
+    One(Option<(SortKey, &'a [u8])>),
     Batch { batch: &'a Batch, next: usize },
     Runs { runs: Vec<BufReader<File>>, heads: BinaryHeap<Reverse<Head>>, line: Vec<u8> },
 }
 
-/// The key and length of a run's next line, and the run's number.
+/// The key of a run's next line, the run's number, and the line's length.
 type Head = (SortKey, usize, usize);
 
 impl<'a> Sorted<'a> {
     fn of_batch(batch: &'a mut Batch) -> Self {
-        batch.spans.sort_unstable_by_key(|(key, _)| *key);
+        batch.spans.sort_unstable_by_key(|(key, at)| (*key, at.start, at.end));
         Self::Batch { batch, next: 0 }
     }
 
@@ -107,13 +119,14 @@ impl<'a> Sorted<'a> {
 
     pub fn next(&mut self) -> Result<Option<(SortKey, &[u8])>, SpillError> {
         match self {
+            Self::One(span) => Ok(span.take()),
             Self::Batch { batch, next } => {
                 let Some((key, at)) = batch.spans.get(*next) else { return Ok(None) };
                 *next += 1;
                 Ok(Some((*key, &batch.lines[at.start as usize..at.end as usize])))
             }
             Self::Runs { runs, heads, line } => {
-                let Some(Reverse((key, length, number))) = heads.pop() else { return Ok(None) };
+                let Some(Reverse((key, number, length))) = heads.pop() else { return Ok(None) };
                 line.resize(length, 0);
                 runs[number].read_exact(line)?;
                 heads.extend(read_head(&mut runs[number], number)?);
@@ -124,8 +137,8 @@ impl<'a> Sorted<'a> {
 
     fn into_run(mut self) -> Result<File, SpillError> {
         let mut run = BufWriter::with_capacity(RUN_BUFFER_BYTES, tempfile::tempfile()?);
-        while let Some((SortKey { trace, start_micros, stream, sequence }, line)) = self.next()? {
-            let head = [trace.into(), start_micros, stream.into(), sequence, line.len() as u64];
+        while let Some((SortKey { trace, start_time, stream, sequence }, line)) = self.next()? {
+            let head = [trace.into(), start_time, stream.into(), sequence, line.len() as u64];
             run.write_all(head.map(u64::to_le_bytes).as_flattened())?;
             run.write_all(line)?;
         }
@@ -141,9 +154,9 @@ fn read_head(run: &mut BufReader<File>, number: usize) -> io::Result<Option<Reve
     }
     let mut head = [[0; 8]; 5];
     run.read_exact(head.as_flattened_mut())?;
-    let [trace, start_micros, stream, sequence, length] = head.map(u64::from_le_bytes);
-    let key = SortKey { trace: trace as u32, start_micros, stream: stream as u32, sequence };
-    Ok(Some(Reverse((key, length as usize, number))))
+    let [trace, start_time, stream, sequence, length] = head.map(u64::from_le_bytes);
+    let key = SortKey { trace: trace as u32, start_time, stream: stream as u32, sequence };
+    Ok(Some(Reverse((key, number, length as usize))))
 }
 
 #[cfg(test)]
@@ -163,12 +176,12 @@ mod tests {
         ) {
             let mut sorter = Sorter::new(bytes_max);
             let mut expected = Vec::new();
-            for (sequence, (trace, start_micros, line)) in (0..).zip(spans) {
-                let key = SortKey { trace, start_micros, stream: 1, sequence };
+            for (sequence, (trace, start_time, line)) in (0..).zip(spans) {
+                let key = SortKey { trace, start_time, stream: 1, sequence: sequence / 50 };
                 sorter.push(key, &line).unwrap();
                 expected.push((key, line));
             }
-            expected.sort();
+            expected.sort_by_key(|(key, _)| *key);
             let mut sorted = sorter.sorted().unwrap();
             for (key, line) in expected {
                 prop_assert_eq!(sorted.next().unwrap(), Some((key, &line[..])));

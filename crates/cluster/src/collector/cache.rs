@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use etg_core::{Block, BlockIndex, StreamId};
+use etg_core::{Block, BlockIndex, Format, StreamId};
 use etg_streams::{Buffer, LoadedBlock};
 
 use super::CollectorLimits;
@@ -11,19 +11,19 @@ use super::CollectorLimits;
 type Key = (StreamId, u64);
 
 pub struct Cache {
+    format: Format,
     limits: CollectorLimits,
     /// Each with the count of uses at which it was last used.
     blocks: BTreeMap<Key, (LoadedBlock, u64)>,
     uses: u64,
     index_bytes: usize,
     spare_buffers: Vec<Buffer>,
-    buffers_made: usize,
 }
 
 impl Cache {
-    pub fn new(limits: CollectorLimits) -> Self {
+    pub fn new(format: Format, limits: CollectorLimits) -> Self {
         let (blocks, spare_buffers) = Default::default();
-        Self { limits, blocks, uses: 0, index_bytes: 0, spare_buffers, buffers_made: 0 }
+        Self { format, limits, blocks, uses: 0, index_bytes: 0, spare_buffers }
     }
 
     /// Frees what finished windows held. Also forgets `block` if it was scanned further than the
@@ -48,7 +48,10 @@ impl Cache {
             Some(other) => self.discard(other),
             None => {}
         }
-        LoadedBlock { index: BlockIndex::new(block.start), buffer: self.buffer() }
+        LoadedBlock {
+            index: BlockIndex::of_format(self.format, block.start),
+            buffer: self.buffer(),
+        }
     }
 
     /// Keeps a block, and makes room by dropping those that were used longest ago.
@@ -81,11 +84,12 @@ impl Cache {
     }
 
     fn buffer(&mut self) -> Option<Buffer> {
-        if self.spare_buffers.is_empty() && self.buffers_made < self.limits.buffers {
-            self.buffers_made += 1;
-            return Some(Buffer::default());
-        }
-        self.spare_buffers.pop()
+        // They are counted anew, as a block that outgrows its buffer drops it.
+        let in_use = self.blocks.values().filter(|(loaded, _)| loaded.buffer.is_some());
+        let allowed = self.limits.buffers;
+        self.spare_buffers
+            .pop()
+            .or_else(|| (in_use.take(allowed).count() < allowed).then(Buffer::default))
     }
 
     fn remove(&mut self, key: Key) -> Option<LoadedBlock> {

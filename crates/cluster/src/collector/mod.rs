@@ -1,12 +1,13 @@
 //! The collector: scans blocks, and answers questions about them.
 
 mod cache;
+mod items;
 
 use std::ops::Range;
 use std::sync::Mutex;
 
 use async_trait::async_trait;
-use etg_core::{Block, Filter, Position, Positions, Rules, Slice, StreamId};
+use etg_core::{Block, Filter, Format, Position, Positions, Rules, Slice, StreamId};
 use etg_streams::{BlockReader, Buffer, LoadedBlock, ReadError, Stream, Streams};
 
 use self::cache::Cache;
@@ -43,6 +44,7 @@ impl CollectorLimits {
 /// A cache of some blocks of the streams. Losing it costs only the time to read them again.
 pub struct Collector {
     streams: Box<dyn Streams>,
+    format: Format,
     reply_bytes: usize,
     /// One request at a time, so that the memory for reading is needed once.
     state: Mutex<(Cache, BlockReader)>,
@@ -50,9 +52,14 @@ pub struct Collector {
 
 impl Collector {
     /// A collector that has read nothing yet.
-    pub fn new(streams: Box<dyn Streams>, rules: Rules, limits: CollectorLimits) -> Self {
-        let state = Mutex::new((Cache::new(limits), BlockReader::new(rules)));
-        Self { streams, reply_bytes: limits.reply_bytes, state }
+    pub fn new(
+        streams: Box<dyn Streams>,
+        format: Format,
+        rules: Rules,
+        limits: CollectorLimits,
+    ) -> Self {
+        let state = Mutex::new((Cache::new(format, limits), BlockReader::new(rules)));
+        Self { streams, format, reply_bytes: limits.reply_bytes, state }
     }
 
     fn scan(&self, scan: wire::Scan) -> Result<wire::Scanned, CallError> {
@@ -106,6 +113,9 @@ impl Collector {
 
     fn pull(&self, pull: wire::Pull) -> Result<wire::Spans, CallError> {
         let (slice, filter) = (decode_slice(pull.slice)?, Filter::decode(&pull.filter)?);
+        if self.format != Format::Lines {
+            return self.pull_items(&slice, &filter, pull.skip_bytes);
+        }
         let (mut lines, mut steps, mut previous) = (Vec::new(), Vec::new(), Position(0));
         let resume_at = self.walk(&slice, |stream, loaded, positions| {
             let (mut spans, mut bytes, mut resume_at) = (Vec::new(), lines.len(), None);
@@ -122,7 +132,7 @@ impl Collector {
             loaded.copy_spans(stream, &spans, &mut lines)?;
             Ok(resume_at)
         })?;
-        Ok(wire::Spans { lines: lines.into(), steps, resume_at })
+        Ok(wire::Spans { lines: lines.into(), steps, resume_at, skip_bytes: 0 })
     }
 
     /// Visits the blocks of `slice` until `visit` returns a position to resume at, or until so much

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use etg_core::{Block, Bounds, Plan, Spread, StreamPlan};
+use etg_core::{Block, Bounds, Format, Frontier, Plan, Spread, StreamPlan};
 
 /// A guess at how many spans are output for each error span. Only speed depends on it.
 const SPANS_PER_ERROR: u64 = 8;
+/// A guess at the spans in a record, until one was read. The Collector's batches are this large.
+const SPANS_PER_RECORD: u64 = 8192;
 
 /// The planner's sizes and intervals.
 #[derive(Clone, Copy, Debug)]
@@ -15,7 +17,7 @@ pub struct Pace {
     /// A window shorter than the reach gathers far more than it owns, so it waits for up to this
     /// long to grow. With a reach in time, this is how often the streams are cut.
     pub short_window_interval: Duration,
-    /// The lines that a window owns when catching up, over all streams.
+    /// The spans that a window owns when catching up, over all streams.
     pub window_lines_max: u64,
     /// Reading stops while this many windows lack parts.
     pub unfinished_max: usize,
@@ -48,13 +50,24 @@ impl Default for Pace {
     }
 }
 
+/// On average so far, and at least one.
+fn spans_per_position(frontier: &Frontier, input: Format) -> u64 {
+    let spans = frontier.scanned().map(|cursor| cursor.spans).fold(0, u64::saturating_add);
+    let positions = frontier.scanned().map(|cursor| cursor.position.0).fold(0, u64::saturating_add);
+    match (input, positions) {
+        (Format::Lines, _) => 1,
+        (_, 0) => SPANS_PER_RECORD,
+        _ => spans.div_ceil(positions).max(1),
+    }
+}
+
 impl Pace {
     /// Each shard calls every collector, so there are no more than time or memory calls for.
     pub(super) fn shards(&self, plan: &Plan, bounds: &Bounds, assemblers: usize) -> u32 {
         let own = || plan.slices(|stream| stream.own.clone());
         let output_bytes = own().filter(|own| own.errors_max() > 0).map(|own| {
-            let spans = own.lines().min(own.errors_max() * SPANS_PER_ERROR);
-            (own.bytes() / own.lines() * spans).max(1)
+            let spans = own.spans().min(own.errors_max() * SPANS_PER_ERROR);
+            (own.bytes() / own.spans() * spans).max(1)
         });
         let for_time = output_bytes.sum::<u64>().div_ceil(self.shard_bytes);
         let may_have_late_spans = bounds.horizon.is_some()
@@ -69,8 +82,16 @@ impl Pace {
 
     /// How many lines of each stream one round may add to a window. Where memory is short, as few as
     /// are worth the window's neighbours.
-    pub(super) fn round_lines(&self, streams: usize, reach: Spread, is_crowded: bool) -> u64 {
-        let (share, reach) = (self.window_lines_max / streams as u64, reach.lines.unwrap_or(0));
+    pub(super) fn round_lines(
+        &self,
+        frontier: &Frontier,
+        input: Format,
+        reach: Spread,
+        is_crowded: bool,
+    ) -> u64 {
+        let share = self.window_lines_max / frontier.scanned().len() as u64;
+        let (share, reach) =
+            (share / spans_per_position(frontier, input), reach.lines.unwrap_or(0));
         if is_crowded { reach.max(share / 8) } else { reach.saturating_mul(2).max(share) }.max(1)
     }
 

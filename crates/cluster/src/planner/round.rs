@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_core::{Block, Cursor, Front, Frontier, Garbled, Position, StreamId};
+use etg_core::{Block, Cursor, Format, Front, Frontier, Garbled, Position, StreamId};
 use futures::future::try_join_all;
 use tokio::time::Instant;
 use tracing::{info, warn};
@@ -144,9 +144,10 @@ impl<'a> Rounds<'a> {
     fn report(&self, stream: StreamId, scanned: &wire::Scanned, end: &Cursor) {
         let Planner { assembler, malformed_reports, reminders, .. } = self.planner;
         let name = || assembler.manifest.stream_name(stream);
+        let unit = if assembler.manifest.input == Format::Lines { "line" } else { "record" };
         for line in scanned.malformed.iter().take_while(|_| malformed_reports.allows()) {
             warn!(
-                "malformed line in stream {} at position {}: {} ({} in this stream so far)",
+                "malformed {unit} in stream {} at position {}: {} ({} in this stream so far)",
                 name(),
                 line.position,
                 line.defect,

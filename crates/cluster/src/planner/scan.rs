@@ -80,7 +80,8 @@ impl<'a> Scanner<'a> {
     async fn round(&mut self, frontier: &mut Frontier, needed_from: &Front) -> Result<bool, Halt> {
         let Planner { pace, assembler, .. } = self.planner;
         let bounds = assembler.manifest.bounds;
-        let lines = pace.round_lines(frontier.scanned().len(), bounds.reach, self.is_crowded);
+        let lines =
+            pace.round_lines(frontier, assembler.manifest.input, bounds.reach, self.is_crowded);
         let end_max = start_of(frontier) + lines;
         // With lines alone, nothing is gained by reading on while one stream lags.
         let limit = |scanned| bounds.lines_alone().map_or(scanned + lines, |reach| end_max + reach);

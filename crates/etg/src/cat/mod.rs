@@ -1,5 +1,6 @@
 //! `etg cat`: prints the traces in a store.
 
+mod printer;
 mod tree;
 
 use std::io::{self, Write};
@@ -7,10 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use etg_core::Rules;
+use etg_otlp::{Encoder, JsonWriter};
 use etg_store::{Next, Output, Page, Records, StoreError};
 use tracing::warn;
 
-use self::tree::TreePrinter;
+use self::printer::{Lines, Printer};
+use self::tree::Tree;
 use crate::flags::StoreFlag;
 use crate::log;
 
@@ -37,24 +40,34 @@ pub struct Args {
 enum Format {
     /// A call tree with the errors marked, for people
     Tree,
-    /// The span lines byte for byte, then an empty line
+    /// The span lines byte for byte, then an empty line. OTLP spans are summed up as such lines
     Lines,
+    /// A line with an OTLP JSON request, whatever the input was
+    OtlpJson,
+    /// Each span as it is stored: a line or a record in the input's encoding, then an empty one
+    Items,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     log::start("cat".into());
     let (store, manifest) =
         if args.follow { args.store.wait().await? } else { args.store.open().await? };
-    let records = if args.late { Records::Late } else { Records::Traces };
-    let mut output = Output::new(store).with_records(records);
-    let printed = match args.format {
-        Format::Lines => copy(&mut output, args.follow, &mut io::stdout().lock()).await,
-        Format::Tree => {
-            let out = anstream::AutoStream::auto(io::stdout().lock());
-            let mut trees = TreePrinter::new(Rules::new(&manifest.error_rules), out);
-            copy(&mut output, args.follow, &mut trees).await
+    let (input, out) = (manifest.input, io::stdout().lock());
+    let encoder = Encoder::new(input, Rules::new(&manifest.error_rules));
+    let mut out: Box<dyn Write> = match (args.format, input) {
+        (Format::Items, _) | (Format::Lines, etg_core::Format::Lines) => Box::new(out),
+        (Format::Lines, _) => Box::new(Printer { input, encoder, style: Lines, out }),
+        (Format::OtlpJson, _) => {
+            Box::new(Printer { input, encoder, style: JsonWriter::default(), out })
+        }
+        (Format::Tree, _) => {
+            let out = anstream::AutoStream::auto(out);
+            Box::new(Printer { input, encoder, style: Tree::default(), out })
         }
     };
+    let records = if args.late { Records::Late } else { Records::Traces };
+    let mut output = Output::new(store).with_records(records);
+    let printed = copy(&mut output, args.follow, &mut out).await;
     if !output.strays().is_empty() {
         warn!("producers broke the reach of {}: {}", manifest.bounds.reach, output.strays());
     }
@@ -66,7 +79,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-/// Writes the output to `out` as lines, a page at a time. Returns whether that was all there will
+/// Writes the output to `out` as items, a page at a time. Returns whether that was all there will
 /// ever be.
 pub async fn copy(output: &mut Output, follow: bool, out: &mut impl Write) -> Result<bool> {
     let mut last_news = Instant::now();

@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 use std::fmt::{self, Write as _};
-use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anstyle::{AnsiColor, Style};
-use etg_core::Rules;
-use etg_core::line::{self, Span};
+use etg_core::line::{self, LINE_BYTES_MAX, Span};
+use etg_otlp::Encoder;
+
+use super::printer;
 
 /// Of a giant trace, only this much is held and drawn, besides its error spans.
 const DRAWN_BYTES_MAX: usize = 1 << 20;
@@ -17,65 +18,61 @@ const BOLD: Style = Style::new().bold();
 const DIM: Style = Style::new().dimmed();
 const RED: Style = AnsiColor::Red.on_default();
 
-/// Takes output as whole lines, and writes each trace as a tree once it is complete.
-pub struct TreePrinter<W> {
-    rules: Rules,
-    out: W,
-    lines: Vec<u8>,
+/// Draws each trace as a tree once it is complete.
+#[derive(Default)]
+pub struct Tree {
+    /// The lines to draw, and whether each is an error.
+    held: Vec<(Vec<u8>, bool)>,
+    held_bytes: usize,
     spans: usize,
     errors: usize,
 }
 
-impl<W: Write> Write for TreePrinter<W> {
-    fn write(&mut self, page: &[u8]) -> io::Result<usize> {
-        for line in line::lines(page) {
-            if line.is_empty() {
-                let tree = self.draw().map_err(io::Error::other)?;
-                self.out.write_all(tree.as_bytes())?;
-                (self.spans, self.errors) = (0, 0);
-                self.lines.clear();
-            } else {
-                self.hold(line);
-            }
+impl printer::Style for Tree {
+    fn span(&mut self, encoder: &Encoder, item: &[u8], _: &mut Vec<u8>) {
+        let is_error = encoder.is_error(item);
+        self.spans += 1;
+        self.errors += usize::from(is_error);
+        if self.held_bytes < DRAWN_BYTES_MAX * (1 + usize::from(is_error)) {
+            let line = encoder.line(item);
+            let line = &line[..line.len().min(LINE_BYTES_MAX)];
+            self.held_bytes += line.len() + 1;
+            self.held.push((line.into(), is_error));
         }
-        Ok(page.len())
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        self.out.flush()
+    fn end_trace(&mut self, out: &mut Vec<u8>) {
+        out.extend(std::mem::take(self).draw().expect("a string can grow").into_bytes());
     }
 }
 
-impl<W> TreePrinter<W> {
-    pub fn new(rules: Rules, out: W) -> Self {
-        Self { rules, out, lines: Vec::new(), spans: 0, errors: 0 }
-    }
-
-    fn hold(&mut self, line: &[u8]) {
-        let is_error = Span::parse(line).is_ok_and(|span| self.rules.is_error(span.tags));
-        self.spans += 1;
-        self.errors += usize::from(is_error);
-        if self.lines.len() < DRAWN_BYTES_MAX * (1 + usize::from(is_error)) {
-            self.lines.extend([line, b"\n"].concat());
-        }
-    }
-
+impl Tree {
     fn draw(&self) -> Result<String, fmt::Error> {
-        let spans: Vec<_> = line::lines(&self.lines).flat_map(Span::parse).collect();
+        let held = self
+            .held
+            .iter()
+            .flat_map(|(line, is_error)| Some((Span::parse(line).ok()?, *is_error)));
+        let (spans, are_errors): (Vec<_>, Vec<_>) = held.unzip();
         let mut text = String::new();
         let Some(first) = spans.first() else { return Ok(text) };
         let (id, time) = (Printable(first.trace_id), time(first.start_micros));
         let counts = format!("{}, {}", count(self.spans, "span"), count(self.errors, "error"));
         writeln!(text, "{BOLD}trace {id}{BOLD:#}  {time}  {counts}")?;
-        for (depth, span) in call_order(&spans) {
+        for (depth, number) in call_order(&spans) {
+            let span = &spans[number];
             let start = millis(span.start_micros.saturating_sub(first.start_micros));
             let duration = line::parse_u64(span.duration).map_or("?".into(), millis);
             let indent = "  ".repeat(depth.min(INDENT_MAX));
             let (service, name) = (Printable(span.service), Printable(span.name));
             write!(text, "{DIM}{:>11} {duration:>10}{DIM:#}  {indent}", format!("+{start}"))?;
-            if self.rules.is_error(span.tags) {
-                let (host, tags) = (Printable(span.host), Printable(span.tags));
-                writeln!(text, "{RED}✗ {service} {name}{RED:#}  {DIM}{host}  {tags}{DIM:#}")?;
+            if are_errors[number] {
+                // The message first, as a narrow terminal cuts off what comes later.
+                let (message, tags) = message_and_other_tags(span.tags);
+                let colon = if message.is_empty() { "" } else { ": " };
+                let (message, host, tags) =
+                    (Printable(message), Printable(span.host), Printable(&tags));
+                write!(text, "{RED}✗ {service} {name}{colon}{message}{RED:#}")?;
+                writeln!(text, "  {DIM}{host}  {tags}{DIM:#}")?;
             } else {
                 writeln!(text, "· {service} {name}")?;
             }
@@ -88,8 +85,15 @@ impl<W> TreePrinter<W> {
     }
 }
 
-/// Each span once with its depth, callers first. A span without its caller stands as a root.
-fn call_order<'a, 'b>(spans: &'a [Span<'b>]) -> Vec<(usize, &'a Span<'b>)> {
+fn message_and_other_tags(tags: &[u8]) -> (&[u8], Vec<u8>) {
+    const KEY: &[u8] = b"error.message=";
+    let mut tags: Vec<_> = tags.split(|&byte| byte == b'&').collect();
+    let place = tags.iter().position(|tag| tag.starts_with(KEY));
+    (place.map_or(&[], |place| &tags.remove(place)[KEY.len()..]), tags.join(&b'&'))
+}
+
+/// Each span's number once with its depth, callers first. A span without its caller stands as a root.
+fn call_order(spans: &[Span<'_>]) -> Vec<(usize, usize)> {
     let by_id: HashMap<_, _> = spans.iter().zip(0..).map(|(span, n)| (span.span_id, n)).collect();
     let mut children = vec![Vec::new(); spans.len()];
     let mut roots = Vec::new();
@@ -105,7 +109,7 @@ fn call_order<'a, 'b>(spans: &'a [Span<'b>]) -> Vec<(usize, &'a Span<'b>)> {
         let mut stack = vec![(0, root)];
         while let Some((depth, number)) = stack.pop() {
             if !std::mem::replace(&mut is_drawn[number], true) {
-                order.push((depth, &spans[number]));
+                order.push((depth, number));
                 stack.extend(children[number].iter().rev().map(|&child| (depth + 1, child)));
             }
         }
@@ -147,18 +151,25 @@ impl fmt::Display for Printable<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
+    use etg_core::{Format, Rules};
+
+    use super::printer::Printer;
     use super::*;
 
     #[test]
     fn draws_callers_first_and_defuses_escapes() {
-        let mut printer = TreePrinter::new(Rules::new(&[]), anstream::StripStream::new(Vec::new()));
-        let trace = "a|1000|2|1|500|db|get\x1b[2J|h|error=1\na|1200|1|0|2000|web|GET /|h|\n\
+        let (input, out) = (Format::Lines, anstream::StripStream::new(Vec::new()));
+        let encoder = Encoder::new(input, Rules::new(&[]));
+        let mut printer = Printer { input, encoder, style: Tree::default(), out };
+        let trace = "a|1000|2|1|500|db|get\x1b[2J|h|error=1&error.message=no\na|1200|1|0|2000|web|GET /|h|\n\
                      a|1300|3|3|x|loop|self|h|\n\n";
         printer.write_all(trace.as_bytes()).unwrap();
         let expected = "\
 trace a  1970-01-01T00:00:00.001Z  3 spans, 1 error
     +0.2 ms     2.0 ms  · web GET /
-    +0.0 ms     0.5 ms    ✗ db get\\u{1b}[2J  h  error=1
+    +0.0 ms     0.5 ms    ✗ db get\\u{1b}[2J: no  h  error=1
     +0.3 ms          ?  · loop self
 
 ";

@@ -67,7 +67,7 @@ pub fn store(memory: &InMemory) -> Store {
 
 pub fn collector(buffers: usize) -> Collector {
     let limits = CollectorLimits { buffers, index_bytes: 4 << 10, reply_bytes: 40 };
-    Collector::new(Box::new(Texts), Rules::new(&[]), limits)
+    Collector::new(Box::new(Texts), etg_core::Format::Lines, Rules::new(&[]), limits)
 }
 
 pub fn assembler(store: &Store, collector: Arc<dyn Node>) -> Arc<Assembler> {

@@ -1,0 +1,269 @@
+//! Indexing a stream of OTLP records, where a position holds any number of spans.
+
+use std::ops::Range;
+
+use super::{BlockIndex, held};
+use crate::line::Malformed;
+use crate::otlp::{self, Facts, Level, RECORD_BYTES_MAX, Visitor};
+use crate::{Filter, Format, Framing, Position, Positions, Rules};
+
+/// A record that needs a larger index is refused, so that none can break a memory budget. That takes
+/// 16 MiB of spans with next to nothing in them.
+pub const RECORD_INDEX_BYTES_MAX: usize = 20 << 20;
+const LENGTH_BYTES: usize = 4;
+
+/// Where the spans of a block's records lie, and what lies around them. Bytes are counted from the
+/// block's start, and spans by their place in [`BlockIndex::fingerprints`].
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Records {
+    /// For each record, how many spans the block has up to its end.
+    pub span_ends: Vec<u32>,
+    pub spans: Vec<Range<u32>>,
+    pub levels: [Messages; 3],
+}
+
+/// The messages of one [`Level`] that have spans, and other fields too.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Messages {
+    /// The spans in each, and which of the `fields` are its own.
+    messages: Vec<(Range<u32>, Range<u32>)>,
+    fields: Vec<Range<u32>>,
+}
+
+impl Records {
+    pub fn heap_bytes(&self) -> usize {
+        let levels = self.levels.iter().map(|level| held(&level.messages) + held(&level.fields));
+        held(&self.span_ends) + held(&self.spans) + levels.sum::<usize>()
+    }
+}
+
+impl Messages {
+    /// Where the other fields are of the message around `span`.
+    pub fn fields_around(&self, span: u32) -> &[Range<u32>] {
+        match self.messages.get(self.messages.partition_point(|(spans, _)| spans.end <= span)) {
+            Some((spans, fields)) if spans.contains(&span) => {
+                &self.fields[fields.start as usize..fields.end as usize]
+            }
+            _ => &[],
+        }
+    }
+
+    fn closed_fields(&self) -> u32 {
+        self.messages.last().map_or(0, |(_, fields)| fields.end)
+    }
+
+    /// Forgets the messages after the first `spans`, and the one that is open.
+    fn truncate(&mut self, spans: u32) {
+        self.messages.truncate(self.messages.partition_point(|message| message.0.end <= spans));
+        self.fields.truncate(self.closed_fields() as usize);
+    }
+}
+
+impl BlockIndex {
+    /// About the memory that its spans take, if they come in records. Unlike the memory that it
+    /// holds, this depends only on the block's bytes.
+    pub fn records_bytes(&self) -> usize {
+        if self.format == Format::Lines {
+            return 0;
+        }
+        let Records { span_ends, spans, levels } = &self.records;
+        let of_level =
+            |level: &Messages| size_of_val(&level.messages[..]) + size_of_val(&level.fields[..]);
+        size_of_val(&span_ends[..])
+            + size_of_val(&spans[..])
+            + size_of_val(&self.fingerprints[..])
+            + size_of_val(&self.errors[..])
+            + levels.iter().map(of_level).sum::<usize>()
+    }
+
+    /// The spans at `positions` that pass `filter`, in order: each one's position, and its number
+    /// for [`Self::item`].
+    pub fn matching_spans<'a>(
+        &'a self,
+        positions: &Positions,
+        filter: &'a Filter,
+    ) -> impl Iterator<Item = (Position, u32)> + 'a {
+        let spans = self.spans_at(positions);
+        let fingerprints = (spans.start as u32..).zip(&self.fingerprints[spans]);
+        fingerprints.filter(|&(_, &print)| filter.passes(print)).map(|(span, _)| {
+            let record = self.records.span_ends.partition_point(|&end| end <= span);
+            (self.start.position + record as u64, span)
+        })
+    }
+
+    /// As [`Self::feed`].
+    pub(super) fn feed_records(&mut self, bytes: &[u8], rules: &Rules) -> usize {
+        let mut rest = bytes;
+        while let Some(taken) = match self.format {
+            Format::OtlpProto => self.take_protobuf(rest, rules),
+            _ => self.take_json(rest, rules),
+        } {
+            rest = &rest[taken..];
+        }
+        bytes.len() - rest.len()
+    }
+
+    /// As [`Self::end_stream`], when there is a last record.
+    pub(super) fn push_last_record(&mut self, rest: &[u8], rules: &Rules) {
+        let record = match (self.format, self.end.framing) {
+            (Format::OtlpJson, Framing::LineStart) => Ok(rest),
+            (_, Framing::LineStart) => Err(Malformed::RecordCutOff),
+            _ => Err(Malformed::RecordTooLong),
+        };
+        self.push_record(record, rest.len(), rules);
+    }
+
+    /// Takes a record or some of one that is too long, and returns how many bytes that was.
+    fn take_protobuf(&mut self, bytes: &[u8], rules: &Rules) -> Option<usize> {
+        if let Framing::InsideLongRecord { bytes_left } = self.end.framing {
+            if bytes.len() >= bytes_left as usize {
+                self.push_record(Err(Malformed::RecordTooLong), bytes_left as usize, rules);
+                return Some(bytes_left as usize);
+            }
+            let bytes_left = bytes_left - bytes.len() as u32;
+            return self.pass_over(bytes.len(), Framing::InsideLongRecord { bytes_left });
+        }
+        let length = u32::from_be_bytes(*bytes.first_chunk()?);
+        if length as usize > RECORD_BYTES_MAX {
+            return self.pass_over(LENGTH_BYTES, Framing::InsideLongRecord { bytes_left: length });
+        }
+        let record = bytes[LENGTH_BYTES..].get(..length as usize)?;
+        self.end.offset += LENGTH_BYTES as u64;
+        self.push_record(Ok(record), record.len(), rules);
+        Some(LENGTH_BYTES + record.len())
+    }
+
+    fn take_json(&mut self, bytes: &[u8], rules: &Rules) -> Option<usize> {
+        let newline = memchr::memchr(b'\n', bytes);
+        let length = newline.unwrap_or(bytes.len());
+        let is_too_long = length > RECORD_BYTES_MAX || self.end.framing != Framing::LineStart;
+        let record = match (newline, is_too_long) {
+            (None, false) => return None,
+            (None, true) => return self.pass_over(length, Framing::InsideLongLine),
+            (Some(_), false) => Ok(&bytes[..length]),
+            (Some(_), true) => Err(Malformed::RecordTooLong),
+        };
+        self.push_record(record, length + 1, rules);
+        Some(length + 1)
+    }
+
+    fn pass_over(&mut self, bytes: usize, framing: Framing) -> Option<usize> {
+        self.end.offset += bytes as u64;
+        self.end.framing = framing;
+        (bytes > 0).then_some(bytes)
+    }
+
+    /// `record` starts at the index's end, and the next one `stream_bytes` later.
+    fn push_record(
+        &mut self,
+        record: Result<&[u8], Malformed>,
+        stream_bytes: usize,
+        rules: &Rules,
+    ) {
+        if let Err(defect) = record.and_then(|record| self.push_spans(record, rules)) {
+            self.note_malformed(defect);
+        }
+        self.end.framing = Framing::LineStart;
+        self.end.position.0 += 1;
+        self.end.offset += stream_bytes as u64;
+        self.end.digest = self.end.digest.rotate_left(7).wrapping_add(self.end.offset << 32);
+        self.line_ends.push((self.end.offset - self.start.offset) as u32);
+        self.records.span_ends.push(self.fingerprints.len() as u32);
+    }
+
+    /// Indexes all of a record, or nothing of it.
+    fn push_spans(&mut self, record: &[u8], rules: &Rules) -> Result<(), Malformed> {
+        if record.is_empty() {
+            return Ok(());
+        }
+        let (end, spans, errors, malformed) =
+            (self.end, self.fingerprints.len(), self.errors.len(), self.malformed.len());
+        let format = self.format;
+        let mut indexer = Indexer {
+            offset: (end.offset - self.start.offset) as u32,
+            first_spans: [spans as u32; 3],
+            bytes_max: self.records_bytes() + RECORD_INDEX_BYTES_MAX,
+            // No byte of a record takes eight of the index.
+            is_large: record.len() > RECORD_INDEX_BYTES_MAX / 8,
+            has_overflowed: false,
+            index: self,
+        };
+        let defect = match otlp::walk(format, record, Some(rules), &mut indexer) {
+            Some(()) if !indexer.has_overflowed => return Ok(()),
+            Some(()) => Malformed::RecordTooDense,
+            None => Malformed::Record,
+        };
+        self.end = end;
+        self.fingerprints.truncate(spans);
+        self.errors.truncate(errors);
+        self.malformed.truncate(malformed);
+        self.records.spans.truncate(spans);
+        self.records.levels.iter_mut().for_each(|level| level.truncate(spans as u32));
+        Err(defect)
+    }
+}
+
+/// Adds what the walk of one record finds.
+struct Indexer<'a> {
+    index: &'a mut BlockIndex,
+    /// Of the record in the block.
+    offset: u32,
+    /// Of the open message of each level.
+    first_spans: [u32; 3],
+    bytes_max: usize,
+    /// Whether the record could need more than that.
+    is_large: bool,
+    has_overflowed: bool,
+}
+
+impl Indexer<'_> {
+    /// Where `bytes` of the record are in the block, if the index has room for more.
+    #[inline(always)]
+    fn admit(&mut self, bytes: Range<usize>) -> Option<Range<u32>> {
+        self.has_overflowed |= self.is_large && self.index.records_bytes() > self.bytes_max;
+        let in_block = self.offset + bytes.start as u32..self.offset + bytes.end as u32;
+        (!self.has_overflowed).then_some(in_block)
+    }
+}
+
+impl Visitor for Indexer<'_> {
+    #[inline(always)]
+    fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, Malformed>) {
+        let Some(bytes) = self.admit(bytes) else { return };
+        let index = &mut *self.index;
+        let Facts { trace_id, is_error, .. } = match facts {
+            Ok(facts) => facts,
+            Err(defect) => return index.note_malformed(defect),
+        };
+        if is_error {
+            index.errors.push((index.fingerprints.len() as u32, trace_id));
+            index.end.errors += 1;
+        }
+        let fingerprint = trace_id.fingerprint();
+        index.end.spans += 1;
+        index.end.digest = (index.end.digest.rotate_left(7) ^ u64::from(fingerprint.0))
+            .wrapping_add((bytes.len() as u64) << 32);
+        index.fingerprints.push(fingerprint);
+        index.records.spans.push(bytes);
+    }
+
+    #[inline(always)]
+    fn fields(&mut self, level: Level, bytes: Range<usize>) {
+        if let Some(bytes) = self.admit(bytes) {
+            self.index.records.levels[level as usize].fields.push(bytes);
+        }
+    }
+
+    #[inline(always)]
+    fn close(&mut self, level: Level) {
+        let end = self.index.fingerprints.len() as u32;
+        let spans = std::mem::replace(&mut self.first_spans[level as usize], end)..end;
+        let level = &mut self.index.records.levels[level as usize];
+        let fields = level.closed_fields()..level.fields.len() as u32;
+        if spans.is_empty() || fields.is_empty() {
+            level.fields.truncate(fields.start as usize);
+        } else {
+            level.messages.push((spans, fields));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! From the pages of a store to a format that is made span by span.
+
+use std::io::{self, Write};
+
+use etg_core::Format;
+use etg_otlp::{Encoder, JsonWriter};
+
+/// What is printed is written out at this size, also in the middle of a giant trace.
+const HELD_BYTES_MAX: usize = 256 << 10;
+
+/// A way to print traces.
+pub trait Style {
+    /// Takes the next span of a trace.
+    fn span(&mut self, encoder: &Encoder, item: &[u8], out: &mut Vec<u8>);
+    /// Takes the end of the trace.
+    fn end_trace(&mut self, out: &mut Vec<u8>);
+}
+
+/// Takes output as whole pages, and writes it in some style.
+pub struct Printer<S, W> {
+    pub input: Format,
+    pub encoder: Encoder,
+    pub style: S,
+    pub out: W,
+}
+
+impl<S: Style, W: Write> Write for Printer<S, W> {
+    fn write(&mut self, page: &[u8]) -> io::Result<usize> {
+        let mut held = Vec::new();
+        for item in self.input.items(page) {
+            match item {
+                [] => self.style.end_trace(&mut held),
+                item => self.style.span(&self.encoder, item, &mut held),
+            }
+            if held.len() >= HELD_BYTES_MAX {
+                self.out.write_all(&held)?;
+                held.clear();
+            }
+        }
+        self.out.write_all(&held).map(|()| page.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+}
+
+/// A line for each span, and an empty one after each trace.
+pub struct Lines;
+
+impl Style for Lines {
+    fn span(&mut self, encoder: &Encoder, item: &[u8], out: &mut Vec<u8>) {
+        out.extend_from_slice(&encoder.line(item));
+        out.push(b'\n');
+    }
+
+    fn end_trace(&mut self, out: &mut Vec<u8>) {
+        out.push(b'\n');
+    }
+}
+
+impl Style for JsonWriter {
+    fn span(&mut self, encoder: &Encoder, item: &[u8], out: &mut Vec<u8>) {
+        self.push(encoder, item, out);
+    }
+
+    fn end_trace(&mut self, out: &mut Vec<u8>) {
+        self.finish(out);
+        out.push(b'\n');
+    }
+}
