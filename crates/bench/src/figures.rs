@@ -38,6 +38,7 @@ pub struct Figures {
     pub feed_lag_s: Option<f64>,
     pub wait: Option<Waits>,
     pub wait_limit_s: f64,
+    pub wait_p99_limit_s: Option<f64>,
 
     /// Of the supervisor and all nodes, from their start to their end.
     pub cpu_s: f64,
@@ -99,6 +100,7 @@ impl Figures {
             collectors: setup.collectors,
             scratch: scratch.parent().unwrap_or(scratch).to_owned(),
             wait_limit_s: setup.wait_limit.as_secs_f64(),
+            wait_p99_limit_s: setup.wait_p99_limit.map(|limit| limit.as_secs_f64()),
             ..Self::default()
         }
     }
@@ -126,6 +128,11 @@ impl Figures {
         }
         if self.wait.is_some_and(|wait| wait.max_s > self.wait_limit_s) {
             failures.push(format!("wait over {} s", self.wait_limit_s));
+        }
+        if let (Some(wait), Some(limit_s)) = (self.wait, self.wait_p99_limit_s)
+            && wait.p99_s > limit_s
+        {
+            failures.push(format!("p99 wait over {limit_s} s"));
         }
         let over_budget = self.roles.iter().filter(|role| role.peak_bytes > role.budget_bytes);
         failures.extend(over_budget.map(|role| format!("{} over budget", role.name)));

@@ -31,21 +31,32 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "sale",
         about: "Live: 2M spans/s on 16 streams for 60 s, 1 trace in 200 failing",
-        adjust: |_| {},
+        adjust: |setup| setup.limit_waits(500, 1500),
     },
-    Scenario { name: "burst", about: "The sale with 1 trace in 5 failing", adjust: burst },
+    Scenario {
+        name: "burst",
+        about: "The sale with 1 trace in 5 failing",
+        adjust: |setup| {
+            burst(setup);
+            setup.limit_waits(1000, 2000);
+        },
+    },
     Scenario {
         name: "short-traces",
         about: "The burst with traces of 3 spans, for 30 s",
         adjust: |setup| {
             burst(setup);
             (setup.traffic.trace_spans, setup.seconds) = (Some(3), 30);
+            setup.limit_waits(3000, 3000);
         },
     },
     Scenario {
         name: "all-failing",
         about: "The sale with every trace failing, for 30 s",
-        adjust: |setup| (setup.traffic.failing, setup.seconds) = (1.0, 30),
+        adjust: |setup| {
+            (setup.traffic.failing, setup.seconds) = (1.0, 30);
+            setup.limit_waits(3000, 3000);
+        },
     },
     Scenario {
         name: "idle",
@@ -108,6 +119,8 @@ pub struct Setup {
     pub script: fn(&mut Running) -> Result<()>,
     pub fault: Fault,
     pub wait_limit: Duration,
+    /// A tighter limit, for all but 1 trace in 100.
+    pub wait_p99_limit: Option<Duration>,
     pub program: PathBuf,
     pub collectors: u32,
     pub memory_bytes: u64,
@@ -128,6 +141,7 @@ impl Setup {
             script: |_| Ok(()),
             fault: Fault::default(),
             wait_limit: Duration::from_secs(10),
+            wait_p99_limit: None,
             program,
             collectors: 64,
             memory_bytes: BUDGET_BYTES_DEFAULT,
@@ -135,6 +149,11 @@ impl Setup {
             scratch_parent: None,
             show_log: false,
         }
+    }
+
+    fn limit_waits(&mut self, p99_ms: u64, max_ms: u64) {
+        self.wait_p99_limit = Some(Duration::from_millis(p99_ms));
+        self.wait_limit = Duration::from_millis(max_ms);
     }
 
     /// Room for the streams, and for a store that holds the failing traces uncompressed.

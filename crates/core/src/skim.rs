@@ -88,10 +88,13 @@ pub fn plain_trace_id<S: Simd>(simd: S, bytes: &[u8], length: usize) -> Option<&
     let has_time = id_end + 1 + digit_run == time_end && (1..=SAFE_DIGITS).contains(&digit_run);
 
     let mut bar_count = 0;
-    for (number, vector) in head.iter().enumerate() {
-        bar_count += count_bars(simd, vector, length.saturating_sub(number * LANES));
+    let mut number = 0;
+    if length >= HEAD_VECTORS * LANES {
+        for vector in head {
+            bar_count += count_bars(simd, vector, LANES);
+        }
+        number = HEAD_VECTORS;
     }
-    let mut number = HEAD_VECTORS;
     while bar_count < 8 && number * LANES < length {
         bar_count += count_bars(simd, vectors.get(number)?, length - number * LANES);
         number += 1;

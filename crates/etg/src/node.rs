@@ -93,6 +93,7 @@ impl NodeArgs {
     async fn start(&self, name: String) -> Result<(Store, Manifest)> {
         log::start(name);
         up::die_with_supervisor()?;
+        keep_freed_memory(self.memory);
         if !self.store.path.exists() {
             info!("waiting for a store in {}; `etg init` makes one", self.store.path.display());
         }
@@ -115,6 +116,13 @@ impl NodeArgs {
             () = ended(store) => Ok(()),
         }
     }
+}
+
+/// Keeps the allocator from handing each message's buffers back to the kernel, only to fault them in
+/// again for the next. glibc keeps up to twice the largest block that was freed: see `mallopt(3)`.
+fn keep_freed_memory(budget_bytes: u64) {
+    let block_bytes = (budget_bytes / 32).min(etg_cluster::knob("KEEP_MB", 16) << 20);
+    drop(std::hint::black_box(Vec::<u8>::with_capacity(block_bytes as usize)));
 }
 
 /// Returns some time after all work is done.

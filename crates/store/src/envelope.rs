@@ -1,12 +1,12 @@
-//! The wrapping of every object: a zstd frame of content, then a header and a checksum.
+//! The wrapping of every object: zstd frames of content, then a header and a checksum.
 //!
 //! The last two sit in a frame that zstd skips, so `zstd -dc` shows any object's content.
 //!
 //! ```text
-//! content frame | SKIPPABLE | length | header | length | checksum
+//! content frames | SKIPPABLE | length | header | length | checksum
 //! ```
 
-use std::io::{BufWriter, IntoInnerError, Read, Write};
+use std::io::{Cursor, Read};
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -17,6 +17,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const CONTENT_BYTES_MAX: usize = 256 << 20;
 const SKIPPABLE: u32 = 0x184d_2a5e;
 const ZSTD_LEVEL: i32 = 1;
+/// Frames of this size are a fifth faster to make than one long one, and 5% larger.
+const FRAME_BYTES: usize = 256 << 10;
 const IN_MEMORY: &str = "compressing into memory cannot fail";
 /// The second length and the checksum.
 const FOOTER_BYTES: usize = 4 + 8;
@@ -31,22 +33,36 @@ pub struct Envelope {
 
 /// An object's content, compressed as it comes, while it is still in the processor's cache.
 pub struct Content {
-    frame: BufWriter<zstd::Encoder<'static, Vec<u8>>>,
+    compressor: zstd::bulk::Compressor<'static>,
+    frames: Vec<u8>,
+    pending: Vec<u8>,
     bytes: usize,
 }
 
 impl Default for Content {
     fn default() -> Self {
         let level = std::env::var("ETG_TRY_ZSTD").map_or(ZSTD_LEVEL, |text| text.parse().unwrap());
-        let encoder = zstd::Encoder::new(Vec::new(), level).expect(IN_MEMORY);
-        Self { frame: BufWriter::with_capacity(32 << 10, encoder), bytes: 0 }
+        let compressor = zstd::bulk::Compressor::new(level).expect(IN_MEMORY);
+        Self { compressor, frames: Vec::new(), pending: Vec::with_capacity(FRAME_BYTES), bytes: 0 }
     }
 }
 
 impl Content {
     pub fn push(&mut self, bytes: &[u8]) {
+        if self.pending.len() + bytes.len() > FRAME_BYTES {
+            self.end_frame();
+        }
         self.bytes += bytes.len();
-        self.frame.write_all(bytes).expect(IN_MEMORY);
+        self.pending.extend_from_slice(bytes);
+    }
+
+    fn end_frame(&mut self) {
+        let end = self.frames.len() as u64;
+        self.frames.reserve(zstd::zstd_safe::compress_bound(self.pending.len()));
+        let mut frames = Cursor::new(&mut self.frames);
+        frames.set_position(end);
+        self.compressor.compress_to_buffer(&self.pending, &mut frames).expect(IN_MEMORY);
+        self.pending.clear();
     }
 
     /// Before compression.
@@ -57,10 +73,10 @@ impl Content {
 
 impl Envelope {
     /// Wraps `content`, with a `header` that can be read without unpacking it.
-    pub fn new(header: &impl Serialize, content: Content) -> Self {
+    pub fn new(header: &impl Serialize, mut content: Content) -> Self {
         assert!(content.bytes <= CONTENT_BYTES_MAX, "no reader would accept this object");
-        let encoder = content.frame.into_inner().map_err(IntoInnerError::into_error);
-        Self::wrap(header, encoder.and_then(zstd::Encoder::finish).expect(IN_MEMORY))
+        content.end_frame();
+        Self::wrap(header, content.frames)
     }
 
     fn wrap(header: &impl Serialize, mut bytes: Vec<u8>) -> Self {
@@ -123,6 +139,14 @@ impl Envelope {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn content_of_many_frames_reads_as_one() {
+        let pieces = [vec![1; FRAME_BYTES + 1], vec![2; 9], vec![3; FRAME_BYTES], vec![4; 9]];
+        let mut content = Content::default();
+        pieces.iter().for_each(|piece| content.push(piece));
+        assert!(Envelope::new(&(), content).content() == Some(pieces.concat()));
+    }
 
     #[test]
     fn any_flipped_bit_or_lost_tail_is_noticed() {

@@ -19,8 +19,14 @@ const BLOCK_INDEX_BYTES_MAX: usize = 1 << 20;
 pub const BLOCK_BYTES_POSSIBLE: usize = Buffer::BYTES + RECORD_BYTES_MAX;
 /// Bytes are indexed in steps that stay in the processor's cache.
 const STEP_BYTES: usize = 128 << 10;
+/// Steps are this small, to fit the fastest cache, unless a long line would take many.
+const SHORT_STEP_BYTES: usize = 32 << 10;
+/// Spans closer than this are read again in one call, which costs as much as copying the gap.
+const GAP_BYTES_MAX: usize = 2 << 10;
 /// The most that a scan of lines holds unindexed: the longest, and a step. Records may need more.
 const SCRATCH_BYTES: usize = LINE_BYTES_MAX + STEP_BYTES;
+/// Vectors load faster if none lies across two of these.
+const CACHE_LINE_BYTES: usize = 64;
 /// How many bytes before a cursor go into its seal.
 const SEAL_BYTES: usize = 512;
 
@@ -110,24 +116,43 @@ impl LoadedBlock {
         spans: &[(Position, Range<usize>)],
         out: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        for (position, bytes) in spans {
-            if let Some(Buffer(buffer)) = &self.buffer {
-                out.extend_from_slice(&buffer[bytes.clone()]);
-            } else {
-                let start = out.len();
-                out.resize(start + bytes.len(), 0);
-                stream
-                    .read_at(self.index.start().offset + bytes.start as u64, &mut out[start..])?;
-                if !self.index.recognises(*position, &out[start..]) {
+        if let Some(Buffer(buffer)) = &self.buffer {
+            spans.iter().for_each(|(_, bytes)| push_span(&buffer[bytes.clone()], out));
+            return Ok(());
+        }
+        let (mut rest, mut room) = (spans, Vec::new());
+        let gap_max = knob("GAP", GAP_BYTES_MAX);
+        while let Some((_, Range { start, .. })) = rest.first() {
+            let is_near = |[(_, before), (_, next)]: &[(Position, Range<usize>); 2]| {
+                next.start - before.end < gap_max && next.end - start <= STEP_BYTES
+            };
+            let near;
+            (near, rest) =
+                rest.split_at(1 + rest.array_windows().take_while(|w| is_near(w)).count());
+            let length = near[near.len() - 1].1.end - start;
+            room.resize(room.len().max(length), 0);
+            stream.read_at(self.index.start().offset + *start as u64, &mut room[..length])?;
+            for (position, bytes) in near {
+                let span = &room[bytes.start - start..bytes.end - start];
+                if !self.index.recognises(*position, span) {
                     return Err(ReadError::Replaced);
                 }
-            }
-            // The last line of a stream may lack one.
-            if out.last() != Some(&b'\n') {
-                out.push(b'\n');
+                push_span(span, out);
             }
         }
         Ok(())
+    }
+}
+
+fn knob(name: &str, default: usize) -> usize {
+    std::env::var(format!("ETG_TRY_{name}")).map_or(default, |text| text.parse().unwrap())
+}
+
+fn push_span(span: &[u8], out: &mut Vec<u8>) {
+    out.extend_from_slice(span);
+    // The last line of a stream may lack one.
+    if out.last() != Some(&b'\n') {
+        out.push(b'\n');
     }
 }
 
@@ -151,7 +176,7 @@ struct Stop {
 impl BlockReader {
     /// A reader that marks errors by `rules`.
     pub fn new(rules: Rules) -> Self {
-        Self { rules, scratch: vec![0; SCRATCH_BYTES], read_bytes: 0 }
+        Self { rules, scratch: vec![0; SCRATCH_BYTES + CACHE_LINE_BYTES], read_bytes: 0 }
     }
 
     /// How much it has read so far.
@@ -215,6 +240,7 @@ impl BlockReader {
             ),
         };
         let is_kept = buffer.is_some();
+        let short_step = knob("STEP_KB", SHORT_STEP_BYTES >> 10) << 10;
         // What was read but is not indexed yet: the beginning of a line.
         let mut rest = if is_kept { block_bytes(index)..block_bytes(index) } else { 0..0 };
         let got_there = loop {
@@ -229,7 +255,8 @@ impl BlockReader {
             {
                 break false;
             }
-            let step = (stop.offset - offset).min(STEP_BYTES.min(bytes_max) as u64) as usize;
+            let step = rest.len().clamp(short_step, STEP_BYTES).min(bytes_max);
+            let step = (stop.offset - offset).min(step as u64) as usize;
             let room = room_for(step, &mut rest, buffer, &mut self.scratch);
             stream.read_at(offset, &mut room[rest.end..rest.end + step])?;
             rest.end += step;
@@ -259,9 +286,10 @@ fn room_for<'a>(
     if let Some(Buffer(buffer)) = buffer {
         return buffer;
     }
-    if rest.start > 0 {
-        scratch.copy_within(rest.clone(), 0);
-        *rest = 0..rest.len();
+    let aligned = scratch.as_ptr().addr().wrapping_neg() % CACHE_LINE_BYTES;
+    if rest.start > aligned {
+        scratch.copy_within(rest.clone(), aligned);
+        *rest = aligned..aligned + rest.len();
     }
     if scratch.len() < rest.end + step {
         scratch.resize(rest.end + step, 0);

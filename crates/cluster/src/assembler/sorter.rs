@@ -12,6 +12,8 @@ const RUNS_MAX: usize = 64;
 const RUN_BUFFER_BYTES: usize = 32 << 10;
 /// A larger span is a run of its own, so that a batch never grows by it.
 const BATCHED_BYTES_MAX: usize = 1 << 20;
+/// How many lines are fetched into the processor's cache at once.
+const FETCHED_SPANS: usize = 32;
 
 /// The order of the output. Spans of one record may have equal keys, and keep their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +39,21 @@ pub struct Sorter {
 pub struct Batch {
     lines: Vec<u8>,
     spans: Vec<(SortKey, Range<u32>)>,
+}
+
+impl Batch {
+    /// Touches the next few lines. In sorted order each is a cache miss, and this overlaps them.
+    fn fetch(&self, first: usize) {
+        let mut sum = 0;
+        for (_, at) in self.spans[first..].iter().take(FETCHED_SPANS) {
+            // The same count for every line, so that no branch waits for a miss.
+            for offset in [0, 64, 128, 192, 256, 320] {
+                let place = (at.start + offset).min(at.end.saturating_sub(1));
+                sum ^= self.lines.get(place as usize).unwrap_or(&0);
+            }
+        }
+        std::hint::black_box(sum);
+    }
 }
 
 impl Sorter {
@@ -122,6 +139,9 @@ impl<'a> Sorted<'a> {
             Self::One(span) => Ok(span.take()),
             Self::Batch { batch, next } => {
                 let Some((key, at)) = batch.spans.get(*next) else { return Ok(None) };
+                if *next % FETCHED_SPANS == 0 {
+                    batch.fetch(*next);
+                }
                 *next += 1;
                 Ok(Some((*key, &batch.lines[at.start as usize..at.end as usize])))
             }

@@ -67,8 +67,12 @@ impl Remote {
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
+            .max_frame_size(crate::knob("FRAME_KB", 256) as u32 * 1024)
             .connect_lazy();
-        let client = NodeClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
+        let mut client = NodeClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
+        if crate::knob("WIRE_ZSTD", 0) == 1 {
+            client = client.accept_compressed(tonic::codec::CompressionEncoding::Zstd);
+        }
         Self { client, store_id, calls: Semaphore::new(intake.calls_per_caller) }
     }
 }
@@ -128,7 +132,8 @@ pub async fn serve(
     intake: Intake,
 ) -> Result<(), tonic::transport::Error> {
     let strangers = Arc::new(Strangers::default());
-    let service = NodeServer::new(Service { node, store_id, strangers: strangers.clone() });
+    let service = NodeServer::new(Service { node, store_id, strangers: strangers.clone() })
+        .send_compressed(tonic::codec::CompressionEncoding::Zstd);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
     let incoming =
         incoming.try_filter(|socket| std::future::ready(strangers.admit(socket).is_ok()));

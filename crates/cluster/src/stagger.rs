@@ -1,0 +1,39 @@
+//! Spreads the scans of a round over a moment, rather than starting them all at once.
+//!
+//! Collectors that share a kernel contend for its page lists when they read fresh pages together:
+//! sixteen at once pay nearly three times as much for the same bytes (`journal/cpu-a-span.md`).
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use etg_core::StreamId;
+
+/// What it adds to the wait.
+const SPREAD_MS: u64 = 40;
+/// A smaller scan is over before it can get in another's way.
+const BUSY_BYTES_MIN: u64 = 64 << 10;
+
+/// Delays only streams that are busy and yet have caught up, so it never slows a backlog.
+pub struct Stagger {
+    is_delayed: Vec<AtomicBool>,
+}
+
+impl Stagger {
+    pub fn new(streams: usize) -> Self {
+        Self { is_delayed: (0..streams).map(|_| AtomicBool::new(false)).collect() }
+    }
+
+    /// Returns when `stream` may be scanned.
+    pub async fn wait(&self, stream: StreamId) {
+        let spread = Duration::from_millis(crate::knob("SPREAD_MS", SPREAD_MS));
+        if self.is_delayed[stream.index()].swap(false, Ordering::Relaxed) && stream.0 > 0 {
+            tokio::time::sleep(spread * stream.0 / self.is_delayed.len() as u32).await;
+        }
+    }
+
+    /// Takes note of what a scan found.
+    pub fn note(&self, stream: StreamId, new_bytes: u64, caught_up: bool) {
+        let is_delayed = caught_up && new_bytes >= BUSY_BYTES_MIN;
+        self.is_delayed[stream.index()].store(is_delayed, Ordering::Relaxed);
+    }
+}
