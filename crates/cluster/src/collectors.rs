@@ -13,6 +13,7 @@ use tracing::warn;
 
 use crate::peers::Peers;
 use crate::protocol::{Answer, Call, CallError, Node, wire};
+use crate::stagger::Stagger;
 use crate::throttle::Throttle;
 
 /// Ten times what a call takes under the sale's load, and a tenth of the wait that a fault may cost.
@@ -39,12 +40,14 @@ pub struct Collectors {
     /// Collectors stay at home on their streams when more are added.
     manifest: Manifest,
     notices: Throttle,
+    stagger: Stagger,
 }
 
 impl Collectors {
     pub fn new(nodes: Vec<Arc<dyn Node>>, manifest: Manifest) -> Self {
         Self {
             peers: Peers::new("collector", nodes, PATIENCE_MIN),
+            stagger: Stagger::new(manifest.streams.len()),
             manifest,
             notices: Throttle::new(16, Duration::from_secs(1)),
         }
@@ -81,10 +84,15 @@ impl Collectors {
             bytes_max: bytes_max as u32,
             needed_from: needed_from.iter().map(|position| position.0).collect(),
         };
-        match self.ask(stream, &block, passed_over, Call::Scan(scan)).await? {
-            Answer::Scanned(scanned) => Ok(scanned),
-            _ => Err(WRONG_ANSWER.into()),
-        }
+        self.stagger.wait(stream).await;
+        let Answer::Scanned(scanned) =
+            self.ask(stream, &block, passed_over, Call::Scan(scan)).await?
+        else {
+            return Err(WRONG_ANSWER.into());
+        };
+        let new_bytes = scanned.end.map_or(0, |end| end.offset.saturating_sub(block.end.offset));
+        self.stagger.note(stream, new_bytes, scanned.caught_up);
+        Ok(scanned)
     }
 
     pub async fn list_errors(

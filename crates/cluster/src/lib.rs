@@ -20,6 +20,7 @@ mod peers;
 mod planner;
 mod plausible;
 pub mod protocol;
+mod stagger;
 mod throttle;
 
 pub use assembler::{Assembler, AssemblerLimits};

@@ -3,7 +3,8 @@
 //! Collectors that share a kernel contend for its page lists when they read fresh pages together:
 //! sixteen at once pay nearly three times as much for the same bytes (`journal/cpu-a-span.md`).
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use etg_core::StreamId;
@@ -15,25 +16,29 @@ const BUSY_BYTES_MIN: u64 = 64 << 10;
 
 /// Delays only streams that are busy and yet have caught up, so it never slows a backlog.
 pub struct Stagger {
-    is_delayed: Vec<AtomicBool>,
+    slots: u32,
+    delayed: Mutex<BTreeSet<StreamId>>,
 }
 
 impl Stagger {
     pub fn new(streams: usize) -> Self {
-        Self { is_delayed: (0..streams).map(|_| AtomicBool::new(false)).collect() }
+        Self { slots: streams.max(1) as u32, delayed: Mutex::default() }
     }
 
     /// Returns when `stream` may be scanned.
     pub async fn wait(&self, stream: StreamId) {
         let spread = Duration::from_millis(crate::knob("SPREAD_MS", SPREAD_MS));
-        if self.is_delayed[stream.index()].swap(false, Ordering::Relaxed) && stream.0 > 0 {
-            tokio::time::sleep(spread * stream.0 / self.is_delayed.len() as u32).await;
+        let slot = stream.0 % self.slots;
+        let is_delayed = self.delayed.lock().unwrap().remove(&stream);
+        if is_delayed && slot > 0 {
+            tokio::time::sleep(spread * slot / self.slots).await;
         }
     }
 
     /// Takes note of what a scan found.
     pub fn note(&self, stream: StreamId, new_bytes: u64, caught_up: bool) {
-        let is_delayed = caught_up && new_bytes >= BUSY_BYTES_MIN;
-        self.is_delayed[stream.index()].store(is_delayed, Ordering::Relaxed);
+        if caught_up && new_bytes >= BUSY_BYTES_MIN {
+            self.delayed.lock().unwrap().insert(stream);
+        }
     }
 }
