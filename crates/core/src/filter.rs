@@ -35,10 +35,9 @@ impl Filter {
     /// How many bits to keep, for a filter that is applied to `bytes` of spans.
     ///
     /// One more bit costs a bit for each fingerprint and halves the bytes that pass by mistake. The
-    /// two balance at 5.5 values a byte, however many fingerprints there are; we go a little higher,
-    /// as a span costs CPU as well.
+    /// two balance at 5.5 values a byte, however many fingerprints there are.
     pub fn bits_for(bytes: u64) -> u32 {
-        (bytes.max(1).ilog2() + 4).min(u32::BITS)
+        (bytes.max(1).ilog2() + 3).min(u32::BITS)
     }
 
     /// The message from which [`Self::decode`] makes a filter that passes all of `fingerprints`.

@@ -32,7 +32,9 @@ pub type Sink<'a> = dyn FnMut(SortKey, &[u8]) -> Result<(), CallError> + Send + 
 /// What all the pulls of a shard share.
 struct Pulling<'a> {
     wanted: &'a Wanted,
+    /// The wanted fingerprints, for applying to those that collectors send.
     filter: Filter,
+    /// The same, for sending to collectors.
     message: Bytes,
     sink: Mutex<&'a mut Sink<'a>>,
     room_for_giant: tokio::sync::Mutex<()>,
@@ -78,10 +80,12 @@ impl Gathering<'_> {
         if wanted.fingerprints().is_empty() || slices.is_empty() {
             return Ok(());
         }
-        let bits =
-            Filter::bits_for(slices.iter().map(Slice::bytes).sum::<u64>() / slices.len() as u64);
-        let message = Bytes::from(Filter::encode(bits, wanted.fingerprints().iter().copied()));
-        let filter = Filter::decode(&message)?;
+        // How many bits are worth sending depends on how much the receiving side has.
+        let (prints, bytes) = (wanted.fingerprints(), slices.iter().map(Slice::bytes).sum::<u64>());
+        let span_bytes = bytes / slices.iter().map(Slice::spans).sum::<u64>().max(1);
+        let encode = |against| Filter::encode(Filter::bits_for(against), prints.iter().copied());
+        let message = Bytes::from(encode(bytes / slices.len() as u64));
+        let filter = Filter::decode(&encode(span_bytes.saturating_mul(prints.len() as u64)))?;
         let pulling = Pulling {
             wanted,
             filter,
@@ -99,7 +103,7 @@ impl Gathering<'_> {
         let forward = match crate::knob("EXCHANGE", 2) {
             0 => true,
             1 => false,
-            _ => pulling.wanted.fingerprints().len() as u64 <= held + held / 2,
+            _ => pulling.wanted.fingerprints().len() as u64 <= held,
         };
         if forward && pulling.message.len() <= FILTER_BYTES_MAX {
             return self.pull(slice, &pulling.message, pulling).await;
