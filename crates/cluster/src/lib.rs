@@ -23,7 +23,7 @@ pub mod protocol;
 mod stagger;
 mod throttle;
 
-pub use assembler::{Assembler, AssemblerLimits};
+pub use assembler::{Assembler, AssemblerLimits, Offsets};
 pub use collector::{Collector, CollectorLimits};
 pub use planner::{Halt, Pace, Planner};
 pub use protocol::{CallError, Node};

@@ -1,7 +1,9 @@
 //! The messages of `proto/etg.proto`, and the one trait through which nodes exchange them.
 
 use async_trait::async_trait;
-use etg_core::{Block, Cursor, Framing, Garbled, Position, Shard, Slice, Spread, Strays, StreamId};
+use etg_core::{
+    Anchor, Block, Cursor, Framing, Garbled, Position, Shard, Slice, Spread, Strays, StreamId,
+};
 pub use wire::reply::Answer;
 pub use wire::request::Call;
 
@@ -43,7 +45,9 @@ impl From<Garbled> for CallError {
 
 impl From<Cursor> for wire::Cursor {
     fn from(cursor: Cursor) -> Self {
-        let Cursor { position, offset, framing, spans, errors, malformed, digest, seal } = cursor;
+        let Cursor { position, offset, framing, spans, errors, malformed, digest, seal, anchor } =
+            cursor;
+        let Anchor { record, skip_bytes, epochs } = anchor;
         let (framing, bytes_left) = match framing {
             Framing::LineStart => (wire::Framing::LineStart, 0),
             Framing::InsideLongLine => (wire::Framing::InsideLongLine, 0),
@@ -53,7 +57,20 @@ impl From<Cursor> for wire::Cursor {
             Framing::Ended => (wire::Framing::Ended, 0),
         };
         let (position, framing) = (position.0, framing.into());
-        Self { position, offset, framing, bytes_left, spans, errors, malformed, digest, seal }
+        Self {
+            position,
+            offset,
+            framing,
+            bytes_left,
+            spans,
+            errors,
+            malformed,
+            digest,
+            seal,
+            record,
+            skip_bytes,
+            epochs,
+        }
     }
 }
 
@@ -106,6 +123,9 @@ pub(crate) fn decode_cursor(cursor: Option<wire::Cursor>) -> Result<Cursor, Garb
         malformed,
         digest,
         seal,
+        record,
+        skip_bytes,
+        epochs,
     } = cursor.ok_or(Garbled("cursor"))?;
     let framing = match framing.try_into().map_err(|_| Garbled("cursor"))? {
         wire::Framing::LineStart => Framing::LineStart,
@@ -122,6 +142,7 @@ pub(crate) fn decode_cursor(cursor: Option<wire::Cursor>) -> Result<Cursor, Garb
         malformed,
         digest,
         seal,
+        anchor: Anchor { record, skip_bytes, epochs },
     })
 }
 

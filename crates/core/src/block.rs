@@ -5,6 +5,8 @@ use std::ops::{Add, Range, Sub};
 
 use serde::{Deserialize, Serialize};
 
+use crate::Anchor;
+
 /// A stream's place among the streams, which are ordered by name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StreamId(pub u32);
@@ -76,6 +78,9 @@ pub struct Cursor {
     pub digest: u64,
     /// A hash of the last bytes before this point. It tells a replaced stream at a glance.
     pub seal: u64,
+    /// In a Kafka partition, where that is. It has no seal.
+    #[serde(default, skip_serializing_if = "Anchor::is_unset")]
+    pub anchor: Anchor,
 }
 
 fn is_zero(count: &u64) -> bool {

@@ -122,6 +122,11 @@ impl BlockIndex {
         self.end.seal = seal;
     }
 
+    /// Records the [`Cursor::anchor`] of the end.
+    pub fn anchor(&mut self, anchor: crate::Anchor) {
+        self.end.anchor = anchor;
+    }
+
     /// The full parser sees only lines that may be errors, or malformed.
     #[inline(always)]
     fn push_lines<S: Simd>(&mut self, simd: S, bytes: &[u8], rules: &Rules) {
@@ -201,7 +206,8 @@ impl BlockIndex {
     /// Whether the index reaches `cursor`, and agrees with it on where the lines lie.
     pub fn covers(&self, cursor: &Cursor) -> bool {
         if cursor.offset >= self.end.offset || cursor.framing != Framing::LineStart {
-            return *cursor == self.end;
+            // An anchor also moves past what leaves no bytes.
+            return Cursor { anchor: self.end.anchor, ..*cursor } == self.end;
         }
         let lines = (cursor.position - self.start.position) as usize;
         lines <= self.line_ends.len()

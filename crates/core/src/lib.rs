@@ -24,6 +24,7 @@ mod reach;
 mod rules;
 mod skim;
 mod strays;
+mod topic;
 mod wanted;
 
 pub use block::{Block, Cursor, Framing, Position, Positions, Slice, StreamId};
@@ -36,6 +37,7 @@ pub use plan::{Plan, StreamPlan, WindowId};
 pub use reach::{Bounds, Cut, Moment, Spread, Timeline};
 pub use rules::{Rule, RuleError, Rules};
 pub use strays::{Strays, Stretch};
+pub use topic::{Anchor, Gap, Gaps, TopicOrigin};
 pub use wanted::Wanted;
 
 /// Bytes from another node that do not decode.

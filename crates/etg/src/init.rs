@@ -1,26 +1,30 @@
 //! `etg init`, and the first step of `etg up`: makes a store, or checks that it fits this run.
 
-use std::path::PathBuf;
-
 use anyhow::{Context, Result, bail, ensure};
+use etg_cluster::MEMORY_BYTES_MIN;
 use etg_core::{Format, Rule, StreamId};
+use etg_kafka::Edge;
 use etg_store::{Manifest, Store};
-use etg_streams::{Folder, ReadError, Streams, check_cursor};
+use etg_streams::{ReadError, Streams};
 
 use crate::bounds::{self, BoundsFlags};
 use crate::flags::{StoreFlag, check_format};
+use crate::source::{EndFlags, Source, StreamsFlags};
 
 #[derive(clap::Args)]
 #[group(id = "init")]
 pub struct Args {
-    /// The folder with a *.log file for each stream
-    #[arg(long, value_name = "DIR")]
-    pub streams: PathBuf,
+    #[command(flatten)]
+    pub streams: StreamsFlags,
     #[command(flatten)]
     pub store: StoreFlag,
-    /// How the streams are encoded: lines, otlp-proto or otlp-json
-    #[arg(long, value_name = "FORMAT", default_value_t)]
-    input: Format,
+    /// How the streams are encoded: lines, otlp-proto or otlp-json [default: lines for files,
+    /// otlp-proto for Kafka]
+    #[arg(long, value_name = "FORMAT")]
+    input: Option<Format>,
+    /// A new store skips what the topic holds already
+    #[arg(long)]
+    start_at_end: bool,
     #[command(flatten)]
     bounds: BoundsFlags,
     /// Also count spans with such a tag as errors, as in 'http.status_code>=500'. May be repeated
@@ -29,26 +33,24 @@ pub struct Args {
 }
 
 pub async fn run(args: &Args) -> Result<(Store, Manifest)> {
-    let (streams, path) = (args.streams.display(), &args.store.path);
-    let names = Folder::list(&args.streams).with_context(|| {
-        format!("cannot read {streams}; give --streams a folder with a *.log file for each stream")
-    })?;
-    ensure!(!names.is_empty(), "{streams} has no *.log file; create every stream's file first");
-    let wanted = Manifest::new(
-        fastrand::u64(..),
-        names,
-        args.bounds.resolve(false)?,
-        args.error_rules.clone(),
-    );
-    let wanted = Manifest { input: args.input, ..wanted };
+    let (path, is_topic) = (&args.store.path, matches!(args.streams.source, Source::Topic(_)));
+    let (bounds, rules) = (args.bounds.resolve(is_topic)?, args.error_rules.clone());
+    let input = args.input.unwrap_or(if is_topic { Format::OtlpProto } else { Format::Lines });
+    let settings =
+        Manifest { input, ..Manifest::new(fastrand::u64(..), Vec::new(), bounds, rules) };
+    let start = if args.start_at_end { Edge::End } else { Edge::Start };
+    let wanted = args.streams.describe(settings, start)?;
 
     let store = Store::in_new_folder(path).with_context(|| {
         format!("cannot use {}; give --store a folder that can be written", path.display())
     })?;
     let manifest = store.initialise(&wanted).await?;
     check_format(&manifest, path)?;
+    args.streams.check(&manifest)?;
     check_settings(&manifest, &wanted)?;
-    check_streams(&store, &manifest, &Folder::new(&args.streams, &manifest.streams, false)).await?;
+    let opened =
+        args.streams.open(&store, &manifest, &EndFlags::default(), MEMORY_BYTES_MIN).await?;
+    check_streams(&store, &manifest, &*opened.streams).await?;
     Ok((store, manifest))
 }
 
@@ -71,6 +73,10 @@ fn check_settings(stored: &Manifest, wanted: &Manifest) -> Result<()> {
         let flags = if flags.is_empty() { "no --error-rule".into() } else { flags.join(" ") };
         bail!("the store was made with other error rules; give {flags}, or start a new store");
     }
+    if let (Some(topic), Some(then), Some(now)) = (&stored.topic, &stored.origin, &wanted.origin) {
+        ensure!(then.id == now.id, "topic {topic} was replaced by a new one; start a new store");
+        return Ok(());
+    }
     if let Some(lost) = stored.streams.iter().find(|name| !wanted.streams.contains(name)) {
         bail!("stream {lost} of this store is missing; put it back, or start a new store");
     }
@@ -81,16 +87,17 @@ fn check_settings(stored: &Manifest, wanted: &Manifest) -> Result<()> {
 }
 
 /// Checks each stream against its saved position.
-async fn check_streams(store: &Store, manifest: &Manifest, folder: &Folder) -> Result<()> {
+async fn check_streams(store: &Store, manifest: &Manifest, streams: &dyn Streams) -> Result<()> {
     let Some(plan) = store.latest_plan().await? else { return Ok(()) };
-    for ((id, name), saved) in (0..).map(StreamId).zip(&manifest.streams).zip(&plan.streams) {
-        let stream = folder.open(id).map_err(ReadError::Io);
-        match stream.and_then(|stream| check_cursor(&*stream, &saved.scanned())) {
+    for (id, saved) in (0..).map(StreamId).zip(plan.streams.iter().map(|stream| stream.scanned())) {
+        if streams.past_gap(id, saved.anchor).is_some() {
+            continue;
+        }
+        let name = manifest.stream_name(id);
+        match streams.open(id).map_err(ReadError::Io).and_then(|stream| stream.check(&saved)) {
             Ok(()) => {}
             Err(ReadError::Io(error)) => bail!("cannot read stream {name}: {error}"),
-            Err(change) => {
-                bail!("stream {name} {change}; restore the stream, or start a new store")
-            }
+            Err(change) => bail!("stream {name} {}", change.with_remedy()),
         }
     }
     Ok(())

@@ -7,6 +7,8 @@ mod init;
 mod log;
 mod node;
 mod repair;
+mod source;
+mod topic;
 mod up;
 mod verify;
 
@@ -37,6 +39,8 @@ enum Command {
     Verify(verify::Args),
     /// Rebuild damaged or missing parts of a store from the streams
     Repair(repair::Args),
+    /// Go on without records that Kafka has deleted too early
+    AcceptGap(topic::AcceptGapArgs),
     /// Make or check a store, for nodes that are started by hand
     Init(init::Args),
     /// Run one collector
@@ -72,6 +76,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Cat(args) => block_on(cat::run(args)),
         Command::Verify(args) => return block_on(verify::run(args)),
         Command::Repair(args) => block_on(repair::run(args)),
+        Command::AcceptGap(args) => block_on(topic::accept_gap(args)),
         Command::Init(args) => block_on(init::run(&args)).map(drop),
         Command::Collector(args) => block_on(node::run_collector(args)),
         Command::Assembler(args) => block_on(node::run_assembler(args)),

@@ -1,7 +1,6 @@
 //! `etg collector` and `etg assembler`: one node in one process.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,13 +8,14 @@ use anyhow::{Context, Result, ensure};
 use etg_cluster::grpc::{self, Intake, Remote};
 use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits, Node, Pace, Planner};
 use etg_core::Rules;
+use etg_kafka::Address;
 use etg_store::{Manifest, Store};
-use etg_streams::Folder;
 use tokio::net::TcpListener;
 use tracing::info;
 
 use crate::flags::{MEMORY_DEFAULT, StoreFlag, memory_after_connections, memory_bytes};
-use crate::{log, up};
+use crate::source::{EndFlags, KafkaConfigFlag, OpenStreams, StreamsFlags};
+use crate::{log, topic, up};
 
 /// How often a node looks whether the work is done. `etg up` does not wait for that.
 const END_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -36,12 +36,10 @@ struct NodeArgs {
 pub struct CollectorArgs {
     #[command(flatten)]
     node: NodeArgs,
-    /// The folder with the streams, or with those that this machine has
-    #[arg(long, value_name = "DIR")]
-    streams: PathBuf,
-    /// A stream ends at its .done file, not where its file ends
-    #[arg(long)]
-    follow: bool,
+    #[command(flatten)]
+    streams: StreamsFlags,
+    #[command(flatten)]
+    end: EndFlags,
 }
 
 #[derive(clap::Args)]
@@ -57,15 +55,27 @@ pub struct AssemblerArgs {
     /// All assemblers, this one included. The first that is fit plans
     #[arg(long, value_name = "ADDR,..", value_delimiter = ',', required = true)]
     assemblers: Vec<SocketAddr>,
+    /// The topic that the collectors read, so that progress can be published there
+    #[arg(long, value_name = "TOPIC")]
+    streams: Option<Address>,
+    /// The consumer group whose offsets show the progress
+    #[arg(long, value_name = "NAME", default_value = topic::GROUP_DEFAULT)]
+    group: String,
+    #[command(flatten)]
+    config: KafkaConfigFlag,
 }
 
 pub async fn run_collector(args: CollectorArgs) -> Result<()> {
     let (store, manifest) = args.node.start(format!("collector {}", args.node.listen)).await?;
-    let streams = Box::new(Folder::new(&args.streams, &manifest.streams, args.follow));
+    let OpenStreams { streams, topic } =
+        args.streams.open(&store, &manifest, &args.end, args.node.memory).await?;
     let limits = CollectorLimits::within(args.node.memory);
     let collector =
         Collector::new(streams, manifest.input, Rules::new(&manifest.error_rules), limits);
-    args.node.serve(Arc::new(collector), Intake::COLLECTOR, &store, &manifest).await
+    tokio::select! {
+        served = args.node.serve(Arc::new(collector), Intake::COLLECTOR, &store, &manifest) => served,
+        never = topic::watch_gaps(&store, topic) => match never {},
+    }
 }
 
 pub async fn run_assembler(args: AssemblerArgs) -> Result<()> {
@@ -82,10 +92,12 @@ pub async fn run_assembler(args: AssemblerArgs) -> Result<()> {
     let assembler = Arc::new(Assembler::new(store.clone(), manifest.clone(), collectors, limits));
     let assemblers = remotes(&args.assemblers, Intake::ASSEMBLER);
     let planner = Planner::new(assembler.clone(), args.id, assemblers, Pace::default());
+    let client = args.streams.as_ref().map(|address| args.config.client(address)).transpose()?;
     tokio::select! {
         biased;
-        served = args.node.serve(assembler, Intake::ASSEMBLER, &store, &manifest) => served,
+        served = args.node.serve(assembler.clone(), Intake::ASSEMBLER, &store, &manifest) => served,
         planned = planner.run() => Ok(planned?),
+        never = topic::publish(&assembler, client, &args.group) => match never {},
     }
 }
 

@@ -1,22 +1,20 @@
 //! `etg repair`: a part is a function of its plan and the streams, so it can be made again.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits};
 use etg_core::{Rules, WindowId};
-use etg_streams::Folder;
 
 use crate::flags::StoreFlag;
+use crate::source::{EndFlags, StreamsFlags};
 
 const MEMORY_BYTES_PER_ROLE: u64 = 256_000_000;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder with the streams that the store was made from
-    #[arg(long, value_name = "DIR")]
-    streams: PathBuf,
+    #[command(flatten)]
+    streams: StreamsFlags,
     #[command(flatten)]
     store: StoreFlag,
 }
@@ -24,7 +22,11 @@ pub struct Args {
 /// Safe beside a running cluster: it is one more assembler, with a collector of its own.
 pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) = args.store.open().await?;
-    let streams = Box::new(Folder::new(&args.streams, &manifest.streams, false));
+    let streams = args
+        .streams
+        .open(&store, &manifest, &EndFlags::default(), MEMORY_BYTES_PER_ROLE)
+        .await?
+        .streams;
     let limits = CollectorLimits::within(MEMORY_BYTES_PER_ROLE);
     let collector = Arc::new(Collector::new(
         streams,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use etg_core::StreamId;
-use etg_streams::{Extent, Stream, Streams};
+use etg_streams::{Extent, Opened, Stream, Streams};
 
 use crate::sim::Sim;
 use crate::{Fault, Host};
@@ -27,7 +27,7 @@ impl Streams for Copies {
         Ok(self.sim.scenario.world.streams.len())
     }
 
-    fn open(&self, stream: StreamId) -> io::Result<Box<dyn Stream + '_>> {
+    fn open(&self, stream: StreamId) -> io::Result<Opened<'_>> {
         let Self { sim, host, .. } = self;
         if sim.has(|fault| *fault == Fault::CopyMissing(*host, stream.index())) {
             return Err(io::ErrorKind::NotFound.into());
@@ -36,7 +36,11 @@ impl Streams for Copies {
         let frozen_at = sim.state().faults.iter().find(|(fault, _)| *fault == lag).map(|f| f.1);
         let script = &sim.scenario.world.streams[stream.index()];
         let extent = script.extent(frozen_at.unwrap_or(sim.now()));
-        Ok(Box::new(Copy { copies: self, bytes: &script.bytes[..extent.bytes as usize], extent }))
+        Ok(Opened::bytes(Copy {
+            copies: self,
+            bytes: &script.bytes[..extent.bytes as usize],
+            extent,
+        }))
     }
 }
 

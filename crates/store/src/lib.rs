@@ -6,6 +6,7 @@
 //! | `windows/G/N.plan` | The [`Plan`](etg_core::Plan) of window N, with the saved positions |
 //! | `windows/G/N-S.part` | The traces of its shard S, from a [`PartWriter`] |
 //! | `windows/G/N-S.HASH.page` | Earlier pages of a part that is too large for one object |
+//! | `gaps/N` | A [`Gap`](etg_core::Gap) in a topic that an operator has accepted |
 //! | `end` | Says that the streams have ended and every part is there |
 //!
 //! Each is a checksummed zstd file. [`Output`] reads the traces back, in an order that is fixed,
@@ -13,6 +14,7 @@
 
 mod envelope;
 mod folder;
+mod gaps;
 mod manifest;
 mod output;
 mod part;

@@ -1,6 +1,6 @@
 //! The settings that a store keeps for life.
 
-use etg_core::{Bounds, Format, Rule, StreamId};
+use etg_core::{Bounds, Format, Rule, StreamId, TopicOrigin};
 use serde::{Deserialize, Serialize};
 
 /// All that the output depends on, besides the streams' bytes and the plans.
@@ -16,6 +16,9 @@ pub struct Manifest {
     pub streams: Vec<String>,
     /// If the streams are a Kafka topic's partitions, its name. More of them may then be added.
     pub topic: Option<String>,
+    /// And how it stood when the store was made.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<TopicOrigin>,
     /// The reach and the horizon.
     pub bounds: Bounds,
     /// The rules that the user added, sorted.
@@ -36,6 +39,7 @@ impl Manifest {
             input: Format::Lines,
             streams,
             topic: None,
+            origin: None,
             bounds,
             error_rules,
         }

@@ -76,6 +76,11 @@ impl Output {
         (self.plan.as_ref().expect("a page was read"), self.shard)
     }
 
+    /// After [`Next::Page`]: whether its traces lie near a gap in the streams, and may lack spans.
+    pub fn is_unproven(&self) -> bool {
+        self.part.as_ref().is_some_and(|part| part.is_unproven)
+    }
+
     /// Moves on. After an error, another call tries the same thing again.
     pub async fn next(&mut self) -> Result<Next, StoreError> {
         loop {

@@ -20,6 +20,9 @@ struct Header {
     shard: u32,
     /// The checksums of the pages before the last.
     pages: Vec<u64>,
+    /// Its traces may lack spans that the streams no longer had.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_unproven: bool,
     /// So many of them hold late records. They come first.
     late_pages: usize,
     strays: Strays,
@@ -75,6 +78,11 @@ impl<'a> PartWriter<'a> {
         self.text.bytes() >= self.page_bytes
     }
 
+    /// Says whether its traces may lack spans that the streams no longer had.
+    pub fn set_unproven(&mut self, is_unproven: bool) {
+        self.header.is_unproven = is_unproven;
+    }
+
     /// Ends the current trace.
     pub fn end_trace(&mut self) {
         self.format.frame(&[], |bytes| self.text.push(bytes));
@@ -123,6 +131,7 @@ pub(crate) struct PartReader {
     earlier_pages: Vec<(Path, u64)>,
     last_page: Envelope,
     pages_read: usize,
+    pub is_unproven: bool,
     late_pages: usize,
     pub strays: Strays,
 }
@@ -144,6 +153,7 @@ impl PartReader {
                 earlier_pages,
                 last_page,
                 pages_read: 0,
+                is_unproven: header.is_unproven,
                 late_pages: header.late_pages.min(header.pages.len()),
                 strays: header.strays,
             })

@@ -71,6 +71,8 @@ pub struct Trace {
     pub format: Format,
     /// The plan of its window: the evidence that it is whole.
     pub plan: Arc<StoredPlan>,
+    /// It lies near a gap in the streams, and may lack spans all the same.
+    pub is_unproven: bool,
     /// Where this piece starts, which names its part. A reader from here gets it again.
     pub start: Bookmark,
     /// Where to resume once this piece is dealt with.
@@ -212,6 +214,7 @@ impl Traces {
             is_late: self.output.is_late(),
             format: self.format,
             plan: self.output.current_part().0.clone(),
+            is_unproven: self.output.is_unproven(),
             start: self.at,
             end: self.at,
             spans_before: self.trace_spans,

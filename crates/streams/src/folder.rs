@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use etg_core::StreamId;
 
-use crate::{Extent, Stream, Streams};
+use crate::{Extent, Opened, Stream, Streams};
 
 /// A folder with a file for each stream.
 #[derive(Debug)]
@@ -44,9 +44,9 @@ impl Streams for Folder {
         Ok(self.files.len())
     }
 
-    fn open(&self, stream: StreamId) -> io::Result<Box<dyn Stream + '_>> {
+    fn open(&self, stream: StreamId) -> io::Result<Opened<'_>> {
         let path = self.files.get(stream.index()).ok_or(io::ErrorKind::NotFound)?;
-        Ok(Box::new(OpenFile { file: File::open(path)?, path, follow: self.follow }))
+        Ok(Opened::bytes(OpenFile { file: File::open(path)?, path, follow: self.follow }))
     }
 }
 

@@ -1,21 +1,29 @@
 //! Reads span streams, a block at a time.
 //!
 //! [`Streams`] is where bytes come from, and [`Folder`] is the one made of `*.log` files.
+//! Those of a Kafka topic are [`Records`]; [`Opened`] is either kind.
 //! A [`BlockReader`] turns those bytes into a [`LoadedBlock`]: an index, and the bytes too if there
 //! is room for them. Nothing outside this crate knows what a cursor's offset means.
 
 mod folder;
 mod items;
+mod opened;
+mod picker;
 mod reader;
+mod recent;
+mod records;
 
 use std::io;
 
-use etg_core::StreamId;
+use etg_core::{Anchor, Block, Cursor, Framing, StreamId};
 pub use folder::Folder;
+pub use opened::{Opened, ScanEnd};
 pub use reader::{
     BLOCK_BYTES_MAX, BLOCK_BYTES_POSSIBLE, BlockReader, Buffer, LoadedBlock, ReadError,
     check_cursor,
 };
+pub use recent::Recent;
+pub use records::{Marks, Progress, Records};
 
 /// A set of replayable, append-only streams.
 pub trait Streams: Send + Sync {
@@ -23,10 +31,25 @@ pub trait Streams: Send + Sync {
     fn count(&self) -> io::Result<usize>;
 
     /// The stream as it is now. It is opened anew for each request, so that a replacement shows.
-    fn open(&self, stream: StreamId) -> io::Result<Box<dyn Stream + '_>>;
+    fn open(&self, stream: StreamId) -> io::Result<Opened<'_>>;
+
+    /// Where to go on, if an operator has given up what lies at `from`.
+    fn past_gap(&self, _stream: StreamId, _from: Anchor) -> Option<Anchor> {
+        None
+    }
+
+    /// Where to close `block` instead of scanning on, if that is better: it was given up, or it is
+    /// not held, and would have to be fetched again only to be lengthened.
+    fn closing(&self, stream: StreamId, block: &Block, is_held: bool) -> Option<Cursor> {
+        if let Some(anchor) = self.past_gap(stream, block.end.anchor) {
+            return Some(Cursor { anchor, framing: Framing::default(), ..block.end });
+        }
+        let is_lost = self.past_gap(stream, block.start.anchor).is_some();
+        (is_lost || !is_held && block.start.anchor != block.end.anchor).then_some(block.end)
+    }
 }
 
-/// One open stream.
+/// One open stream of bytes.
 pub trait Stream {
     /// How much there is to read.
     fn extent(&self) -> io::Result<Extent>;

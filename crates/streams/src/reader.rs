@@ -7,18 +7,18 @@ use etg_core::line::LINE_BYTES_MAX;
 use etg_core::otlp::RECORD_BYTES_MAX;
 use etg_core::{Block, BlockIndex, Cursor, Position, RECORD_INDEX_BYTES_MAX, Rules};
 
-use crate::Stream;
+use crate::{Marks, Stream};
 
 /// A scan stops once a block has this many bytes, or fewer if it is told so.
 pub const BLOCK_BYTES_MAX: usize = 8 << 20;
 /// It also stops at this many lines, so that short lines cannot make an index huge.
-const BLOCK_LINES_MAX: u64 = 64 << 10;
+pub(crate) const BLOCK_LINES_MAX: u64 = 64 << 10;
 /// And at this much index of OTLP records.
-const BLOCK_INDEX_BYTES_MAX: usize = 1 << 20;
+pub(crate) const BLOCK_INDEX_BYTES_MAX: usize = 1 << 20;
 /// No block is larger, though the longest record may start just before a scan would stop.
 pub const BLOCK_BYTES_POSSIBLE: usize = Buffer::BYTES + RECORD_BYTES_MAX;
 /// Bytes are indexed in steps that stay in the processor's cache.
-const STEP_BYTES: usize = 128 << 10;
+pub(crate) const STEP_BYTES: usize = 128 << 10;
 /// Steps are this small, to fit the fastest cache, unless a long line would take many.
 const SHORT_STEP_BYTES: usize = 32 << 10;
 /// Spans closer than this are read again in one call, which costs as much as copying the gap.
@@ -48,13 +48,26 @@ pub enum ReadError {
     /// The stream has bytes past its recorded end.
     #[error("has grown after its end")]
     GrownAfterEnd,
+    /// The topic no longer has these offsets.
+    #[error("has lost what is still needed: Kafka has deleted offsets {} to {}", .0.start, .0.end - 1)]
+    Deleted(Range<u64>),
+}
+
+impl ReadError {
+    /// What happened to the stream, and what an operator can do about it.
+    pub fn with_remedy(&self) -> String {
+        match self {
+            Self::Deleted(_) => format!("{self}; to go on without them, run `etg accept-gap`"),
+            _ => format!("{self}; restore the stream, or start a new store"),
+        }
+    }
 }
 
 impl From<io::Error> for ReadError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::UnexpectedEof => Self::Shrunk,
-            _ => Self::Io(error),
+            _ => error.downcast().unwrap_or_else(Self::Io),
         }
     }
 }
@@ -102,9 +115,16 @@ pub struct LoadedBlock {
     pub index: BlockIndex,
     /// Its bytes, if they are kept. May be taken away at any time, but not put back.
     pub buffer: Option<Buffer>,
+    /// In a stream of records, how to get at its bytes again.
+    pub marks: Marks,
 }
 
 impl LoadedBlock {
+    /// An empty block.
+    pub fn new(index: BlockIndex, buffer: Option<Buffer>) -> Self {
+        Self { index, buffer, marks: Marks::default() }
+    }
+
     pub(crate) fn kept_bytes(&self) -> Option<&[u8]> {
         self.buffer.as_ref().map(|Buffer(bytes)| &bytes[..])
     }
@@ -159,10 +179,10 @@ fn push_span(span: &[u8], out: &mut Vec<u8>) {
 /// Reads and indexes blocks.
 #[derive(Debug)]
 pub struct BlockReader {
-    rules: Rules,
+    pub(crate) rules: Rules,
     /// For blocks whose bytes are not kept.
-    scratch: Vec<u8>,
-    read_bytes: u64,
+    pub(crate) scratch: Vec<u8>,
+    pub(crate) read_bytes: u64,
 }
 
 /// Where a read stops.
@@ -227,7 +247,7 @@ impl BlockReader {
     fn read(
         &mut self,
         stream: &dyn Stream,
-        LoadedBlock { index, buffer }: &mut LoadedBlock,
+        LoadedBlock { index, buffer, .. }: &mut LoadedBlock,
         stop: &Stop,
     ) -> Result<bool, ReadError> {
         let block_bytes = |index: &BlockIndex| (index.end().offset - index.start().offset) as usize;
@@ -298,7 +318,7 @@ fn room_for<'a>(
 }
 
 /// Keeps a made-up request from making a reader overrun its buffer or its counters.
-fn could_be_scanned(block: &Block) -> bool {
+pub(crate) fn could_be_scanned(block: &Block) -> bool {
     let Cursor { position, offset, spans, errors, malformed, .. } = block.start;
     position.0.max(spans).max(errors).max(malformed) <= offset
         && (offset..=i64::MAX as u64).contains(&block.end.offset)

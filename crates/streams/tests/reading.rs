@@ -16,7 +16,7 @@ struct Rig {
 }
 
 fn empty(start: Cursor, keeps_bytes: bool) -> LoadedBlock {
-    LoadedBlock { index: BlockIndex::new(start), buffer: keeps_bytes.then(Buffer::default) }
+    LoadedBlock::new(BlockIndex::new(start), keeps_bytes.then(Buffer::default))
 }
 
 impl Rig {
@@ -36,9 +36,9 @@ impl Rig {
         let stream = self.folder.open(StreamId(0))?;
         for keeps_bytes in [true, false].into_iter().cycle() {
             let mut loaded = empty(start, keeps_bytes);
-            let caught_up = self.reader.scan(&*stream, &mut loaded, bytes_max)?;
+            let caught_up = stream.scan(&mut self.reader, &mut loaded, bytes_max)?.caught_up;
             let block = Block { turn: 0, start, end: *loaded.index.end() };
-            self.reader.read_up_to(&*stream, &mut empty(start, !keeps_bytes), &block)?;
+            stream.read_up_to(&mut self.reader, &mut empty(start, !keeps_bytes), &block)?;
             start = block.end;
             if caught_up {
                 break;

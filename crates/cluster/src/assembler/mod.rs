@@ -1,6 +1,7 @@
 //! The assembler: from a plan to one of its parts.
 
 mod gather;
+mod offsets;
 mod part;
 mod plans;
 mod receiver;
@@ -14,6 +15,7 @@ use etg_store::{Manifest, PartWriter, Store, StoreError};
 use tokio::sync::Semaphore;
 
 use self::gather::Gathering;
+pub use self::offsets::Offsets;
 use self::part::PartMaker;
 use self::plans::Inheritance;
 use self::sorter::Sorter;
@@ -93,9 +95,10 @@ impl Assembler {
         let part = PartWriter::new(&self.store, &plan, shard, input, self.limits.page_bytes);
         let spare = self.spare_sorters.lock().unwrap().pop();
         let mut sorter = spare.unwrap_or_else(|| Sorter::new(self.limits.sort_bytes));
+        let is_unproven = self.is_unproven(&whole);
         let maker =
             PartMaker { gathering, bounds, sorter: &mut sorter, part, strays: Strays::default() };
-        let strays = maker.run().await?;
+        let strays = maker.run(is_unproven).await?;
         self.spare_sorters.lock().unwrap().push(sorter);
         Ok(strays)
     }

@@ -22,13 +22,18 @@ pub struct PartMaker<'a> {
 
 impl PartMaker<'_> {
     /// Publishes the part, and says how its traces kept the reach.
-    pub async fn run(mut self) -> Result<Strays, CallError> {
+    /// `is_unproven` is awaited once all is gathered.
+    pub async fn run(
+        mut self,
+        is_unproven: impl Future<Output = Result<bool, etg_store::StoreError>>,
+    ) -> Result<Strays, CallError> {
         let (owned, earlier) = self.gathering.list_errors().await?;
         let wanted = Wanted::new(owned, &earlier);
         if self.bounds.horizon.is_some() {
             self.add_late_records(earlier).await?;
         }
         self.add_traces(&wanted).await?;
+        self.part.set_unproven(is_unproven.await?);
         self.part.finish(self.strays).await?;
         Ok(self.strays)
     }

@@ -41,6 +41,11 @@ impl Cache {
         }
     }
 
+    /// Whether any of `block` is held.
+    pub fn holds(&self, stream: StreamId, block: &Block) -> bool {
+        self.blocks.contains_key(&(stream, block.start.offset))
+    }
+
     /// As much of `block` as is held, which may be nothing.
     pub fn take(&mut self, stream: StreamId, block: &Block) -> LoadedBlock {
         match self.remove((stream, block.start.offset)) {
@@ -48,10 +53,7 @@ impl Cache {
             Some(other) => self.discard(other),
             None => {}
         }
-        LoadedBlock {
-            index: BlockIndex::of_format(self.format, block.start),
-            buffer: self.buffer(),
-        }
+        LoadedBlock::new(BlockIndex::of_format(self.format, block.start), self.buffer())
     }
 
     /// Keeps a block, and makes room by dropping those that were used longest ago.
@@ -80,7 +82,7 @@ impl Cache {
     }
 
     fn cost_bytes(loaded: &LoadedBlock) -> usize {
-        loaded.index.heap_bytes() + 2 * size_of::<LoadedBlock>()
+        loaded.index.heap_bytes() + loaded.marks.heap_bytes() + 2 * size_of::<LoadedBlock>()
     }
 
     fn buffer(&mut self) -> Option<Buffer> {

@@ -46,7 +46,7 @@ impl Collector {
         let resume_at = self.walk(slice, |stream, loaded, positions| {
             let items = reply.choose(&loaded.index, &positions);
             framed.reserve(reply.bytes - framed.len());
-            loaded.copy_items(stream, &items, &mut framed)?;
+            loaded.copy_items(&*stream.bytes_of(loaded), &items, &mut framed)?;
             Ok(reply.resume.map(|(position, _)| position))
         })?;
         let skip_bytes = reply.resume.map_or(0, |(_, bytes)| bytes);

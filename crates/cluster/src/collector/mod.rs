@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use async_trait::async_trait;
 use etg_core::{Block, Filter, Format, Position, Positions, Rules, Slice, StreamId};
-use etg_streams::{BlockReader, Buffer, LoadedBlock, ReadError, Stream, Streams};
+use etg_streams::{BlockReader, Buffer, LoadedBlock, Opened, ReadError, ScanEnd, Streams};
 
 use self::cache::Cache;
 use crate::protocol::{
@@ -39,6 +39,11 @@ impl CollectorLimits {
             reply_bytes: (data_bytes / 128).min(REPLY_BYTES_MAX),
         }
     }
+
+    /// What those limits leave a topic for its newest bytes, after a fetch and its unpacking.
+    pub fn recent_bytes(memory_bytes: u64) -> usize {
+        crate::data_bytes(memory_bytes) / 2 - (6 << 20)
+    }
 }
 
 /// A cache of some blocks of the streams. Losing it costs only the time to read them again.
@@ -65,15 +70,20 @@ impl Collector {
     fn scan(&self, scan: wire::Scan) -> Result<wire::Scanned, CallError> {
         let (stream, block) = (StreamId(scan.stream), decode_block(scan.block)?);
         self.state.lock().unwrap().0.prepare_scan(stream, &block, &scan.needed_from);
+        let is_held = self.state.lock().unwrap().0.holds(stream, &block);
+        if let Some(end) = self.streams.closing(stream, &block, is_held) {
+            return Ok(wire::Scanned { end: Some(end.into()), ..Default::default() });
+        }
         let mut scanned = self.with_block(stream, &block, |stream, loaded, reader| {
             // Those that reading the block again turned up were reported by whoever scanned it.
             loaded.index.take_malformed();
-            let caught_up = reader.scan(stream, loaded, scan.bytes_max as usize)?;
+            let ScanEnd { caught_up, is_held_back } =
+                stream.scan(reader, loaded, scan.bytes_max as usize)?;
             let malformed = loaded.index.take_malformed().into_iter().map(|line| {
                 wire::MalformedLine { position: line.position.0, defect: line.defect.to_string() }
             });
             let (end, malformed) = (Some((*loaded.index.end()).into()), malformed.collect());
-            Ok(wire::Scanned { end, caught_up, malformed, ..Default::default() })
+            Ok(wire::Scanned { end, caught_up, malformed, is_held_back, is_crowded: false })
         })?;
         scanned.is_crowded = self.state.lock().unwrap().0.is_crowded();
         Ok(scanned)
@@ -129,7 +139,7 @@ impl Collector {
                 spans.push((position, span));
             }
             lines.reserve(bytes + 1 - lines.len());
-            loaded.copy_spans(stream, &spans, &mut lines)?;
+            loaded.copy_spans(&*stream.bytes_of(loaded), &spans, &mut lines)?;
             Ok(resume_at)
         })?;
         Ok(wire::Spans { lines: lines.into(), steps, resume_at, skip_bytes: 0 })
@@ -140,20 +150,19 @@ impl Collector {
     fn walk(
         &self,
         slice: &Slice,
-        mut visit: impl FnMut(
-            &dyn Stream,
-            &LoadedBlock,
-            Positions,
-        ) -> Result<Option<Position>, ReadError>,
+        mut visit: impl FnMut(&Opened, &LoadedBlock, Positions) -> Result<Option<Position>, ReadError>,
     ) -> Result<Option<u64>, CallError> {
         let read_bytes = || self.state.lock().unwrap().1.read_bytes();
         let read_bytes_max = read_bytes() + CALL_READ_BYTES_MAX;
         for (block, positions) in slice.pieces() {
+            if self.streams.past_gap(slice.stream, block.start.anchor).is_some() {
+                continue;
+            }
             if read_bytes() > read_bytes_max {
                 return Ok(Some(positions.start.0));
             }
             let work =
-                |stream: &dyn Stream, loaded: &mut _, _: &mut _| visit(stream, loaded, positions);
+                |stream: &Opened, loaded: &mut _, _: &mut _| visit(stream, loaded, positions);
             if let Some(position) = self.with_block(slice.stream, block, work)? {
                 return Ok(Some(position.0));
             }
@@ -166,14 +175,14 @@ impl Collector {
         &self,
         id: StreamId,
         block: &Block,
-        work: impl FnOnce(&dyn Stream, &mut LoadedBlock, &mut BlockReader) -> Result<T, ReadError>,
+        work: impl FnOnce(&Opened, &mut LoadedBlock, &mut BlockReader) -> Result<T, ReadError>,
     ) -> Result<T, CallError> {
         let stream = self.streams.open(id).map_err(ReadError::Io)?;
         let (cache, reader) = &mut *self.state.lock().unwrap();
         let mut loaded = cache.take(id, block);
-        let result = reader
-            .read_up_to(&*stream, &mut loaded, block)
-            .and_then(|()| work(&*stream, &mut loaded, reader));
+        let result = stream
+            .read_up_to(reader, &mut loaded, block)
+            .and_then(|()| work(&stream, &mut loaded, reader));
         if result.is_ok() {
             cache.put(id, loaded);
         } else {
@@ -205,9 +214,7 @@ impl From<ReadError> for CallError {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::Io(_) | ReadError::NoSuchBlock => Self::Unable(error.to_string()),
-            ReadError::Shrunk | ReadError::Replaced | ReadError::GrownAfterEnd => {
-                Self::StreamChanged(error.to_string())
-            }
+            _ => Self::StreamChanged(error.with_remedy()),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Who plans: the first assembler that is fit. There is no election, as two planners do no harm.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use etg_core::WindowId;
@@ -27,6 +28,7 @@ pub struct Pulse {
     /// When each step that is under way began, oldest first.
     steps: Mutex<Vec<Instant>>,
     beats: Notify,
+    has_beaten: AtomicBool,
 }
 
 /// A step's entry in the pulse, which goes when the step ends or is dropped.
@@ -40,7 +42,13 @@ impl Pulse {
         self.steps.lock().unwrap().push(entry.1);
         let result = step.await;
         self.beats.notify_waiters();
+        self.has_beaten.store(true, Relaxed);
         result
+    }
+
+    /// Whether a step has ended since this was last asked.
+    pub fn has_beaten(&self) -> bool {
+        self.has_beaten.swap(false, Relaxed)
     }
 
     pub fn is_stuck(&self, patience: Duration) -> bool {

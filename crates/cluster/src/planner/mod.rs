@@ -39,7 +39,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Debug, thiserror::Error)]
 pub enum Halt {
     /// A stream is not the one that earlier windows were read from.
-    #[error("{0}; restore the stream, or start a new store")]
+    #[error("{0}")]
     StreamChanged(String),
     /// A plan that is still needed is damaged.
     #[error(transparent)]

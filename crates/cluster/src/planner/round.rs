@@ -87,7 +87,9 @@ impl<'a> Rounds<'a> {
 
     /// How many of a stream's collectors to pass over in this round, for a second opinion.
     fn passed_over(&self, stream: StreamId) -> usize {
-        let rounds = self.silent_rounds[stream.index()];
+        // No collector has a copy of a topic.
+        let is_topic = self.planner.assembler.manifest.topic.is_some();
+        let rounds = if is_topic { 0 } else { self.silent_rounds[stream.index()] };
         match (rounds / SECOND_OPINION_ROUNDS, rounds % SECOND_OPINION_ROUNDS) {
             (opinion @ 1.., 0) => 1 + (opinion - 1) % SECOND_OPINIONS,
             _ => 0,
@@ -121,7 +123,11 @@ impl<'a> Rounds<'a> {
                 scanned.is_held_back || started.elapsed() > patience * OUTAGE_FACTOR;
             block.end = end;
             // Closed at half its size, or nearly every round would need two scans.
-            if !end.has_ended() && (!scanned.caught_up || block.bytes() >= bytes_max as u64 / 2) {
+            let is_full = !scanned.caught_up || block.bytes() >= bytes_max as u64 / 2;
+            // A block is read again from its start, which a topic does not keep for ever.
+            let is_old = assembler.manifest.topic.is_some()
+                && needed_from.get(stream.index()).is_some_and(|&from| block.start.position < from);
+            if !end.has_ended() && (is_full || is_old) {
                 let next = pace.block_after(block);
                 blocks.push(next);
             }

@@ -67,7 +67,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let records = if args.late { Records::Late } else { Records::Traces };
     let mut output = Output::new(store).with_records(records);
-    let printed = copy(&mut output, args.follow, &mut out).await;
+    let printed = copy_naming(&mut output, args.follow, &mut out, Some(input)).await;
     if !output.strays().is_empty() {
         warn!("producers broke the reach of {}: {}", manifest.bounds.reach, output.strays());
     }
@@ -82,6 +82,16 @@ pub async fn run(args: Args) -> Result<()> {
 /// Writes the output to `out` as items, a page at a time. Returns whether that was all there will
 /// ever be.
 pub async fn copy(output: &mut Output, follow: bool, out: &mut impl Write) -> Result<bool> {
+    copy_naming(output, follow, out, None).await
+}
+
+/// The same. Given the store's `input`, it also names the traces that are unproven.
+async fn copy_naming(
+    output: &mut Output,
+    follow: bool,
+    out: &mut impl Write,
+    input: Option<etg_core::Format>,
+) -> Result<bool> {
     let mut last_news = Instant::now();
     let mut has_warned = false;
     loop {
@@ -94,6 +104,9 @@ pub async fn copy(output: &mut Output, follow: bool, out: &mut impl Write) -> Re
         }
         match next {
             Ok(Next::Page(Page(text))) => {
+                if let Some(input) = input.filter(|_| output.is_unproven()) {
+                    name_unproven(input, &text);
+                }
                 out.write_all(&text)?;
                 out.flush()?;
                 (last_news, has_warned) = (Instant::now(), false);
@@ -110,5 +123,14 @@ pub async fn copy(output: &mut Output, follow: bool, out: &mut impl Write) -> Re
             Err(error) => return Err(error.into()),
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn name_unproven(input: etg_core::Format, page: &[u8]) {
+    let mut ids: Vec<_> =
+        input.items(page).filter_map(|item| Some(input.sort_key(item)?.0)).collect();
+    ids.dedup();
+    for id in ids {
+        warn!("trace {id} is unproven: it lies near a gap in the topic, and may lack spans");
     }
 }

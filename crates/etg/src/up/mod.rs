@@ -18,7 +18,8 @@ pub use self::process::die_with_supervisor;
 use self::process::{Port, Process, Role};
 use self::supervisor::{Ending, Supervisor};
 use crate::flags::{MEMORY_DEFAULT, memory_after_connections, memory_bytes};
-use crate::{init, log};
+use crate::source::{EndFlags, Source};
+use crate::{init, log, topic};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,9 +40,11 @@ pub struct Args {
     /// The most memory that each assembler may use
     #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
     assembler_memory: u64,
-    /// Keep reading as the streams grow. A stream then ends when NAME.log.done appears
-    #[arg(long)]
-    follow: bool,
+    #[command(flatten)]
+    end: EndFlags,
+    /// The consumer group whose offsets show the progress in a topic
+    #[arg(long, value_name = "NAME", default_value = topic::GROUP_DEFAULT)]
+    group: String,
     /// Leave a node dead when it dies. The others take over its work
     #[arg(long)]
     no_restart: bool,
@@ -92,21 +95,46 @@ impl Args {
         let list = |ports: &[Port]| ports.iter().map(Port::to_string).collect::<Vec<_>>().join(",");
         let peers = ["--collectors", &list(&collectors), "--assemblers", &list(&assemblers)];
         let store = process::path_text(&self.init.store.path)?;
-        let streams = process::path_text(&self.init.streams)?;
+        let [for_collectors, for_assemblers] = self.streams_flags()?;
 
         let mut processes = Vec::new();
         for (id, port) in collectors.into_iter().enumerate() {
             let memory = self.memory.to_string();
-            let mut flags = vec!["--store", &store, "--streams", &streams, "--memory", &memory];
-            flags.extend(self.follow.then_some("--follow"));
+            let mut flags = vec!["--store", &store, "--memory", &memory];
+            flags.extend(for_collectors.iter().map(String::as_str));
             processes.push(Process::new(Role::Collector, id, port, &flags)?);
         }
         for (id, port) in assemblers.into_iter().enumerate() {
             let (place, memory) = (id.to_string(), self.assembler_memory.to_string());
             let flags = [&["--store", &store, "--id", &place, "--memory", &memory][..], &peers];
-            processes.push(Process::new(Role::Assembler, id, port, &flags.concat())?);
+            let mut flags = flags.concat();
+            flags.extend(for_assemblers.iter().map(String::as_str));
+            processes.push(Process::new(Role::Assembler, id, port, &flags)?);
         }
         Ok(processes)
+    }
+
+    /// What collectors and assemblers are told of the streams. Secrets stay in their file.
+    fn streams_flags(&self) -> Result<[Vec<String>; 2]> {
+        let file_flag = |name: &str, file: &Option<PathBuf>| match file {
+            Some(file) => process::path_text(file).map(|file| vec![name.to_owned(), file]),
+            None => Ok(Vec::new()),
+        };
+        let (streams, mut for_assemblers) = match &self.init.streams.source {
+            Source::Folder(folder) => (process::path_text(folder)?, Vec::new()),
+            Source::Topic(address) => {
+                (address.to_string(), vec!["--group".into(), self.group.clone()])
+            }
+        };
+        let mut flags = vec!["--streams".into(), streams];
+        flags.extend(file_flag("--kafka-config", &self.init.streams.config.kafka_config)?);
+        if !for_assemblers.is_empty() {
+            for_assemblers.extend(flags.clone());
+        }
+        flags.extend(self.end.follow.then(|| "--follow".into()));
+        flags.extend(self.end.stop_at_end.then(|| "--stop-at-end".into()));
+        flags.extend(file_flag("--stop-file", &self.end.stop_file)?);
+        Ok([flags, for_assemblers])
     }
 }
 

@@ -11,7 +11,7 @@ use etg_cluster::{
 };
 use etg_core::{Rules, StreamId};
 use etg_store::{Manifest, Store};
-use etg_streams::{Extent, Stream, Streams};
+use etg_streams::{Extent, Opened, Stream, Streams};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -114,8 +114,10 @@ impl Streams for Texts {
         Ok(2)
     }
 
-    fn open(&self, stream: StreamId) -> io::Result<Box<dyn Stream + '_>> {
-        Ok(Box::new(Text(STREAMS.get(stream.index()).ok_or(io::ErrorKind::NotFound)?.as_bytes())))
+    fn open(&self, stream: StreamId) -> io::Result<Opened<'_>> {
+        Ok(Opened::bytes(Text(
+            STREAMS.get(stream.index()).ok_or(io::ErrorKind::NotFound)?.as_bytes(),
+        )))
     }
 }
 

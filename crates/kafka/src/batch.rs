@@ -1,0 +1,210 @@
+//! One batch of records, as Kafka has stored them since 0.11.
+//!
+//! Its values are read where they lie, or unpacked a piece at a time. So nothing is allocated for a
+//! record, and memory does not grow with how well a batch was compressed.
+
+use std::io::{self, Cursor, Read};
+
+use bytes::{Buf, Bytes};
+
+use crate::failure;
+
+/// The base offset and the length, which counts what follows it.
+const PREFIX_BYTES: usize = 12;
+const HEADER_BYTES: usize = 61;
+const CODEC_BITS: u16 = 0b111;
+const TRANSACTIONAL_BIT: u16 = 1 << 4;
+const CONTROL_BIT: u16 = 1 << 5;
+const UNPACK_BYTES: usize = 64 << 10;
+/// Java's clients frame snappy so, with two version numbers after it. Others do not frame it.
+const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
+
+/// A batch that is still packed.
+pub struct Batch {
+    pub base_offset: u64,
+    /// Past its last record, even if compaction has removed that.
+    pub end_offset: u64,
+    pub leader_epoch: i32,
+    pub producer: i64,
+    pub wire_bytes: usize,
+    attributes: u16,
+    count: u32,
+    body: Bytes,
+}
+
+impl Batch {
+    /// Takes the first batch off `fetched`. A fetch may end in part of one, which is no batch.
+    pub fn split_from(fetched: &mut Bytes) -> io::Result<Option<Self>> {
+        let Some(mut length) = fetched.get(8..PREFIX_BYTES) else { return Ok(None) };
+        let wire_bytes = PREFIX_BYTES + length.get_u32() as usize;
+        if fetched.len() < wire_bytes {
+            return Ok(None);
+        }
+        let mut batch = fetched.split_to(wire_bytes);
+        let (base_offset, _) = (batch.get_u64(), batch.get_u32());
+        if wire_bytes < HEADER_BYTES || batch[4] != 2 {
+            return Err(failure(format!("the batch at offset {base_offset} has an old format")));
+        }
+        let (leader_epoch, _, checksum) = (batch.get_i32(), batch.get_u8(), batch.get_u32());
+        if crc32c::crc32c(&batch) != checksum {
+            return Err(failure(format!("the batch at offset {base_offset} is damaged")));
+        }
+        let (attributes, last_delta) = (batch.get_u16(), batch.get_u32());
+        let (_timestamps, producer) = (batch.get_u128(), batch.get_i64());
+        let (_producer_epoch, _sequence, count) =
+            (batch.get_u16(), batch.get_u32(), batch.get_u32());
+        let end_offset = base_offset.saturating_add(u64::from(last_delta) + 1);
+        let body = batch;
+        Ok(Some(Self {
+            base_offset,
+            end_offset,
+            leader_epoch,
+            producer,
+            wire_bytes,
+            attributes,
+            count,
+            body,
+        }))
+    }
+
+    pub fn is_transactional(&self) -> bool {
+        self.attributes & TRANSACTIONAL_BIT != 0
+    }
+
+    /// Whether it only marks the end of a transaction.
+    pub fn is_marker(&self) -> bool {
+        self.attributes & CONTROL_BIT != 0
+    }
+
+    pub fn open(self) -> io::Result<Values> {
+        let packed = Cursor::new(self.body.clone());
+        let (window, packed): (_, Box<dyn Read + Send>) = match self.attributes & CODEC_BITS {
+            0 => (self.body, Box::new(io::empty())),
+            1 => (Bytes::new(), Box::new(flate2::bufread::MultiGzDecoder::new(packed))),
+            2 => (unpack_snappy(&self.body)?.into(), Box::new(io::empty())),
+            3 => (Bytes::new(), Box::new(lz4_flex::frame::FrameDecoder::new(packed))),
+            4 => (Bytes::new(), Box::new(zstd::Decoder::with_buffer(packed)?)),
+            codec => return Err(failure(format!("compression number {codec} is unknown"))),
+        };
+        let Self { base_offset, end_offset, count, .. } = self;
+        let body = Body { window, packed, taken_bytes: 0 };
+        Ok(Values { base_offset, end_offset, records_left: count, record_end: 0, body })
+    }
+}
+
+/// Snappy shrinks nothing by more than about 20 times, so this is bounded.
+fn unpack_snappy(body: &[u8]) -> io::Result<Vec<u8>> {
+    let mut decoder = snap::raw::Decoder::new();
+    let Some(mut framed) = body.strip_prefix(SNAPPY_MAGIC).and_then(|rest| rest.get(8..)) else {
+        return Ok(decoder.decompress_vec(body)?);
+    };
+    let mut unpacked = Vec::new();
+    while let Ok(bytes) = framed.try_get_u32() {
+        let piece = framed.split_off(..bytes as usize).ok_or_else(garbled)?;
+        unpacked.extend(decoder.decompress_vec(piece)?);
+    }
+    Ok(unpacked)
+}
+
+/// The values of a batch's records, in order.
+pub struct Values {
+    pub end_offset: u64,
+    base_offset: u64,
+    records_left: u32,
+    /// Where in the body the current record ends.
+    record_end: u64,
+    body: Body,
+}
+
+impl Values {
+    /// Moves to the next record. Returns its offset and its value's length, which is 0 for none.
+    pub fn next_record(&mut self) -> io::Result<Option<(u64, usize)>> {
+        if self.records_left == 0 {
+            return Ok(None);
+        }
+        self.records_left -= 1;
+        let body = &mut self.body;
+        body.skip(self.record_end.checked_sub(body.taken_bytes).ok_or_else(garbled)?)?;
+        self.record_end = body.length()? + body.taken_bytes;
+        let (_attributes, _timestamp, delta) = (body.byte()?, body.length()?, body.length()?);
+        let key_bytes = body.length()?;
+        body.skip(key_bytes)?;
+        Ok(Some((self.base_offset.saturating_add(delta), body.length()? as usize)))
+    }
+
+    /// Fills `buffer` with more of the current value.
+    pub fn read(&mut self, mut buffer: &mut [u8]) -> io::Result<()> {
+        while !buffer.is_empty() {
+            let bytes = self.body.available()?.min(buffer.len());
+            let (filled, rest) = buffer.split_at_mut(bytes);
+            filled.copy_from_slice(&self.body.window[..bytes]);
+            self.body.advance(bytes);
+            buffer = rest;
+        }
+        Ok(())
+    }
+}
+
+struct Body {
+    window: Bytes,
+    /// What follows the window.
+    packed: Box<dyn Read + Send>,
+    taken_bytes: u64,
+}
+
+impl Body {
+    /// How much is in the window: at least one byte.
+    #[inline]
+    fn available(&mut self) -> io::Result<usize> {
+        if self.window.is_empty() {
+            self.refill()?;
+        }
+        Ok(self.window.len())
+    }
+
+    #[cold]
+    fn refill(&mut self) -> io::Result<()> {
+        let mut window = Vec::with_capacity(UNPACK_BYTES);
+        let read = self.packed.by_ref().take(UNPACK_BYTES as u64).read_to_end(&mut window);
+        self.window = window.into();
+        if read.map_err(failure)? == 0 { Err(garbled()) } else { Ok(()) }
+    }
+
+    fn advance(&mut self, bytes: usize) {
+        self.window.advance(bytes);
+        self.taken_bytes += bytes as u64;
+    }
+
+    fn skip(&mut self, mut bytes: u64) -> io::Result<()> {
+        while bytes > 0 {
+            let step = bytes.min(self.available()? as u64);
+            self.advance(step as usize);
+            bytes -= step;
+        }
+        Ok(())
+    }
+
+    fn byte(&mut self) -> io::Result<u8> {
+        self.available()?;
+        let byte = self.window[0];
+        self.advance(1);
+        Ok(byte)
+    }
+
+    /// A zigzag number. A negative one, which stands for "none", reads as 0.
+    fn length(&mut self) -> io::Result<u64> {
+        let mut zigzag = 0;
+        for shift in (0..u64::BITS).step_by(7) {
+            let byte = self.byte()?;
+            zigzag |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(if zigzag & 1 == 0 { zigzag >> 1 } else { 0 });
+            }
+        }
+        Err(garbled())
+    }
+}
+
+fn garbled() -> io::Error {
+    failure("a batch is garbled")
+}

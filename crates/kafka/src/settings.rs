@@ -1,0 +1,114 @@
+//! Where a topic is, and how to be let in.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::str::FromStr;
+use std::{env, fmt, fs, io};
+
+use crate::failure;
+
+const VARIABLE_PREFIX: &str = "ETG_KAFKA_";
+/// Names a file, and is no property itself.
+const FILE_VARIABLE: &str = "ETG_KAFKA_CONFIG";
+
+/// `kafka://BROKER,BROKER/TOPIC`
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Address {
+    /// Each as `host:port`.
+    pub brokers: Vec<String>,
+    /// The topic's name.
+    pub topic: String,
+}
+
+impl FromStr for Address {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        const FORM: &str = "write a topic as kafka://HOST:PORT,HOST:PORT/TOPIC";
+        let (brokers, topic) =
+            text.strip_prefix("kafka://").and_then(|rest| rest.split_once('/')).ok_or(FORM)?;
+        let is_broker = |broker: &str| {
+            let (host, port) = broker.rsplit_once(':').unwrap_or_default();
+            !host.is_empty() && !host.contains('@') && port.parse::<u16>().is_ok()
+        };
+        let is_legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+        if !brokers.split(',').all(is_broker) || topic.is_empty() || !topic.bytes().all(is_legal) {
+            return Err(FORM);
+        }
+        Ok(Self { brokers: brokers.split(',').map(Into::into).collect(), topic: topic.into() })
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "kafka://{}/{}", self.brokers.join(","), self.topic)
+    }
+}
+
+/// Client settings under librdkafka's names. They hold secrets, so they cannot be printed.
+#[derive(Clone, Default)]
+pub struct Properties(BTreeMap<String, String>);
+
+impl Properties {
+    /// The `name=value` lines of `file`, or else of the file that `ETG_KAFKA_CONFIG` names.
+    /// Variables win over them: `ETG_KAFKA_SASL_PASSWORD` sets `sasl.password`.
+    pub fn load(file: Option<&Path>) -> io::Result<Self> {
+        let mut properties = Self::default();
+        let named = env::var_os(FILE_VARIABLE);
+        if let Some(file) = file.or(named.as_deref().map(Path::new)) {
+            let read = fs::read_to_string(file).and_then(|text| properties.add_lines(&text));
+            read.map_err(|error| failure(format!("cannot read {}: {error}", file.display())))?;
+        }
+        for (name, value) in env::vars_os().filter(|(name, _)| name != FILE_VARIABLE) {
+            if let Some(name) = name.to_string_lossy().strip_prefix(VARIABLE_PREFIX) {
+                properties.set(&name.to_lowercase().replace('_', "."), &value.to_string_lossy());
+            }
+        }
+        Ok(properties)
+    }
+
+    /// All names and values, for handing to librdkafka.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.iter().map(|(name, value)| (name.as_str(), value.as_str()))
+    }
+
+    pub(crate) fn get(&self, name: &str) -> Option<&str> {
+        self.0.get(name).map(String::as_str)
+    }
+
+    fn add_lines(&mut self, text: &str) -> io::Result<()> {
+        for (number, line) in (1..).zip(text.lines().map(str::trim)) {
+            if !line.is_empty() && !line.starts_with('#') {
+                let unclear = || failure(format!("line {number} is not NAME=VALUE"));
+                let (name, value) = line.split_once('=').ok_or_else(unclear)?;
+                self.set(name.trim(), value.trim());
+            }
+        }
+        Ok(())
+    }
+
+    fn set(&mut self, name: &str, value: &str) {
+        let name = if name == "sasl.mechanisms" { "sasl.mechanism" } else { name };
+        self.0.insert(name.into(), value.into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_has_brokers_and_a_topic_and_no_password() {
+        let text = "kafka://a:1,[::1]:9092/otlp_spans";
+        assert_eq!(text.parse::<Address>().unwrap().to_string(), text);
+        for wrong in ["kafka://a:1", "kafka://a/t", "kafka://a:1/", "kafka://me:secret@a:1/t"] {
+            assert!(wrong.parse::<Address>().is_err(), "{wrong}");
+        }
+    }
+
+    #[test]
+    fn a_bad_line_is_not_shown() {
+        let error = Properties::default().add_lines("# c\na = b=c\nsecret").unwrap_err();
+        assert_eq!(error.to_string(), "line 3 is not NAME=VALUE");
+    }
+}

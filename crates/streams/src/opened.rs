@@ -1,0 +1,90 @@
+//! An open stream of either kind, and what a collector does with one.
+
+use std::io;
+
+use etg_core::{Block, Cursor};
+
+use crate::picker::Picker;
+use crate::{BlockReader, Extent, LoadedBlock, ReadError, Records, Stream, check_cursor, records};
+
+/// One open stream.
+pub enum Opened<'a> {
+    /// One whose bytes can be read anywhere, cheaply.
+    Bytes(Box<dyn Stream + 'a>),
+    /// One whose records must be fetched.
+    Records(Box<dyn Records + 'a>),
+}
+
+/// Why a scan stopped.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ScanEnd {
+    /// It reached an end that the stream had during the scan. Otherwise the block is full.
+    pub caught_up: bool,
+    /// An open transaction has been hiding newer records for a while.
+    pub is_held_back: bool,
+}
+
+impl<'a> Opened<'a> {
+    /// A stream of bytes.
+    pub fn bytes(stream: impl Stream + 'a) -> Self {
+        Self::Bytes(Box::new(stream))
+    }
+
+    /// Checks that it is still the stream in which `cursor` was made.
+    pub fn check(&self, cursor: &Cursor) -> Result<(), ReadError> {
+        match self {
+            Self::Bytes(stream) => check_cursor(&**stream, cursor),
+            Self::Records(records) => {
+                records.seek(cursor.anchor);
+                records.read(&mut [0], 1).map(drop)
+            }
+        }
+    }
+
+    /// See [`BlockReader::scan`].
+    pub fn scan(
+        &self,
+        reader: &mut BlockReader,
+        loaded: &mut LoadedBlock,
+        bytes_max: usize,
+    ) -> Result<ScanEnd, ReadError> {
+        match self {
+            Self::Bytes(stream) => {
+                let caught_up = reader.scan(&**stream, loaded, bytes_max)?;
+                Ok(ScanEnd { caught_up, is_held_back: false })
+            }
+            Self::Records(records) => records::scan(&**records, reader, loaded, bytes_max),
+        }
+    }
+
+    /// See [`BlockReader::read_up_to`].
+    pub fn read_up_to(
+        &self,
+        reader: &mut BlockReader,
+        loaded: &mut LoadedBlock,
+        block: &Block,
+    ) -> Result<(), ReadError> {
+        match self {
+            Self::Bytes(stream) => reader.read_up_to(&**stream, loaded, block),
+            Self::Records(records) => records::read_up_to(&**records, reader, loaded, block),
+        }
+    }
+
+    /// The bytes of `loaded` at their offsets in the stream, for copying spans out.
+    pub fn bytes_of<'b>(&'b self, loaded: &'b LoadedBlock) -> Box<dyn Stream + 'b> {
+        match self {
+            Self::Bytes(stream) => Box::new(&**stream),
+            Self::Records(records) => Box::new(Picker::new(&**records, loaded)),
+        }
+    }
+}
+
+impl<S: Stream + ?Sized> Stream for &S {
+    fn extent(&self) -> io::Result<Extent> {
+        (**self).extent()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        (**self).read_at(offset, buffer)
+    }
+}
