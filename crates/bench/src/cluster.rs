@@ -90,7 +90,8 @@ impl Cluster {
         up.arg("--run-dir").arg(scratch.run_dir());
         up.args(["--collectors", &collectors.to_string()]);
         up.args(["--memory", &setup.memory_bytes.to_string()]);
-        up.args(["--reach", &setup.traffic.reach.to_string()]);
+        up.args(["--reach", &setup.traffic.reach_in_positions().to_string()]);
+        up.args(["--input", &setup.traffic.format.to_string()]);
         up.args((setup.load != Load::Backlog).then_some("--follow")).args(&setup.up_args);
         self.spawn(SUPERVISOR, 0, up)
     }

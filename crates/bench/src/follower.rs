@@ -11,7 +11,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use etg_reference::{Expected, Report};
+use etg_reference::{Expected, Input, Report};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::process::Process;
@@ -94,11 +94,26 @@ impl Followed {
 
 /// Holds the whole store against `expected`. Returns the verdict and the digest of the output.
 pub fn check_store(program: &Path, store: &Path, expected: &Expected) -> Result<(Report, u128)> {
-    let mut process = Process::spawn("etg cat", &mut cat(program, store, &["--format", "lines"]))?;
+    let (report, digest) = read_store(program, store, "items", |output| expected.check(output))?;
+    if expected.input() == Input::Lines {
+        return Ok((report, digest));
+    }
+    // The follower saw OTLP spans as lines.
+    let drain = |output: &mut dyn BufRead| Ok(io::copy(output, &mut io::sink())?);
+    Ok((report, read_store(program, store, "lines", drain)?.1))
+}
+
+fn read_store<T>(
+    program: &Path,
+    store: &Path,
+    format: &str,
+    read: impl FnOnce(&mut dyn BufRead) -> Result<T>,
+) -> Result<(T, u128)> {
+    let mut process = Process::spawn("etg cat", &mut cat(program, store, &["--format", format]))?;
     let mut output = Digesting::buffered(process.take_stdout());
-    let report = expected.check(&mut output)?;
+    let result = read(&mut output)?;
     process.wait(PATIENCE)?;
-    Ok((report, output.get_ref().digest.digest128()))
+    Ok((result, output.get_ref().digest.digest128()))
 }
 
 struct Digesting<R> {

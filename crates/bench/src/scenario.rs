@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use etg_traffic::{Burst, Ids, Settings};
+use etg_traffic::{Burst, Encoding, Ids, Settings};
 
 use crate::faults::Fault;
 use crate::trial::Running;
@@ -89,6 +89,16 @@ pub const SCENARIOS: &[Scenario] = &[
         adjust: |setup| {
             (setup.traffic.ids, setup.traffic.long_ids, setup.seconds) = (Ids::Similar, true, 30);
         },
+    },
+    Scenario {
+        name: "otlp",
+        about: "The sale as files of OTLP protobuf, 500 spans a record, for 20 s",
+        adjust: |setup| (setup.traffic.format, setup.seconds) = (Encoding::OtlpProto, 20),
+    },
+    Scenario {
+        name: "otlp-json",
+        about: "The same in OTLP JSON, for 5 s",
+        adjust: |setup| (setup.traffic.format, setup.seconds) = (Encoding::OtlpJson, 5),
     },
 ];
 

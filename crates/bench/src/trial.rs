@@ -66,7 +66,8 @@ pub fn run(setup: &Setup) -> Result<Figures> {
     show_step(&progress, "timing `wc -l` on the same files");
     figures.floor_cpu_s = floor(&scratch)?.as_secs_f64();
     show_step(&progress, "checking every trace against the streams");
-    let expected = Expected::from_streams(&scratch.streams(), &rules)?;
+    let input = setup.traffic.format.to_string().parse()?;
+    let expected = Expected::from_streams_of(input, &scratch.streams(), &rules)?;
     interrupt::check()?;
     let (report, digest) = check_store(&setup.program, &scratch.store(), &expected)?;
     figures.add_answer(&expected, &report, digest == followed.digest);

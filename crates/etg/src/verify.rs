@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use etg_reference::{Expected, Flaw, Report, Rules};
+use etg_reference::{Expected, Flaw, Input, Report, Rules};
 use etg_store::{Output, Store};
 
 use crate::cat;
@@ -36,7 +36,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let is_finished = store.has_ended().await?
         || cat::copy(&mut Output::new(store.clone()), false, &mut so_far).await?;
     let output_bytes = if is_finished { u64::MAX } else { so_far.0 };
-    let expected = Expected::from_streams(&args.streams, &Rules::parse(&rules)?)?;
+    let input = manifest.input.to_string().parse()?;
+    let expected = Expected::from_streams_of(input, &args.streams, &Rules::parse(&rules)?)?;
     let (spans, malformed) = (expected.spans(), expected.malformed());
     let report = check(
         store,
@@ -46,8 +47,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     .await?;
 
     let (due, is_right) = (report.count(Flaw::Missing), report.is_right());
+    let units = if input == Input::Lines { "lines" } else { "records or spans" };
     let mut out = io::stdout().lock();
-    writeln!(out, "the streams hold {spans} spans and {malformed} malformed lines")?;
+    writeln!(out, "the streams hold {spans} spans and {malformed} malformed {units}")?;
     if is_finished {
         writeln!(out, "{report}{}", if is_right { "; the store is complete" } else { "" })?;
         return Ok(if is_right { ExitCode::SUCCESS } else { ExitCode::FAILURE });
@@ -58,7 +60,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(if report.is_right() { EXIT_UNFINISHED.into() } else { ExitCode::FAILURE })
 }
 
-/// Checks the first `output_bytes` of what `etg cat --format lines` would print.
+/// Checks the first `output_bytes` of what `etg cat --format items` would print.
 async fn check(store: Store, output_bytes: u64, expected: Expected) -> Result<Report> {
     let (reader, mut writer) = io::pipe()?;
     let checker = tokio::task::spawn_blocking(move || {

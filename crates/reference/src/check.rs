@@ -6,7 +6,8 @@ use std::mem;
 
 use anyhow::{Context, Result};
 
-use crate::line::{Digest, Span, TraceId, digest, for_each_line};
+use crate::input::Entry;
+use crate::line::{Digest, TraceId};
 use crate::{Expected, Flaw, Report};
 
 /// The lines between two empty ones.
@@ -21,10 +22,10 @@ struct Printed {
 }
 
 impl Printed {
-    fn add(&mut self, line: &[u8]) {
-        match Span::parse(line) {
-            Some(span) if *self.id.get_or_insert(span.trace_id) == span.trace_id => {
-                self.digests.push(digest(line))
+    fn add(&mut self, entry: Entry<'_>) {
+        match entry {
+            Entry::Span(span) if *self.id.get_or_insert(span.trace_id) == span.trace_id => {
+                self.digests.push(span.digest())
             }
             _ => self.strangers += 1,
         }
@@ -39,7 +40,8 @@ struct Checker<'a> {
 }
 
 impl Expected {
-    /// Checks the bytes of `etg cat --format lines`. An error means that they could not be read.
+    /// Checks the bytes of `etg cat --format items`, which for lines are those of `--format lines`.
+    /// An error means that they could not be read.
     pub fn check(&self, output: impl BufRead) -> Result<Report> {
         let mut checker = Checker {
             expected: self,
@@ -47,11 +49,12 @@ impl Expected {
             report: Report::new(self.traces()),
         };
         let mut printed = Printed::default();
-        for_each_line(output, |_, line| match line {
-            [] => checker.judge(&mem::take(&mut printed)),
-            line => printed.add(line),
-        })
-        .context("cannot read the output")?;
+        self.input()
+            .for_each(output, None, |_, entry| match entry {
+                Entry::Padding => checker.judge(&mem::take(&mut printed)),
+                entry => printed.add(entry),
+            })
+            .context("cannot read the output")?;
 
         if printed.id.is_some() || printed.strangers > 0 {
             checker.judge(&printed);

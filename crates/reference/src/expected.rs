@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
-use crate::Rules;
-use crate::line::{Digest, Span, TraceId, digest, for_each_line};
+use crate::input::Entry;
+use crate::line::{Digest, TraceId};
+use crate::{Input, Rules};
 
 const READ_BYTES: usize = 256 * 1024;
 
@@ -18,9 +19,11 @@ const READ_BYTES: usize = 256 * 1024;
 pub(crate) struct Record {
     /// An index into `Expected::ids`.
     trace: u32,
-    start_us: u64,
+    start: u64,
     stream: u32,
     position: u64,
+    /// Among all spans of the stream, as a record holds several.
+    number: u64,
     pub digest: Digest,
 }
 
@@ -36,6 +39,7 @@ struct Collected {
 /// Every trace that must be output for some streams, each of them taken to have ended.
 #[derive(Default)]
 pub struct Expected {
+    input: Input,
     /// The failing traces, sorted so that a report is the same every time.
     pub(crate) ids: Vec<TraceId>,
     pub(crate) indexes: HashMap<TraceId, u32>,
@@ -50,8 +54,13 @@ pub struct Expected {
 }
 
 impl Expected {
-    /// Reads the `*.log` files of `dir`, as far as they go at the moment of the call.
+    /// Reads the `*.log` files of `dir` as lines, as far as they go at the moment of the call.
     pub fn from_streams(dir: &Path, rules: &Rules) -> Result<Self> {
+        Self::from_streams_of(Input::Lines, dir, rules)
+    }
+
+    /// The same for any input.
+    pub fn from_streams_of(input: Input, dir: &Path, rules: &Rules) -> Result<Self> {
         let context = || format!("cannot read the streams in {}", dir.display());
         let files = list_streams(dir).with_context(context)?;
         ensure!(!files.is_empty(), "{} holds no *.log file", dir.display());
@@ -59,12 +68,21 @@ impl Expected {
             let (path, length_bytes) = &files[stream];
             Ok(BufReader::with_capacity(READ_BYTES, File::open(path)?.take(*length_bytes)))
         };
-        Self::build(files.len(), open, rules).with_context(context)
+        Self::build(input, files.len(), open, rules).with_context(context)
     }
 
     /// Reads streams that are in memory, each as the bytes that its file would hold.
     pub fn from_memory(streams: &[impl AsRef<[u8]> + Sync], rules: &Rules) -> Self {
-        Self::build(streams.len(), |stream| Ok(streams[stream].as_ref()), rules)
+        Self::from_memory_of(Input::Lines, streams, rules)
+    }
+
+    /// The same for any input.
+    pub fn from_memory_of(
+        input: Input,
+        streams: &[impl AsRef<[u8]> + Sync],
+        rules: &Rules,
+    ) -> Self {
+        Self::build(input, streams.len(), |stream| Ok(streams[stream].as_ref()), rules)
             .expect("memory can always be read")
     }
 
@@ -75,13 +93,14 @@ impl Expected {
     }
 
     fn build<R: BufRead>(
+        input: Input,
         streams: usize,
         open: impl Fn(usize) -> io::Result<R> + Sync,
         rules: &Rules,
     ) -> io::Result<Self> {
         let failing: Vec<_> = (0..streams)
             .into_par_iter()
-            .map(|stream| find_failing(open(stream)?, rules))
+            .map(|stream| find_failing(input, open(stream)?, rules))
             .collect::<Result<_, _>>()?;
         let mut ids: Vec<TraceId> = failing.into_iter().flatten().collect();
         ids.par_sort_unstable();
@@ -90,9 +109,9 @@ impl Expected {
 
         let collected: Vec<_> = (0..streams)
             .into_par_iter()
-            .map(|stream| collect_spans(open(stream)?, stream as u32, &indexes))
+            .map(|stream| collect_spans(input, open(stream)?, stream as u32, &indexes))
             .collect::<Result<_, _>>()?;
-        let mut all = Self { ids, indexes, bounds: vec![0], ..Self::default() };
+        let mut all = Self { input, ids, indexes, bounds: vec![0], ..Self::default() };
         for stream in collected {
             all.records.extend(stream.records);
             all.spans += stream.spans;
@@ -110,6 +129,11 @@ impl Expected {
         Ok(all)
     }
 
+    /// How the streams are encoded.
+    pub fn input(&self) -> Input {
+        self.input
+    }
+
     /// How many traces have an error span.
     pub fn traces(&self) -> u64 {
         self.ids.len() as u64
@@ -120,7 +144,7 @@ impl Expected {
         self.spans
     }
 
-    /// How many lines are malformed. Empty lines are not.
+    /// How many lines, records and spans of records are malformed. Empty ones are not.
     pub fn malformed(&self) -> u64 {
         self.malformed
     }
@@ -158,11 +182,11 @@ fn list_streams(dir: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
     Ok(files)
 }
 
-fn find_failing(stream: impl BufRead, rules: &Rules) -> io::Result<HashSet<TraceId>> {
+fn find_failing(input: Input, stream: impl BufRead, rules: &Rules) -> io::Result<HashSet<TraceId>> {
     let mut failing = HashSet::new();
-    for_each_line(stream, |_, line| {
-        if let Some(span) = Span::parse(line)
-            && rules.is_error(span.tags)
+    input.for_each(stream, Some(rules), |_, entry| {
+        if let Entry::Span(span) = entry
+            && span.is_error
         {
             failing.insert(span.trace_id);
         }
@@ -171,26 +195,28 @@ fn find_failing(stream: impl BufRead, rules: &Rules) -> io::Result<HashSet<Trace
 }
 
 fn collect_spans(
+    input: Input,
     reader: impl BufRead,
     stream: u32,
     failing: &HashMap<TraceId, u32>,
 ) -> io::Result<Collected> {
     let mut found = Collected::default();
-    for_each_line(reader, |position, line| {
-        let Some(span) = Span::parse(line) else {
-            found.malformed += u64::from(!line.is_empty());
+    input.for_each(reader, None, |position, entry| {
+        let Entry::Span(span) = entry else {
+            found.malformed += u64::from(matches!(entry, Entry::Malformed));
             return;
         };
         found.spans += 1;
         if let Some(&trace) = failing.get(&span.trace_id) {
             found.records.push(Record {
                 trace,
-                start_us: span.start_us,
+                start: span.start,
                 stream,
                 position,
-                digest: digest(line),
+                number: found.spans,
+                digest: span.digest(),
             });
-            found.failing_bytes += line.len() as u64 + 1;
+            found.failing_bytes += span.bytes.len() as u64 + 1;
         }
     })?;
     Ok(found)

@@ -3,10 +3,10 @@
 //! This crate shares no code with the product and knows nothing of windows, blocks or plans, so the
 //! two are unlikely to be wrong in the same way.
 //!
-//! - [`Rules`] says which spans are errors.
+//! - [`Rules`] says which spans are errors, and [`Input`] how the streams are encoded.
 //! - [`Expected`] reads every stream twice: once to find the failing traces, once to collect their
-//!   spans, which it then sorts. It keeps 40 bytes for each of those spans, not the span itself.
-//! - [`Expected::check`] holds the bytes of `etg cat --format lines` against that answer, and gives
+//!   spans, which it then sorts. It keeps 48 bytes for each of those spans, not the span itself.
+//! - [`Expected::check`] holds the bytes of `etg cat --format items` against that answer, and gives
 //!   a [`Report`] that names each [`Flaw`].
 //!
 //! ```
@@ -25,10 +25,13 @@
 
 mod check;
 mod expected;
+mod input;
 mod line;
+mod otlp;
 mod report;
 mod rules;
 
 pub use expected::Expected;
+pub use input::Input;
 pub use report::{Flaw, Report};
 pub use rules::Rules;

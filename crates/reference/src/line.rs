@@ -3,7 +3,7 @@
 use std::fmt;
 use std::io::{self, BufRead, Read};
 
-const LINE_BYTES_MAX: usize = 1_048_576;
+pub const LINE_BYTES_MAX: usize = 1_048_576;
 const ID_DIGITS_MAX: usize = 32;
 
 /// A trace's ID as text, padded with zero bytes: `a` and `0a` are different traces.
@@ -36,9 +36,6 @@ pub struct Span<'a> {
 impl<'a> Span<'a> {
     /// `None` for a malformed or empty line.
     pub fn parse(line: &'a [u8]) -> Option<Self> {
-        if line.len() > LINE_BYTES_MAX {
-            return None;
-        }
         let mut bars = memchr::memchr_iter(b'|', line);
         let (first, second, eighth) = (bars.next()?, bars.next()?, bars.nth(5)?);
         let start = &line[first + 1..second];
@@ -63,23 +60,24 @@ pub fn digest(line: &[u8]) -> Digest {
 
 /// Calls `visit` with each line and its position. Bytes after the last newline are a line too.
 ///
-/// A line over the limit is cut to one byte more than the limit: still malformed, but cheap.
+/// A line of more than `bytes_max` is `None`.
 pub fn for_each_line(
     mut reader: impl BufRead,
-    mut visit: impl FnMut(u64, &[u8]),
+    bytes_max: usize,
+    mut visit: impl FnMut(u64, Option<&[u8]>),
 ) -> io::Result<()> {
     let mut line = Vec::new();
     for position in 0.. {
         line.clear();
-        if reader.by_ref().take(LINE_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line)? == 0 {
+        if reader.by_ref().take(bytes_max as u64 + 1).read_until(b'\n', &mut line)? == 0 {
             break;
         }
         if line.ends_with(b"\n") {
             line.pop();
-        } else if line.len() > LINE_BYTES_MAX {
+        } else if line.len() > bytes_max {
             reader.skip_until(b'\n')?;
         }
-        visit(position, &line);
+        visit(position, (line.len() <= bytes_max).then_some(&line));
     }
     Ok(())
 }

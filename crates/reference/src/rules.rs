@@ -4,6 +4,8 @@ use std::cmp::Ordering::{self, Equal, Greater, Less};
 
 use anyhow::{Context, Result, ensure};
 
+use crate::otlp;
+
 /// Each operator with the outcomes of a comparison that it accepts, the longer ones first.
 const OPERATORS: [(&str, &[Ordering]); 6] = [
     ("!=", &[Less, Greater]),
@@ -30,6 +32,18 @@ impl Rules {
         tags.split(|&b| b == b'&').any(|tag| {
             tag == b"error=1" || tag == b"error=true" || self.0.iter().any(|rule| rule.matches(tag))
         })
+    }
+
+    pub(crate) fn is_error_attribute(&self, key: &[u8], value: &otlp::Value) -> bool {
+        let text = || match value {
+            otlp::Value::Text(text) => text.clone(),
+            otlp::Value::Bool(truth) => truth.to_string().into(),
+            otlp::Value::Integer(number) => number.to_string().into(),
+        };
+        let is_number = matches!(value, otlp::Value::Integer(_));
+        let mut rules = self.0.iter().filter(|rule| rule.key.as_bytes() == key);
+        (key == b"error" && !is_number && matches!(&text()[..], b"1" | b"true"))
+            || rules.any(|rule| rule.matches(&[key, b"=", &text()].concat()))
     }
 }
 

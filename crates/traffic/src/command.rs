@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressStyle};
 
-use crate::{Feed, Settings, Streams};
+use crate::{Encoding, Feed, Settings, Streams};
 
 /// Write span streams like those of a ticket sale, as a backlog or live
 #[derive(clap::Args, Debug)]
@@ -65,6 +65,10 @@ pub fn run(args: Args) -> Result<()> {
     bar.finish_and_clear();
     let (spans, bytes, dir) = (HumanCount(spans), DecimalBytes(bytes), args.dir.display());
     eprintln!("Wrote {spans} spans ({bytes}) to {count} streams in {dir}{remark}.");
+    if settings.format != Encoding::Lines {
+        let (input, reach) = (settings.format, settings.reach_in_positions());
+        eprintln!("Read them with --input {input} --reach {reach}.");
+    }
     Ok(())
 }
 

@@ -9,12 +9,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 
+use crate::Encoding;
 use crate::streams::{ROUND_LINES_MAX, Step, Streams};
 use crate::timeline::Timeline;
 
 const TICK: Duration = Duration::from_millis(10);
 /// A fraction of what a thread can write, so that a round takes a fraction of a tick.
 const SPANS_PER_SECOND_PER_THREAD: u64 = 500_000;
+/// A span takes about this many times as long to write as OTLP.
+const OTLP_COST: u64 = 4;
 /// Fewer than the shortest line has.
 const HELD_BYTES_MAX: usize = 120;
 
@@ -35,7 +38,10 @@ impl Feed {
     /// Feeds `streams` with position 0 due at `start`. If that has passed, the feed catches up.
     pub fn start(streams: Streams, start: Instant) -> Result<Self> {
         ensure!(!streams.writers.is_empty(), "there is no stream to feed");
-        let wanted = streams.world.settings.rate.div_ceil(SPANS_PER_SECOND_PER_THREAD) as usize;
+        let settings = &streams.world.settings;
+        let cost = if settings.format == Encoding::Lines { 1 } else { OTLP_COST };
+        let wanted =
+            settings.rate.saturating_mul(cost).div_ceil(SPANS_PER_SECOND_PER_THREAD) as usize;
         let threads = wanted.min(thread::available_parallelism()?.get());
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
         let controls = Arc::<Controls>::default();

@@ -2,6 +2,7 @@
 //!
 //! [`Settings`] decide every byte. [`Streams`] creates the files, and then either writes them as a
 //! backlog or starts a live [`Feed`], which ends with a [`Timeline`] of what was written when.
+//! [`Records`] makes the same in memory. Either can batch the spans as OTLP records.
 //!
 //! ```
 //! use etg_traffic::{Settings, Streams};
@@ -22,7 +23,9 @@ mod command;
 mod feed;
 mod lanes;
 mod line;
+mod otlp;
 mod random;
+mod records;
 mod services;
 mod settings;
 mod streams;
@@ -33,6 +36,7 @@ mod world;
 
 pub use command::{Args, run};
 pub use feed::Feed;
-pub use settings::{Burst, Ids, Settings};
+pub use records::{Records, Round};
+pub use settings::{Burst, Encoding, Ids, Settings};
 pub use streams::Streams;
 pub use timeline::Timeline;

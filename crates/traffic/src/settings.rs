@@ -1,5 +1,6 @@
 //! All that decides the bytes of the streams.
 
+use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -56,6 +57,29 @@ pub struct Settings {
     /// Give trace IDs 32 digits instead of 16
     #[arg(long)]
     pub long_ids: bool,
+    /// How to write the spans. Give `etg up` the same as --input
+    #[arg(long, value_enum, default_value_t = Encoding::Lines)]
+    pub format: Encoding,
+    /// Spans in an OTLP record. Their reach in records is the reach divided by this, rounded up
+    #[arg(long, default_value_t = 500, value_name = "N")]
+    pub batch: u64,
+}
+
+/// How spans are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Encoding {
+    /// A span a line
+    Lines,
+    /// Batches in OTLP protobuf, each after its length
+    OtlpProto,
+    /// Batches in OTLP JSON, one a line
+    OtlpJson,
+}
+
+impl fmt::Display for Encoding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.to_possible_value().expect("none is hidden").get_name())
+    }
 }
 
 /// How trace IDs are chosen. No two traces share one.
@@ -86,12 +110,27 @@ impl Settings {
         self.spans.div_ceil(self.streams as u64)
     }
 
-    /// The size of all streams together, to within a few percent.
+    /// How many spans share a position.
+    pub fn spans_per_position(&self) -> u64 {
+        if self.format == Encoding::Lines { 1 } else { self.batch }
+    }
+
+    /// The `--reach` of a cluster that reads these streams, which counts lines or records.
+    pub fn reach_in_positions(&self) -> u64 {
+        self.reach.div_ceil(self.spans_per_position())
+    }
+
+    /// The size of all streams together: to within a few percent for lines, roughly for OTLP.
     pub fn bytes_estimate(&self) -> u64 {
         let usual = LINE_BYTES + if self.long_ids { 16 } else { 0 };
         let long = self.long_lines_in.map_or(0, |_| (LONG_LINE_BYTES - usual) / self.streams);
         let thin = (usual + long) as f64 * (1.0 - self.fat_spans);
-        (self.spans as f64 * (thin + FAT_LINE_BYTES as f64 * self.fat_spans)) as u64
+        let otlp = match self.format {
+            Encoding::Lines => 0.0,
+            Encoding::OtlpProto => 130.0 + 200.0 / self.batch as f64,
+            Encoding::OtlpJson => 700.0 + 400.0 / self.batch as f64,
+        };
+        (self.spans as f64 * (thin + otlp + FAT_LINE_BYTES as f64 * self.fat_spans)) as u64
     }
 
     /// How long after the start the streams are due to reach `position`.
@@ -107,6 +146,7 @@ impl Settings {
     /// Says what is wrong with these settings, if anything.
     pub fn validate(&self) -> Result<()> {
         ensure!((1..=1000).contains(&self.streams), "there must be 1 to 1000 streams");
+        ensure!((1..=100_000).contains(&self.batch), "a batch must have 1 to 100,000 spans");
         ensure!(self.rate > 0, "the rate must be at least 1 span a second");
         ensure!(
             self.trace_spans.is_none_or(|spans| (2..=1000).contains(&spans)),

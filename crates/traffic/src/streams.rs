@@ -12,7 +12,8 @@ use rayon::prelude::*;
 
 use crate::lanes::TileId;
 use crate::line;
-use crate::settings::Settings;
+use crate::otlp::Batch;
+use crate::settings::{Encoding, Settings};
 use crate::tile::Tile;
 use crate::timeline::Mark;
 use crate::world::World;
@@ -50,8 +51,15 @@ impl Streams {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let writers = (0..settings.streams)
             .filter(|stream| only.contains(stream))
-            .map(|stream| Writer::create(dir, stream))
+            .map(|stream| Writer::create(dir, stream, settings))
             .collect::<Result<_>>()?;
+        Ok(Self { world: World::new(settings.clone()), writers, tiles: HashMap::new() })
+    }
+
+    /// Streams without files, whose bytes stay in their writers' buffers.
+    pub(crate) fn in_memory(settings: &Settings) -> Result<Self> {
+        settings.validate()?;
+        let writers = (0..settings.streams).map(|stream| Writer::new(stream, settings)).collect();
         Ok(Self { world: World::new(settings.clone()), writers, tiles: HashMap::new() })
     }
 
@@ -104,13 +112,21 @@ pub struct Writer {
     pub written_bytes: u64,
     pub marks: Vec<Mark>,
     pub ended: bool,
-    path: PathBuf,
-    file: File,
-    buffer: Vec<u8>,
+    pub buffer: Vec<u8>,
+    /// The lines or records that were made.
+    records: u64,
+    batch: Option<Batch>,
+    file: Option<(PathBuf, File)>,
 }
 
 impl Writer {
-    fn create(dir: &Path, stream: usize) -> Result<Self> {
+    fn new(stream: usize, settings: &Settings) -> Self {
+        let batch = (settings.format != Encoding::Lines).then(|| Batch::new(settings.format));
+        let (position, written_bytes, marks, ended, buffer, records, file) = Default::default();
+        Self { stream, position, written_bytes, marks, ended, buffer, records, batch, file }
+    }
+
+    fn create(dir: &Path, stream: usize, settings: &Settings) -> Result<Self> {
         let path = dir.join(format!("stream-{stream:03}.log"));
         let file = File::options().create(true).append(true).open(&path);
         let file = file.with_context(|| format!("cannot create {}", path.display()))?;
@@ -119,8 +135,7 @@ impl Writer {
             "{} has been written before: choose an empty folder",
             path.display()
         );
-        let (marks, buffer) = (Vec::new(), Vec::new());
-        Ok(Self { stream, position: 0, written_bytes: 0, marks, ended: false, path, file, buffer })
+        Ok(Self { file: Some((path, file)), ..Self::new(stream, settings) })
     }
 
     fn step(&mut self, world: &World, tiles: &HashMap<TileId, Tile>, step: &Step) -> Result<()> {
@@ -137,18 +152,34 @@ impl Writer {
             }
             let spans = &mut spans_by_lane[world.lanes.lane_at(position) as usize];
             let (trace, span) = spans.next().expect("tiles cover every position");
+            let line_start = self.buffer.len();
             line::write(&mut self.buffer, world, stream, trace, span);
             self.position += 1;
+            self.records += u64::from(self.completes_record(line_start, &world.settings));
         }
-        self.flush(step.held_bytes)
+        self.flush(step.held_bytes.min(self.buffer.len()))
+    }
+
+    /// Moves the newest line into the batch, if there is one, and that into the buffer once full.
+    fn completes_record(&mut self, line_start: usize, settings: &Settings) -> bool {
+        let Some(batch) = &mut self.batch else { return true };
+        batch.push(&self.buffer[line_start..]);
+        self.buffer.truncate(line_start);
+        let is_full =
+            batch.spans() == settings.batch || self.position == settings.lines_per_stream();
+        if is_full {
+            batch.finish(&mut self.buffer);
+        }
+        is_full
     }
 
     fn flush(&mut self, held_bytes: usize) -> Result<()> {
+        let Some((path, file)) = &mut self.file else { return Ok(()) };
         // The time is taken before the write, so that a wait is never measured too short.
-        let mark = Mark { lines: self.position - u64::from(held_bytes > 0), at: Instant::now() };
+        let mark = Mark { lines: self.records - u64::from(held_bytes > 0), at: Instant::now() };
         let bytes = self.buffer.len() - held_bytes;
-        let written = self.file.write_all(&self.buffer[..bytes]);
-        written.with_context(|| format!("cannot write {}", self.path.display()))?;
+        let written = file.write_all(&self.buffer[..bytes]);
+        written.with_context(|| format!("cannot write {}", path.display()))?;
         self.buffer.drain(..bytes);
         self.written_bytes += bytes as u64;
         self.marks.push(mark);
@@ -158,7 +189,8 @@ impl Writer {
     /// Writes what was held back, and says that the stream will not grow again.
     pub fn end(&mut self) -> Result<()> {
         self.flush(0)?;
-        let path = self.path.with_added_extension("done");
+        let (path, _) = self.file.as_ref().expect("only files are ended");
+        let path = path.with_added_extension("done");
         File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
         self.ended = true;
         Ok(())

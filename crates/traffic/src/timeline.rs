@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-/// A write that left a stream with so many whole lines.
+/// A write that left a stream with so many whole lines or records.
 #[derive(Clone, Copy, Debug)]
 pub struct Mark {
     pub lines: u64,

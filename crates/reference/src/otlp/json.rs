@@ -1,0 +1,130 @@
+//! OTLP JSON, through `serde_json`.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use serde::de::{Deserializer, MapAccess, Visitor};
+use serde_json::value::RawValue;
+
+use super::{Decoded, Value};
+
+const DEPTH_MAX: i32 = 100;
+const CHILDREN: [&[&str]; 3] =
+    [&["resourceSpans", "resource_spans"], &["scopeSpans", "scope_spans"], &["spans"]];
+
+/// An object's keys and values as they are written. A key may be repeated.
+#[derive(Default)]
+struct Object<'a>(Vec<(&'a RawValue, &'a RawValue)>);
+
+impl<'a> Visitor<'a> for Object<'a> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'a>>(mut self, mut map: M) -> Result<Self, M::Error> {
+        while let Some(member) = map.next_entry()? {
+            self.0.push(member);
+        }
+        Ok(self)
+    }
+}
+
+impl<'a> Object<'a> {
+    fn parse(json: &'a [u8]) -> Option<Self> {
+        let mut parser = serde_json::Deserializer::from_slice(json);
+        let object = parser.deserialize_map(Self::default()).ok()?;
+        parser.end().is_ok().then_some(object)
+    }
+
+    /// Any other value counts as an empty object.
+    fn of(value: &'a RawValue) -> Self {
+        Self::parse(value.get().as_bytes()).unwrap_or_default()
+    }
+
+    fn all(&self, names: &[&str]) -> impl Iterator<Item = &'a RawValue> {
+        self.0.iter().filter(|(key, _)| is_one_of(key, names)).map(|&(_, value)| value)
+    }
+}
+
+fn is_one_of(key: &RawValue, names: &[&str]) -> bool {
+    text(key).is_some_and(|key| names.contains(&&*key))
+}
+
+fn text(value: &RawValue) -> Option<Cow<'_, str>> {
+    let plain = value.get().strip_prefix('"')?.strip_suffix('"')?;
+    if !plain.contains('\\') {
+        return Some(plain.into());
+    }
+    // A string with half a surrogate pair is still a string, though no rule can name it.
+    Some(serde_json::from_str::<String>(value.get()).map_or("\u{fffd}".into(), Cow::from))
+}
+
+fn integer(value: &RawValue) -> Option<i128> {
+    let digits = text(value).unwrap_or(value.get().into());
+    let float = digits.parse().ok().filter(|float: &f64| float.fract() == 0.0);
+    digits.parse().ok().or(float.map(|float| float as i128))
+}
+
+fn elements(value: &RawValue) -> Option<Vec<&RawValue>> {
+    serde_json::from_str::<Option<_>>(value.get()).ok().map(Option::unwrap_or_default)
+}
+
+/// The record as UTF-8, unless it is nested too deeply.
+pub fn readable(record: &[u8]) -> Option<Cow<'_, str>> {
+    let (mut depth, mut in_string, mut bytes) = (0, false, record.iter());
+    while let Some(byte) = bytes.next().filter(|_| depth <= DEPTH_MAX) {
+        match (byte, in_string) {
+            (b'"', _) => in_string = !in_string,
+            (b'\\', true) => _ = bytes.next(),
+            (b'{' | b'[', false) => depth += 1,
+            (b'}' | b']', false) => depth -= 1,
+            _ => {}
+        }
+    }
+    (depth <= DEPTH_MAX).then(|| String::from_utf8_lossy(record))
+}
+
+pub fn split(message: &[u8], depth: usize) -> Option<(Vec<&[u8]>, Vec<u8>)> {
+    let (mut children, mut others) = (Vec::new(), Vec::new());
+    for (key, value) in Object::parse(message)?.0 {
+        if is_one_of(key, CHILDREN[depth]) {
+            children.extend(elements(value)?.into_iter().map(|child| child.get().as_bytes()));
+        } else {
+            others.extend([key.get(), ":", value.get(), ","].concat().bytes());
+        }
+    }
+    Some((children, others))
+}
+
+pub fn span(bytes: &[u8], with_attributes: bool) -> Option<Decoded<'_>> {
+    let span = Object::parse(bytes)?;
+    let start = span.all(&["startTimeUnixNano", "start_time_unix_nano"]).last().and_then(integer);
+    let statuses = span.all(&["status"]).map(Object::of);
+    let code = statuses.filter_map(|status| status.all(&["code"]).last()).last();
+    let is_error = code
+        .is_some_and(|code| integer(code) == Some(2) || is_one_of(code, &["STATUS_CODE_ERROR"]));
+    let attributes =
+        span.all(&["attributes"]).filter(|_| with_attributes).filter_map(elements).flatten();
+    Some(Decoded {
+        bytes,
+        trace_id: text(span.all(&["traceId", "trace_id"]).last()?)?.into(),
+        start_ns: start.and_then(|start| start.try_into().ok()).unwrap_or(0),
+        status_code: if is_error { 2 } else { 0 },
+        attributes: attributes.filter_map(attribute).flatten().collect(),
+    })
+}
+
+/// A value should have one type. If it has several, each counts.
+fn attribute(pair: &RawValue) -> Option<Vec<(Vec<u8>, Value)>> {
+    let pair = Object::of(pair);
+    let key = text(pair.all(&["key"]).last()?)?;
+    let any = Object::of(pair.all(&["value"]).last()?);
+    let texts = any.all(&["stringValue", "string_value"]).filter_map(text);
+    let truths = any.all(&["boolValue", "bool_value"]).filter_map(|truth| truth.get().parse().ok());
+    let integers = any.all(&["intValue", "int_value"]).filter_map(|n| integer(n)?.try_into().ok());
+    let values = texts.map(|text| Value::Text(text.as_bytes().into()));
+    let values = values.chain(truths.map(Value::Bool)).chain(integers.map(Value::Integer));
+    Some(values.map(|value| (key.as_bytes().into(), value)).collect())
+}

@@ -1,0 +1,74 @@
+//! OTLP records, by decoding every message into a list of all its fields.
+
+mod json;
+mod protobuf;
+
+use crate::Rules;
+use crate::input::{Entry, Span};
+use crate::line::{Digest, TraceId, digest};
+
+/// What the two encodings decode a span to.
+struct Decoded<'a> {
+    bytes: &'a [u8],
+    /// In hex.
+    trace_id: String,
+    start_ns: u64,
+    status_code: i32,
+    attributes: Vec<(Vec<u8>, Value)>,
+}
+
+pub(crate) enum Value {
+    Text(Vec<u8>),
+    Bool(bool),
+    Integer(i64),
+}
+
+/// How a request, a resource or a scope is decoded: into its children, and all its other bytes.
+type Split = for<'a> fn(&'a [u8], usize) -> Option<(Vec<&'a [u8]>, Vec<u8>)>;
+
+pub fn protobuf(record: &[u8], rules: Option<&Rules>, visit: impl FnMut(Entry<'_>)) {
+    visit_all(spans(record, protobuf::split), protobuf::span, rules, visit);
+}
+
+pub fn json(record: &[u8], rules: Option<&Rules>, visit: impl FnMut(Entry<'_>)) {
+    let record = json::readable(record).unwrap_or_default();
+    visit_all(spans(record.as_bytes(), json::split), json::span, rules, visit);
+}
+
+/// Each span's bytes, with a digest of the other fields of the three messages around it.
+fn spans(record: &[u8], split: Split) -> Option<Vec<(&[u8], Digest)>> {
+    let mut messages = vec![(record, Digest::default())];
+    for depth in 0..3 {
+        for (message, outer) in std::mem::take(&mut messages) {
+            let (children, others) = split(message, depth)?;
+            let context = digest(&[&outer[..], &others].concat());
+            messages.extend(children.into_iter().map(|child| (child, context)));
+        }
+    }
+    Some(messages)
+}
+
+fn visit_all(
+    spans: Option<Vec<(&[u8], Digest)>>,
+    decode: fn(&[u8], bool) -> Option<Decoded<'_>>,
+    rules: Option<&Rules>,
+    mut visit: impl FnMut(Entry<'_>),
+) {
+    let Some(spans) = spans else { return visit(Entry::Malformed) };
+    for (bytes, context) in spans {
+        let span = decode(bytes, rules.is_some()).and_then(|span| judge(span, context, rules));
+        visit(span.map_or(Entry::Malformed, Entry::Span));
+    }
+}
+
+fn judge<'a>(span: Decoded<'a>, context: Digest, rules: Option<&Rules>) -> Option<Span<'a>> {
+    if span.trace_id.len() != 32 || span.trace_id.bytes().all(|digit| digit == b'0') {
+        return None;
+    }
+    let is_error = rules.is_some_and(|rules| {
+        span.status_code == 2
+            || span.attributes.iter().any(|(key, value)| rules.is_error_attribute(key, value))
+    });
+    let trace_id = TraceId::parse(span.trace_id.to_ascii_lowercase().as_bytes())?;
+    Some(Span { trace_id, start: span.start_ns, is_error, bytes: span.bytes, context })
+}
