@@ -51,6 +51,7 @@ impl Lan {
         let node = |network: &Network, role, id| {
             let mut node = network.command(&setup.program);
             node.args([role, "--listen", &socket(role, id), "--store"]).arg(scratch.store());
+            node.arg("--no-tls");
             node
         };
         for id in 0..setup.collectors {

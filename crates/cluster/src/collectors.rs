@@ -1,8 +1,6 @@
 //! The collectors as an assembler sees them: which one to ask about a block, and what.
 
-use std::iter::StepBy;
-use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +10,7 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use crate::peers::Peers;
+use crate::placement::{Placement, Reachable};
 use crate::protocol::{Answer, Call, CallError, Node, wire};
 use crate::stagger::Stagger;
 use crate::throttle::Throttle;
@@ -36,29 +35,53 @@ pub struct ScanOrder<'a> {
 }
 
 pub struct Collectors {
-    pub peers: Peers,
-    /// Collectors stay at home on their streams when more are added.
+    /// Replaced as a whole when collectors are added or removed. A call keeps the one it began with.
+    roster: Mutex<Arc<Roster>>,
     manifest: Manifest,
     notices: Throttle,
     stagger: Stagger,
 }
 
+pub struct Roster {
+    pub peers: Peers,
+    placement: Placement,
+}
+
+impl Roster {
+    fn new(collectors: Vec<(Arc<dyn Node>, Reachable)>, manifest: &Manifest) -> Arc<Self> {
+        let (nodes, reachable): (_, Vec<_>) = collectors.into_iter().unzip();
+        let placement = Placement::new(manifest.streams.len(), &reachable);
+        Arc::new(Self { peers: Peers::new("collector", nodes, PATIENCE_MIN), placement })
+    }
+}
+
 impl Collectors {
     pub fn new(nodes: Vec<Arc<dyn Node>>, manifest: Manifest) -> Self {
+        let roster = Roster::new(nodes.into_iter().map(|node| (node, None)).collect(), &manifest);
+        let stagger = Stagger::new(manifest.streams.len());
         Self {
-            peers: Peers::new("collector", nodes, PATIENCE_MIN),
-            stagger: Stagger::new(manifest.streams.len()),
+            roster: roster.into(),
+            stagger,
             manifest,
             notices: Throttle::new(16, Duration::from_secs(1)),
         }
     }
 
+    pub fn replace(&self, collectors: Vec<(Arc<dyn Node>, Reachable)>) {
+        *self.roster.lock().unwrap() = Roster::new(collectors, &self.manifest);
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        self.roster.lock().unwrap().clone()
+    }
+
     /// Splits `slice` by the collectors that hold its blocks, so that each is called once.
     pub fn split(&self, slice: Slice) -> Vec<Slice> {
-        let seats = self.seats(slice.stream);
+        let roster = self.roster();
+        let seat = |block: &Block| roster.placement.seat(slice.stream, block.turn);
         let mut blocks = slice.blocks;
-        blocks.sort_by_key(|block| block.turn % seats);
-        let shares = blocks.chunk_by(|a, b| a.turn % seats == b.turn % seats);
+        blocks.sort_by_key(seat);
+        let shares = blocks.chunk_by(|a, b| seat(a) == seat(b));
         let calls = shares.flat_map(|share| share.chunks(CALL_BLOCKS_MAX));
         let (stream, positions) = (slice.stream, slice.positions);
         calls
@@ -136,10 +159,6 @@ impl Collectors {
         }
     }
 
-    fn seats(&self, stream: StreamId) -> u64 {
-        at_home(stream, self.manifest.streams.len(), self.peers.count()).len() as u64
-    }
-
     async fn ask(
         &self,
         stream: StreamId,
@@ -147,10 +166,11 @@ impl Collectors {
         passed_over: usize,
         call: Call,
     ) -> Result<Answer, CallError> {
-        let order = preference(stream, block.turn, self.manifest.streams.len(), self.peers.count());
+        let roster = self.roster();
+        let order = roster.placement.preference(stream, block.turn);
         let order = order.clone().skip(passed_over).chain(order.take(passed_over));
         let name = self.manifest.stream_name(stream);
-        let mut answer = std::pin::pin!(self.peers.ask(order, call));
+        let mut answer = std::pin::pin!(roster.peers.ask(order, call));
         let answer = match timeout(SILENCE_NOTICE, &mut answer).await {
             Ok(answer) => answer,
             Err(_) => {
@@ -166,53 +186,5 @@ impl Collectors {
             }
             _ => CallError::Unable(format!("no collector can read stream {name} ({error})")),
         })
-    }
-}
-
-/// Collector `c` is at home on stream `c % streams`. With fewer collectors than streams, each is at
-/// home on several.
-fn at_home(stream: StreamId, streams: usize, collectors: usize) -> StepBy<Range<usize>> {
-    (stream.index() % collectors..collectors).step_by(streams)
-}
-
-/// Every collector once, in the order in which they are asked for the blocks of a turn.
-///
-/// Those at home on the stream take turns and stand in for each other. The rest follow, from a
-/// different start for each of them, so that no one gets all of an orphaned stream.
-fn preference(
-    stream: StreamId,
-    turn: u64,
-    streams: usize,
-    collectors: usize,
-) -> impl Iterator<Item = usize> + Clone {
-    let home = at_home(stream, streams, collectors);
-    let (seats, seat) = (home.len(), turn as usize % home.len());
-    let first = stream.index() % collectors;
-    let others = (0..collectors).map(move |rank| (first + seat * streams + rank) % collectors);
-    let is_stranger = move |&node: &usize| node < first || !(node - first).is_multiple_of(streams);
-    home.cycle().skip(seat).take(seats).chain(others.filter(is_stranger))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn everyone_has_a_share_and_can_stand_in(streams in 1..20usize, collectors in 1..70usize) {
-            let mut preferred = BTreeSet::new();
-            for (stream, turn) in (0..streams as u32 + 3).flat_map(|s| (0..70).map(move |t| (s, t))) {
-                let mut order: Vec<_> =
-                    preference(StreamId(stream), turn, streams, collectors).collect();
-                preferred.insert(order[0]);
-                order.sort_unstable();
-                prop_assert!(order.into_iter().eq(0..collectors));
-            }
-            prop_assert_eq!(preferred.len(), collectors);
-        }
     }
 }

@@ -17,6 +17,7 @@ mod collectors;
 #[allow(clippy::disallowed_methods, reason = "sockets are not simulated")]
 pub mod grpc;
 mod peers;
+mod placement;
 mod planner;
 mod plausible;
 pub mod protocol;
@@ -25,6 +26,7 @@ mod throttle;
 
 pub use assembler::{Assembler, AssemblerLimits, Offsets};
 pub use collector::{Collector, CollectorLimits};
+pub use placement::{Placement, Reachable};
 pub use planner::{Halt, Pace, Planner};
 pub use protocol::{CallError, Node};
 

@@ -86,7 +86,7 @@ impl Peers {
         preference: impl Iterator<Item = usize> + Clone,
         call: Call,
     ) -> Result<Answer, CallError> {
-        let mut race = Race::new(self.count());
+        let mut race = Race::new(self.count(), preference.clone().count());
         let mut attempts = FuturesUnordered::new();
         loop {
             if race.needs_attempt(self) {
@@ -149,10 +149,15 @@ impl Peers {
 
     /// The node's health, unless it fails to tell in time.
     pub async fn probe(&self, node: usize) -> Option<wire::Health> {
-        match timeout(self.patience(), self.nodes[node].call(Call::Probe(wire::Probe {}))).await {
-            Ok(Ok(Answer::Health(health))) => Some(health),
+        match self.tell(node, Call::Probe(wire::Probe::default())).await {
+            Some(Answer::Health(health)) => Some(health),
             _ => None,
         }
+    }
+
+    /// Calls this node and no other, and does not wait long.
+    pub async fn tell(&self, node: usize, call: Call) -> Option<Answer> {
+        timeout(self.patience(), self.nodes[node].call(call)).await.ok()?.ok()
     }
 
     /// Avoids `node` until it has served its time and answers a probe.
@@ -200,6 +205,9 @@ impl Peers {
 /// The attempts at one call.
 struct Race {
     tried: Vec<bool>,
+    /// How many nodes may be asked at all, and how many of them were not yet.
+    candidates: usize,
+    untried: usize,
     /// Each node that may still answer and when it was asked, oldest first.
     running: Vec<(usize, Instant)>,
     /// An attempt has failed, and none was started in its place yet.
@@ -210,9 +218,18 @@ struct Race {
 }
 
 impl Race {
-    fn new(nodes: usize) -> Self {
+    fn new(nodes: usize, candidates: usize) -> Self {
         let tried = vec![false; nodes];
-        Self { tried, running: Vec::new(), has_vacancy: true, unable: 0, changed: 0, error: None }
+        Self {
+            tried,
+            candidates,
+            untried: candidates,
+            running: Vec::new(),
+            has_vacancy: true,
+            unable: 0,
+            changed: 0,
+            error: None,
+        }
     }
 
     fn needs_attempt(&mut self, peers: &Peers) -> bool {
@@ -228,7 +245,7 @@ impl Race {
             silent => peers.patience() * (1 << (silent / 4).min(8)),
         };
         since.elapsed() >= patience
-            && self.tried.contains(&false)
+            && self.untried > 0
             && (peers.is_suspect(newest) || peers.hedges.allows())
     }
 
@@ -240,6 +257,7 @@ impl Race {
         let mut untried = preference.filter(|&node| !self.tried[node]);
         let node = untried.clone().find(|&node| !peers.is_suspect(node)).or(untried.next())?;
         self.tried[node] = true;
+        self.untried -= 1;
         self.has_vacancy = false;
         self.running.push((node, Instant::now()));
         Some(node)
@@ -263,8 +281,8 @@ impl Race {
     }
 
     fn verdict(self) -> CallError {
-        let error = self.error.expect("some node was tried");
-        if 2 * self.changed > self.tried.len() - self.unable {
+        let error = self.error.unwrap_or_else(|| CallError::Unable("none is listed for it".into()));
+        if 2 * self.changed > self.candidates - self.unable {
             return error;
         }
         CallError::Unable(error.to_string())

@@ -2,12 +2,15 @@
 
 mod bounds;
 mod cat;
+mod config;
 mod flags;
 mod init;
 mod log;
+mod members;
 mod node;
 mod repair;
 mod source;
+mod tls;
 mod topic;
 mod up;
 mod verify;
@@ -16,7 +19,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::error::ErrorKind;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 /// The exit code of a node that must not be restarted, as an operator has to act first.
 const EXIT_HALTED: u8 = 3;
@@ -25,6 +28,9 @@ const EXIT_HALTED: u8 = 3;
 #[derive(Parser)]
 #[command(version, after_help = "To see it at work: etg demo")]
 struct Cli {
+    /// A TOML file of settings, named as the flags are [default: $ETG_CONFIG]
+    #[arg(long, value_name = "FILE", global = true)]
+    config: Option<std::path::PathBuf>,
     #[command(subcommand)]
     command: Command,
 }
@@ -43,6 +49,8 @@ enum Command {
     AcceptGap(topic::AcceptGapArgs),
     /// Make or check a store, for nodes that are started by hand
     Init(init::Args),
+    /// Make certificates for mutual TLS between nodes
+    Certs(tls::CertsArgs),
     /// Run one collector
     Collector(node::CollectorArgs),
     /// Run one assembler
@@ -56,17 +64,19 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let cli = match Cli::try_parse() {
-        Ok(cli) => cli,
-        Err(error) => return refuse_flags(&error),
-    };
-    match run(cli.command) {
+    match parse().and_then(|cli| run(cli.command)) {
         Ok(code) => code,
+        Err(ref error) if let Some(error) = error.downcast_ref() => refuse_flags(error),
         Err(error) => {
             log::last_words(&format!("error: {error:#}"));
             ExitCode::from(if error.is::<etg_cluster::Halt>() { EXIT_HALTED } else { 1 })
         }
     }
+}
+
+/// The command line and the configuration file, as they are now.
+fn parse() -> Result<Cli> {
+    Ok(Cli::try_parse_from(config::arguments(&Cli::command())?)?)
 }
 
 fn run(command: Command) -> Result<ExitCode> {
@@ -78,6 +88,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Repair(args) => block_on(repair::run(args)),
         Command::AcceptGap(args) => block_on(topic::accept_gap(args)),
         Command::Init(args) => block_on(init::run(&args)).map(drop),
+        Command::Certs(args) => tls::make_certs(&args),
         Command::Collector(args) => block_on(node::run_collector(args)),
         Command::Assembler(args) => block_on(node::run_assembler(args)),
         Command::Generate(args) => etg_traffic::run(args),

@@ -4,17 +4,20 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use etg_cluster::grpc::{self, Intake, Remote};
+use anyhow::{Context, Result};
+use etg_cluster::grpc::{self, Intake, Membership};
 use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits, Node, Pace, Planner};
 use etg_core::Rules;
-use etg_kafka::Address;
 use etg_store::{Manifest, Store};
 use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
 use tracing::info;
 
 use crate::flags::{MEMORY_DEFAULT, StoreFlag, memory_after_connections, memory_bytes};
-use crate::source::{EndFlags, KafkaConfigFlag, OpenStreams, StreamsFlags};
+use crate::members::{MemberFlags, Roll};
+use crate::source::{EndFlags, KafkaConfigFlag, OpenStreams, Source, StreamsFlags};
+use crate::tls::TlsFlags;
 use crate::{log, topic, up};
 
 /// How often a node looks whether the work is done. `etg up` does not wait for that.
@@ -22,9 +25,14 @@ const END_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 struct NodeArgs {
-    /// The address to answer on
-    #[arg(long, value_name = "ADDR")]
+    /// The address to answer on. Any but loopback needs --tls
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7400")]
     listen: SocketAddr,
+    #[command(flatten)]
+    tls: TlsFlags,
+    /// After SIGTERM, the longest that it goes on while it hands its work over
+    #[arg(long, value_name = "TIME", default_value = "25s", value_parser = humantime::parse_duration)]
+    drain: Duration,
     #[command(flatten)]
     store: StoreFlag,
     /// The most memory that this node may use
@@ -46,23 +54,19 @@ pub struct CollectorArgs {
 pub struct AssemblerArgs {
     #[command(flatten)]
     node: NodeArgs,
-    /// This assembler's place in --assemblers, from 0
+    /// This assembler's place in --assemblers, from 0 [default: found by its address]
     #[arg(long, value_name = "N")]
-    id: usize,
-    /// All collectors, in the same order for every assembler
-    #[arg(long, value_name = "ADDR,..", value_delimiter = ',', required = true)]
-    collectors: Vec<SocketAddr>,
-    /// All assemblers, this one included. The first that is fit plans
-    #[arg(long, value_name = "ADDR,..", value_delimiter = ',', required = true)]
-    assemblers: Vec<SocketAddr>,
-    /// The topic that the collectors read, so that progress can be published there
-    #[arg(long, value_name = "TOPIC")]
-    streams: Option<Address>,
+    id: Option<usize>,
+    #[command(flatten)]
+    pub members: MemberFlags,
+    /// What the collectors read. If it is a topic, progress is published there
+    #[arg(long, value_name = "DIR|TOPIC")]
+    streams: Option<Source>,
     /// The consumer group whose offsets show the progress
     #[arg(long, value_name = "NAME", default_value = topic::GROUP_DEFAULT)]
     group: String,
     #[command(flatten)]
-    config: KafkaConfigFlag,
+    kafka: KafkaConfigFlag,
 }
 
 pub async fn run_collector(args: CollectorArgs) -> Result<()> {
@@ -72,37 +76,67 @@ pub async fn run_collector(args: CollectorArgs) -> Result<()> {
     let limits = CollectorLimits::within(args.node.memory);
     let collector =
         Collector::new(streams, manifest.input, Rules::new(&manifest.error_rules), limits);
+    let (collector, terminated) = (Arc::new(collector), terminated()?);
+    let leave = async {
+        terminated.await;
+        _ = timeout(args.node.drain, collector.leave()).await;
+    };
     tokio::select! {
-        served = args.node.serve(Arc::new(collector), Intake::COLLECTOR, &store, &manifest) => served,
+        served = args.node.serve(collector.clone(), Intake::COLLECTOR, &store, &manifest) => served,
+        () = leave => Ok(()),
         never = topic::watch_gaps(&store, topic) => match never {},
     }
 }
 
 pub async fn run_assembler(args: AssemblerArgs) -> Result<()> {
-    ensure!(args.id < args.assemblers.len(), "--id must be a place in --assemblers, from 0");
-    let memory = memory_after_connections(args.node.memory, args.collectors.len(), "--memory")?;
-    let (store, manifest) = args.node.start(format!("assembler {}", args.id)).await?;
-    let remotes = |addresses: &[SocketAddr], intake| {
-        let remote =
-            |&address| Arc::new(Remote::new(address, manifest.id, intake)) as Arc<dyn Node>;
-        addresses.iter().map(remote).collect()
-    };
-    let collectors = remotes(&args.collectors, Intake::COLLECTOR);
+    let name = args.id.map_or(args.node.listen.to_string(), |id| id.to_string());
+    let (store, manifest) = args.node.start(format!("assembler {name}")).await?;
+    let membership = args.node.membership(&manifest)?;
+    let mut roll = Roll::call(args.members, &membership, args.id, args.node.listen).await?;
+    let memory = memory_after_connections(args.node.memory, roll.collector_count(), "--memory")?;
     let limits = AssemblerLimits::within(memory);
+    let collectors = roll.collectors(&manifest)?.into_iter().map(|(node, _)| node).collect();
     let assembler = Arc::new(Assembler::new(store.clone(), manifest.clone(), collectors, limits));
-    let assemblers = remotes(&args.assemblers, Intake::ASSEMBLER);
-    let planner = Planner::new(assembler.clone(), args.id, assemblers, Pace::default());
-    let client = args.streams.as_ref().map(|address| args.config.client(address)).transpose()?;
+    let client = match &args.streams {
+        Some(Source::Topic(address)) => Some(args.kafka.client(address)?),
+        _ => None,
+    };
+    let mut terminated = std::pin::pin!(terminated()?);
+    let plan = async {
+        loop {
+            assembler.set_collectors(roll.collectors(&manifest)?);
+            let (id, assemblers) = roll.assemblers()?;
+            let planner = Planner::new(assembler.clone(), id, assemblers, Pace::default());
+            tokio::select! {
+                biased;
+                () = &mut terminated => {}
+                () = roll.changed(&manifest, args.node.memory) => continue,
+                planned = planner.run() => return Ok(planned?),
+            }
+            _ = timeout(args.node.drain, planner.leave()).await;
+            return Ok(());
+        }
+    };
     tokio::select! {
         biased;
         served = args.node.serve(assembler.clone(), Intake::ASSEMBLER, &store, &manifest) => served,
-        planned = planner.run() => Ok(planned?),
+        planned = plan => planned,
         never = topic::publish(&assembler, client, &args.group) => match never {},
     }
 }
 
+/// Returns at SIGTERM, which from now on no longer ends the process by itself.
+fn terminated() -> Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        terminate.recv().await;
+        info!("handing over, to stop");
+    })
+}
+
 impl NodeArgs {
     async fn start(&self, name: String) -> Result<(Store, Manifest)> {
+        self.tls.check_listen(self.listen)?;
         log::start(name);
         up::die_with_supervisor()?;
         keep_freed_memory(self.memory);
@@ -110,6 +144,10 @@ impl NodeArgs {
             info!("waiting for a store in {}; `etg init` makes one", self.store.path.display());
         }
         self.store.wait().await
+    }
+
+    fn membership(&self, manifest: &Manifest) -> Result<Membership> {
+        Ok(Membership { store_id: manifest.id, tls: self.tls.load()? })
     }
 
     /// Answers calls until the store says that all work is done.
@@ -123,8 +161,9 @@ impl NodeArgs {
         let listener = TcpListener::bind(self.listen).await.with_context(|| {
             format!("cannot listen on {}; is this node running already?", self.listen)
         })?;
+        let membership = self.membership(manifest)?;
         tokio::select! {
-            served = grpc::serve(listener, node, manifest.id, intake) => Ok(served?),
+            served = grpc::serve(listener, node, &membership, intake) => served.context("cannot serve"),
             () = ended(store) => Ok(()),
         }
     }

@@ -7,6 +7,7 @@ mod plans;
 mod receiver;
 mod sorter;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
@@ -20,6 +21,7 @@ use self::part::PartMaker;
 use self::plans::Inheritance;
 use self::sorter::Sorter;
 use crate::collectors::Collectors;
+use crate::placement::Reachable;
 use crate::planner::Pulse;
 use crate::protocol::{Answer, Call, CallError, Node, REPLY_BYTES_MAX, wire};
 
@@ -60,6 +62,8 @@ pub struct Assembler {
     pub(crate) collectors: Collectors,
     /// Kept by this node's planner, and shown to whoever probes.
     pub(crate) pulse: Pulse,
+    /// It takes no more parts, and wants another to plan.
+    pub(crate) is_leaving: AtomicBool,
     inheritance: Inheritance,
     limits: AssemblerLimits,
     parts: Semaphore,
@@ -78,8 +82,28 @@ impl Assembler {
     ) -> Self {
         let collectors = Collectors::new(collectors, manifest.clone());
         let parts = Semaphore::new(limits.parts);
-        let (pulse, inheritance, spare_sorters) = Default::default();
-        Self { store, manifest, collectors, pulse, inheritance, limits, parts, spare_sorters }
+        let (pulse, is_leaving, inheritance, spare_sorters) = Default::default();
+        Self {
+            store,
+            manifest,
+            collectors,
+            pulse,
+            is_leaving,
+            inheritance,
+            limits,
+            parts,
+            spare_sorters,
+        }
+    }
+
+    /// Goes on with these collectors. A planner that is running must be started again.
+    pub fn set_collectors(&self, collectors: Vec<(Arc<dyn Node>, Reachable)>) {
+        self.collectors.replace(collectors);
+    }
+
+    /// Returns once the parts that it was asked for so far are written or given up.
+    pub(crate) async fn finish_parts(&self) {
+        _ = self.parts.acquire_many(self.limits.parts as u32).await;
     }
 
     /// Writes one part, but only with an answer for every block that the window gathers.
@@ -112,11 +136,16 @@ impl Assembler {
 #[async_trait]
 impl Node for Assembler {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
+        let is_leaving = self.is_leaving.load(Ordering::Relaxed);
         match call {
-            Call::Probe(_) => {
-                let is_stuck = self.pulse.is_stuck(self.collectors.peers.patience());
-                Ok(Answer::Health(wire::Health { is_stuck }))
+            Call::Probe(probe) => {
+                if probe.is_leaving {
+                    self.pulse.senior_leaves.notify_one();
+                }
+                let is_stuck = self.pulse.is_stuck(self.collectors.roster().peers.patience());
+                Ok(Answer::Health(wire::Health { is_stuck: is_stuck || is_leaving }))
             }
+            Call::Assemble(_) if is_leaving => Err(CallError::Unable("it is leaving".into())),
             Call::Assemble(part) => {
                 let strays = self.assemble(WindowId(part.window), part.shard).await?;
                 Ok(Answer::Assembled(wire::Assembled { strays: Some(strays.into()) }))

@@ -5,6 +5,8 @@ mod items;
 
 use std::ops::Range;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_core::{Block, Filter, Format, Position, Positions, Rules, Slice, StreamId};
@@ -17,6 +19,9 @@ use crate::protocol::{
 
 /// A call is answered in part once it has made the collector read this much.
 const CALL_READ_BYTES_MAX: u64 = 32 << 20;
+
+/// Longer than the time between two windows.
+const UNASKED_FOR: Duration = Duration::from_millis(1500);
 
 /// How a collector spends its memory.
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +58,10 @@ pub struct Collector {
     reply_bytes: usize,
     /// One request at a time, so that the memory for reading is needed once.
     state: Mutex<(Cache, BlockReader)>,
+    /// It reads nothing more, and only answers from its cache.
+    is_leaving: AtomicBool,
+    /// Counts the blocks that it has answered for.
+    blocks_served: AtomicU64,
 }
 
 impl Collector {
@@ -64,7 +73,24 @@ impl Collector {
         limits: CollectorLimits,
     ) -> Self {
         let state = Mutex::new((Cache::new(format, limits), BlockReader::new(rules)));
-        Self { streams, format, reply_bytes: limits.reply_bytes, state }
+        let (is_leaving, blocks_served) = Default::default();
+        Self { streams, format, reply_bytes: limits.reply_bytes, state, is_leaving, blocks_served }
+    }
+
+    /// Leaves new blocks to others, and returns once its own are no longer asked about. No one then
+    /// has to read them again.
+    pub async fn leave(&self) {
+        self.is_leaving.store(true, Ordering::Relaxed);
+        let mut served = None;
+        while served.replace(self.blocks_served.load(Ordering::Relaxed)) != served {
+            tokio::time::sleep(UNASKED_FOR).await;
+        }
+    }
+
+    /// Whether it would rather that another collector answered for this block.
+    fn declines(&self, stream: StreamId, block: &Block) -> bool {
+        self.is_leaving.load(Ordering::Relaxed)
+            && !self.state.lock().unwrap().0.holds(stream, block)
     }
 
     fn scan(&self, scan: wire::Scan) -> Result<wire::Scanned, CallError> {
@@ -154,13 +180,18 @@ impl Collector {
     ) -> Result<Option<u64>, CallError> {
         let read_bytes = || self.state.lock().unwrap().1.read_bytes();
         let read_bytes_max = read_bytes() + CALL_READ_BYTES_MAX;
-        for (block, positions) in slice.pieces() {
+        for (number, (block, positions)) in slice.pieces().enumerate() {
             if self.streams.past_gap(slice.stream, block.start.anchor).is_some() {
                 continue;
             }
-            if read_bytes() > read_bytes_max {
+            let declines = self.declines(slice.stream, block);
+            if declines && number == 0 {
+                return Err(leaving());
+            }
+            if declines || read_bytes() > read_bytes_max {
                 return Ok(Some(positions.start.0));
             }
+            self.blocks_served.fetch_add(1, Ordering::Relaxed);
             let work =
                 |stream: &Opened, loaded: &mut _, _: &mut _| visit(stream, loaded, positions);
             if let Some(position) = self.with_block(slice.stream, block, work)? {
@@ -201,6 +232,7 @@ impl Node for Collector {
                 let streams = self.streams.count().map_err(ReadError::Io)? as u32;
                 Ok(Answer::StreamCount(wire::StreamCount { streams }))
             }
+            Call::Scan(_) if self.is_leaving.load(Ordering::Relaxed) => Err(leaving()),
             Call::Scan(scan) => self.scan(scan).map(Answer::Scanned),
             Call::ListErrors(list) => self.list_errors(list).map(Answer::ErrorIds),
             Call::ListSpans(list) => self.list_spans(list).map(Answer::Fingerprints),
@@ -208,6 +240,10 @@ impl Node for Collector {
             Call::Assemble(_) => Err(CallError::Unable("this node is a collector".into())),
         }
     }
+}
+
+fn leaving() -> CallError {
+    CallError::Unable("it is leaving".into())
 }
 
 impl From<ReadError> for CallError {

@@ -1,9 +1,9 @@
 //! [`Node`]s on sockets.
 
 mod strangers;
+mod tls;
 
 use std::error::Error;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,11 +12,12 @@ use futures::TryStreamExt;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tonic::transport::server::TcpIncoming;
-use tonic::transport::{Channel, Endpoint, Server};
+use tonic::transport::{Channel, Endpoint, Error as TransportError, Server};
 use tonic::{Code, Request, Response, Status};
 use tower::limit::GlobalConcurrencyLimitLayer;
 
 use self::strangers::Strangers;
+pub use self::tls::Tls;
 use crate::protocol::wire::node_client::NodeClient;
 use crate::protocol::wire::node_server::{self, NodeServer};
 use crate::protocol::{Answer, Call, CallError, Node, wire};
@@ -28,6 +29,18 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Nodes of different versions refuse each other.
+pub const PROTOCOL: u32 = 1;
+
+/// What makes a node one of this cluster.
+#[derive(Clone)]
+pub struct Membership {
+    /// From the store's manifest, which holds all the settings that nodes must agree on.
+    pub store_id: u64,
+    /// With this, both ends of every connection prove who they are.
+    pub tls: Option<Tls>,
+}
 
 /// What a node of one role takes on. Both ends keep to it, which bounds the memory of messages.
 #[derive(Clone, Copy, Debug)]
@@ -60,10 +73,19 @@ pub struct Remote {
 }
 
 impl Remote {
-    /// The node at `address` that works for the store `store_id`.
-    pub fn new(address: SocketAddr, store_id: u64, intake: Intake) -> Self {
-        let channel = Endpoint::from_shared(format!("http://{address}"))
-            .expect("a socket address makes a URI")
+    /// The node at `address`, a host and a port. A name is looked up for each new connection.
+    pub fn new(
+        address: &str,
+        membership: &Membership,
+        intake: Intake,
+    ) -> Result<Self, TransportError> {
+        let endpoint = match &membership.tls {
+            Some(tls) => {
+                Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls.client())?
+            }
+            None => Endpoint::from_shared(format!("http://{address}"))?,
+        };
+        let channel = endpoint
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
@@ -73,7 +95,8 @@ impl Remote {
         if crate::knob("WIRE_ZSTD", 0) == 1 {
             client = client.accept_compressed(tonic::codec::CompressionEncoding::Zstd);
         }
-        Self { client, store_id, calls: Semaphore::new(intake.calls_per_caller) }
+        let calls = Semaphore::new(intake.calls_per_caller);
+        Ok(Self { client, store_id: membership.store_id, calls })
     }
 }
 
@@ -81,7 +104,8 @@ impl Remote {
 impl Node for Remote {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
         let _permit = self.calls.acquire().await.expect("the semaphore is never closed");
-        let request = wire::Request { store_id: self.store_id, call: Some(call) };
+        let request =
+            wire::Request { store_id: self.store_id, protocol: PROTOCOL, call: Some(call) };
         let reply = self.client.clone().call(request).await.map_err(|status| {
             let message = status.message().to_owned();
             match status.code() {
@@ -107,9 +131,16 @@ struct Service {
 impl node_server::Node for Service {
     async fn call(&self, request: Request<wire::Request>) -> Result<Response<wire::Reply>, Status> {
         let caller = request.remote_addr();
-        let wire::Request { store_id, call } = request.into_inner();
+        let wire::Request { store_id, protocol, call } = request.into_inner();
+        if protocol != PROTOCOL {
+            return Err(Status::permission_denied(format!(
+                "it speaks protocol {PROTOCOL} and not {protocol}; run the same version of etg"
+            )));
+        }
         if store_id != self.store_id {
-            return Err(Status::permission_denied("it works for another store"));
+            return Err(Status::permission_denied(
+                "it works for another store; give all the same --store",
+            ));
         }
         if let Some(caller) = caller {
             self.strangers.recognise(caller);
@@ -128,9 +159,10 @@ impl node_server::Node for Service {
 pub async fn serve(
     listener: TcpListener,
     node: Arc<dyn Node>,
-    store_id: u64,
+    membership: &Membership,
     intake: Intake,
-) -> Result<(), tonic::transport::Error> {
+) -> Result<(), TransportError> {
+    let store_id = membership.store_id;
     let strangers = Arc::new(Strangers::default());
     let service = NodeServer::new(Service { node, store_id, strangers: strangers.clone() })
         .send_compressed(tonic::codec::CompressionEncoding::Zstd);
@@ -142,6 +174,9 @@ pub async fn serve(
         // Twice, as abandoned calls linger for a moment.
         .max_concurrent_streams(2 * intake.calls_per_caller as u32)
         .initial_connection_window_size(128 << 10);
+    if let Some(tls) = &membership.tls {
+        server = server.tls_config(tls.server())?;
+    }
     if let Some(call_time) = intake.call_time {
         server = server.timeout(call_time);
     }

@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use etg_core::WindowId;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
 
 use super::{Halt, Outcome, Planner};
+use crate::protocol::{Call, wire};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A planner under load makes more than one plan in this time.
@@ -27,6 +29,8 @@ const STUCK_FACTOR: u32 = 3;
 pub struct Pulse {
     /// When each step that is under way began, oldest first.
     steps: Mutex<Vec<Instant>>,
+    /// Another assembler has said that it is leaving, so a standby should look now.
+    pub senior_leaves: Notify,
     beats: Notify,
     has_beaten: AtomicBool,
 }
@@ -66,14 +70,26 @@ impl Drop for Step<'_> {
 }
 
 impl Planner {
-    /// Runs for as long as the assembler does. Returns if it saw the work through to its end.
+    /// Runs for as long as the assembler does, and its collectors are the same.
+    /// Returns if it saw the work through to its end.
     pub async fn run(&self) -> Result<(), Halt> {
+        let collectors = self.assembler.collectors.roster();
         tokio::select! {
             biased;
-            never = self.assembler.collectors.peers.watch_suspects() => match never {},
+            never = collectors.peers.watch_suspects() => match never {},
             never = self.assemblers.watch_suspects() => match never {},
             result = self.plan_when_needed() => result,
         }
+    }
+
+    /// Hands planning over, if this assembler had it, and finishes the parts that it is writing.
+    /// Call it once [`Self::run`] was dropped.
+    pub async fn leave(&self) {
+        self.assembler.is_leaving.store(true, Relaxed);
+        let farewell =
+            |node| self.assemblers.tell(node, Call::Probe(wire::Probe { is_leaving: true }));
+        join_all((0..self.assemblers.count()).map(farewell)).await;
+        self.assembler.finish_parts().await;
     }
 
     async fn plan_when_needed(&self) -> Result<(), Halt> {
@@ -83,7 +99,7 @@ impl Planner {
         let mut senior = Some(0);
         loop {
             while let Some(known) = senior {
-                sleep(CHECK_INTERVAL).await;
+                _ = timeout(CHECK_INTERVAL, self.assembler.pulse.senior_leaves.notified()).await;
                 if !self.is_fit(known).await {
                     senior = self.fit_senior_besides(Some(known)).await;
                 }
@@ -152,7 +168,7 @@ impl Planner {
     async fn is_fit(&self, senior: usize) -> bool {
         let is_fit = self.assemblers.probe(senior).await.is_some_and(|health| !health.is_stuck);
         if !is_fit {
-            self.assemblers.suspect(senior, "it is silent, or stuck");
+            self.assemblers.suspect(senior, "it is silent, stuck or leaving");
         }
         is_fit
     }

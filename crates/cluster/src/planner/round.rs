@@ -49,7 +49,7 @@ impl<'a> Rounds<'a> {
         needed_from: &Front,
     ) -> Result<Findings, Halt> {
         let (started, patience) =
-            (Instant::now(), self.planner.assembler.collectors.peers.patience());
+            (Instant::now(), self.planner.assembler.collectors.roster().peers.patience());
         self.take_in_new_streams(frontier).await?;
         let listing_had_outage = started.elapsed() > patience * OUTAGE_FACTOR;
         let before: Vec<Cursor> = frontier.scanned().copied().collect();

@@ -121,6 +121,8 @@ impl Process {
         let child = Command::new(&self.entry.argv[0])
             .args(&self.entry.argv[1..])
             .env(SUPERVISOR_PID, std::process::id().to_string())
+            // Its command line is all of its configuration.
+            .env_remove(crate::config::VARIABLE)
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .spawn()

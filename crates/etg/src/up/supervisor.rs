@@ -40,7 +40,12 @@ impl Supervisor {
                 (event, index, _) = select_all(events) => (event?, index),
             };
             match event {
-                Event::Exited(status) if status.success() => return Ok(Ending::Done),
+                // It may also have been told to stop.
+                Event::Exited(status)
+                    if status.success() && matches!(store.has_ended().await, Ok(true)) =>
+                {
+                    return Ok(Ending::Done);
+                }
                 Event::Exited(status) if status.code() == Some(EXIT_HALTED.into()) => {
                     return Ok(Ending::Halted);
                 }

@@ -11,6 +11,7 @@ mod harness;
 mod hostile;
 mod lines;
 mod live;
+mod machines;
 mod memory;
 mod nodes;
 mod refusals;

@@ -1,0 +1,174 @@
+//! The configuration file: one for all roles, in TOML, with the flags' names as its keys.
+//!
+//! A key at the top goes to every command that has such a flag. A key in a section such as
+//! `[collector]` goes to that command alone. Each is turned into its flag, so there is one parser and
+//! one help text for both. Flags on the command line win.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use clap::Command;
+use toml::{Table, Value};
+
+pub const VARIABLE: &str = "ETG_CONFIG";
+/// These make up their own streams and clusters, so keys at the top are not for them.
+const SELF_CONTAINED: [&str; 3] = ["generate", "bench", "demo"];
+/// `etg up` takes counts by these names, where all others take addresses.
+const NOT_FOR_UP: [&str; 2] = ["collectors", "assemblers"];
+
+pub struct Config {
+    table: Table,
+}
+
+/// The command line, with the flags that the file adds if there is one.
+pub fn arguments(cli: &Command) -> Result<Vec<OsString>> {
+    let mut words: Vec<OsString> = std::env::args_os().collect();
+    let Some(path) = path(&words) else { return Ok(words) };
+    let config = Config::load(&path, cli)?;
+    let (mut command, mut names, mut end) = (cli, Vec::new(), 0);
+    for (place, word) in words.iter().enumerate().skip(1) {
+        if let Some(subcommand) =
+            command.find_subcommand(word).filter(|_| words[place - 1] != "--config")
+        {
+            names.push(subcommand.get_name());
+            (command, end) = (subcommand, place + 1);
+        }
+    }
+    let given: Vec<_> = words.iter().map(|word| word.to_string_lossy().into_owned()).collect();
+    let is_given = |flag: &String| given.iter().any(|word| name_of(word) == name_of(flag));
+    let added = config.flags(cli, &names)?.into_iter().filter(|flag| !is_given(flag));
+    words.splice(end..end, added.map(OsString::from));
+    Ok(words)
+}
+
+fn name_of(flag: &str) -> &str {
+    flag.split_once('=').map_or(flag, |(name, _)| name)
+}
+
+/// The file that `--config` or the environment names.
+pub fn path(words: &[OsString]) -> Option<PathBuf> {
+    let own = words.iter().take_while(|&word| word != "--");
+    let mut flags = own.enumerate().filter_map(|(place, word)| match word.to_str()? {
+        "--config" => words.get(place + 1).cloned(),
+        word => word.strip_prefix("--config=").map(OsString::from),
+    });
+    flags.next().or_else(|| std::env::var_os(VARIABLE)).map(PathBuf::from)
+}
+
+impl Config {
+    /// Reads the file, and checks that every key in it is some command's.
+    pub fn load(path: &Path, cli: &Command) -> Result<Self> {
+        let load = || {
+            let text = std::fs::read_to_string(path)?;
+            let table = text.parse().map_err(|error: toml::de::Error| {
+                let start = error.span().map_or(0, |span| span.start);
+                // Not the line itself, in case someone put a secret there.
+                anyhow::anyhow!("line {}: {}", text[..start].split('\n').count(), error.message())
+            })?;
+            check_keys(&table, cli, "")?;
+            anyhow::Ok(Self { table })
+        };
+        load().with_context(|| format!("in {}", path.display()))
+    }
+
+    /// The flags for the subcommand that `names` lead to.
+    pub fn flags(&self, cli: &Command, names: &[&str]) -> Result<Vec<String>> {
+        let Some(command) =
+            names.iter().try_fold(cli, |command, name| command.find_subcommand(name))
+        else {
+            return Ok(Vec::new());
+        };
+        let mut settings = Table::new();
+        let mut section = Some(&self.table);
+        for depth in 0..=names.len() {
+            let Some(table) = section else { break };
+            let is_meant = |key: &str| match names.first() {
+                _ if depth > 0 => true,
+                Some(&"up") => !NOT_FOR_UP.contains(&key),
+                Some(name) => !SELF_CONTAINED.contains(name),
+                None => false,
+            };
+            let own = table.iter().filter(|(key, value)| !value.is_table() && is_meant(key));
+            settings.extend(own.map(|(key, value)| (key.clone(), value.clone())));
+            section = names.get(depth).and_then(|&name| table.get(name)?.as_table());
+        }
+        let mut flags = Vec::new();
+        for (key, value) in
+            settings.iter().filter(|(key, _)| long_flags(command).contains(&&key[..]))
+        {
+            push_flags(&mut flags, key, value).with_context(|| format!("key {key}"))?;
+        }
+        Ok(flags)
+    }
+}
+
+fn long_flags(command: &Command) -> Vec<&str> {
+    command.get_arguments().filter_map(clap::Arg::get_long).collect()
+}
+
+fn long_flags_within(command: &Command) -> Vec<&str> {
+    let below = command.get_subcommands().filter(|sub| !SELF_CONTAINED.contains(&sub.get_name()));
+    long_flags(command).into_iter().chain(below.flat_map(long_flags_within)).collect()
+}
+
+fn check_keys(table: &Table, command: &Command, section: &str) -> Result<()> {
+    for (key, value) in table {
+        match (value.as_table(), command.find_subcommand(key)) {
+            (Some(inner), Some(subcommand)) => {
+                check_keys(inner, subcommand, &format!("{section}{key}."))?
+            }
+            (Some(_), None) => {
+                let names = command.get_subcommands().map(Command::get_name).collect();
+                bail!("there is no section [{section}{key}]; {}", suggestion(key, names));
+            }
+            (None, _) if long_flags_within(command).contains(&&key[..]) => {}
+            (None, _) => {
+                bail!(
+                    "there is no key {section}{key}; {}",
+                    suggestion(key, long_flags_within(command))
+                )
+            }
+        }
+    }
+    Ok(())
+}
+
+fn suggestion(wrong: &str, names: Vec<&str>) -> String {
+    let likeness = |name: &&str| (strsim::jaro(wrong, name) * 100.0) as u32;
+    match names.into_iter().max_by_key(likeness).filter(|best| likeness(best) > 70) {
+        Some(name) => format!("did you mean {name}?"),
+        None => "sections are named as commands, and keys as their flags".into(),
+    }
+}
+
+fn push_flags(flags: &mut Vec<String>, key: &str, value: &Value) -> Result<()> {
+    match value {
+        Value::Boolean(true) => flags.push(format!("--{key}")),
+        Value::Boolean(false) => {}
+        Value::String(text) => flags.push(format!("--{key}={}", substitute(text)?)),
+        Value::Integer(number) => flags.push(format!("--{key}={number}")),
+        Value::Float(number) => flags.push(format!("--{key}={number}")),
+        Value::Array(values) => {
+            values.iter().try_for_each(|value| push_flags(flags, key, value))?
+        }
+        Value::Datetime(_) | Value::Table(_) => bail!("give text, a number, true or a list"),
+    }
+    Ok(())
+}
+
+/// Fills in `${env:NAME}` and `${env:NAME:-default}`, as the OpenTelemetry Collector does.
+fn substitute(mut text: &str) -> Result<String> {
+    let mut filled = String::new();
+    while let Some((before, rest)) = text.split_once("${env:") {
+        let (reference, after) = rest.split_once('}').context("${env: has no closing }")?;
+        let (name, default) =
+            reference.split_once(":-").map_or((reference, None), |(n, d)| (n, Some(d)));
+        let value = std::env::var(name).ok().filter(|value| !value.is_empty());
+        let value =
+            value.as_deref().or(default).with_context(|| format!("set the variable {name}"))?;
+        filled.extend([before, value]);
+        text = after;
+    }
+    Ok(filled + text)
+}

@@ -1,0 +1,143 @@
+//! An assembler's list of the cluster, kept up to date from DNS and the configuration file.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use etg_cluster::grpc::{Intake, Membership};
+use etg_cluster::{Node, Reachable};
+use etg_store::Manifest;
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use super::{Directory, Member, MemberFlags};
+use crate::flags::memory_after_connections;
+use crate::{Command, config};
+
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+
+pub struct Roll {
+    flags: MemberFlags,
+    given_id: Option<usize>,
+    listen: SocketAddr,
+    collectors: Directory,
+    assemblers: Directory,
+    lists: Lists,
+}
+
+#[derive(Default, PartialEq, Eq)]
+struct Lists {
+    collectors: Vec<Member>,
+    assemblers: Vec<Member>,
+    own_place: usize,
+}
+
+impl Roll {
+    /// Waits until DNS knows of a collector, and of this assembler.
+    pub async fn call(
+        flags: MemberFlags,
+        membership: &Membership,
+        given_id: Option<usize>,
+        listen: SocketAddr,
+    ) -> Result<Self> {
+        let collectors = Directory::new(membership.clone(), Intake::COLLECTOR);
+        let assemblers = Directory::new(membership.clone(), Intake::ASSEMBLER);
+        let mut roll =
+            Self { flags, given_id, listen, collectors, assemblers, lists: Lists::default() };
+        loop {
+            match roll.look().await {
+                Ok(lists) => return Ok(Self { lists, ..roll }),
+                Err(error) if given_id.is_some() && !roll.may_change() => return Err(error),
+                Err(error) => warn!("waiting: {error:#}"),
+            }
+            sleep(REFRESH_INTERVAL).await;
+        }
+    }
+
+    pub fn collector_count(&self) -> usize {
+        self.lists.collectors.len()
+    }
+
+    pub fn collectors(&mut self, manifest: &Manifest) -> Result<Vec<(Arc<dyn Node>, Reachable)>> {
+        let nodes = self.collectors.connect(&self.lists.collectors)?.into_iter();
+        let members = nodes.zip(&self.lists.collectors);
+        members.map(|(node, member)| Ok((node, member.reachable(manifest)?))).collect()
+    }
+
+    /// This assembler's place, and all assemblers.
+    pub fn assemblers(&mut self) -> Result<(usize, Vec<Arc<dyn Node>>)> {
+        Ok((self.lists.own_place, self.assemblers.connect(&self.lists.assemblers)?))
+    }
+
+    /// Returns when the lists have changed. A change that cannot work is reported and ignored.
+    pub async fn changed(&mut self, manifest: &Manifest, memory_bytes: u64) {
+        let mut last_complaint = String::new();
+        while self.may_change() {
+            sleep(REFRESH_INTERVAL).await;
+            let lists = self.look().await.and_then(|lists| {
+                memory_after_connections(memory_bytes, lists.collectors.len(), "--memory")?;
+                lists
+                    .collectors
+                    .iter()
+                    .try_for_each(|member| member.reachable(manifest).map(drop))?;
+                Ok(lists)
+            });
+            match lists.map_err(|error| format!("{error:#}")) {
+                Ok(lists) if lists == self.lists => last_complaint.clear(),
+                Ok(lists) => {
+                    let (collectors, assemblers) = (lists.collectors.len(), lists.assemblers.len());
+                    info!(
+                        "the cluster now has {collectors} collectors and {assemblers} assemblers"
+                    );
+                    self.lists = lists;
+                    return;
+                }
+                Err(complaint) if complaint == last_complaint => {}
+                Err(complaint) => {
+                    warn!("keeping the list of nodes as it was: {complaint}");
+                    last_complaint = complaint;
+                }
+            }
+        }
+        std::future::pending().await
+    }
+
+    fn may_change(&self) -> bool {
+        let mut entries = self.flags.collectors.iter().chain(&self.flags.assemblers);
+        has_config() || entries.any(|entry| entry.is_looked_up)
+    }
+
+    async fn look(&mut self) -> Result<Lists> {
+        if has_config()
+            && let Command::Assembler(args) = crate::parse()?.command
+        {
+            self.flags = args.members;
+        }
+        let collectors = self.collectors.members(&self.flags.collectors).await;
+        ensure!(!collectors.is_empty(), "DNS knows of no collector");
+        let assemblers = self.assemblers.members(&self.flags.assemblers).await;
+        let own_place = self.own_place(&assemblers).await?;
+        Ok(Lists { collectors, assemblers, own_place })
+    }
+
+    async fn own_place(&self, assemblers: &[Member]) -> Result<usize> {
+        if let Some(id) = self.given_id {
+            ensure!(id < assemblers.len(), "--id must be a place in --assemblers, from 0");
+            return Ok(id);
+        }
+        if assemblers == self.lists.assemblers && !assemblers.is_empty() {
+            return Ok(self.lists.own_place);
+        }
+        for (place, assembler) in assemblers.iter().enumerate() {
+            if assembler.is_at(self.listen).await {
+                return Ok(place);
+            }
+        }
+        bail!("this assembler ({}) is not among --assemblers; add it, or give --id", self.listen)
+    }
+}
+
+fn has_config() -> bool {
+    config::path(&std::env::args_os().collect::<Vec<_>>()).is_some()
+}

@@ -1,0 +1,105 @@
+//! Mutual TLS between nodes: its flags, and `etg certs`.
+
+use std::fs;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use etg_cluster::grpc::Tls;
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair, KeyUsagePurpose,
+};
+
+/// As in a Kubernetes secret that cert-manager has made.
+const FILES: [&str; 3] = ["ca.crt", "tls.crt", "tls.key"];
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+#[derive(clap::Args)]
+pub struct TlsFlags {
+    /// Use mutual TLS between nodes, with the ca.crt, tls.crt and tls.key in this folder
+    #[arg(long, value_name = "DIR")]
+    tls: Option<PathBuf>,
+    /// Allow plain text off loopback. Anyone on the network can then read spans and forge them
+    #[arg(long, conflicts_with = "tls")]
+    no_tls: bool,
+}
+
+impl TlsFlags {
+    pub fn load(&self) -> Result<Option<Tls>> {
+        let Some(folder) = &self.tls else { return Ok(None) };
+        let [authority, certificate, key] = FILES.map(|name| {
+            let path = folder.join(name);
+            fs::read(&path)
+                .with_context(|| format!("cannot read {}; see `etg certs`", path.display()))
+        });
+        Ok(Some(Tls::new(&authority?, &certificate?, &key?)))
+    }
+
+    /// Spans hold private data, so a node that others can reach must know who is asking.
+    pub fn check_listen(&self, address: SocketAddr) -> Result<()> {
+        ensure!(
+            address.ip().is_loopback() || self.tls.is_some() || self.no_tls,
+            "{address} is not loopback, so it needs --tls DIR; make one with `etg certs DIR`, or \
+             give --no-tls on a network that you trust"
+        );
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  etg certs tls/ && etg collector --tls tls/ --listen 0.0.0.0:7400 ..."
+)]
+pub struct CertsArgs {
+    /// Where to put them. Copy this folder to every node, and to no one else
+    #[arg(value_name = "DIR")]
+    folder: PathBuf,
+    /// How long they are valid
+    #[arg(long, value_name = "N", default_value_t = 365)]
+    days: u16,
+}
+
+/// The authority's key is thrown away, so nothing else can ever be signed by it.
+pub fn make_certs(args: &CertsArgs) -> Result<()> {
+    let taken = FILES.map(|name| args.folder.join(name)).into_iter().find(|path| path.exists());
+    ensure!(taken.is_none(), "{} exists; give another folder", taken.unwrap_or_default().display());
+    let params = |common_name: &str, names: Vec<String>| {
+        let mut params = CertificateParams::new(names)?;
+        params.distinguished_name.push(DnType::CommonName, common_name);
+        // A day early, for machines whose clocks are behind.
+        params.not_before = (SystemTime::now() - DAY).into();
+        params.not_after = (SystemTime::now() + DAY * args.days.into()).into();
+        anyhow::Ok(params)
+    };
+    let mut authority = params("etg cluster", Vec::new())?;
+    authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
+    let mut node = params(Tls::NODE_NAME, vec![Tls::NODE_NAME.into()])?;
+    node.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    let key = KeyPair::generate()?;
+    let contents = [authority.pem(), node.signed_by(&key, &authority)?.pem(), key.serialize_pem()];
+
+    for (name, content) in FILES.into_iter().zip(contents) {
+        write_private(&args.folder, name, &content)
+            .with_context(|| format!("cannot write to {}", args.folder.display()))?;
+    }
+    println!("give every node --tls {}", args.folder.display());
+    Ok(())
+}
+
+fn write_private(folder: &Path, name: &str, content: &str) -> std::io::Result<()> {
+    fs::create_dir_all(folder)?;
+    let mut options = fs::File::options();
+    options
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(folder.join(name))?
+        .write_all(content.as_bytes())
+}
