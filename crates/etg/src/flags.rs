@@ -69,7 +69,8 @@ impl StoreFlag {
         }
     }
 
-    async fn try_open(&self) -> Result<Option<(Store, Manifest)>> {
+    /// The store, if it exists.
+    pub async fn try_open(&self) -> Result<Option<(Store, Manifest)>> {
         if !self.path.is_dir() {
             return Ok(None);
         }

@@ -8,6 +8,7 @@ mod init;
 mod log;
 mod members;
 mod node;
+mod query;
 mod repair;
 mod source;
 mod tls;
@@ -41,6 +42,8 @@ enum Command {
     Up(up::Args),
     /// Print the error traces in a store
     Cat(cat::Args),
+    /// Serve the web page and Jaeger's HTTP API for a store
+    Query(query::Args),
     /// Check a store against its streams, and name every trace that is wrong
     Verify(verify::Args),
     /// Rebuild damaged or missing parts of a store from the streams
@@ -84,6 +87,7 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Up(args) => return block_on(up::run(args)),
         Command::Cat(args) => block_on(cat::run(args)),
+        Command::Query(args) => block_on(query::run(args)),
         Command::Verify(args) => return block_on(verify::run(args)),
         Command::Repair(args) => block_on(repair::run(args)),
         Command::AcceptGap(args) => block_on(topic::accept_gap(args)),

@@ -1,0 +1,76 @@
+//! `etg query`: serves the web page and Jaeger's HTTP API.
+
+use std::env;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use etg_query::{Access, Listener, Options};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::flags::{MEMORY_DEFAULT, StoreFlag, memory_bytes};
+use crate::log;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    store: StoreFlag,
+    /// Where to serve. Any address but loopback needs TLS and a token
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:16686")]
+    listen: SocketAddr,
+    /// Where to keep the index, which may be deleted at any time [default: ~/.cache/etg/query]
+    #[arg(long, value_name = "DIR")]
+    index: Option<PathBuf>,
+    /// The memory budget
+    #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
+    memory: u64,
+    /// The certificate chain, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// Its key, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// Holds the token that clients must give, as a bearer token or as a password
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    log::start("query".into());
+    let index_folder = args.index.map_or_else(default_index_folder, Ok)?;
+    let access = Access { tls: args.tls_cert.zip(args.tls_key), token_file: args.token_file };
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let listener = Listener::bind(args.listen, &access).await?;
+    // The one line on standard output, so that a script can ask for port 0.
+    _ = std::io::Write::write_all(&mut std::io::stdout(), format!("{}\n", listener.url()?).as_bytes());
+
+    let store = std::sync::Arc::new(args.store);
+    let open_store: etg_query::OpenStore = Box::new(move || {
+        let store = store.clone();
+        Box::pin(async move { store.try_open().await })
+    });
+    let options = Options { open_store, index_folder, memory_bytes: args.memory };
+    // There is nothing to save: the index is sound after every commit.
+    tokio::select! {
+        result = etg_query::serve(listener, options) => result,
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+/// The user's cache, or the temp folder for a user who has none to write to.
+fn default_index_folder() -> Result<PathBuf> {
+    use std::os::unix::fs::MetadataExt;
+    let user = rustix::process::geteuid().as_raw();
+    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache")));
+    let spare = env::temp_dir().join(format!("etg-query-{user}"));
+    let is_usable = |folder: &PathBuf| {
+        etg_query::create_folder(folder).is_ok()
+            && folder.symlink_metadata().is_ok_and(|folder| folder.uid() == user)
+            && rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).is_ok()
+    };
+    let mut folders = cache.map(|cache| cache.join("etg/query")).into_iter().chain([spare]);
+    folders.find(is_usable).context("there is no place for the index; give --index")
+}

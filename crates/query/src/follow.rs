@@ -1,0 +1,225 @@
+//! Keeps the index up with the store. One thread reads and decodes, and another writes.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use etg_core::WindowId;
+use etg_store::{Bookmark, NextTrace, Traces};
+use serde::Serialize;
+use tracing::{info, warn};
+
+use crate::index::{Batch, Batcher, Index, Mark, Writer};
+use crate::{App, Source};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often it looks at the store as a whole: its newest plan, its floor, and whether it is the same.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+/// While it catches up, what it has read becomes visible at least this often.
+const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
+/// The cluster comes first, on a machine that they share.
+#[cfg(target_os = "linux")]
+const NICENESS: i32 = 10;
+
+/// How the index stands.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Progress {
+    /// The windows that the store has planned beyond the last that was read.
+    pub windows_behind: u64,
+    /// How long ago the index last held all of the store's output, or else started.
+    pub seconds_behind: f64,
+    /// Whether the streams have ended, and the index has all their traces.
+    pub has_ended: bool,
+    /// Why it cannot go on. It keeps trying.
+    pub trouble: Option<String>,
+    #[serde(skip)]
+    complete_at: Option<Instant>,
+}
+
+impl Progress {
+    pub fn now(&self) -> Self {
+        let seconds_behind = self.complete_at.map_or(0.0, |at| at.elapsed().as_secs_f64());
+        Self { seconds_behind, ..self.clone() }
+    }
+}
+
+enum Work {
+    Add(Box<Batch>),
+    DropBelow(WindowId),
+    /// All before this message was all that the store had at that time.
+    Complete { at: Instant, has_ended: bool },
+}
+
+pub fn run(app: &App) {
+    // On Linux this is of the thread, and of those that it starts.
+    #[cfg(target_os = "linux")]
+    rustix::process::setpriority_process(None, NICENESS).ok();
+    loop {
+        let Err(error) = open(app).and_then(|source| source.map_or(Ok(()), |it| follow(app, &it)))
+        else {
+            thread::sleep(POLL_INTERVAL);
+            continue;
+        };
+        if let Some(source) = app.source() {
+            source.index.note_failure(&error);
+        }
+        let trouble = Some(format!("{error:#}"));
+        if std::mem::replace(&mut app.progress.lock().unwrap().trouble, trouble.clone()) != trouble {
+            warn!("the index cannot go on for now: {}", format!("{error:#}").escape_debug());
+        }
+        thread::sleep(SURVEY_INTERVAL);
+    }
+}
+
+/// The source to follow: the one from before, as long as it is of the same store and intact.
+fn open(app: &App) -> Result<Option<Arc<Source>>> {
+    let Some((store, manifest)) = app.runtime.block_on((app.options.open_store)())? else {
+        ensure!(app.source().is_none(), "the store is gone, or is not mounted");
+        return Ok(None);
+    };
+    match app.source() {
+        Some(old) if old.manifest.id == manifest.id && !old.index.is_unfit() => return Ok(Some(old)),
+        old => *app.source.lock().unwrap() = old.and(None),
+    }
+    let index = Index::open(&app.options.index_folder, manifest.id)?;
+    info!("the index is in {}", index.path().display());
+    let source = Arc::new(Source::new(store, manifest, index));
+    *app.progress.lock().unwrap() = Progress { complete_at: Some(Instant::now()), ..<_>::default() };
+    *app.source.lock().unwrap() = Some(Arc::clone(&source));
+    Ok(Some(source))
+}
+
+/// Returns when the store was replaced.
+fn follow(app: &App, source: &Source) -> Result<()> {
+    let writer = source.index.writer(app.limits.cache_bytes)?;
+    let mark = source.index.reader()?.mark()?;
+    let batcher = Batcher::new(&source.index, mark, app.limits.trace_bytes)?;
+    let (sender, receiver) = mpsc::sync_channel(1);
+    let mut follower = Follower { app, source, batcher, sender, floor: WindowId(0) };
+    follower.check_history(mark)?;
+    thread::scope(|scope| {
+        let writing = scope.spawn(|| write(app, writer, receiver));
+        let read = follower.read(mark.bookmark);
+        drop(follower);
+        writing.join().expect("a panic ends the process").and(read)
+    })
+}
+
+fn write(app: &App, mut writer: Writer, work: mpsc::Receiver<Work>) -> Result<()> {
+    for work in work {
+        match work {
+            Work::Add(batch) => {
+                writer.add(&batch)?;
+                app.progress.lock().unwrap().trouble = None;
+            }
+            Work::DropBelow(floor) => writer.drop_below(floor)?,
+            Work::Complete { at, has_ended } => {
+                let progress = Progress { complete_at: Some(at), has_ended, ..<_>::default() };
+                *app.progress.lock().unwrap() = progress;
+            }
+        }
+    }
+    Ok(())
+}
+
+struct Follower<'a> {
+    app: &'a App,
+    source: &'a Source,
+    batcher: Batcher,
+    sender: SyncSender<Work>,
+    floor: WindowId,
+}
+
+impl Follower<'_> {
+    /// A store that was put back from a backup has its old ID, and may have gone another way since.
+    fn check_history(&self, mark: Mark) -> Result<()> {
+        let (store, window) = (&self.source.store, mark.bookmark.window);
+        if mark.rows == 0 || window < self.store_floor()? {
+            return Ok(());
+        }
+        let plan = self.app.runtime.block_on(store.plan(window))?;
+        if plan.is_none_or(|plan| Mark::hash_of(&plan) != mark.plan_hash) {
+            self.source.index.discard();
+            bail!("the store is not the one that was indexed, so the index is rebuilt");
+        }
+        Ok(())
+    }
+
+    fn store_floor(&self) -> Result<WindowId> {
+        Ok(WindowId(0))
+    }
+
+    fn traces_from(&self, from: Bookmark) -> Traces {
+        let Source { store, manifest, .. } = self.source;
+        Traces::new(store.clone(), manifest.input, from)
+    }
+
+    fn read(&mut self, mut at: Bookmark) -> Result<()> {
+        let mut traces = self.traces_from(at);
+        let (mut surveyed, mut committed) = (None::<Instant>, Instant::now());
+        let mut is_idle = false;
+        loop {
+            if surveyed.is_none_or(|at| at.elapsed() > SURVEY_INTERVAL) {
+                surveyed = Some(Instant::now());
+                if !self.survey(at.window, is_idle)? {
+                    return Ok(());
+                }
+                if at.window < self.floor {
+                    at = Bookmark { window: self.floor, ..Bookmark::default() };
+                    traces = self.traces_from(at);
+                    self.batcher.forget_pieces();
+                } else if is_idle {
+                    self.app.runtime.block_on(traces.check_not_lost())?;
+                }
+            }
+            let asked = Instant::now();
+            let next = self.app.runtime.block_on(traces.next());
+            is_idle = matches!(next, Ok(NextTrace::Pending));
+            if let Ok(NextTrace::Trace(piece)) = next {
+                at = piece.end;
+                self.batcher.push(piece, &self.source.decoder)?;
+                let is_due = committed.elapsed() > COMMIT_INTERVAL;
+                if is_due || self.batcher.bytes() > self.app.limits.batch_bytes {
+                    self.commit()?;
+                    committed = Instant::now();
+                }
+                continue;
+            }
+            self.commit()?;
+            let has_ended = matches!(next?, NextTrace::End);
+            self.sender.send(Work::Complete { at: asked, has_ended })?;
+            thread::sleep(POLL_INTERVAL);
+            (committed, is_idle) = (Instant::now(), true);
+        }
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        if let Some(batch) = self.batcher.take()? {
+            self.sender.send(Work::Add(Box::new(batch)))?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether this is still the store to follow.
+    fn survey(&mut self, reading: WindowId, is_idle: bool) -> Result<bool> {
+        let opened = self.app.runtime.block_on((self.app.options.open_store)())?;
+        let is_same = opened.is_some_and(|(_, manifest)| manifest.id == self.source.manifest.id);
+        if !is_same || self.source.index.is_unfit() {
+            return Ok(false);
+        }
+        let floor = self.store_floor()?;
+        if floor > std::mem::replace(&mut self.floor, floor) {
+            self.commit()?;
+            self.sender.send(Work::DropBelow(floor))?;
+            self.batcher.recount_groups(&self.source.index)?;
+        }
+        if !is_idle {
+            let latest = self.app.runtime.block_on(self.source.store.latest_plan())?;
+            let windows_behind = latest.map_or(0, |plan| plan.window.0.saturating_sub(reading.0));
+            self.app.progress.lock().unwrap().windows_behind = windows_behind;
+        }
+        Ok(true)
+    }
+}

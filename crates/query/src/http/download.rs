@@ -1,0 +1,88 @@
+//! A trace as a file. It comes from the store itself, a piece at a time, so its size has no limit.
+
+use std::sync::{Arc, LazyLock};
+
+use anyhow::{Context, Result, bail};
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use etg_core::{Format, TraceId};
+use etg_otlp::JsonWriter;
+use etg_store::{Bookmark, NextTrace, Traces};
+use futures::SinkExt;
+use futures::channel::mpsc;
+use tokio::sync::Semaphore;
+
+use super::{Parameters, Refusal, trace_id};
+use crate::{App, Source};
+
+/// Each download holds a page of a part.
+static DOWNLOADS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(2));
+
+pub async fn download(
+    State(app): State<Arc<App>>,
+    Path(id): Path<String>,
+    asked: Parameters,
+) -> Result<Response, Refusal> {
+    let id = trace_id(&id)?;
+    let loaded = app.read(move |_, reader| reader.load(id, 0)).await?;
+    let loaded = loaded.ok_or_else(|| Refusal::not_found("trace not found"))?;
+    let source = app.source().context("the store was replaced")?;
+    let as_lines = match asked.text("format").as_deref() {
+        None | Some("otlp-json") => false,
+        Some("lines") if source.manifest.input == Format::Lines => true,
+        Some(_) => return Err(Refusal::bad("the format is otlp-json, or lines if the input was")),
+    };
+
+    let (mut sender, pieces) = mpsc::channel(0);
+    tokio::spawn(async move {
+        let _permit = DOWNLOADS.acquire().await;
+        let bookmarks = loaded.records.iter().map(|record| record.bookmark).collect();
+        if let Err(error) = send(&source, id, bookmarks, as_lines, &mut sender).await {
+            // This breaks off the reply, so that nobody takes a part of a trace for all of it.
+            _ = sender.send(Err(error)).await;
+        }
+    });
+    let (extension, content_type) =
+        if as_lines { ("log", "text/plain") } else { ("json", "application/json") };
+    let headers = [
+        (header::CONTENT_TYPE, content_type.into()),
+        (header::CONTENT_DISPOSITION, format!(r#"attachment; filename="{id}.{extension}""#)),
+    ];
+    Ok((headers, Body::from_stream(pieces)).into_response())
+}
+
+async fn send(
+    source: &Source,
+    id: TraceId,
+    bookmarks: Vec<Bookmark>,
+    as_lines: bool,
+    sender: &mut mpsc::Sender<Result<Vec<u8>>>,
+) -> Result<()> {
+    let mut json = JsonWriter::default();
+    for bookmark in bookmarks {
+        let mut traces = Traces::of_part(source.store.clone(), source.manifest.input, bookmark);
+        let mut is_last = false;
+        while !is_last {
+            let piece = match traces.next().await? {
+                NextTrace::Trace(piece) if piece.id.to_otlp() == id.to_otlp() => piece,
+                _ => bail!("the store no longer has this trace"),
+            };
+            is_last = piece.is_last;
+            let mut bytes = Vec::new();
+            if as_lines {
+                bytes = piece.framed;
+            } else {
+                piece.items().for_each(|item| json.push(&source.encoder, item, &mut bytes));
+            }
+            sender.send(Ok(bytes)).await?;
+        }
+    }
+    let mut end = Vec::new();
+    if !as_lines {
+        json.finish(&mut end);
+    }
+    end.push(b'\n');
+    Ok(sender.send(Ok(end)).await?)
+}

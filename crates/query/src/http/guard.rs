@@ -1,0 +1,84 @@
+//! What every request has to pass, and what every reply says to the browser.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::header::{self, HeaderName, HeaderValue};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use subtle::ConstantTimeEq;
+
+/// Only our own files run, they reach only us, and no string can be turned into markup.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
+const HEADERS: [(HeaderName, &str); 5] = [
+    (header::CONTENT_SECURITY_POLICY, POLICY),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (header::REFERRER_POLICY, "no-referrer"),
+    (header::CACHE_CONTROL, "no-store"),
+    (HeaderName::from_static("cross-origin-resource-policy"), "same-origin"),
+];
+
+#[derive(Clone)]
+pub struct Guard {
+    token: Option<Arc<str>>,
+}
+
+impl Guard {
+    pub fn new(token: Option<String>) -> Self {
+        Self { token: token.map(Into::into) }
+    }
+
+    fn refusal(&self, headers: &HeaderMap) -> Option<Response> {
+        let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
+        match &self.token {
+            Some(token) => {
+                let given = header(header::AUTHORIZATION).and_then(token_in).unwrap_or_default();
+                let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="etg""#)];
+                let text = "Give the token: as a password with any name, or as a bearer token.\n";
+                let is_wrong = bool::from(given.ct_ne(token.as_bytes()));
+                is_wrong.then(|| (StatusCode::UNAUTHORIZED, challenge, text).into_response())
+            }
+            // Any site could otherwise point its own name at loopback, and read the replies.
+            None => {
+                let text = "Ask for localhost, or start etg query with --token-file.\n";
+                let is_foreign = header(header::HOST).is_some_and(|host| !is_local(host));
+                is_foreign.then(|| (StatusCode::FORBIDDEN, text).into_response())
+            }
+        }
+    }
+}
+
+pub async fn check(State(guard): State<Guard>, request: Request, next: Next) -> Response {
+    let mut response = match guard.refusal(request.headers()) {
+        Some(refusal) => refusal,
+        None => next.run(request).await,
+    };
+    for (name, value) in HEADERS {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}
+
+fn token_in(authorization: &str) -> Option<Vec<u8>> {
+    let (scheme, credentials) = authorization.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("bearer") {
+        return Some(credentials.into());
+    }
+    let pair = BASE64_STANDARD.decode(credentials).ok()?;
+    let colon = pair.iter().position(|&byte| byte == b':')?;
+    scheme.eq_ignore_ascii_case("basic").then(|| pair[colon + 1..].into())
+}
+
+/// Whether no stranger's name server has a say in where `host` leads.
+fn is_local(host: &str) -> bool {
+    host.parse::<Authority>().is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']).to_ascii_lowercase();
+        name.parse::<IpAddr>().is_ok() || name == "localhost" || name.ends_with(".localhost")
+    })
+}

@@ -1,0 +1,70 @@
+//! The page's lists: the state of the index, groups and traces.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::response::IntoResponse;
+use etg_trace::Filter;
+use serde_json::{Value, json};
+
+use super::{Pairs, Parameters, Refusal};
+use crate::App;
+use crate::index::{NANOS_PER_SECOND, Period, Search};
+
+const PERIOD_SECONDS_DEFAULT: u32 = 900;
+const LIST_DEFAULT: usize = 100;
+const LIST_MAX: usize = 1_000;
+
+pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, Refusal> {
+    // The progress first: the traces that it speaks of are then in the count.
+    let progress = app.progress.lock().unwrap().now();
+    let traces = app.read(|_, reader| reader.trace_count().map(Some)).await?;
+    Ok(Json(json!({"has_store": traces.is_some(), "traces": traces.unwrap_or(0), "index": progress})))
+}
+
+pub async fn groups(
+    State(app): State<Arc<App>>,
+    asked: Parameters,
+) -> Result<impl IntoResponse, Refusal> {
+    let seconds = asked.parsed("seconds")?.unwrap_or(PERIOD_SECONDS_DEFAULT);
+    let period = Period { seconds, end_second: asked.parsed("end")? };
+    Ok(Json(app.read(move |_, reader| reader.overview(period)).await?))
+}
+
+pub async fn group(
+    State(app): State<Arc<App>>,
+    Path(id): Path<i64>,
+    asked: Parameters,
+) -> Result<impl IntoResponse, Refusal> {
+    let filter = filter(&asked)?;
+    Ok(Json(app.read(move |_, reader| reader.detail(id, filter)).await?))
+}
+
+pub async fn traces(State(app): State<Arc<App>>, asked: Parameters) -> Result<Json<Value>, Refusal> {
+    let (group, before_row) = (asked.parsed("group")?, asked.parsed("before")?);
+    let search = Search { filter: filter(&asked)?, group, before_row, ..Search::default() };
+    let limit = asked.parsed("limit")?.unwrap_or(LIST_DEFAULT).clamp(1, LIST_MAX);
+    let found = app.read(move |_, reader| {
+        let mut traces = Vec::new();
+        let stopped_at = reader.search(&search, |trace| {
+            traces.push(trace);
+            Ok(if traces.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        })?;
+        let next = stopped_at.or(traces.get(limit - 1).map(|trace| trace.row));
+        Ok((traces, next))
+    });
+    let (traces, next) = found.await?;
+    Ok(Json(json!({"traces": traces, "next": next})))
+}
+
+/// The words in `q`, within the seconds from `start` up to `end`.
+fn filter(asked: &Pairs) -> Result<Filter, Refusal> {
+    let mut filter: Filter = asked.text("q").unwrap_or_default().parse().map_err(Refusal::bad)?;
+    let nanos = |second: u32| u64::from(second) * NANOS_PER_SECOND as u64;
+    let (start, end) = (asked.parsed("start")?.map(nanos), asked.parsed("end")?.map(nanos));
+    filter.since_nanos = filter.since_nanos.or(start);
+    filter.until_nanos = filter.until_nanos.or(end.map(|end| end.saturating_sub(1)));
+    Ok(filter)
+}

@@ -1,0 +1,110 @@
+//! One trace for the page: its spans in call order, and the evidence that it is whole.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::extract::{Path, State};
+use axum::response::Response;
+use etg_core::{StreamId, WindowId};
+use etg_trace::{Place, Span, Tag, Trace};
+use serde_json::{Value, json};
+
+use super::{Refusal, json_bytes, trace_id};
+use crate::index::Loaded;
+use crate::{App, Source};
+
+/// A store that is down must not keep a trace from being shown.
+const EVIDENCE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub async fn trace(
+    State(app): State<Arc<App>>,
+    Path(id): Path<String>,
+) -> Result<Response, Refusal> {
+    let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
+    let found = app.read(move |source, reader| {
+        let Some(loaded) = reader.load(id, bytes_max)? else { return Ok(None) };
+        Ok(Some((loaded.records[0].bookmark.window, members(source, &loaded)?)))
+    });
+    let (window, mut json) = found.await?.ok_or_else(|| Refusal::not_found("trace not found"))?;
+    let source = app.source().context("the store was replaced")?;
+    let evidence = tokio::time::timeout(EVIDENCE_PATIENCE, evidence(&source, window)).await;
+    let evidence = evidence.context("the store does not answer").flatten();
+    let evidence = evidence.unwrap_or_else(|error| json!({"trouble": format!("{error:#}")}));
+    json.extend(format!(r#","evidence":{evidence}}}"#).bytes());
+    Ok(json_bytes(json))
+}
+
+/// An object that is still open. It is written a span at a time, as a tree of values is much larger.
+fn members(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
+    let format = source.manifest.input;
+    let trace = source.decoder.trace(loaded.items(format)).context("it has no readable span")?;
+    let is_late: Vec<bool> = (loaded.records.iter())
+        .flat_map(|record| format.items(&record.framed).map(|_| record.is_late))
+        .collect();
+    let start_nanos = trace.start_nanos();
+    let mut json = serde_json::to_vec(&json!({
+        "id": trace.id.to_string(),
+        "format": format,
+        "start_ms": start_nanos as f64 / 1e6,
+        "duration_us": trace.duration_nanos() as f64 / 1e3,
+        "origin": trace.call_order().iter().position(|place| place.span == trace.origin_index()),
+        "spans_left_out": loaded.spans_left_out(format),
+    }))?;
+    json.pop();
+    json.extend(br#","spans":"#);
+    for (number, place) in trace.call_order().iter().enumerate() {
+        json.push(if number == 0 { b'[' } else { b',' });
+        serde_json::to_writer(&mut json, &span(&trace, place, start_nanos, is_late[place.span]))?;
+    }
+    json.push(b']');
+    Ok(json)
+}
+
+fn span(trace: &Trace, place: &Place, trace_start_nanos: u64, is_late: bool) -> Value {
+    let span: &Span = &trace.spans()[place.span];
+    let offset_us = |nanos: u64| (i128::from(nanos) - i128::from(trace_start_nanos)) as f64 / 1e3;
+    let tags = |tags: &[Tag]| tags.iter().map(|tag| json!([tag.key, tag.value.text()])).collect();
+    let tags: &dyn Fn(&[Tag]) -> Value = &tags;
+    let events = span.events.iter().map(|event| {
+        json!({"name": event.name, "offset_us": offset_us(event.time_nanos), "tags": tags(&event.tags)})
+    });
+    let links = span.links.iter().map(|link| {
+        json!({"trace": link.trace_id.to_string(), "span": format!("{:016x}", link.span_id)})
+    });
+    json!({
+        "id": format!("{:016x}", span.id),
+        "depth": place.depth,
+        "missing_parent": span.parent_id.filter(|_| place.is_orphan).map(|id| format!("{id:016x}")),
+        "service": span.service,
+        "operation": span.operation,
+        "kind": span.kind,
+        "offset_us": offset_us(span.start_nanos),
+        "duration_us": span.duration_nanos as f64 / 1e3,
+        "is_error": span.is_error,
+        "is_late": is_late,
+        "message": span.message,
+        "tags": tags(&span.tags),
+        "context": tags(&span.context),
+        "events": events.collect::<Value>(),
+        "links": links.collect::<Value>(),
+    })
+}
+
+/// The window's plan: which positions of each stream were searched for the trace's spans.
+async fn evidence(source: &Source, window: WindowId) -> Result<Value> {
+    let plan = source.store.existing_plan(window).await?;
+    let streams = (0..).map(StreamId).zip(&plan.streams).map(|(id, stream)| {
+        json!({
+            "name": source.manifest.stream_name(id),
+            "own": [stream.own.start, stream.own.end],
+            "gather": [stream.gather.start, stream.gather.end],
+            "has_ended": stream.scanned().has_ended(),
+        })
+    });
+    Ok(json!({
+        "window": window,
+        "reach": source.manifest.bounds.reach.to_string(),
+        "streams": streams.collect::<Value>(),
+    }))
+}

@@ -1,0 +1,193 @@
+//! What is failing: the groups of a period, with exact counts, the most urgent first.
+
+use std::cmp::Reverse;
+use std::ops::ControlFlow;
+
+use anyhow::Result;
+use etg_trace::{Filter, without_ids};
+use foldhash::{HashMap, HashSet};
+use serde::Serialize;
+
+use super::{COUNT_WIDTHS, NANOS_PER_SECOND, Reader, Search};
+use crate::surge::Surge;
+
+/// A plot has the finest slots of which it needs no more than this.
+const SLOTS_MAX: i64 = 180;
+const GROUPS_SHOWN: usize = 100;
+/// "Now" is read off this many of the newest traces.
+const CLOCK_TRACES: usize = 200;
+/// A trace that starts this much later than most of them comes from a clock that is wrong.
+const CLOCK_LEAD_NANOS_MAX: i64 = 60 * NANOS_PER_SECOND;
+/// A group's entry points and messages are counted among this many of its newest traces.
+const DETAIL_TRACES: usize = 2_000;
+const DETAIL_LINES: usize = 5;
+
+/// A stretch of the spans' time.
+#[derive(Clone, Copy, Debug)]
+pub struct Period {
+    pub seconds: u32,
+    /// By default that of the newest traces, so that an old store shows its last minutes.
+    pub end_second: Option<u32>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Overview {
+    start_second: i64,
+    slot_seconds: i64,
+    /// The start of the newest trace, wrong clocks aside.
+    newest_ms: Option<i64>,
+    /// The traces in each slot.
+    counts: Vec<u32>,
+    group_count: usize,
+    groups: Vec<Group>,
+}
+
+#[derive(Debug, Serialize)]
+struct Group {
+    id: i64,
+    service: String,
+    operation: String,
+    /// That of its newest trace.
+    message: String,
+    first_ms: i64,
+    last_ms: i64,
+    traces: u64,
+    counts: Vec<u32>,
+    surge: Option<Surge>,
+    is_new: bool,
+}
+
+/// Whom a group's failures hit, and what they said.
+#[derive(Debug, Default, Serialize)]
+pub struct Detail {
+    /// The traces that were looked at.
+    traces: usize,
+    entry_count: usize,
+    entries: Vec<((String, String), usize)>,
+    messages: Vec<(String, usize)>,
+}
+
+impl Reader {
+    pub(super) fn group_ids(&self) -> Result<HashSet<i64>> {
+        Ok(self.rows("SELECT grp FROM groups", [])?.into_iter().map(|(id,)| id).collect())
+    }
+
+    pub fn trace_count(&self) -> Result<u64> {
+        Ok(self.rows::<(u64,)>("SELECT coalesce(sum(traces), 0) FROM groups", [])?[0].0)
+    }
+
+    /// The starts of the first or last traces, without those whose clocks are far off.
+    fn edge_starts(&self, order: &str) -> Result<Vec<i64>> {
+        let query = format!("SELECT start FROM traces WHERE grp NOTNULL ORDER BY row {order} LIMIT ?");
+        let mut starts: Vec<i64> =
+            self.rows(&query, [CLOCK_TRACES])?.into_iter().map(|(start,)| start).collect();
+        // Where traces are rare, they are far apart and right all the same.
+        starts.sort_unstable();
+        let at = |quarters: usize| starts.get(starts.len() * quarters / 4).copied().unwrap_or(0);
+        let (median, spread) = (at(2), (at(3) - at(1)).saturating_mul(10));
+        let now = std::time::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_nanos() as i64);
+        let is_recent = |start: i64| (now - start).abs() <= 60 * CLOCK_LEAD_NANOS_MAX && start <= now;
+        let slack = spread.max(CLOCK_LEAD_NANOS_MAX);
+        starts.retain(|&start| (start - median).abs() <= slack || is_recent(start));
+        Ok(starts)
+    }
+
+    pub fn overview(&self, period: Period) -> Result<Overview> {
+        let Some(newest) = self.edge_starts("DESC")?.pop() else { return Ok(Overview::default()) };
+        let oldest_second = self.edge_starts("ASC")?[0] / NANOS_PER_SECOND;
+        let end = period.end_second.map_or(newest / NANOS_PER_SECOND + 1, i64::from);
+        let wanted = end - i64::from(period.seconds.max(1));
+        // The time before the first trace would only squeeze the plot, and fake a calm.
+        let query = "SELECT coalesce(min(slot), ?1) FROM counts WHERE width = 1 AND slot >= ?1";
+        let first_second = self.rows::<(i64,)>(query, [wanted])?[0].0;
+        let start = wanted.max(oldest_second.min(first_second)).min(end - 1);
+        let fits = |width: &i64| (end - start) / width <= SLOTS_MAX;
+        let width = COUNT_WIDTHS.into_iter().find(fits).unwrap_or(86_400);
+        let last_slot = (end - 1) / width;
+        let first_slot = (start / width).max(last_slot - SLOTS_MAX);
+
+        let by_group = self.counts(width, first_slot, last_slot)?;
+        let mut counts = vec![0u32; (last_slot - first_slot + 1) as usize];
+        for group in by_group.values() {
+            counts.iter_mut().zip(group).for_each(|(all, one)| *all = all.saturating_add(*one));
+        }
+        // A group is new only against a past in which it could have shown itself.
+        let is_past_known = oldest_second <= start - (end - start);
+        let new_from = is_past_known.then_some(first_slot * width * 1000);
+        Ok(Overview {
+            start_second: first_slot * width,
+            slot_seconds: width,
+            newest_ms: Some(newest / 1_000_000),
+            counts,
+            group_count: by_group.len(),
+            groups: self.most_urgent(by_group, first_slot * width, width, new_from)?,
+        })
+    }
+
+    fn counts(&self, width: i64, first_slot: i64, last_slot: i64) -> Result<HashMap<i64, Vec<u32>>> {
+        let query = "SELECT slot, grp, traces FROM counts WHERE width = ? AND slot BETWEEN ? AND ?";
+        let mut statement = self.sql.prepare_cached(query)?;
+        let mut rows = statement.query([width, first_slot, last_slot])?;
+        let mut by_group = HashMap::default();
+        while let Some(row) = rows.next()? {
+            let (slot, group, traces): (i64, i64, i64) = row.try_into()?;
+            let empty = || vec![0; (last_slot - first_slot + 1) as usize];
+            by_group.entry(group).or_insert_with(empty)[(slot - first_slot) as usize] =
+                traces.try_into().unwrap_or(u32::MAX);
+        }
+        Ok(by_group)
+    }
+
+    fn most_urgent(
+        &self,
+        mut by_group: HashMap<i64, Vec<u32>>,
+        start_second: i64,
+        width: i64,
+        new_from_ms: Option<i64>,
+    ) -> Result<Vec<Group>> {
+        let query = "SELECT grp, service, operation, message, first_start, last_start FROM groups";
+        let mut groups = Vec::new();
+        for row in self.rows::<(i64, String, String, String, i64, i64)>(query, [])? {
+            let (id, service, operation, message, first, last) = row;
+            let Some(counts) = by_group.remove(&id) else { continue };
+            let (first_ms, last_ms) = (first / 1_000_000, last / 1_000_000);
+            let surge = Surge::find(&counts);
+            let surge_ms = surge.map(|surge| (start_second + surge.first_slot as i64 * width) * 1000);
+            let is_new = [new_from_ms, surge_ms].into_iter().flatten().any(|from| first_ms >= from);
+            let traces = counts.iter().copied().map(u64::from).sum();
+            groups.push(Group {
+                id, service, operation, message, first_ms, last_ms, traces, counts, surge, is_new,
+            });
+        }
+        groups.sort_by_key(|group| {
+            let surge = group.surge.map(|surge| (surge.is_ongoing, surge.traces));
+            (Reverse((surge, group.is_new, group.traces)), group.id)
+        });
+        // However many groups are new, the largest ones keep half of the list.
+        let shown_first = groups.len().min(GROUPS_SHOWN / 2);
+        groups[shown_first..].sort_by_key(|group| (Reverse(group.traces), group.id));
+        groups.truncate(GROUPS_SHOWN);
+        Ok(groups)
+    }
+
+    pub fn detail(&self, group: i64, filter: Filter) -> Result<Detail> {
+        let (mut entries, mut messages, mut traces) = (HashMap::default(), HashMap::default(), 0);
+        self.search(&Search { filter, group: Some(group), ..Search::default() }, |trace| {
+            let entry = (trace.entry_service, without_ids(&trace.entry_operation));
+            *entries.entry(entry).or_default() += 1;
+            // A number in a message may be a status code, so each is counted as it stands.
+            *messages.entry(trace.message).or_default() += 1;
+            traces += 1;
+            Ok(if traces < DETAIL_TRACES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        })?;
+        let entry_count = entries.len();
+        Ok(Detail { traces, entry_count, entries: commonest(entries), messages: commonest(messages) })
+    }
+}
+
+fn commonest<T: Ord>(counts: HashMap<T, usize>) -> Vec<(T, usize)> {
+    let mut counts: Vec<_> = counts.into_iter().collect();
+    counts.sort_by(|a, b| b.1.cmp(&a.1).then_with(|| a.0.cmp(&b.0)));
+    counts.truncate(DETAIL_LINES);
+    counts
+}

@@ -1,0 +1,89 @@
+//! A trace's spans, from the index's copy of them.
+
+use std::fmt;
+
+use anyhow::{Context, Result};
+use etg_core::{Format, TraceId, WindowId};
+use etg_store::Bookmark;
+
+use super::Reader;
+use super::terms::Fact;
+
+/// No more records of one ID are looked at.
+const RECORDS_MAX: usize = 1_000;
+
+/// All that was output under one ID: the trace, and any late records.
+#[derive(Debug, Default)]
+pub struct Loaded {
+    /// In the order of the output.
+    pub records: Vec<Record>,
+}
+
+#[derive(Debug)]
+pub struct Record {
+    pub bookmark: Bookmark,
+    pub is_late: bool,
+    /// How many spans the store has. Of a giant trace, `framed` has fewer.
+    pub spans: usize,
+    pub framed: Vec<u8>,
+}
+
+impl Loaded {
+    pub fn items(&self, format: Format) -> impl Iterator<Item = &[u8]> {
+        self.records.iter().flat_map(move |record| format.items(&record.framed))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.records.iter().map(|record| record.framed.len()).sum()
+    }
+
+    /// The spans that the store has, and this does not.
+    pub fn spans_left_out(&self, format: Format) -> usize {
+        let spans: usize = self.records.iter().map(|record| record.spans).sum();
+        spans.saturating_sub(self.items(format).count())
+    }
+}
+
+#[derive(Debug)]
+pub struct DamagedCopy;
+
+impl fmt::Display for DamagedCopy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the index is damaged, and is being rebuilt")
+    }
+}
+
+impl Reader {
+    /// The trace with this ID, or else with other zeros in front of it, as Jaeger's clients add and
+    /// drop them. Records are left empty once there are `bytes_max`.
+    pub fn load(&self, id: TraceId, bytes_max: usize) -> Result<Option<Loaded>> {
+        type Row = (String, i64, u64, u32, u64, bool, usize, usize, usize);
+        let rows: Vec<Row> = self.rows(
+            "SELECT id, row, window, shard, spans_before, grp IS NULL, spans, copy_offset, copy_bytes
+             FROM terms CROSS JOIN traces ON row = terms.rowid
+             WHERE terms MATCH ? ORDER BY terms.rowid LIMIT ?",
+            (self.terms.text([Fact::Id(id)]), RECORDS_MAX),
+        )?;
+        let ids = || rows.iter().filter_map(|row| TraceId::parse(row.0.as_bytes()));
+        let padded = || ids().find(|other| other.to_otlp() == id.to_otlp());
+        let Some(id) = ids().find(|&other| other == id).or_else(padded) else { return Ok(None) };
+
+        let (id, mut loaded) = (id.to_string(), Loaded::default());
+        for row in rows.iter().filter(|row| row.0 == id) {
+            let &(_, row, window, shard, spans_before, is_late, spans, offset, bytes) = row;
+            let bookmark = Bookmark { window: WindowId(window), shard, spans: spans_before };
+            let has_room = loaded.bytes() < bytes_max;
+            let framed = if has_room { self.copy(row, offset, bytes)? } else { Vec::new() };
+            loaded.records.push(Record { bookmark, is_late, spans, framed });
+        }
+        Ok(Some(loaded))
+    }
+
+    fn copy(&self, row: i64, offset: usize, bytes: usize) -> Result<Vec<u8>> {
+        let query = "SELECT bytes, zstd FROM copies WHERE last_row >= ? ORDER BY last_row LIMIT 1";
+        let (all_bytes, compressed): (usize, Vec<u8>) =
+            self.rows(query, [row])?.pop().context(DamagedCopy)?;
+        let all = zstd::bulk::decompress(&compressed, all_bytes).context(DamagedCopy)?;
+        Ok(all.get(offset..offset + bytes).context(DamagedCopy)?.into())
+    }
+}

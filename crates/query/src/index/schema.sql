@@ -1,0 +1,65 @@
+-- Times and durations are nanoseconds. A slot is a time in seconds, divided by the slot's width.
+
+-- One row: how far the store was read. It changes in the same transaction as all else.
+CREATE TABLE mark (bookmark TEXT NOT NULL, plan_hash INTEGER NOT NULL, rows INTEGER NOT NULL);
+INSERT INTO mark VALUES ('0-0-0', 0, 0);
+
+-- Traces and late records, numbered in the order of the output. A late record has no group.
+CREATE TABLE traces (
+    row INTEGER PRIMARY KEY,
+    id TEXT NOT NULL,
+    window INTEGER NOT NULL,
+    shard INTEGER NOT NULL,
+    spans_before INTEGER NOT NULL,
+    copy_offset INTEGER NOT NULL,
+    copy_bytes INTEGER NOT NULL,
+    start INTEGER NOT NULL,
+    duration INTEGER NOT NULL,
+    spans INTEGER NOT NULL,
+    errors INTEGER NOT NULL,
+    grp INTEGER,
+    entry_service TEXT NOT NULL,
+    entry_operation TEXT NOT NULL,
+    message TEXT NOT NULL
+);
+
+-- The spans of consecutive rows, compressed together.
+CREATE TABLE copies (last_row INTEGER PRIMARY KEY, bytes INTEGER NOT NULL, zstd BLOB NOT NULL);
+
+-- Which rows have which search terms.
+CREATE VIRTUAL TABLE terms USING fts5(
+    text, content = '', contentless_delete = 1, detail = none, tokenize = ascii
+);
+
+-- Where the traces that started in a slot are. Clocks disagree, so rows are only roughly by time.
+CREATE TABLE spells (
+    slot INTEGER PRIMARY KEY,
+    first_row INTEGER NOT NULL,
+    last_row INTEGER NOT NULL,
+    last_end INTEGER NOT NULL
+);
+
+CREATE TABLE groups (
+    grp INTEGER PRIMARY KEY,
+    service TEXT NOT NULL,
+    operation TEXT NOT NULL,
+    message TEXT NOT NULL,
+    traces INTEGER NOT NULL,
+    first_start INTEGER NOT NULL,
+    last_start INTEGER NOT NULL
+);
+
+CREATE TABLE counts (
+    width INTEGER, slot INTEGER, grp INTEGER, traces INTEGER NOT NULL,
+    PRIMARY KEY (width, slot, grp)
+) WITHOUT ROWID;
+
+CREATE TABLE operations (
+    service TEXT, operation TEXT, kind TEXT, last_row INTEGER NOT NULL,
+    PRIMARY KEY (service, operation, kind)
+) WITHOUT ROWID;
+
+CREATE TABLE calls (
+    slot INTEGER, caller TEXT, callee TEXT, calls INTEGER NOT NULL, last_row INTEGER NOT NULL,
+    PRIMARY KEY (slot, caller, callee)
+) WITHOUT ROWID;

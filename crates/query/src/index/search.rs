@@ -1,0 +1,185 @@
+//! Finding traces, newest first, and the names that there are to search for.
+
+use std::ops::ControlFlow;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use etg_trace::Filter;
+use rusqlite::named_params;
+use serde::Serialize;
+
+use super::terms::{Fact, duration_class};
+use super::{CALLS_SLOT_NANOS, Reader, SPELL_NANOS, signed};
+
+/// A search that takes longer stops, and says where.
+const SEARCH_TIME_MAX: Duration = Duration::from_secs(5);
+/// The clock is read at least once for this many rows.
+const STEP_ROWS: i64 = 1 << 20;
+const NAMES_MAX: usize = 20_000;
+
+/// What is looked for.
+#[derive(Clone, Debug, Default)]
+pub struct Search {
+    pub filter: Filter,
+    pub scope: Scope,
+    pub group: Option<i64>,
+    /// Only rows with a lower number.
+    pub before_row: Option<i64>,
+}
+
+/// What has to meet a filter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Scope {
+    /// The trace. The index gives the exact answer.
+    #[default]
+    Trace,
+    /// One span. The index gives the traces that may have one.
+    Span,
+}
+
+/// A trace in a list.
+#[derive(Clone, Debug, Serialize)]
+pub struct Summary {
+    pub row: i64,
+    pub id: String,
+    pub start_ms: f64,
+    pub duration_us: f64,
+    pub spans: u64,
+    pub errors: u64,
+    pub entry_service: String,
+    pub entry_operation: String,
+    pub origin_service: String,
+    pub origin_operation: String,
+    pub message: String,
+}
+
+impl Reader {
+    /// Shows `visit` what is found, in the reverse order of the output, until it has enough. Returns
+    /// whether the search ran out of time first, and then the row before which to go on.
+    pub fn search(
+        &self,
+        search: &Search,
+        mut visit: impl FnMut(Summary) -> Result<ControlFlow<()>>,
+    ) -> Result<Option<i64>> {
+        let deadline = Instant::now() + SEARCH_TIME_MAX;
+        let Search { filter, scope, .. } = search;
+        let at_least = |nanos: Option<u64>| signed(nanos.unwrap_or(0));
+        let at_most = |nanos: Option<u64>| signed(nanos.unwrap_or(u64::MAX));
+        let (since, until) = (at_least(filter.since_nanos), at_most(filter.until_nanos));
+        let shortest = at_least(filter.duration_min_nanos);
+        let longest = at_most(filter.duration_max_nanos.filter(|_| *scope == Scope::Trace));
+        let (first_row, last_row) = self.rows_between(since, until)?;
+        let mut high = last_row.min(search.before_row.unwrap_or(i64::MAX).saturating_sub(1));
+        if shortest > longest {
+            return Ok(None);
+        }
+
+        let terms = self.terms_of(search, shortest as u64, longest as u64);
+        let mut statement = self.sql.prepare_cached(&statement(*scope, !terms.is_empty()))?;
+        while high >= first_row {
+            let low = first_row.max(high - STEP_ROWS);
+            let mut rows = statement.query(named_params! {
+                ":terms": terms, ":low": low, ":high": high,
+                ":since": since, ":until": until, ":shortest": shortest, ":longest": longest,
+            })?;
+            while let Some(row) = rows.next()? {
+                if Instant::now() > deadline {
+                    return Ok(Some(row.get::<_, i64>(0)? + 1));
+                }
+                if visit(summary(row)?)?.is_break() {
+                    return Ok(None);
+                }
+            }
+            high = low - 1;
+            if high >= first_row && Instant::now() > deadline {
+                return Ok(Some(low));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The first and the last row that may overlap this time.
+    fn rows_between(&self, since: i64, until: i64) -> Result<(i64, i64)> {
+        let query = "SELECT coalesce(min(first_row), 1), coalesce(max(last_row), 0)
+                     FROM spells WHERE slot <= ? AND last_end >= ?";
+        Ok(self.rows(query, [until / SPELL_NANOS, since])?[0])
+    }
+
+    /// A query for FTS5, or nothing if every row is to be looked at.
+    fn terms_of(&self, search: &Search, shortest: u64, longest: u64) -> String {
+        let Search { filter, scope, group, .. } = search;
+        let (service, operation) = (filter.service.as_deref(), filter.operation.as_deref());
+        let names = match (service, operation) {
+            (Some(service), Some(operation)) => Some(Fact::ServiceOperation(service, operation)),
+            _ => service.map(Fact::Service).or(operation.map(Fact::Operation)),
+        };
+        let tags = filter.tags.iter().filter_map(|(key, value)| match (&**key, &**value) {
+            // Every trace has an error.
+            ("error", "true") => service.filter(|_| *scope == Scope::Span).map(Fact::FailingService),
+            (key, value) => Some(Fact::Tag(key, value)),
+        });
+        let origin = filter.origin.as_deref().map(Fact::Origin);
+        let facts = [filter.id.map(Fact::Id), group.map(Fact::Group), origin, names];
+        let all = self.terms.text(facts.into_iter().flatten().chain(tags));
+        let mut clauses: Vec<String> = all.split_whitespace().map(Into::into).collect();
+        if (shortest, longest) != (0, i64::MAX as u64) {
+            let highest = if longest == i64::MAX as u64 { u64::MAX } else { longest };
+            let classes = duration_class(shortest)..=duration_class(highest);
+            let any = self.terms.text(classes.map(Fact::DurationClass));
+            clauses.push(format!("({})", any.trim_end().replace(' ', " OR ")));
+        }
+        clauses.join(" AND ")
+    }
+
+    pub fn services(&self) -> Result<Vec<String>> {
+        let query = "SELECT DISTINCT service FROM operations WHERE service != '' LIMIT ?";
+        Ok(self.rows(query, [NAMES_MAX])?.into_iter().map(|(name,)| name).collect())
+    }
+
+    /// Each with its kind of span, in order.
+    pub fn operations(&self, service: &str) -> Result<Vec<(String, String)>> {
+        let query = "SELECT operation, kind FROM operations WHERE service = ? ORDER BY 1, 2 LIMIT ?";
+        self.rows(query, (service, NAMES_MAX))
+    }
+
+    /// Caller, callee and the number of calls, in whole slots that cover this time.
+    pub fn calls(&self, since_nanos: u64, until_nanos: u64) -> Result<Vec<(String, String, i64)>> {
+        let [first, last] = [since_nanos, until_nanos].map(|nanos| signed(nanos) / CALLS_SLOT_NANOS);
+        let query = "SELECT caller, callee, sum(calls) FROM calls WHERE slot BETWEEN ? AND ?
+                     GROUP BY 1, 2 LIMIT ?";
+        self.rows(query, (first, last, NAMES_MAX))
+    }
+}
+
+/// `CROSS JOIN` fixes the order of the loops. Late records drop out, as they have no group.
+fn statement(scope: Scope, has_terms: bool) -> String {
+    let (tables, matching, row) = match has_terms {
+        true => ("terms CROSS JOIN traces ON row = terms.rowid", "terms MATCH :terms", "terms.rowid"),
+        false => ("traces", ":terms = ''", "row"),
+    };
+    let earliest = if scope == Scope::Span { ":since - duration" } else { ":since" };
+    format!(
+        "SELECT row, id, start, duration, spans, errors, entry_service, entry_operation,
+                service, operation, traces.message
+         FROM {tables} CROSS JOIN groups USING (grp)
+         WHERE {matching} AND {row} BETWEEN :low AND :high
+           AND start BETWEEN {earliest} AND :until AND duration BETWEEN :shortest AND :longest
+         ORDER BY {row} DESC"
+    )
+}
+
+fn summary(row: &rusqlite::Row) -> rusqlite::Result<Summary> {
+    Ok(Summary {
+        row: row.get(0)?,
+        id: row.get(1)?,
+        start_ms: row.get::<_, f64>(2)? / 1e6,
+        duration_us: row.get::<_, f64>(3)? / 1e3,
+        spans: row.get(4)?,
+        errors: row.get(5)?,
+        entry_service: row.get(6)?,
+        entry_operation: row.get(7)?,
+        origin_service: row.get(8)?,
+        origin_operation: row.get(9)?,
+        message: row.get(10)?,
+    })
+}

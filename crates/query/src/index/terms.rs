@@ -1,0 +1,112 @@
+//! Search terms. Each fact about a trace is hashed to a short word, so no span's text is ever parsed
+//! as a query, and a stack trace takes no more room than a status code.
+
+use etg_core::TraceId;
+use etg_trace::Trace;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// 55 bits. Among a billion terms, one search in 36 million meets a stranger.
+const TERM_LETTERS: u32 = 11;
+/// Durations within a factor of 2 fall into 2 to the power of this many classes.
+const DURATION_CLASS_BITS: u32 = 2;
+
+/// Something that can be searched for.
+#[derive(Clone, Copy, Debug)]
+pub enum Fact<'a> {
+    Id(TraceId),
+    Group(i64),
+    Origin(&'a str),
+    Service(&'a str),
+    /// A span of this service is an error. Jaeger's clients ask that more than anything else.
+    FailingService(&'a str),
+    Operation(&'a str),
+    ServiceOperation(&'a str, &'a str),
+    Tag(&'a str, &'a str),
+    DurationClass(u64),
+}
+
+/// The hash function of one index. Its seed is unknown to whoever writes spans.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    seed: u64,
+}
+
+impl Terms {
+    pub fn new(seed: u64) -> Self {
+        Self { seed }
+    }
+
+    pub fn hash(self, fact: Fact) -> u64 {
+        let one = |kind: u64, text: &[u8]| xxh3_64_with_seed(text, self.seed.wrapping_add(kind));
+        let two = |kind, a: &str, b: &str| xxh3_64_with_seed(b.as_bytes(), one(kind, a.as_bytes()));
+        match fact {
+            Fact::Id(id) => one(0, &id.to_otlp()),
+            Fact::Group(group) => one(1, &group.to_le_bytes()),
+            Fact::Origin(service) => one(2, service.as_bytes()),
+            Fact::Service(service) => one(3, service.as_bytes()),
+            Fact::FailingService(service) => one(4, service.as_bytes()),
+            Fact::Operation(operation) => one(5, operation.as_bytes()),
+            Fact::ServiceOperation(service, operation) => two(6, service, operation),
+            Fact::Tag(key, value) => two(7, key, value),
+            Fact::DurationClass(class) => one(8, &class.to_le_bytes()),
+        }
+    }
+
+    /// The terms of some facts, each once, with a space after each.
+    pub fn text<'a>(self, facts: impl IntoIterator<Item = Fact<'a>>) -> String {
+        spell(facts.into_iter().map(|fact| self.hash(fact)).collect())
+    }
+
+    /// All the terms of a trace.
+    pub fn of_trace(self, trace: &Trace, group: i64) -> String {
+        let mut hashes = Vec::with_capacity(16 * trace.spans().len());
+        let mut add = |fact: Fact<'_>| hashes.push(self.hash(fact));
+        add(Fact::Id(trace.id));
+        add(Fact::Group(group));
+        add(Fact::Origin(&trace.origin().service));
+        add(Fact::DurationClass(duration_class(trace.duration_nanos())));
+        for span in trace.spans() {
+            add(Fact::Service(&span.service));
+            add(Fact::Operation(&span.operation));
+            add(Fact::ServiceOperation(&span.service, &span.operation));
+            if span.is_error {
+                add(Fact::FailingService(&span.service));
+            }
+            span.all_tags().for_each(|tag| add(Fact::Tag(&tag.key, &tag.value.text())));
+        }
+        spell(hashes)
+    }
+}
+
+fn spell(mut hashes: Vec<u64>) -> String {
+    hashes.sort_unstable();
+    hashes.dedup();
+    let mut text = Vec::with_capacity(hashes.len() * (TERM_LETTERS as usize + 1));
+    for hash in hashes {
+        let letter = |at| b"abcdefghijklmnopqrstuvwxyz012345"[(hash >> (5 * at)) as usize % 32];
+        text.extend((0..TERM_LETTERS).map(letter));
+        text.push(b' ');
+    }
+    String::from_utf8(text).expect("the letters are ASCII")
+}
+
+/// Grows with the duration, by four for each doubling.
+pub fn duration_class(nanos: u64) -> u64 {
+    let micros = nanos / 1000;
+    let shift = micros.max(1).ilog2().saturating_sub(DURATION_CLASS_BITS);
+    (u64::from(shift) << DURATION_CLASS_BITS) + (micros >> shift)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::duration_class;
+
+    #[test]
+    fn duration_classes_have_no_gaps_and_never_fall() {
+        for micros in 0..100_000 {
+            let step = duration_class((micros + 1) * 1000) - duration_class(micros * 1000);
+            assert!(step <= 1, "{micros}");
+        }
+        assert!(duration_class(u64::MAX) < 256);
+    }
+}

@@ -1,0 +1,178 @@
+//! The transactions that change the index.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use etg_core::WindowId;
+use rusqlite::{Connection, Transaction, params};
+
+use super::{Batch, COUNT_WIDTHS, NANOS_PER_SECOND, SPELL_NANOS, signed};
+
+/// Expired rows go in transactions of this many.
+const DROP_ROWS_MAX: usize = 20_000;
+
+/// The one connection that writes.
+pub struct Writer {
+    sql: Connection,
+}
+
+impl Writer {
+    pub(super) fn new(sql: Connection, cache_bytes: usize) -> Result<Self> {
+        // A loss of power may take back the last transactions, which are then simply done again.
+        sql.execute_batch(&format!(
+            "PRAGMA synchronous = NORMAL;
+             PRAGMA cache_size = -{cache_kib};
+             PRAGMA wal_autocheckpoint = 8192;
+             PRAGMA journal_size_limit = 134217728;
+             INSERT INTO terms (terms, rank) VALUES ('hashsize', {cache_bytes});
+             INSERT INTO terms (terms, rank) VALUES ('automerge', 8);",
+            cache_kib = cache_bytes >> 10
+        ))?;
+        sql.set_prepared_statement_cache_capacity(32);
+        Ok(Self { sql })
+    }
+
+    pub fn add(&mut self, batch: &Batch) -> Result<()> {
+        let sql = self.sql.transaction()?;
+        add_rows(&sql, batch)?;
+        add_groups(&sql, batch)?;
+        add_names(&sql, batch)?;
+        count(&sql, batch.rows.iter().filter_map(|row| Some((row.group?, row.start_nanos))), 1)?;
+        let mark = params![batch.mark.bookmark.to_string(), batch.mark.plan_hash, batch.mark.rows];
+        sql.execute("UPDATE mark SET bookmark = ?, plan_hash = ?, rows = ?", mark)?;
+        // Last, as other statements can make FTS5 write out what it has gathered.
+        let mut insert = sql.prepare_cached("INSERT INTO terms (rowid, text) VALUES (?, ?)")?;
+        for row in &batch.rows {
+            insert.execute(params![row.number, row.terms])?;
+        }
+        drop(insert);
+        Ok(sql.commit()?)
+    }
+
+    /// Forgets the traces of all windows below `floor`, and takes them out of the counts.
+    pub fn drop_below(&mut self, floor: WindowId) -> Result<()> {
+        loop {
+            let sql = self.sql.transaction()?;
+            let mut oldest = sql.prepare_cached("SELECT window, row, grp, start FROM traces")?;
+            let rows = oldest.query_map([], |row| <(i64, i64, Option<i64>, i64)>::try_from(row))?;
+            let is_expired = |row: &Result<(i64, _, _, _), _>| {
+                row.as_ref().map_or(true, |row| row.0 < signed(floor.0))
+            };
+            let rows: Vec<_> =
+                rows.take_while(is_expired).take(DROP_ROWS_MAX).collect::<Result<_, _>>()?;
+            drop(oldest);
+            let Some(&(_, last_row, ..)) = rows.last() else { return Ok(()) };
+            count(&sql, rows.iter().filter_map(|&(.., group, start)| Some((group?, start))), -1)?;
+            sql.execute("DELETE FROM groups WHERE traces = 0", [])?;
+            for table in ["copies", "spells", "operations", "calls"] {
+                sql.execute(&format!("DELETE FROM {table} WHERE last_row <= ?"), [last_row])?;
+            }
+            sql.execute("DELETE FROM traces WHERE row <= ?", [last_row])?;
+            let mut delete = sql.prepare_cached("DELETE FROM terms WHERE rowid = ?")?;
+            rows.iter().try_for_each(|row| delete.execute([row.1]).map(drop))?;
+            drop(delete);
+            sql.commit()?;
+        }
+    }
+}
+
+fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
+    let mut insert =
+        sql.prepare_cached("INSERT INTO traces VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
+    let mut spells = BTreeMap::new();
+    for row in &batch.rows {
+        insert.execute(params![
+            row.number,
+            row.id.to_string(),
+            row.bookmark.window.0,
+            row.bookmark.shard,
+            row.bookmark.spans,
+            row.copy_offset,
+            row.copy_bytes,
+            row.start_nanos,
+            row.duration_nanos,
+            row.spans,
+            row.errors,
+            row.group,
+            row.entry.0,
+            row.entry.1,
+            row.message,
+        ])?;
+        let spell = spells.entry(row.start_nanos / SPELL_NANOS).or_insert((row.number, 0, 0));
+        let end_nanos = row.start_nanos.saturating_add(row.duration_nanos);
+        *spell = (spell.0, row.number, end_nanos.max(spell.2));
+    }
+    let mut upsert = sql.prepare_cached(
+        "INSERT INTO spells VALUES (?1, ?2, ?3, ?4)
+         ON CONFLICT DO UPDATE SET last_row = ?3, last_end = max(last_end, ?4)",
+    )?;
+    for (slot, (first_row, last_row, last_end)) in spells {
+        upsert.execute([slot, first_row, last_row, last_end])?;
+    }
+    let mut insert = sql.prepare_cached("INSERT INTO copies VALUES (?, ?, ?)")?;
+    for (last_row, bytes, compressed) in &batch.copies {
+        insert.execute(params![last_row, bytes, compressed])?;
+    }
+    Ok(())
+}
+
+fn add_groups(sql: &Transaction, batch: &Batch) -> Result<()> {
+    let mut seen = BTreeMap::new();
+    for row in &batch.rows {
+        let Some(group) = row.group else { continue };
+        let (first, last, message) = seen.entry(group).or_insert((i64::MAX, 0, ""));
+        (*first, *last) = (row.start_nanos.min(*first), row.start_nanos.max(*last));
+        *message = row.message.as_str();
+    }
+    let mut upsert = sql.prepare_cached(
+        "INSERT INTO groups VALUES (?1, ?2, ?3, ?4, 0, ?5, ?6) ON CONFLICT DO UPDATE
+         SET message = ?4, first_start = min(first_start, ?5), last_start = max(last_start, ?6)",
+    )?;
+    for (group, (first, last, message)) in seen {
+        let (service, operation) = &batch.groups[&group];
+        upsert.execute(params![group, service, operation, message, first, last])?;
+    }
+    Ok(())
+}
+
+fn add_names(sql: &Transaction, batch: &Batch) -> Result<()> {
+    let mut upsert = sql.prepare_cached(
+        "INSERT INTO operations VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET last_row = ?4",
+    )?;
+    for (service, operation, kind) in batch.operations.values() {
+        upsert.execute(params![service, operation, kind, batch.mark.rows])?;
+    }
+    let mut upsert = sql.prepare_cached(
+        "INSERT INTO calls VALUES (?1, ?2, ?3, ?4, ?5)
+         ON CONFLICT DO UPDATE SET calls = calls + ?4, last_row = ?5",
+    )?;
+    for ((slot, _), (caller, callee, calls)) in &batch.calls {
+        upsert.execute(params![slot, caller, callee, calls, batch.mark.rows])?;
+    }
+    Ok(())
+}
+
+/// Adds `step` to the counts of each trace, which is given by its group and start.
+fn count(sql: &Transaction, traces: impl Iterator<Item = (i64, i64)>, step: i64) -> Result<()> {
+    let (mut totals, mut counts) = (BTreeMap::<_, i64>::new(), BTreeMap::<_, i64>::new());
+    for (group, start_nanos) in traces {
+        *totals.entry(group).or_default() += step;
+        for width in COUNT_WIDTHS {
+            *counts.entry((width, start_nanos / NANOS_PER_SECOND / width, group)).or_default() += step;
+        }
+    }
+    let mut update = sql.prepare_cached("UPDATE groups SET traces = traces + ?2 WHERE grp = ?1")?;
+    totals.into_iter().try_for_each(|total| update.execute(total).map(drop))?;
+    let mut upsert = sql.prepare_cached(
+        "INSERT INTO counts VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET traces = traces + ?4",
+    )?;
+    let mut delete_empty =
+        sql.prepare_cached("DELETE FROM counts WHERE (width, slot, grp, traces) = (?, ?, ?, 0)")?;
+    for ((width, slot, group), traces) in counts {
+        upsert.execute([width, slot, group, traces])?;
+        if step < 0 {
+            delete_empty.execute([width, slot, group])?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! The routes under `/api`. Times are microseconds, but for those of dependencies.
+
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use anyhow::Result;
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::response::Response;
+use etg_core::TraceId;
+use etg_trace::Filter;
+use serde_json::{Value, json};
+
+use super::{Query, model, parse_duration_nanos, parse_tags};
+use crate::http::{Pairs, Parameters, Refusal, json_bytes, trace_id};
+use crate::index::Loaded;
+use crate::{App, Source};
+
+const LOOKBACK_MILLIS_DEFAULT: u64 = 86_400_000;
+const CUT_SHORT: &str = "The search stopped early, and there may be more traces. Narrow it.";
+
+fn list(data: Vec<Value>, total: usize) -> Json<Value> {
+    Json(json!({"data": data, "total": total, "limit": 0, "offset": 0, "errors": null}))
+}
+
+fn counted(data: impl IntoIterator<Item = impl Into<Value>>) -> Json<Value> {
+    let data: Vec<Value> = data.into_iter().map(Into::into).collect();
+    let total = data.len();
+    list(data, total)
+}
+
+pub async fn services(State(app): State<Arc<App>>) -> Result<Json<Value>, Refusal> {
+    Ok(counted(app.read(|_, reader| reader.services()).await?))
+}
+
+pub async fn operation_names(
+    State(app): State<Arc<App>>,
+    Path(service): Path<String>,
+) -> Result<Json<Value>, Refusal> {
+    let mut operations = app.read(move |_, reader| reader.operations(&service)).await?;
+    operations.dedup_by(|a, b| a.0 == b.0);
+    Ok(counted(operations.into_iter().map(|(name, _)| name)))
+}
+
+pub async fn operations(
+    State(app): State<Arc<App>>,
+    asked: Parameters,
+) -> Result<Json<Value>, Refusal> {
+    let (service, wanted) = (required_service(&asked)?, asked.text("spanKind"));
+    let mut operations = app.read(move |_, reader| reader.operations(&service)).await?;
+    operations.retain(|(_, kind)| wanted.as_ref().is_none_or(|wanted| wanted == kind));
+    Ok(counted(operations.iter().map(|(name, kind)| json!({"name": name, "spanKind": kind}))))
+}
+
+pub async fn dependencies(
+    State(app): State<Arc<App>>,
+    asked: Parameters,
+) -> Result<Json<Value>, Refusal> {
+    let now_millis = || UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let end_millis = asked.parsed("endTs")?.unwrap_or_else(now_millis);
+    let lookback_millis = asked.parsed("lookback")?.unwrap_or(LOOKBACK_MILLIS_DEFAULT);
+    let [since, until] = [end_millis.saturating_sub(lookback_millis), end_millis]
+        .map(|millis| millis.saturating_mul(1_000_000));
+    let mut calls = app.read(move |_, reader| reader.calls(since, until)).await?;
+    if let Some(service) = asked.text("service") {
+        calls.retain(|(caller, callee, _)| *caller == service || *callee == service);
+    }
+    let link = |(parent, child, calls)| json!({"parent": parent, "child": child, "callCount": calls});
+    Ok(list(calls.into_iter().map(link).collect(), 0))
+}
+
+/// `start` and `end` are only hints, and Grafana gives them in the wrong unit. So they are ignored.
+pub async fn trace(
+    State(app): State<Arc<App>>,
+    Path(id): Path<String>,
+) -> Result<Response, Refusal> {
+    let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
+    let reply = app.read(move |source, reader| {
+        reader.load(id, bytes_max)?.map(|loaded| traces(source, &[loaded], &[])).transpose()
+    });
+    reply.await?.map(json_bytes).ok_or_else(|| Refusal::not_found("trace not found"))
+}
+
+pub async fn search(State(app): State<Arc<App>>, asked: Parameters) -> Result<Response, Refusal> {
+    let ids: Vec<TraceId> = asked.all("traceID").map(trace_id).collect::<Result<_, _>>()?;
+    let query = if ids.is_empty() { Some(query(&asked)?) } else { None };
+    let bytes_max = app.limits.trace_bytes;
+    let reply = app.read(move |source, reader| {
+        let (mut found, mut is_cut_short) = match query {
+            Some(query) => query.run(source, reader, bytes_max)?,
+            None => Default::default(),
+        };
+        let mut errors = Vec::new();
+        for id in ids {
+            is_cut_short = found.iter().map(Loaded::bytes).sum::<usize>() >= bytes_max;
+            if is_cut_short {
+                break;
+            }
+            match reader.load(id, bytes_max)? {
+                Some(loaded) => found.push(loaded),
+                None => errors.push(json!({"msg": "trace not found", "traceID": model::id(id)})),
+            }
+        }
+        errors.extend(is_cut_short.then(|| json!({"msg": CUT_SHORT})));
+        traces(source, &found, &errors).map(Some)
+    });
+    let nothing = || list(Vec::new(), 0).to_string().into_bytes();
+    Ok(json_bytes(reply.await?.unwrap_or_else(nothing)))
+}
+
+fn required_service(asked: &Pairs) -> Result<String, Refusal> {
+    asked.text("service").ok_or_else(|| Refusal::bad("parameter 'service' is required"))
+}
+
+fn query(asked: &Pairs) -> Result<Query, Refusal> {
+    let mut tags = asked.parsed_by("tags", parse_tags)?.unwrap_or_default();
+    for tag in asked.all("tag") {
+        let (key, value) = tag.split_once(':').ok_or_else(|| Refusal::bad("a tag is key:value"))?;
+        tags.push((key.into(), value.into()));
+    }
+    let nanos = |micros: u64| micros.saturating_mul(1000);
+    let filter = Filter {
+        service: Some(required_service(asked)?),
+        operation: asked.text("operation"),
+        tags,
+        duration_min_nanos: asked.parsed_by("minDuration", parse_duration_nanos)?,
+        duration_max_nanos: asked.parsed_by("maxDuration", parse_duration_nanos)?,
+        since_nanos: asked.parsed("start")?.map(nanos),
+        until_nanos: asked.parsed("end")?.map(nanos),
+        ..Filter::default()
+    };
+    Query::new(filter, asked.parsed("limit")?)
+}
+
+fn traces(source: &Source, found: &[Loaded], errors: &[Value]) -> Result<Vec<u8>> {
+    let mut json = br#"{"data":["#.to_vec();
+    for (number, loaded) in found.iter().enumerate() {
+        json.extend((number > 0).then_some(b','));
+        model::write_trace(source, loaded, &mut json)?;
+    }
+    let errors = json!((!errors.is_empty()).then_some(errors));
+    json.extend(format!(r#"],"total":0,"limit":0,"offset":0,"errors":{errors}}}"#).bytes());
+    Ok(json)
+}

@@ -1,0 +1,178 @@
+//! A trace in Jaeger's own model, which has tags for what OTLP has fields for.
+
+use std::collections::HashMap;
+use std::io::Write;
+
+use anyhow::Result;
+use etg_core::TraceId;
+use etg_otlp::proto::common::v1::InstrumentationScope;
+use etg_otlp::proto::trace::v1::{Span, span::Event, span::Link};
+use etg_trace::{Tag, Value as TagValue};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use crate::Source;
+use crate::index::Loaded;
+
+/// JavaScript rounds larger integers, so they go as strings.
+const EXACT_INTEGER_MAX: u64 = (1 << 53) - 1;
+const KINDS: [&str; 6] = ["", "internal", "server", "client", "producer", "consumer"];
+
+#[derive(Serialize)]
+struct Field {
+    key: String,
+    r#type: &'static str,
+    value: Value,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct JaegerSpan<'a> {
+    #[serde(rename = "traceID")]
+    trace_id: &'a str,
+    #[serde(rename = "spanID")]
+    span_id: String,
+    operation_name: String,
+    references: Vec<Value>,
+    start_time: u64,
+    duration: u64,
+    tags: Vec<Field>,
+    logs: Vec<Value>,
+    #[serde(rename = "processID")]
+    process_id: &'a str,
+    warnings: (),
+}
+
+/// 16 digits if that is enough, or else 32.
+pub fn id(id: TraceId) -> String {
+    let value = u128::from_be_bytes(id.to_otlp());
+    if value >> 64 == 0 { format!("{value:016x}") } else { format!("{value:032x}") }
+}
+
+fn span_id(bytes: &[u8]) -> String {
+    format!("{:016x}", bytes.iter().fold(0u64, |id, &byte| id << 8 | u64::from(byte)))
+}
+
+pub fn write_trace(source: &Source, loaded: &Loaded, json: &mut Vec<u8>) -> Result<()> {
+    let format = source.manifest.input;
+    let first = loaded.items(format).next().and_then(|item| format.sort_key(item));
+    let trace_id = first.map(|(first, _)| id(first)).unwrap_or_default();
+    write!(json, r#"{{"traceID":"{trace_id}","spans":["#)?;
+    let mut processes = HashMap::new();
+    for item in loaded.items(format) {
+        let Some(mut of_resource) = source.encoder.decoded([item]).resource_spans.pop() else {
+            continue;
+        };
+        let Some(mut of_scope) = of_resource.scope_spans.pop() else { continue };
+        let Some(span) = of_scope.spans.pop() else { continue };
+        json.extend((!processes.is_empty()).then_some(b','));
+        let process = process(Tag::all_of_otlp(of_resource.resource.unwrap_or_default().attributes))?;
+        let number = processes.len() + 1;
+        let process_id = processes.entry(process).or_insert_with(|| format!("p{number}"));
+        let (scope, is_error) = (of_scope.scope.unwrap_or_default(), source.encoder.is_error(item));
+        serde_json::to_writer(&mut *json, &convert(span, scope, is_error, &trace_id, process_id))?;
+    }
+    json.extend(br#"],"processes":{"#);
+    for (number, (process, id)) in processes.iter().enumerate() {
+        write!(json, r#"{}"{id}":{process}"#, if number > 0 { "," } else { "" })?;
+    }
+    let left_out = loaded.spans_left_out(format);
+    let warning = format!("{left_out} more spans are not shown. `etg query --memory` sets how many.");
+    Ok(write!(json, r#"}},"warnings":{}}}"#, json!((left_out > 0).then_some([warning])))?)
+}
+
+/// As JSON.
+fn process(mut tags: Vec<Tag>) -> Result<String> {
+    let service = tags.iter().position(|tag| tag.key == "service.name").map(|at| tags.remove(at));
+    let service = service.map_or("unknown_service".into(), |tag| tag.value.text().into_owned());
+    let (service, tags) = (json!(service), serde_json::to_string(&fields(tags))?);
+    Ok(format!(r#"{{"serviceName":{service},"tags":{tags}}}"#))
+}
+
+fn convert<'a>(
+    span: Span,
+    scope: InstrumentationScope,
+    is_error: bool,
+    trace_id: &'a str,
+    process_id: &'a str,
+) -> JaegerSpan<'a> {
+    let status = span.status.unwrap_or_default();
+    let texts = [
+        ("otel.scope.name", scope.name),
+        ("otel.scope.version", scope.version),
+        ("span.kind", KINDS.get(span.kind as usize).copied().unwrap_or_default().into()),
+        ("otel.status_code", ["", "OK", "ERROR"].get(status.code as usize).unwrap_or(&"").to_string()),
+        ("otel.status_description", status.message),
+        ("w3c.tracestate", span.trace_state),
+    ];
+    let texts = texts.into_iter().filter(|(_, text)| !text.is_empty());
+    let mut tags = Tag::all_of_otlp(span.attributes);
+    tags.extend(texts.map(|(key, text)| Tag { key: key.into(), value: TagValue::Text(text.into()) }));
+    // Also where only a rule of the store makes it one, so that clients mark what it was kept for.
+    let error = Tag { key: "error".into(), value: TagValue::Bool(true) };
+    if status.code == 2 || (is_error && !tags.iter().any(|tag| tag.key == "error")) {
+        tags.push(error);
+    }
+    JaegerSpan {
+        trace_id,
+        span_id: span_id(&span.span_id),
+        operation_name: span.name,
+        references: references(trace_id, &span.parent_span_id, span.links),
+        start_time: span.start_time_unix_nano / 1000,
+        duration: span.end_time_unix_nano.saturating_sub(span.start_time_unix_nano) / 1000,
+        tags: fields(tags),
+        logs: span.events.into_iter().map(log).collect(),
+        process_id,
+        warnings: (),
+    }
+}
+
+fn references(trace_id: &str, parent: &[u8], links: Vec<Link>) -> Vec<Value> {
+    let has_parent = parent.iter().any(|&byte| byte != 0);
+    let mut all = Vec::from_iter(has_parent.then(|| (true, trace_id.to_owned(), span_id(parent))));
+    for link in links {
+        let Some(other) = link.trace_id.try_into().ok().and_then(TraceId::of_otlp) else { continue };
+        let is_child = (Tag::all_of_otlp(link.attributes).iter())
+            .any(|tag| tag.key == "opentracing.ref_type" && tag.value.text() == "child_of");
+        let link = (is_child, id(other), span_id(&link.span_id));
+        match all.first_mut().filter(|first| has_parent && (&first.1, &first.2) == (&link.1, &link.2)) {
+            Some(parent) => *parent = link,
+            None => all.push(link),
+        }
+    }
+    let reference = |(is_child, trace_id, span_id)| {
+        let kind = if is_child { "CHILD_OF" } else { "FOLLOWS_FROM" };
+        json!({"refType": kind, "traceID": trace_id, "spanID": span_id})
+    };
+    all.into_iter().map(reference).collect()
+}
+
+fn log(event: Event) -> Value {
+    let mut tags = Tag::all_of_otlp(event.attributes);
+    if !event.name.is_empty() && !tags.iter().any(|tag| tag.key == "event") {
+        tags.push(Tag { key: "event".into(), value: TagValue::Text(event.name.into()) });
+    }
+    let mut fields = fields(tags);
+    fields.sort_by_key(|field| field.key != "event");
+    json!({"timestamp": event.time_unix_nano / 1000, "fields": fields})
+}
+
+/// In the order of their keys.
+fn fields(mut tags: Vec<Tag>) -> Vec<Field> {
+    tags.sort_by(|a, b| a.key.cmp(&b.key));
+    let field = |Tag { key, value }| {
+        let (r#type, value) = match value {
+            TagValue::Text(text) => ("string", text.into()),
+            TagValue::Bool(truth) => ("bool", truth.into()),
+            TagValue::Integer(n) if n.unsigned_abs() > EXACT_INTEGER_MAX => {
+                ("int64", n.to_string().into())
+            }
+            TagValue::Integer(number) => ("int64", number.into()),
+            TagValue::Float(number) if number.is_finite() => ("float64", number.into()),
+            TagValue::Float(_) => ("string", value.text().into()),
+            TagValue::Bytes(_) => ("binary", value.text().into()),
+        };
+        Field { key: key.into(), r#type, value }
+    };
+    tags.into_iter().map(field).collect()
+}

@@ -1,0 +1,147 @@
+//! The routes under `/api/v3`, whose traces are OTLP JSON.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result};
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::response::{IntoResponse, Response};
+use etg_trace::{Filter, Trace};
+use serde_json::{Value, json};
+
+use super::{Query, parse_duration_nanos, parse_tags};
+use crate::http::{Pairs, Parameters, Refusal, json_bytes, trace_id};
+use crate::index::Loaded;
+use crate::{App, Source};
+
+/// A refusal in the shape that this API gives it.
+pub struct Failure(Refusal);
+
+impl<T: Into<Refusal>> From<T> for Failure {
+    fn from(refusal: T) -> Self {
+        Self(refusal.into())
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let Refusal { status, message } = self.0;
+        let body = json!({"error": {"httpCode": status.as_u16(), "message": message}});
+        (status, Json(body)).into_response()
+    }
+}
+
+pub async fn services(State(app): State<Arc<App>>) -> Result<Json<Value>, Failure> {
+    Ok(Json(json!({"services": app.read(|_, reader| reader.services()).await?})))
+}
+
+pub async fn operations(
+    State(app): State<Arc<App>>,
+    asked: Parameters,
+) -> Result<Json<Value>, Failure> {
+    let asked = in_camel_case(&asked);
+    let (service, wanted) = (asked.text("service").unwrap_or_default(), asked.text("spanKind"));
+    let mut operations = app.read(move |_, reader| reader.operations(&service)).await?;
+    operations.retain(|(_, kind)| wanted.as_ref().is_none_or(|wanted| wanted == kind));
+    let operations = operations.iter().map(|(name, kind)| json!({"name": name, "spanKind": kind}));
+    Ok(Json(json!({"operations": operations.collect::<Value>()})))
+}
+
+pub async fn trace(
+    State(app): State<Arc<App>>,
+    Path(id): Path<String>,
+) -> Result<Response, Failure> {
+    let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
+    let read = app.read(move |source, reader| Ok(otlp(source, reader.load(id, bytes_max)?.as_slice())));
+    found(read.await?)
+}
+
+pub async fn search(State(app): State<Arc<App>>, asked: Parameters) -> Result<Response, Failure> {
+    let (query, bytes_max) = (query(&asked)?, app.limits.trace_bytes);
+    let read = app.read(move |source, reader| Ok(otlp(source, &query.run(source, reader, bytes_max)?.0)));
+    found(read.await?)
+}
+
+pub async fn summaries(
+    State(app): State<Arc<App>>,
+    asked: Parameters,
+) -> Result<Json<Value>, Failure> {
+    let (query, bytes_max) = (query(&asked)?, app.limits.trace_bytes);
+    let summaries = app.read(move |source, reader| {
+        let (found, _) = query.run(source, reader, bytes_max)?;
+        let traces = found.iter().map(|loaded| loaded.items(source.manifest.input));
+        let traces = traces.filter_map(|items| source.decoder.trace(items));
+        Ok(traces.map(|trace| summary(&trace)).collect::<Vec<_>>())
+    });
+    Ok(Json(json!({"summaries": summaries.await?})))
+}
+
+fn found(json: Option<Vec<u8>>) -> Result<Response, Failure> {
+    Ok(json.map(json_bytes).ok_or_else(|| Refusal::not_found("No traces found"))?)
+}
+
+fn otlp(source: &Source, traces: &[Loaded]) -> Option<Vec<u8>> {
+    let items = traces.iter().flat_map(|loaded| loaded.items(source.manifest.input));
+    (!traces.is_empty()).then(|| [br#"{"result":"#, &source.encoder.json(items)[..], b"}"].concat())
+}
+
+fn summary(trace: &Trace) -> Value {
+    let mut services = BTreeMap::<&str, (usize, usize)>::new();
+    for span in trace.spans() {
+        let (spans, errors) = services.entry(&span.service).or_default();
+        (*spans, *errors) = (*spans + 1, *errors + usize::from(span.is_error));
+    }
+    let services = services.iter().map(|(name, (spans, errors))| {
+        json!({"name": name, "spanCount": spans, "errorSpanCount": errors})
+    });
+    json!({
+        "traceId": format!("{:032x}", u128::from_be_bytes(trace.id.to_otlp())),
+        "rootServiceName": trace.entry().service,
+        "rootOperationName": trace.entry().operation,
+        "minStartTimeUnixNano": trace.start_nanos().to_string(),
+        "maxEndTimeUnixNano": (trace.start_nanos() + trace.duration_nanos()).to_string(),
+        "spanCount": trace.spans().len(),
+        "errorSpanCount": trace.errors(),
+        "orphanSpanCount": trace.call_order().iter().filter(|place| place.is_orphan).count(),
+        "services": services.collect::<Value>(),
+    })
+}
+
+fn query(asked: &Pairs) -> Result<Query, Refusal> {
+    let asked = in_camel_case(asked);
+    let filter = Filter {
+        service: asked.text("query.serviceName"),
+        operation: asked.text("query.operationName"),
+        tags: asked.parsed_by("query.attributes", parse_tags)?.unwrap_or_default(),
+        duration_min_nanos: asked.parsed_by("query.durationMin", parse_duration_nanos)?,
+        duration_max_nanos: asked.parsed_by("query.durationMax", parse_duration_nanos)?,
+        since_nanos: asked.parsed_by("query.startTimeMin", parse_time_nanos)?,
+        until_nanos: asked.parsed_by("query.startTimeMax", parse_time_nanos)?,
+        ..Filter::default()
+    };
+    if filter.since_nanos.is_none() || filter.until_nanos.is_none() {
+        return Err(Refusal::bad("query.start_time_min and query.start_time_max are required"));
+    }
+    Query::new(filter, asked.parsed("query.searchDepth")?.or(asked.parsed("query.numTraces")?))
+}
+
+/// Older clients write `query.service_name`, and newer ones `query.serviceName`.
+fn in_camel_case(asked: &Pairs) -> Pairs {
+    let rename = |name: &str| {
+        let mut words = name.split('_');
+        let mut name = words.next().unwrap_or_default().to_owned();
+        for mut letters in words.map(str::chars) {
+            name.extend(letters.next().map(|first| first.to_ascii_uppercase()).into_iter().chain(letters));
+        }
+        name
+    };
+    Pairs(asked.0.iter().map(|(name, value)| (rename(name), value.clone())).collect())
+}
+
+fn parse_time_nanos(text: &str) -> Result<u64> {
+    let time = chrono::DateTime::parse_from_rfc3339(text).ok().context("it is not RFC 3339")?;
+    let since_1970 = std::time::SystemTime::from(time).duration_since(UNIX_EPOCH).unwrap_or_default();
+    Ok(since_1970.as_nanos().try_into().unwrap_or(u64::MAX))
+}

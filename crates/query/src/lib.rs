@@ -1,0 +1,133 @@
+//! `etg query`: a store's traces for people and for Jaeger's clients. It only ever reads the store.
+//!
+//! [`serve`] runs two things side by side:
+//!
+//! - `follow` reads the store from a bookmark, and adds each trace to the `index`: one SQLite file
+//!   outside the store, with a row, search terms and a copy for each trace, and counts by group.
+//! - `http` answers from that index: the files in `page/`, the page's own API, and `jaeger`'s.
+//!
+//! A **group** is the traces whose failure began in the same operation of the same service. `surge`
+//! finds the groups that fail more than they used to.
+
+mod follow;
+mod http;
+mod index;
+mod jaeger;
+mod surge;
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use anyhow::Result;
+use etg_core::Rules;
+use etg_otlp::Encoder;
+use etg_store::{Manifest, Store};
+use etg_trace::Decoder;
+use futures::future::LocalBoxFuture;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+pub use self::http::{Access, Listener};
+pub use self::index::create_folder;
+use self::index::{Index, Reader};
+
+/// How many requests are worked on at once. The others wait.
+const WORKERS: usize = 4;
+
+/// Opens the store, or says that there is none yet.
+pub type OpenStore =
+    Box<dyn Fn() -> LocalBoxFuture<'static, Result<Option<(Store, Manifest)>>> + Send + Sync>;
+
+/// What to serve.
+pub struct Options {
+    /// Asked again and again, as the store may appear late or be replaced.
+    pub open_store: OpenStore,
+    /// Holds the indexes of any number of stores and processes.
+    pub index_folder: PathBuf,
+    /// The budget of the process.
+    pub memory_bytes: u64,
+}
+
+/// Follows the store and answers requests, for ever.
+pub async fn serve(listener: Listener, options: Options) -> Result<()> {
+    index::create_folder(&options.index_folder)?;
+    let app = Arc::new(App {
+        limits: Limits::within(options.memory_bytes),
+        options,
+        runtime: Handle::current(),
+        workers: Arc::new(Semaphore::new(WORKERS)),
+        source: Mutex::default(),
+        progress: Mutex::default(),
+    });
+    let follower = Arc::clone(&app);
+    std::thread::Builder::new().name("follow".into()).spawn(move || follow::run(&follower))?;
+    listener.serve(app).await
+}
+
+/// The shares of the memory budget.
+#[derive(Clone, Copy, Debug)]
+struct Limits {
+    /// A trace is held up to this size, and its error spans up to twice that. So is a reply's list.
+    trace_bytes: usize,
+    /// A batch of traces is committed at this size. Three are under way.
+    batch_bytes: usize,
+    /// For SQLite's pages, and as much again for the search terms that it has yet to write.
+    cache_bytes: usize,
+}
+
+impl Limits {
+    fn within(memory_bytes: u64) -> Self {
+        let bytes = memory_bytes.min(2 << 30) as usize;
+        // A span that is decoded and written as JSON takes some ten times its stored size.
+        Self { trace_bytes: bytes / 24 / WORKERS, batch_bytes: bytes / 32, cache_bytes: bytes / 16 }
+    }
+}
+
+/// What the follower and the requests share.
+struct App {
+    options: Options,
+    limits: Limits,
+    runtime: Handle,
+    workers: Arc<Semaphore>,
+    source: Mutex<Option<Arc<Source>>>,
+    progress: Mutex<follow::Progress>,
+}
+
+/// A store that is open, with its index.
+struct Source {
+    store: Store,
+    manifest: Manifest,
+    decoder: Decoder,
+    encoder: Encoder,
+    index: Index,
+}
+
+impl Source {
+    fn new(store: Store, manifest: Manifest, index: Index) -> Self {
+        let rules = Rules::new(&manifest.error_rules);
+        let decoder = Decoder::new(manifest.input, rules.clone());
+        Self { encoder: Encoder::new(manifest.input, rules), decoder, store, manifest, index }
+    }
+}
+
+impl App {
+    fn source(&self) -> Option<Arc<Source>> {
+        self.source.lock().unwrap().clone()
+    }
+
+    /// Does `work` on one snapshot of the index. A store that does not exist yet gives the default.
+    async fn read<T: Default + Send + 'static>(
+        &self,
+        work: impl FnOnce(&Source, &Reader) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let Some(source) = self.source() else { return Ok(T::default()) };
+        let permit = Arc::clone(&self.workers).acquire_owned().await?;
+        let work = move || {
+            // It goes with the work, which a client that hangs up does not stop.
+            let _permit = permit;
+            let result = source.index.reader().and_then(|reader| work(&source, &reader));
+            result.inspect_err(|error| source.index.note_failure(error))
+        };
+        tokio::task::spawn_blocking(work).await?
+    }
+}
