@@ -43,7 +43,10 @@ pub async fn run(args: Args) -> Result<()> {
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let listener = Listener::bind(args.listen, &access).await?;
     // The one line on standard output, so that a script can ask for port 0.
-    _ = std::io::Write::write_all(&mut std::io::stdout(), format!("{}\n", listener.url()?).as_bytes());
+    _ = std::io::Write::write_all(
+        &mut std::io::stdout(),
+        format!("{}\n", listener.url()?).as_bytes(),
+    );
 
     let store = std::sync::Arc::new(args.store);
     let open_store: etg_query::OpenStore = Box::new(move || {

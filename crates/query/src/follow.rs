@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use etg_core::WindowId;
-use etg_store::{Bookmark, NextTrace, Traces};
+use etg_store::{Bookmark, NextTrace, Records, Traces};
 use serde::Serialize;
 use tracing::{info, warn};
 
@@ -49,7 +49,10 @@ enum Work {
     Add(Box<Batch>),
     DropBelow(WindowId),
     /// All before this message was all that the store had at that time.
-    Complete { at: Instant, has_ended: bool },
+    Complete {
+        at: Instant,
+        has_ended: bool,
+    },
 }
 
 pub fn run(app: &App) {
@@ -66,7 +69,8 @@ pub fn run(app: &App) {
             source.index.note_failure(&error);
         }
         let trouble = Some(format!("{error:#}"));
-        if std::mem::replace(&mut app.progress.lock().unwrap().trouble, trouble.clone()) != trouble {
+        if std::mem::replace(&mut app.progress.lock().unwrap().trouble, trouble.clone()) != trouble
+        {
             warn!("the index cannot go on for now: {}", format!("{error:#}").escape_debug());
         }
         thread::sleep(SURVEY_INTERVAL);
@@ -80,13 +84,16 @@ fn open(app: &App) -> Result<Option<Arc<Source>>> {
         return Ok(None);
     };
     match app.source() {
-        Some(old) if old.manifest.id == manifest.id && !old.index.is_unfit() => return Ok(Some(old)),
+        Some(old) if old.manifest.id == manifest.id && !old.index.is_unfit() => {
+            return Ok(Some(old));
+        }
         old => *app.source.lock().unwrap() = old.and(None),
     }
     let index = Index::open(&app.options.index_folder, manifest.id)?;
     info!("the index is in {}", index.path().display());
     let source = Arc::new(Source::new(store, manifest, index));
-    *app.progress.lock().unwrap() = Progress { complete_at: Some(Instant::now()), ..<_>::default() };
+    *app.progress.lock().unwrap() =
+        Progress { complete_at: Some(Instant::now()), ..<_>::default() };
     *app.source.lock().unwrap() = Some(Arc::clone(&source));
     Ok(Some(source))
 }
@@ -153,7 +160,7 @@ impl Follower<'_> {
 
     fn traces_from(&self, from: Bookmark) -> Traces {
         let Source { store, manifest, .. } = self.source;
-        Traces::new(store.clone(), manifest.input, from)
+        Traces::new(store.clone(), manifest.input, from).with_records(Records::All)
     }
 
     fn read(&mut self, mut at: Bookmark) -> Result<()> {

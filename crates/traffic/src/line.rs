@@ -10,8 +10,6 @@ use crate::tags::{BURST_CAUSE, Blank, CAUSES, NEAR_MISSES, PASSED_ON, Tags};
 use crate::tile::Trace;
 use crate::world::World;
 
-/// The sale opens on 2026-06-01 at 10:00 UTC. Start times never come from a real clock.
-const OPENING_US: u64 = 1_780_308_000_000_000;
 const NEAR_MISS_ONE_IN: u32 = 100;
 /// The mean, as the tags happen to make it.
 pub const LINE_BYTES: usize = 270;
@@ -34,7 +32,8 @@ pub fn write(out: &mut Vec<u8>, world: &World, stream: usize, trace: &Trace, spa
     let host = pick(&mut line.rng, world.services.hosts(operation));
     // The whole trace runs at a half to one and a half times the speed of its tree.
     let scaled = |time_us: u32| u64::from(time_us) * (512 + trace_seed % 1024) / 1024;
-    let start_us = OPENING_US + trace.start_us + scaled(call.start_us);
+    let start_us =
+        u64::from(world.settings.opening) * 1_000_000 + trace.start_us + scaled(call.start_us);
 
     line.trace_id(world, trace.number).text("|");
     line.number(start_us.saturating_add_signed(host.clock_skew_us)).text("|");

@@ -27,6 +27,9 @@ pub struct Settings {
     /// Spans a second in all streams together: the pace of start times, and of a live feed
     #[arg(long, default_value_t = 2_000_000, value_name = "N")]
     pub rate: u64,
+    /// The Unix time of the first spans, in seconds. Start times never come from a real clock
+    #[arg(long, default_value_t = 1_780_308_000, value_name = "TIME")]
+    pub opening: u32,
     /// Greatest difference between the positions of a trace's spans
     #[arg(long, default_value_t = 20_000, value_name = "LINES")]
     pub reach: u64,

@@ -77,11 +77,16 @@ impl Streams {
         let lines = self.world.settings.lines_per_stream();
         for start in (0..lines).step_by(ROUND_LINES_MAX as usize) {
             let end = lines.min(start + ROUND_LINES_MAX);
-            self.round(&vec![Step { positions: start..end, held_bytes: 0 }; self.writers.len()])?;
+            self.write_positions(start..end)?;
             progress(end)?;
         }
         self.writers.iter_mut().try_for_each(Writer::end)?;
         Ok(self.writers.iter().map(|writer| writer.written_bytes).sum())
+    }
+
+    /// Writes the next positions of every stream, for a caller with a pace of its own.
+    pub fn write_positions(&mut self, positions: Range<u64>) -> Result<()> {
+        self.round(&vec![Step { positions, held_bytes: 0 }; self.writers.len()])
     }
 
     /// Takes one step in each stream. Tiles are filled first, so that writers can share them.

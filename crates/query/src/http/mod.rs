@@ -52,7 +52,8 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
     let views = views.map(|path| (path, "text/html; charset=utf-8", html));
     let mut router = Router::new();
     for (path, content_type, text) in files.into_iter().chain(views) {
-        router = router.route(path, get(async move || ([(header::CONTENT_TYPE, content_type)], text)));
+        router =
+            router.route(path, get(async move || ([(header::CONTENT_TYPE, content_type)], text)));
     }
     router
         .route("/api/etg/status", get(page::status))
@@ -132,7 +133,8 @@ impl Pairs {
         name: &str,
         parse: impl Fn(&str) -> Result<T, E>,
     ) -> Result<Option<T>, Refusal> {
-        let refuse = |why: E| Refusal::bad(format!("malformed parameter {name}: {}", why.to_string()));
+        let refuse =
+            |why: E| Refusal::bad(format!("malformed parameter {name}: {}", why.to_string()));
         self.all(name).next().map(parse).transpose().map_err(refuse)
     }
 }

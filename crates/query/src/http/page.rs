@@ -21,7 +21,9 @@ pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, Refusal>
     // The progress first: the traces that it speaks of are then in the count.
     let progress = app.progress.lock().unwrap().now();
     let traces = app.read(|_, reader| reader.trace_count().map(Some)).await?;
-    Ok(Json(json!({"has_store": traces.is_some(), "traces": traces.unwrap_or(0), "index": progress})))
+    Ok(Json(
+        json!({"has_store": traces.is_some(), "traces": traces.unwrap_or(0), "index": progress}),
+    ))
 }
 
 pub async fn groups(
@@ -42,7 +44,10 @@ pub async fn group(
     Ok(Json(app.read(move |_, reader| reader.detail(id, filter)).await?))
 }
 
-pub async fn traces(State(app): State<Arc<App>>, asked: Parameters) -> Result<Json<Value>, Refusal> {
+pub async fn traces(
+    State(app): State<Arc<App>>,
+    asked: Parameters,
+) -> Result<Json<Value>, Refusal> {
     let (group, before_row) = (asked.parsed("group")?, asked.parsed("before")?);
     let search = Search { filter: filter(&asked)?, group, before_row, ..Search::default() };
     let limit = asked.parsed("limit")?.unwrap_or(LIST_DEFAULT).clamp(1, LIST_MAX);
@@ -50,7 +55,11 @@ pub async fn traces(State(app): State<Arc<App>>, asked: Parameters) -> Result<Js
         let mut traces = Vec::new();
         let stopped_at = reader.search(&search, |trace| {
             traces.push(trace);
-            Ok(if traces.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+            Ok(if traces.len() < limit {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            })
         })?;
         let next = stopped_at.or(traces.get(limit - 1).map(|trace| trace.row));
         Ok((traces, next))

@@ -126,7 +126,7 @@ impl Batcher {
         }
         let Held { framed, left_out, .. } = mem::take(&mut self.held);
         if let Some(trace) = decoder.trace(piece.format.items(&framed)) {
-            let mut row = self.row(&trace, bookmark, false);
+            let mut row = self.row(&trace, bookmark, piece.is_late);
             (row.spans, row.errors) = (row.spans + left_out.0, row.errors + left_out.1);
             (row.copy_offset, row.copy_bytes) = (self.copy.len(), framed.len());
             self.copy.extend(&framed);

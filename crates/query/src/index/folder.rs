@@ -40,7 +40,8 @@ fn delete_unused(root: &Path) {
     let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
     for folder in entries(root).map(|entry| entry.path()) {
         let Ok(lock) = File::open(folder.join(LOCK)) else { continue };
-        let changed = entries(&folder).filter_map(|file| file.metadata().ok()?.modified().ok()).max();
+        let changed =
+            entries(&folder).filter_map(|file| file.metadata().ok()?.modified().ok()).max();
         let is_old = changed.is_some_and(|changed| changed + UNUSED_TIME_MAX < SystemTime::now());
         if is_old && lock.try_lock().is_ok() {
             // Tried again at the next start.

@@ -78,7 +78,8 @@ impl Reader {
 
     /// The starts of the first or last traces, without those whose clocks are far off.
     fn edge_starts(&self, order: &str) -> Result<Vec<i64>> {
-        let query = format!("SELECT start FROM traces WHERE grp NOTNULL ORDER BY row {order} LIMIT ?");
+        let query =
+            format!("SELECT start FROM traces WHERE grp NOTNULL ORDER BY row {order} LIMIT ?");
         let mut starts: Vec<i64> =
             self.rows(&query, [CLOCK_TRACES])?.into_iter().map(|(start,)| start).collect();
         // Where traces are rare, they are far apart and right all the same.
@@ -86,7 +87,8 @@ impl Reader {
         let at = |quarters: usize| starts.get(starts.len() * quarters / 4).copied().unwrap_or(0);
         let (median, spread) = (at(2), (at(3) - at(1)).saturating_mul(10));
         let now = std::time::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_nanos() as i64);
-        let is_recent = |start: i64| (now - start).abs() <= 60 * CLOCK_LEAD_NANOS_MAX && start <= now;
+        let is_recent =
+            |start: i64| (now - start).abs() <= 60 * CLOCK_LEAD_NANOS_MAX && start <= now;
         let slack = spread.max(CLOCK_LEAD_NANOS_MAX);
         starts.retain(|&start| (start - median).abs() <= slack || is_recent(start));
         Ok(starts)
@@ -124,7 +126,12 @@ impl Reader {
         })
     }
 
-    fn counts(&self, width: i64, first_slot: i64, last_slot: i64) -> Result<HashMap<i64, Vec<u32>>> {
+    fn counts(
+        &self,
+        width: i64,
+        first_slot: i64,
+        last_slot: i64,
+    ) -> Result<HashMap<i64, Vec<u32>>> {
         let query = "SELECT slot, grp, traces FROM counts WHERE width = ? AND slot BETWEEN ? AND ?";
         let mut statement = self.sql.prepare_cached(query)?;
         let mut rows = statement.query([width, first_slot, last_slot])?;
@@ -152,11 +159,21 @@ impl Reader {
             let Some(counts) = by_group.remove(&id) else { continue };
             let (first_ms, last_ms) = (first / 1_000_000, last / 1_000_000);
             let surge = Surge::find(&counts);
-            let surge_ms = surge.map(|surge| (start_second + surge.first_slot as i64 * width) * 1000);
+            let surge_ms =
+                surge.map(|surge| (start_second + surge.first_slot as i64 * width) * 1000);
             let is_new = [new_from_ms, surge_ms].into_iter().flatten().any(|from| first_ms >= from);
             let traces = counts.iter().copied().map(u64::from).sum();
             groups.push(Group {
-                id, service, operation, message, first_ms, last_ms, traces, counts, surge, is_new,
+                id,
+                service,
+                operation,
+                message,
+                first_ms,
+                last_ms,
+                traces,
+                counts,
+                surge,
+                is_new,
             });
         }
         groups.sort_by_key(|group| {
@@ -178,10 +195,19 @@ impl Reader {
             // A number in a message may be a status code, so each is counted as it stands.
             *messages.entry(trace.message).or_default() += 1;
             traces += 1;
-            Ok(if traces < DETAIL_TRACES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+            Ok(if traces < DETAIL_TRACES {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            })
         })?;
         let entry_count = entries.len();
-        Ok(Detail { traces, entry_count, entries: commonest(entries), messages: commonest(messages) })
+        Ok(Detail {
+            traces,
+            entry_count,
+            entries: commonest(entries),
+            messages: commonest(messages),
+        })
     }
 }
 

@@ -115,7 +115,9 @@ impl Reader {
         };
         let tags = filter.tags.iter().filter_map(|(key, value)| match (&**key, &**value) {
             // Every trace has an error.
-            ("error", "true") => service.filter(|_| *scope == Scope::Span).map(Fact::FailingService),
+            ("error", "true") => {
+                service.filter(|_| *scope == Scope::Span).map(Fact::FailingService)
+            }
             (key, value) => Some(Fact::Tag(key, value)),
         });
         let origin = filter.origin.as_deref().map(Fact::Origin);
@@ -138,13 +140,15 @@ impl Reader {
 
     /// Each with its kind of span, in order.
     pub fn operations(&self, service: &str) -> Result<Vec<(String, String)>> {
-        let query = "SELECT operation, kind FROM operations WHERE service = ? ORDER BY 1, 2 LIMIT ?";
+        let query =
+            "SELECT operation, kind FROM operations WHERE service = ? ORDER BY 1, 2 LIMIT ?";
         self.rows(query, (service, NAMES_MAX))
     }
 
     /// Caller, callee and the number of calls, in whole slots that cover this time.
     pub fn calls(&self, since_nanos: u64, until_nanos: u64) -> Result<Vec<(String, String, i64)>> {
-        let [first, last] = [since_nanos, until_nanos].map(|nanos| signed(nanos) / CALLS_SLOT_NANOS);
+        let [first, last] =
+            [since_nanos, until_nanos].map(|nanos| signed(nanos) / CALLS_SLOT_NANOS);
         let query = "SELECT caller, callee, sum(calls) FROM calls WHERE slot BETWEEN ? AND ?
                      GROUP BY 1, 2 LIMIT ?";
         self.rows(query, (first, last, NAMES_MAX))
@@ -154,7 +158,9 @@ impl Reader {
 /// `CROSS JOIN` fixes the order of the loops. Late records drop out, as they have no group.
 fn statement(scope: Scope, has_terms: bool) -> String {
     let (tables, matching, row) = match has_terms {
-        true => ("terms CROSS JOIN traces ON row = terms.rowid", "terms MATCH :terms", "terms.rowid"),
+        true => {
+            ("terms CROSS JOIN traces ON row = terms.rowid", "terms MATCH :terms", "terms.rowid")
+        }
         false => ("traces", ":terms = ''", "row"),
     };
     let earliest = if scope == Scope::Span { ":since - duration" } else { ":since" };

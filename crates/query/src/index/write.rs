@@ -77,8 +77,9 @@ impl Writer {
 }
 
 fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
-    let mut insert =
-        sql.prepare_cached("INSERT INTO traces VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
+    let mut insert = sql.prepare_cached(
+        "INSERT INTO traces VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+    )?;
     let mut spells = BTreeMap::new();
     for row in &batch.rows {
         insert.execute(params![
@@ -158,7 +159,8 @@ fn count(sql: &Transaction, traces: impl Iterator<Item = (i64, i64)>, step: i64)
     for (group, start_nanos) in traces {
         *totals.entry(group).or_default() += step;
         for width in COUNT_WIDTHS {
-            *counts.entry((width, start_nanos / NANOS_PER_SECOND / width, group)).or_default() += step;
+            *counts.entry((width, start_nanos / NANOS_PER_SECOND / width, group)).or_default() +=
+                step;
         }
     }
     let mut update = sql.prepare_cached("UPDATE groups SET traces = traces + ?2 WHERE grp = ?1")?;

@@ -65,7 +65,8 @@ pub async fn dependencies(
     if let Some(service) = asked.text("service") {
         calls.retain(|(caller, callee, _)| *caller == service || *callee == service);
     }
-    let link = |(parent, child, calls)| json!({"parent": parent, "child": child, "callCount": calls});
+    let link =
+        |(parent, child, calls)| json!({"parent": parent, "child": child, "callCount": calls});
     Ok(list(calls.into_iter().map(link).collect(), 0))
 }
 

@@ -55,8 +55,14 @@ impl Query {
     }
 
     /// The newest traces that match. Says also whether it stopped for lack of time or memory.
-    fn run(&self, source: &Source, reader: &Reader, bytes_max: usize) -> Result<(Vec<Loaded>, bool)> {
-        let search = Search { filter: self.filter.clone(), scope: Scope::Span, ..Search::default() };
+    fn run(
+        &self,
+        source: &Source,
+        reader: &Reader,
+        bytes_max: usize,
+    ) -> Result<(Vec<Loaded>, bool)> {
+        let search =
+            Search { filter: self.filter.clone(), scope: Scope::Span, ..Search::default() };
         let (mut found, mut ids, mut bytes) = (Vec::new(), HashSet::new(), 0);
         let stopped_at = reader.search(&search, |summary| {
             let id = TraceId::parse(summary.id.as_bytes()).filter(|id| !ids.contains(id));

@@ -66,7 +66,8 @@ pub fn write_trace(source: &Source, loaded: &Loaded, json: &mut Vec<u8>) -> Resu
         let Some(mut of_scope) = of_resource.scope_spans.pop() else { continue };
         let Some(span) = of_scope.spans.pop() else { continue };
         json.extend((!processes.is_empty()).then_some(b','));
-        let process = process(Tag::all_of_otlp(of_resource.resource.unwrap_or_default().attributes))?;
+        let process =
+            process(Tag::all_of_otlp(of_resource.resource.unwrap_or_default().attributes))?;
         let number = processes.len() + 1;
         let process_id = processes.entry(process).or_insert_with(|| format!("p{number}"));
         let (scope, is_error) = (of_scope.scope.unwrap_or_default(), source.encoder.is_error(item));
@@ -77,7 +78,8 @@ pub fn write_trace(source: &Source, loaded: &Loaded, json: &mut Vec<u8>) -> Resu
         write!(json, r#"{}"{id}":{process}"#, if number > 0 { "," } else { "" })?;
     }
     let left_out = loaded.spans_left_out(format);
-    let warning = format!("{left_out} more spans are not shown. `etg query --memory` sets how many.");
+    let warning =
+        format!("{left_out} more spans are not shown. `etg query --memory` sets how many.");
     Ok(write!(json, r#"}},"warnings":{}}}"#, json!((left_out > 0).then_some([warning])))?)
 }
 
@@ -101,13 +103,18 @@ fn convert<'a>(
         ("otel.scope.name", scope.name),
         ("otel.scope.version", scope.version),
         ("span.kind", KINDS.get(span.kind as usize).copied().unwrap_or_default().into()),
-        ("otel.status_code", ["", "OK", "ERROR"].get(status.code as usize).unwrap_or(&"").to_string()),
+        (
+            "otel.status_code",
+            ["", "OK", "ERROR"].get(status.code as usize).unwrap_or(&"").to_string(),
+        ),
         ("otel.status_description", status.message),
         ("w3c.tracestate", span.trace_state),
     ];
     let texts = texts.into_iter().filter(|(_, text)| !text.is_empty());
     let mut tags = Tag::all_of_otlp(span.attributes);
-    tags.extend(texts.map(|(key, text)| Tag { key: key.into(), value: TagValue::Text(text.into()) }));
+    tags.extend(
+        texts.map(|(key, text)| Tag { key: key.into(), value: TagValue::Text(text.into()) }),
+    );
     // Also where only a rule of the store makes it one, so that clients mark what it was kept for.
     let error = Tag { key: "error".into(), value: TagValue::Bool(true) };
     if status.code == 2 || (is_error && !tags.iter().any(|tag| tag.key == "error")) {
@@ -131,11 +138,16 @@ fn references(trace_id: &str, parent: &[u8], links: Vec<Link>) -> Vec<Value> {
     let has_parent = parent.iter().any(|&byte| byte != 0);
     let mut all = Vec::from_iter(has_parent.then(|| (true, trace_id.to_owned(), span_id(parent))));
     for link in links {
-        let Some(other) = link.trace_id.try_into().ok().and_then(TraceId::of_otlp) else { continue };
+        let Some(other) = link.trace_id.try_into().ok().and_then(TraceId::of_otlp) else {
+            continue;
+        };
         let is_child = (Tag::all_of_otlp(link.attributes).iter())
             .any(|tag| tag.key == "opentracing.ref_type" && tag.value.text() == "child_of");
         let link = (is_child, id(other), span_id(&link.span_id));
-        match all.first_mut().filter(|first| has_parent && (&first.1, &first.2) == (&link.1, &link.2)) {
+        match all
+            .first_mut()
+            .filter(|first| has_parent && (&first.1, &first.2) == (&link.1, &link.2))
+        {
             Some(parent) => *parent = link,
             None => all.push(link),
         }

@@ -54,13 +54,15 @@ pub async fn trace(
     Path(id): Path<String>,
 ) -> Result<Response, Failure> {
     let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
-    let read = app.read(move |source, reader| Ok(otlp(source, reader.load(id, bytes_max)?.as_slice())));
+    let read =
+        app.read(move |source, reader| Ok(otlp(source, reader.load(id, bytes_max)?.as_slice())));
     found(read.await?)
 }
 
 pub async fn search(State(app): State<Arc<App>>, asked: Parameters) -> Result<Response, Failure> {
     let (query, bytes_max) = (query(&asked)?, app.limits.trace_bytes);
-    let read = app.read(move |source, reader| Ok(otlp(source, &query.run(source, reader, bytes_max)?.0)));
+    let read =
+        app.read(move |source, reader| Ok(otlp(source, &query.run(source, reader, bytes_max)?.0)));
     found(read.await?)
 }
 
@@ -133,7 +135,9 @@ fn in_camel_case(asked: &Pairs) -> Pairs {
         let mut words = name.split('_');
         let mut name = words.next().unwrap_or_default().to_owned();
         for mut letters in words.map(str::chars) {
-            name.extend(letters.next().map(|first| first.to_ascii_uppercase()).into_iter().chain(letters));
+            name.extend(
+                letters.next().map(|first| first.to_ascii_uppercase()).into_iter().chain(letters),
+            );
         }
         name
     };
@@ -142,6 +146,7 @@ fn in_camel_case(asked: &Pairs) -> Pairs {
 
 fn parse_time_nanos(text: &str) -> Result<u64> {
     let time = chrono::DateTime::parse_from_rfc3339(text).ok().context("it is not RFC 3339")?;
-    let since_1970 = std::time::SystemTime::from(time).duration_since(UNIX_EPOCH).unwrap_or_default();
+    let since_1970 =
+        std::time::SystemTime::from(time).duration_since(UNIX_EPOCH).unwrap_or_default();
     Ok(since_1970.as_nanos().try_into().unwrap_or(u64::MAX))
 }
