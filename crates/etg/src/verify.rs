@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use etg_reference::{Expected, Flaw, Input, Report, Rules};
-use etg_store::{Output, Store};
+use etg_store::{Output, Records, Store};
 
 use crate::cat;
 use crate::flags::StoreFlag;
@@ -32,19 +32,29 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
     // A running cluster may output spans that come after the streams are read here. So how much
     // of the output to check is settled first.
-    let mut so_far = ByteCount(0);
-    let is_finished = store.has_ended().await?
-        || cat::copy(&mut Output::new(store.clone()), false, &mut so_far).await?;
+    let (mut so_far, mut late) = (ByteCount(0), Vec::new());
+    let mut is_finished = store.has_ended().await?;
+    if manifest.bounds.horizon.is_some() {
+        // These first, so that the trace of each is among those checked.
+        let mut records = Output::new(store.clone()).with_records(Records::Late);
+        is_finished = cat::copy(&mut records, false, &mut late).await?;
+    }
+    if !is_finished {
+        let is_all = cat::copy(&mut Output::new(store.clone()), false, &mut so_far).await?;
+        is_finished = is_all && manifest.bounds.horizon.is_none();
+    }
     let output_bytes = if is_finished { u64::MAX } else { so_far.0 };
     let input = manifest.input.to_string().parse()?;
-    let expected = Expected::from_streams_of(input, &args.streams, &Rules::parse(&rules)?)?;
+    let mut expected = Expected::from_streams_of(input, &args.streams, &Rules::parse(&rules)?)?;
     let (spans, malformed) = (expected.spans(), expected.malformed());
-    let report = check(
-        store,
-        output_bytes,
-        expected.with_reach(manifest.bounds.reach.lines.unwrap_or(u64::MAX)),
-    )
-    .await?;
+    // The streams do not show when a span entered them, so only a reach in lines can be judged.
+    if let Some(reach) = manifest.bounds.lines_alone() {
+        expected = expected.with_reach(reach);
+    }
+    if manifest.bounds.horizon.is_some() {
+        expected = expected.with_late_records(&late[..])?;
+    }
+    let report = check(store, output_bytes, expected).await?;
 
     let (due, is_right) = (report.count(Flaw::Missing), report.is_right());
     let units = if input == Input::Lines { "lines" } else { "records or spans" };

@@ -1,35 +1,56 @@
 //! Holds output against the right answer, one trace at a time.
 
 use std::collections::HashMap;
-use std::io::BufRead;
+use std::io::{self, BufRead};
 use std::mem;
 
 use anyhow::{Context, Result};
 
 use crate::input::Entry;
 use crate::line::{Digest, TraceId};
-use crate::{Expected, Flaw, Report};
+use crate::{Expected, Flaw, Input, Report, Rules};
 
 /// The lines between two empty ones.
 #[derive(Default)]
-struct Printed {
+pub(crate) struct Printed {
     /// That of the first line that is a span.
-    id: Option<TraceId>,
+    pub id: Option<TraceId>,
     /// The spans with that ID, in the order printed.
-    digests: Vec<Digest>,
+    pub digests: Vec<Digest>,
     /// How many lines are malformed, or spans of another trace.
-    strangers: u64,
+    pub strangers: u64,
+    has_error: bool,
 }
 
 impl Printed {
     fn add(&mut self, entry: Entry<'_>) {
         match entry {
             Entry::Span(span) if *self.id.get_or_insert(span.trace_id) == span.trace_id => {
-                self.digests.push(span.digest())
+                self.digests.push(span.digest());
+                self.has_error |= span.is_error;
             }
             _ => self.strangers += 1,
         }
     }
+}
+
+/// Looks for errors only if given `rules`. Returns whether the last entry has its empty line.
+pub(crate) fn for_each_entry(
+    input: Input,
+    output: impl BufRead,
+    rules: Option<&Rules>,
+    mut visit: impl FnMut(Printed),
+) -> io::Result<bool> {
+    let mut printed = Printed::default();
+    input.for_each(output, rules, |_, entry| match entry {
+        Entry::Padding => visit(mem::take(&mut printed)),
+        entry => printed.add(entry),
+    })?;
+    let is_framed = printed.id.is_none() && printed.strangers == 0;
+    if !is_framed {
+        visit(printed);
+    }
+    Ok(is_framed)
 }
 
 struct Checker<'a> {
@@ -48,16 +69,12 @@ impl Expected {
             seen: vec![false; self.ids.len()],
             report: Report::new(self.traces()),
         };
-        let mut printed = Printed::default();
-        self.input()
-            .for_each(output, None, |_, entry| match entry {
-                Entry::Padding => checker.judge(&mem::take(&mut printed)),
-                entry => printed.add(entry),
-            })
-            .context("cannot read the output")?;
-
-        if printed.id.is_some() || printed.strangers > 0 {
-            checker.judge(&printed);
+        self.late.iter().for_each(|late| late.add_to(&mut checker.report, self));
+        // Without late records, a trace that has all its spans has its error span.
+        let rules = self.late.as_ref().map(|_| &self.rules);
+        let is_framed =
+            for_each_entry(self.input(), output, rules, |printed| checker.judge(&printed));
+        if !is_framed.context("cannot read the output")? {
             checker
                 .report
                 .add(Flaw::Unframed, || "the output does not end with an empty line".to_owned());
@@ -93,19 +110,41 @@ impl Checker<'_> {
         if mem::replace(&mut self.seen[trace as usize], true) {
             return self.blame(Flaw::Repeated, id, "was already output");
         }
+        self.compare(id, trace, printed);
+    }
+
+    fn compare(&mut self, id: TraceId, trace: u32, printed: &Printed) {
         let wanted = self.expected.records(trace);
-        if wanted.iter().map(|record| &record.digest).eq(&printed.digests) {
+        let late = self.expected.late.as_ref().map_or(&[][..], |late| late.of(id));
+        if late.is_empty() && wanted.iter().map(|record| &record.digest).eq(&printed.digests) {
             return;
         }
+        let may_be_late = self.expected.late.is_some()
+            && (self.expected.reach.is_none() || self.distance_beyond_reach(id).is_some());
+        if may_be_late && !printed.has_error {
+            return self.blame(Flaw::Healthy, id, "was output without its error span");
+        }
+        let pieces = || late.iter().chain([&printed.digests]);
+        let is_sorted = |piece: &Vec<Digest>| {
+            let mut rest = wanted.iter();
+            piece.iter().all(|digest| rest.any(|record| record.digest == *digest))
+        };
 
         // Identical lines are separate spans, so we compare how often each one occurs.
         let mut balance: HashMap<Digest, i64> = HashMap::new();
         wanted.iter().for_each(|record| *balance.entry(record.digest).or_default() -= 1);
-        printed.digests.iter().for_each(|&digest| *balance.entry(digest).or_default() += 1);
+        pieces().flatten().for_each(|&digest| *balance.entry(digest).or_default() += 1);
         let absent: i64 = balance.values().map(|&n| (-n).max(0)).sum();
         let surplus: i64 = balance.values().map(|&n| n.max(0)).sum();
         let spans = wanted.len();
         let (flaw, detail) = match (absent, surplus) {
+            (0, 0) if !late.is_empty() && !may_be_late => {
+                (Flaw::Partial, "kept the reach, but has a late record".to_owned())
+            }
+            (0, 0) if pieces().all(is_sorted) => return,
+            (1.., 0) if may_be_late && pieces().all(is_sorted) => {
+                (Flaw::Unrecorded, format!("and its late records lack {absent} of {spans} spans"))
+            }
             (0, 0) => (Flaw::Misordered, format!("has all {spans} spans, in the wrong order")),
             (_, 0) => (Flaw::Partial, format!("lacks {absent} of its {spans} spans")),
             (0, _) => (Flaw::Foreign, format!("holds {surplus} spans more than the streams do")),

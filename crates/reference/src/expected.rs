@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
 use crate::input::Entry;
+use crate::late::Late;
 use crate::line::{Digest, TraceId};
 use crate::{Input, Rules};
 
@@ -44,6 +45,9 @@ pub struct Expected {
     pub(crate) ids: Vec<TraceId>,
     pub(crate) indexes: HashMap<TraceId, u32>,
     pub(crate) reach: Option<u64>,
+    pub(crate) rules: Rules,
+    /// Only where there is a horizon.
+    pub(crate) late: Option<Late>,
     /// Sorted, and so grouped by trace.
     records: Vec<Record>,
     /// Where each trace's group starts in `records`, and where the last one ends.
@@ -111,7 +115,8 @@ impl Expected {
             .into_par_iter()
             .map(|stream| collect_spans(input, open(stream)?, stream as u32, &indexes))
             .collect::<Result<_, _>>()?;
-        let mut all = Self { input, ids, indexes, bounds: vec![0], ..Self::default() };
+        let mut all =
+            Self { input, ids, indexes, rules: rules.clone(), bounds: vec![0], ..Self::default() };
         for stream in collected {
             all.records.extend(stream.records);
             all.spans += stream.spans;

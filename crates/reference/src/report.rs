@@ -15,9 +15,11 @@ pub enum Flaw {
     Repeated,
     /// A trace lacks some of its spans.
     Partial,
+    /// A trace that may have broken the reach lacks spans, and no late record has them.
+    Unrecorded,
     /// A trace has the right spans in the wrong order.
     Misordered,
-    /// A trace has no error span in the streams.
+    /// A trace has no error span in the streams, or none as it was output.
     Healthy,
     /// A trace has other bytes in place of some of its spans.
     Altered,
@@ -39,6 +41,8 @@ pub struct Report {
     traces_expected: u64,
     pub(crate) traces_output: u64,
     pub(crate) beyond_reach: u64,
+    pub(crate) late_records: u64,
+    pub(crate) late_spans: u64,
     flaws: BTreeMap<Flaw, Cases>,
 }
 
@@ -65,16 +69,22 @@ impl Report {
         self.flaws.keys().all(|&flaw| flaw == Flaw::Missing)
     }
 
-    /// The report without its missing traces, for output that is known to be unfinished.
+    /// The report without its missing traces and late records, for output that is known to be unfinished.
     #[must_use]
     pub fn excuse_missing(mut self) -> Self {
         self.flaws.remove(&Flaw::Missing);
+        self.flaws.remove(&Flaw::Unrecorded);
         self
     }
 
     /// How many cases of `flaw` were found.
     pub fn count(&self, flaw: Flaw) -> u64 {
         self.flaws.get(&flaw).map_or(0, |cases| cases.count)
+    }
+
+    /// How many spans are in late records.
+    pub fn late_spans(&self) -> u64 {
+        self.late_spans
     }
 
     /// How many traces the output holds, right or wrong.
@@ -91,6 +101,9 @@ impl fmt::Display for Report {
             "{verdict}: {} traces output, {} expected",
             self.traces_output, self.traces_expected
         )?;
+        if self.late_records > 0 {
+            write!(f, ", and {} spans in {} late records", self.late_spans, self.late_records)?;
+        }
         for (flaw, cases) in &self.flaws {
             write!(f, "\n{}: {}", format!("{flaw:?}").to_lowercase(), cases.count)?;
             for case in &cases.named {

@@ -161,3 +161,30 @@ fn files_are_ordered_bytewise_and_others_ignored() {
     let expected = Expected::from_streams(dir.path(), &Rules::default()).unwrap();
     assert!(expected.check(lines(&[A2, A3, ""]).as_bytes()).unwrap().is_right());
 }
+
+#[test]
+fn a_trace_and_its_late_records_hold_each_span_once() {
+    let [a, b, c] = ["1|s|p|1|a|b|h|error=1", "2|s|p|1|a|b|h|", "3|s|p|1|a|b|h|"]
+        .map(|rest| format!("a1|{rest}\n"));
+    let expected = || Expected::from_memory(&[format!("{a}{b}{c}")], &Rules::default());
+    let check = |expected: Expected, trace: &str, late: &str| {
+        let expected = expected.with_late_records(late.as_bytes()).unwrap();
+        expected.check(format!("{trace}\n").as_bytes()).unwrap()
+    };
+    let right = check(expected().with_reach(1), &a, &format!("{c}\n{b}\n"));
+    assert!(right.is_right() && right.late_spans() == 2, "{right}");
+    let wrong = [
+        (Flaw::Unrecorded, a.clone(), format!("{b}\n")),
+        (Flaw::Foreign, format!("{a}{b}"), format!("{b}{c}\n")),
+        (Flaw::Foreign, format!("{a}{b}{c}"), format!("{c}\n")),
+        (Flaw::Misordered, a.clone(), format!("{c}{b}\n")),
+        (Flaw::Healthy, format!("{b}{c}"), format!("{a}\n")),
+        (Flaw::Healthy, format!("{a}{b}{c}"), "b2|1|s|p|1|a|b|h|\n\n".to_owned()),
+        (Flaw::Unframed, a.clone(), format!("{b}{c}")),
+    ];
+    for (flaw, trace, late) in wrong {
+        assert_eq!(check(expected(), &trace, &late).count(flaw), 1, "{trace} and {late}");
+    }
+    let needlessly_late = check(expected().with_reach(2), &a, &format!("{b}{c}\n"));
+    assert_eq!(needlessly_late.count(Flaw::Partial), 1);
+}

@@ -81,6 +81,8 @@ fn within_the_horizon_early_spans_are_gathered_and_late_ones_recorded_once() {
     world.up(flags).succeeds();
     assert_eq!(world.cat(), trace.as_bytes());
     assert_eq!(late_records(&world), format!("{late_error}\n{late}\n"));
+    let verdict = world.etg("verify --streams streams --store store").succeeds().stdout();
+    assert!(String::from_utf8(verdict).unwrap().contains("2 spans in 2 late records"));
 }
 
 #[test]
