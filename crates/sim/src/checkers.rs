@@ -6,7 +6,7 @@ use std::time::Duration;
 use etg_reference::{Expected, Flaw, Report, Rules};
 
 use crate::run::STANDSTILL_MAX;
-use crate::{Fault, Record, Scenario, run};
+use crate::{Fault, Record, Scenario, run, timed};
 
 type Checker = fn(&Evidence) -> Result<(), String>;
 
@@ -24,6 +24,16 @@ const CHECKERS: [(&str, Checker); 12] = [
     ("progress_after_faults", progress_after_faults),
     ("every_error_trace", every_error_trace),
     ("wait_is_bounded", wait_is_bounded),
+];
+
+/// Those that suit a world with a [`timed::Timing`] too.
+const OF_ANY_WORLD: [&str; 6] = [
+    "no_panic",
+    "objects_never_change",
+    "nothing_looks_damaged",
+    "always_a_prefix",
+    "no_needless_halt",
+    "progress_after_faults",
 ];
 
 /// A broken promise.
@@ -54,9 +64,12 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     let expected = Expected::from_memory(&streams, &Rules::default());
     let report = expected.check(&record.output[..]).expect("memory can always be read");
     let evidence = Evidence { scenario, record, report };
-    CHECKERS.iter().try_for_each(|&(checker, check)| {
+    let timing = scenario.world.timing.as_ref();
+    let mut suited = CHECKERS.iter().filter(|it| timing.is_none() || OF_ANY_WORLD.contains(&it.0));
+    suited.try_for_each(|&(checker, check)| {
         check(&evidence).map_err(|detail| Violation { checker, detail })
-    })
+    })?;
+    timing.map_or(Ok(()), |timing| timed::check(scenario, timing, record))
 }
 
 /// Draws, runs and checks a seed. A failure says how to repeat it.
@@ -70,6 +83,9 @@ pub fn check_seed(seed: u64) -> Result<(Scenario, Record), String> {
 
 /// The longest time from when every stream had passed a trace's last span to when it was read.
 pub fn longest_wait(scenario: &Scenario, record: &Record) -> Duration {
+    if let Some(timing) = &scenario.world.timing {
+        return timed::longest_wait(scenario, timing, record);
+    }
     let waits = shown(scenario, record)
         .map(|trace| trace.ended_at.saturating_sub(scenario.world.passes(trace.highest)));
     waits.max().unwrap_or_default()
@@ -94,7 +110,7 @@ fn shown<'a>(scenario: &'a Scenario, record: &'a Record) -> impl Iterator<Item =
     })
 }
 
-fn ensure(holds: bool, detail: impl FnOnce() -> String) -> Result<(), String> {
+pub(crate) fn ensure(holds: bool, detail: impl FnOnce() -> String) -> Result<(), String> {
     if holds { Ok(()) } else { Err(detail()) }
 }
 

@@ -24,13 +24,23 @@ struct Copy<'a> {
 
 impl Streams for Copies {
     fn count(&self) -> io::Result<usize> {
-        Ok(self.sim.scenario.world.streams.len())
+        let world = &self.sim.scenario.world;
+        Ok(world.timing.as_ref().map_or(world.streams.len(), |it| it.streams_at(self.sim.now())))
     }
 
     fn open(&self, stream: StreamId) -> io::Result<Opened<'_>> {
         let Self { sim, host, .. } = self;
         if sim.has(|fault| *fault == Fault::CopyMissing(*host, stream.index())) {
             return Err(io::ErrorKind::NotFound.into());
+        }
+        if sim
+            .scenario
+            .world
+            .timing
+            .as_ref()
+            .is_some_and(|it| it.is_down(stream.index(), sim.now()))
+        {
+            return Err(io::ErrorKind::ConnectionRefused.into());
         }
         let lag = Fault::CopyLags(*host, stream.index());
         let frozen_at = sim.state().faults.iter().find(|(fault, _)| *fault == lag).map(|f| f.1);

@@ -5,6 +5,7 @@
 //!   limits, and [`Episode`]s of [`Fault`]s. A [`Trap`] adds a fault at an exact [`Moment`].
 //! - [`run`] plays it, while a follower reads the output, and returns a [`Record`].
 //! - [`check`] holds the record against each promise.
+//! - Seeds from [`TIMED_SEEDS`] on have a reach in time or a horizon, and checkers of their own.
 //!
 //! ```
 //! let scenario = etg_sim::Scenario::draw(7);
@@ -26,12 +27,14 @@ mod process;
 mod run;
 mod scenario;
 mod sim;
+mod timed;
 mod world;
 
 pub use checkers::{Violation, check, check_seed, longest_wait};
 pub use fault::{Episode, Fault, Host, Moment, Operation, Step, Trap};
 pub use run::{Record, run};
 pub use scenario::{Layout, Scenario, Weather};
+pub use timed::TIMED_SEEDS;
 pub use world::World;
 
 /// One of `choices`.

@@ -15,6 +15,7 @@ use tokio::task::{AbortHandle, JoinHandle};
 use crate::copies::Copies;
 use crate::network::Link;
 use crate::sim::Sim;
+use crate::timed::WithBroker;
 use crate::{Host, bucket};
 
 pub struct Process {
@@ -40,15 +41,9 @@ impl Process {
             Host::Collector(id) => {
                 let copies = Copies { sim: sim.clone(), host, unpaid_bytes: unpaid_bytes.clone() };
                 let rules = Rules::new(&manifest.error_rules);
-                (
-                    Arc::new(Collector::new(
-                        Box::new(copies),
-                        etg_core::Format::Lines,
-                        rules,
-                        layout.collectors[id],
-                    )),
-                    None,
-                )
+                let (copies, limits) = (Box::new(copies), layout.collectors[id]);
+                let collector = Collector::new(copies, manifest.input, rules, limits);
+                (Arc::new(WithBroker(collector, sim.clone())), None)
             }
             Host::Assembler(id) => {
                 let collectors = links(Host::Collector, layout.collectors.len());

@@ -4,7 +4,8 @@ use std::hash::Hasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_store::{Next, Output, Store, StoreError};
+use etg_core::Strays;
+use etg_store::{Next, Output, Records, Store, StoreError};
 use tokio::time::sleep;
 
 use crate::sim::Sim;
@@ -23,6 +24,12 @@ pub struct Record {
     pub progress: Vec<(Duration, usize)>,
     /// How many bytes it had read whenever it was told that there is no more for now.
     pub rests: Vec<usize>,
+    /// The late records that it read.
+    pub late: Vec<u8>,
+    /// After each page of them: how many bytes of late records it had read, and how many of traces.
+    pub late_progress: Vec<(usize, usize)>,
+    /// What it was told of broken reaches in the end.
+    pub strays: Strays,
     /// Whether it was told that there will never be more.
     pub saw_end: bool,
     /// What a new reader got after the run.
@@ -64,8 +71,8 @@ pub fn on_simulated_time<T>(work: impl Future<Output = T>) -> T {
 }
 
 async fn play(scenario: Scenario) -> Record {
-    tracing::info!("reach {}, {:?}", scenario.world.reach, scenario.layout);
     let sim = Sim::new(scenario);
+    tracing::info!("{:?}, {:?}", sim.manifest().bounds, sim.scenario.layout);
     let faultless = Store::new(Arc::new(sim.objects.clone()));
     faultless.initialise(&sim.manifest()).await.expect("memory does not fail");
     sim.settle_processes();
@@ -100,16 +107,25 @@ async fn play(scenario: Scenario) -> Record {
 
 /// Reads the output as `etg cat --follow` does.
 async fn follow(sim: Arc<Sim>) {
-    let mut output = Output::new(bucket::store(&sim, Host::Follower));
+    let mut output = Output::new(bucket::store(&sim, Host::Follower)).with_records(Records::All);
     loop {
         let step = match output.next().await {
+            Ok(Next::Page(page)) if output.is_late() => {
+                let record = &mut sim.state().record;
+                record.late.extend(page.0);
+                record.late_progress.push((record.late.len(), record.output.len()));
+                continue;
+            }
             Ok(Next::Page(page)) => {
                 let (now, record) = (sim.now(), &mut sim.state().record);
                 record.output.extend(page.0);
                 record.progress.push((now, record.output.len()));
                 continue;
             }
-            Ok(Next::End) => return sim.state().record.saw_end = true,
+            Ok(Next::End) => {
+                sim.state().record.strays = *output.strays();
+                return sim.state().record.saw_end = true;
+            }
             Ok(Next::Pending) => {
                 let read = sim.state().record.output.len();
                 sim.state().record.rests.push(read);

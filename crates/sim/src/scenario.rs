@@ -63,7 +63,8 @@ impl Weather {
 impl Scenario {
     /// The scenario that a seed stands for.
     pub fn draw(seed: u64) -> Self {
-        Self::draw_in(Weather::of(seed), seed)
+        let draw = if seed < crate::TIMED_SEEDS { Self::draw_in } else { crate::timed::draw };
+        draw(Weather::of(seed), seed)
     }
 
     /// A scenario with the given weather.
@@ -88,7 +89,7 @@ impl Scenario {
 }
 
 /// The sale in small: the reach passes in under 0.2 s, and a block fills in about as long.
-fn roomy(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
+pub(crate) fn roomy(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
     let collector = CollectorLimits { buffers: 0, ..CollectorLimits::within(512_000_000) };
     let (streams, collectors) = if chance(rng, 2) { (16, 64) } else { (streams, rng.usize(2..=8)) };
     let layout = Layout {
@@ -108,7 +109,7 @@ fn roomy(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
     (layout, shape)
 }
 
-fn cramped(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
+pub(crate) fn cramped(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
     let has_overlong_line = chance(rng, 1);
     let collectors = (0..rng.usize(1..=6)).map(|_| CollectorLimits {
         buffers: pick(rng, &[0, 0, 0, 0, 1, 2]),

@@ -5,6 +5,7 @@ use std::hash::{DefaultHasher, Hash};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use etg_core::Bounds;
 use etg_store::Manifest;
 use fastrand::Rng;
 use object_store::memory::InMemory;
@@ -13,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use tracing::{debug, info};
 
 use crate::process::Process;
-use crate::{Fault, Host, Moment, Record, Scenario, Step, millis};
+use crate::{Fault, Host, Moment, Record, Scenario, Step, World, millis};
 
 /// How long an operator takes to start a node again that has halted.
 const OPERATOR_DELAY: Duration = Duration::from_secs(5);
@@ -65,12 +66,10 @@ impl Sim {
 
     pub fn manifest(&self) -> Manifest {
         let names = (0..self.scenario.layout.streams).map(|stream| format!("{stream}.log"));
-        Manifest::new(
-            1,
-            names.collect(),
-            etg_core::Bounds::lines(self.scenario.world.reach),
-            Vec::new(),
-        )
+        let World { reach, timing, .. } = &self.scenario.world;
+        let bounds = timing.as_ref().map_or(Bounds::lines(*reach), |timing| timing.bounds);
+        let topic = timing.as_ref().filter(|timing| timing.adds_streams()).map(|_| "spans".into());
+        Manifest { topic, ..Manifest::new(1, names.collect(), bounds, Vec::new()) }
     }
 
     /// What `effect` makes of the first fault in force that it cares for.

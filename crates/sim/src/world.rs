@@ -9,6 +9,7 @@ use etg_core::line::LINE_BYTES_MAX;
 use etg_streams::Extent;
 use fastrand::Rng;
 
+use crate::timed::Timing;
 use crate::{chance, millis, pick};
 
 const TICK_MILLIS: u64 = 100;
@@ -40,6 +41,8 @@ pub struct World {
     pub(crate) streams: Vec<Script>,
     /// The lowest and the highest position of each trace.
     pub(crate) traces: BTreeMap<Vec<u8>, (u64, u64)>,
+    /// Only where there is a reach in time or a horizon.
+    pub(crate) timing: Option<Timing>,
 }
 
 /// What kind of world to draw.
@@ -72,7 +75,8 @@ impl World {
             false => shape.lines,
         };
         let mut lines: Vec<_> = (0..shape.streams).map(|_| vec![None; length(rng)]).collect();
-        let mut world = Self { reach: shape.reach, streams: Vec::new(), traces: BTreeMap::new() };
+        let (streams, traces, timing) = Default::default();
+        let mut world = Self { reach: shape.reach, streams, traces, timing };
         let failing_percent = pick(rng, &[2, 20, 20, 50, 100]);
         let mut overlong_at = shape.has_overlong_line.then(|| rng.usize(..shape.lines));
         for position in 0..shape.lines {
@@ -177,6 +181,21 @@ impl Script {
         }
         let ends_at = now + millis(if shape.is_erratic { rng.u64(..2_000) } else { 0 });
         Self { bytes, line_ends, growth, ends_at }
+    }
+
+    /// A stream that each line enters at its time, and that ends with the last or at `ends_at`.
+    pub fn of_lines(rng: &mut Rng, lines: Vec<(Duration, String)>, ends_at: Duration) -> Self {
+        let (bytes, line_ends) = Default::default();
+        let mut script = Self { bytes, line_ends, growth: vec![(Duration::ZERO, 0)], ends_at };
+        for (at, line) in lines {
+            // The write before may have stopped in the middle of this line.
+            script.growth.last_mut().expect("it starts with one").1 += rng.usize(..=line.len());
+            script.bytes.extend((line + "\n").into_bytes());
+            script.line_ends.push(script.bytes.len());
+            script.growth.push((at, script.bytes.len()));
+            script.ends_at = script.ends_at.max(at);
+        }
+        script
     }
 
     pub fn extent(&self, now: Duration) -> Extent {
