@@ -13,6 +13,9 @@
 - **A plan with a right checksum and impossible content crashed the planner**, for example one without blocks. It now
   halts and names the plan. Fuzzing of objects, with random inputs.
 - **A forged turn in a plan overflowed**, which the check above had missed. Fuzzing of objects, with coverage.
+- **An error span that was retried after an outage lost its trace's earlier spans**, unless the horizon made up for it.
+  The reach began anew only for looking ahead. Now what enters within it counts as being from before the outage.
+  Simulation, seeds 1,000,000,510 and 1,000,000,920.
 
 ## Found by fault runs (`etg bench faults`)
 

@@ -162,7 +162,7 @@ impl Frontier {
     pub fn note_caught_up(&mut self, asked: Moment, interval_millis: u64) {
         self.caught_up_at = asked;
         let positions: Front = self.scanned().map(|cursor| cursor.position).collect();
-        let Timeline { opened, now, .. } = self.timeline;
+        let Timeline { opened, now, resumed, .. } = self.timeline;
         let last = self.cuts().next_back();
         // Cuts that are forgotten lie before what was gathered.
         let floor: Front = self.streams.iter().map(|stream| stream.gathered.start).collect();
@@ -172,7 +172,11 @@ impl Frontier {
             }
             self.timeline.cuts.push(Cut { positions, opened, closed: now });
         }
-        self.timeline.opened = asked;
+        // What producers retry after an outage may belong with spans from before it.
+        let retried_by = resumed.plus(self.bounds.reach.millis.unwrap_or(0));
+        if resumed == Moment(0) || asked >= retried_by {
+            self.timeline.opened = asked;
+        }
     }
 
     fn cuts(&self) -> impl DoubleEndedIterator<Item = &Cut> {

@@ -1,6 +1,6 @@
 //! The first few hundred seeds. The binary of this crate tries more.
 
-use etg_sim::{Scenario, check_seed, run};
+use etg_sim::{Scenario, TIMED_SEEDS, check_seed, run};
 
 #[test]
 fn promises_hold() {
@@ -12,8 +12,17 @@ fn promises_hold() {
 }
 
 #[test]
+fn promises_hold_with_a_reach_in_time_and_a_horizon() {
+    for seed in TIMED_SEEDS..TIMED_SEEDS + 200 {
+        if let Err(failure) = check_seed(seed) {
+            panic!("{failure}");
+        }
+    }
+}
+
+#[test]
 fn a_seed_repeats_its_history() {
-    for seed in 0..100 {
+    for seed in (0..100).chain(TIMED_SEEDS..TIMED_SEEDS + 20) {
         assert!(run(&Scenario::draw(seed)) == run(&Scenario::draw(seed)), "seed {seed}");
     }
 }
@@ -28,4 +37,11 @@ fn a_planner_cut_off_from_most_collectors_hands_over() {
 #[test]
 fn a_collector_that_is_slow_but_never_late_is_avoided() {
     check_seed(59_792).unwrap();
+}
+
+/// The look back ran from when the retry entered, and missed what was written before the outage.
+#[test]
+fn an_error_that_is_retried_after_an_outage_finds_its_earlier_spans() {
+    check_seed(TIMED_SEEDS + 510).unwrap();
+    check_seed(TIMED_SEEDS + 920).unwrap();
 }
