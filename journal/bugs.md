@@ -16,6 +16,8 @@
 - **An error span that was retried after an outage lost its trace's earlier spans**, unless the horizon made up for it.
   The reach began anew only for looking ahead. Now what enters within it counts as being from before the outage.
   Simulation, seeds 1,000,000,510 and 1,000,000,920.
+- **With both reaches, a trace waited the reach and 2.2 s.** A window that time had proven was left to grow for another
+  second. Simulation, seed 1,000,000,600.
 
 ## Found by fault runs (`etg bench faults`)
 

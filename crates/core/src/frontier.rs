@@ -191,16 +191,22 @@ impl Frontier {
             Some(slowest) => self.bounds.reach.lines.map(|reach| slowest.back(reach)),
             None => Some(Position(u64::MAX)),
         };
-        let by_time = self.bounds.reach.millis.and_then(|reach| {
-            let is_proven =
-                |cut: &&Cut| cut.closed.max(self.timeline.resumed).plus(reach) <= self.caught_up_at;
-            self.cuts().rfind(is_proven)
-        });
+        let by_time = self.last_proven_cut();
         let ends = (0..).map(StreamId).zip(&self.streams).map(|(id, stream)| {
             let end = by_lines.max(by_time.map(|cut| cut.position(id))).unwrap_or_default();
             end.min(stream.scanned().position).max(stream.start)
         });
         ends.collect()
+    }
+
+    /// Whether time alone proves whole something that no window owns yet.
+    pub fn is_due_by_time(&self) -> bool {
+        self.last_proven_cut().is_some_and(|cut| !is_within(&cut.positions, &self.start()))
+    }
+
+    fn last_proven_cut(&self) -> Option<&Cut> {
+        let (reach, resumed) = (self.bounds.reach.millis?, self.timeline.resumed);
+        self.cuts().rfind(|cut| cut.closed.max(resumed).plus(reach) <= self.caught_up_at)
     }
 
     /// Where the next window starts to gather. Nothing before that is needed any more.

@@ -45,3 +45,10 @@ fn an_error_that_is_retried_after_an_outage_finds_its_earlier_spans() {
     check_seed(TIMED_SEEDS + 510).unwrap();
     check_seed(TIMED_SEEDS + 920).unwrap();
 }
+
+/// A window that time had proven waited for another second, to grow as long as the reach in lines.
+#[test]
+fn a_reach_in_lines_does_not_delay_what_time_has_proven() {
+    check_seed(TIMED_SEEDS + 170).unwrap();
+    check_seed(TIMED_SEEDS + 600).unwrap();
+}

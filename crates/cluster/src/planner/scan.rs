@@ -56,11 +56,9 @@ impl<'a> Scanner<'a> {
             let (start, end) = (frontier.start(), frontier.provable_end());
             let lines = start.iter().zip(&end).map(|(&start, &end)| end - start).max().unwrap_or(0);
             let is_old = started.elapsed() >= pace.short_window_interval;
-            let is_due = match bounds.reach.lines {
-                Some(reach) => lines > 0 && (is_behind || lines >= reach || is_old),
-                // Cuts are made no more often than windows should be.
-                None => lines > 0,
-            };
+            let is_ripe = |reach| lines > 0 && (is_behind || lines >= reach || is_old);
+            // Cuts are made no more often than windows should be.
+            let is_due = frontier.is_due_by_time() || bounds.reach.lines.is_some_and(is_ripe);
             // A window that owns nothing still saves the cuts and positions, and finds late spans.
             let has_news = bounds.reach.millis.is_some()
                 && started.elapsed() >= pace.short_window_interval * 3 / 2
