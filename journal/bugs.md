@@ -18,6 +18,9 @@
   Simulation, seeds 1,000,000,510 and 1,000,000,920.
 - **With both reaches, a trace waited the reach and 2.2 s.** A window that time had proven was left to grow for another
   second. Simulation, seed 1,000,000,600.
+- **One fault of the planner made a trace wait over 10 s.** The store's clock was saved only with new lines, so after a
+  change of planner in a silence the wait began nearly anew. While a trace can be waiting, a plan now saves it every
+  0.6 s, or 1.2 s if lines are coming. Simulation, seed 1,000,004,722.
 
 ## Found by fault runs (`etg bench faults`)
 

@@ -52,3 +52,9 @@ fn a_reach_in_lines_does_not_delay_what_time_has_proven() {
     check_seed(TIMED_SEEDS + 170).unwrap();
     check_seed(TIMED_SEEDS + 600).unwrap();
 }
+
+/// The clock was saved only with new lines, so each change of planner repeated most of the wait.
+#[test]
+fn time_that_passed_in_silence_survives_a_change_of_planner() {
+    check_seed(TIMED_SEEDS + 4_722).unwrap();
+}

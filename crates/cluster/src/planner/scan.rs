@@ -42,8 +42,7 @@ impl<'a> Scanner<'a> {
     ) -> Result<Front, Halt> {
         let Planner { pace, assembler, .. } = self.planner;
         let bounds = assembler.manifest.bounds;
-        let positions = |frontier: &Frontier| frontier.scanned().map(|at| at.position).collect();
-        let saved: Front = positions(frontier);
+        let saved = scanned_by(frontier);
         let (started, mut notice_after) = (Instant::now(), STALL_NOTICE);
         loop {
             // Where memory is short: one window at a time.
@@ -59,11 +58,8 @@ impl<'a> Scanner<'a> {
             let is_ripe = |reach| lines > 0 && (is_behind || lines >= reach || is_old);
             // Cuts are made no more often than windows should be.
             let is_due = frontier.is_due_by_time() || bounds.reach.lines.is_some_and(is_ripe);
-            // A window that owns nothing still saves the cuts and positions, and finds late spans.
-            let has_news = bounds.reach.millis.is_some()
-                && started.elapsed() >= pace.short_window_interval * 3 / 2
-                && saved != positions(frontier);
-            if is_due || has_news || frontier.has_ended() {
+            let is_unsaved = self.is_worth_saving(frontier, &saved, started.elapsed());
+            if is_due || is_unsaved || frontier.has_ended() {
                 return Ok(end);
             }
             if let Some(reach) = bounds.lines_alone().filter(|_| started.elapsed() >= notice_after)
@@ -72,6 +68,21 @@ impl<'a> Scanner<'a> {
                 self.name_awaited_stream(frontier, reach);
             }
         }
+    }
+
+    /// A window that owns nothing still finds late spans, and saves the cuts and the clock. The next
+    /// planner has to wait again for whatever time is not saved.
+    fn is_worth_saving(&self, frontier: &Frontier, saved: &Front, age: Duration) -> bool {
+        let Planner { pace, assembler, .. } = self.planner;
+        let scanned = scanned_by(frontier);
+        let age_max = match scanned == *saved {
+            // With no new line, it has no parts and costs next to nothing.
+            true => pace.short_window_interval / 2,
+            // Just later than the next cut would bring a window anyway.
+            false => pace.short_window_interval + pace.round_interval / 2,
+        };
+        let is_waiting = scanned != frontier.start();
+        assembler.manifest.bounds.reach.millis.is_some() && is_waiting && age >= age_max
     }
 
     /// Runs a round and notes its time. Returns whether the next should follow at once.
@@ -129,6 +140,10 @@ impl<'a> Scanner<'a> {
             );
         }
     }
+}
+
+fn scanned_by(frontier: &Frontier) -> Front {
+    frontier.scanned().map(|cursor| cursor.position).collect()
 }
 
 /// With a reach in lines, windows start at one position in all streams that are long enough.
