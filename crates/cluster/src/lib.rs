@@ -27,7 +27,7 @@ mod throttle;
 pub use assembler::{Assembler, AssemblerLimits, Offsets};
 pub use collector::{Collector, CollectorLimits};
 pub use placement::{Placement, Reachable};
-pub use planner::{Halt, Pace, Planner};
+pub use planner::{Halt, Pace, Planner, Retention};
 pub use protocol::{CallError, Node};
 
 /// The smallest memory budget that a node can keep to.

@@ -252,6 +252,8 @@ impl Frontier {
         Plan {
             window: self.window,
             finished_below: WindowId(0),
+            receipts: Vec::new(),
+            stored_bytes: 0,
             shards: 0,
             inherits: self.inherited.iter().map(|plan| plan.window).collect(),
             timeline: self.timeline.clone(),

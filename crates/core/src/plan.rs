@@ -31,6 +31,10 @@ pub struct Plan {
     pub window: WindowId,
     /// Every window before this number had all its parts when the plan was made.
     pub finished_below: WindowId,
+    /// For the parts of the windows that no earlier plan knew to be finished.
+    pub receipts: Vec<Receipt>,
+    /// The size of all earlier plans, and of the parts of all receipts up to these.
+    pub stored_bytes: u64,
     /// How many parts the window has. None if it can have no output.
     pub shards: u32,
     /// Earlier plans that list its older blocks and cuts, so that a long look back does not make
@@ -40,6 +44,19 @@ pub struct Plan {
     pub timeline: Timeline,
     /// One for each stream.
     pub streams: Vec<StreamPlan>,
+}
+
+/// What was published as one part. It is the measure for a part that has to be made again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The part's window.
+    pub window: WindowId,
+    /// The part's shard.
+    pub shard: u32,
+    /// A hash of its text, however that is cut into pages and compressed.
+    pub digest: u64,
+    /// Its size in the store, pages included.
+    pub bytes: u64,
 }
 
 /// A window's share of one stream.

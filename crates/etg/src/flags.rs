@@ -1,14 +1,17 @@
 //! Flags that several commands share, and what they open.
 
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use etg_cluster::MEMORY_BYTES_MIN;
-use etg_store::{Manifest, Store, StoreError};
+use etg_store::{Location, Manifest, Store, StoreError};
+use tracing::info;
 
 pub const MEMORY_DEFAULT: &str = "512MB";
+const FOLDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A store that is being made just now is not worth a line.
+const SILENT_WAIT: Duration = Duration::from_secs(2);
 
 /// Parses a memory budget into bytes.
 pub fn memory_bytes(text: &str) -> Result<u64, String> {
@@ -36,56 +39,59 @@ pub fn memory_after_connections(memory_bytes: u64, collectors: usize, flag: &str
 
 #[derive(clap::Args)]
 pub struct StoreFlag {
-    /// The folder that holds the output and the saved positions
-    #[arg(long = "store", value_name = "DIR", value_parser = folder)]
-    pub path: PathBuf,
-}
-
-fn folder(text: &str) -> Result<PathBuf, String> {
-    if text.contains("://") {
-        return Err("give a folder".into());
-    }
-    std::path::absolute(text).map_err(|error| error.to_string())
+    /// The folder, or the s3://BUCKET/PREFIX, that holds the output and the saved positions
+    #[arg(long = "store", value_name = "STORE")]
+    pub location: Location,
 }
 
 impl StoreFlag {
     /// The store, which must exist.
     pub async fn open(&self) -> Result<(Store, Manifest)> {
         self.try_open().await?.with_context(|| {
-            format!("there is no store in {}; give the --store of `etg up`", self.path.display())
+            format!("there is no store in {}; give the --store of `etg up`", self.location)
         })
     }
 
-    /// The store, once it exists.
+    /// The store, once it exists. If that takes a while, the log says why.
     pub async fn wait(&self) -> Result<(Store, Manifest)> {
+        let (started, mut store, mut has_said_why) = (Instant::now(), None, false);
         loop {
-            match self.try_open().await {
-                Ok(Some(opened)) => return Ok(opened),
-                Ok(None) => {}
-                Err(error) if matches!(error.downcast_ref(), Some(StoreError::Unavailable(_))) => {}
-                Err(error) => return Err(error),
+            if store.is_none() {
+                store = self.location.open()?;
             }
-            tokio::time::sleep(Duration::from_millis(50)).await;
+            let (mut why, mut rest) = ("`etg init` makes one".into(), FOLDER_POLL_INTERVAL);
+            if let Some(store) = &store {
+                match store.manifest().await {
+                    Ok(Some(manifest)) => {
+                        check_format(&manifest, &self.location)?;
+                        return Ok((store.clone(), manifest));
+                    }
+                    Ok(None) => {}
+                    Err(StoreError::Unavailable(reason)) => why = reason,
+                    Err(error) => return Err(error.into()),
+                }
+                rest = rest.max(store.poll_interval(started.elapsed()));
+            }
+            if started.elapsed() > SILENT_WAIT && !std::mem::replace(&mut has_said_why, true) {
+                info!("waiting for a store in {}; {why}", self.location);
+            }
+            tokio::time::sleep(rest).await;
         }
     }
 
     /// The store, if it exists.
     pub async fn try_open(&self) -> Result<Option<(Store, Manifest)>> {
-        if !self.path.is_dir() {
-            return Ok(None);
-        }
-        let store = Store::in_folder(&self.path)?;
+        let Some(store) = self.location.open()? else { return Ok(None) };
         let Some(manifest) = store.manifest().await? else { return Ok(None) };
-        check_format(&manifest, &self.path)?;
+        check_format(&manifest, &self.location)?;
         Ok(Some((store, manifest)))
     }
 }
 
-pub fn check_format(manifest: &Manifest, path: &Path) -> Result<()> {
+pub fn check_format(manifest: &Manifest, location: &Location) -> Result<()> {
     ensure!(
         manifest.format == Manifest::FORMAT,
-        "the store in {} has format {}, and this etg knows format {}; use the etg that made it",
-        path.display(),
+        "the store in {location} has format {}, and this etg knows format {}; use the etg that made it",
         manifest.format,
         Manifest::FORMAT
     );

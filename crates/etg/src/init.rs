@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::MEMORY_BYTES_MIN;
 use etg_core::{Format, Rule, StreamId};
 use etg_kafka::Edge;
-use etg_store::{Manifest, Store};
+use etg_store::{Location, Manifest, Store};
 use etg_streams::{ReadError, Streams};
 
 use crate::bounds::{self, BoundsFlags};
@@ -33,7 +33,8 @@ pub struct Args {
 }
 
 pub async fn run(args: &Args) -> Result<(Store, Manifest)> {
-    let (path, is_topic) = (&args.store.path, matches!(args.streams.source, Source::Topic(_)));
+    let (location, is_topic) =
+        (&args.store.location, matches!(args.streams.source, Source::Topic(_)));
     let (bounds, rules) = (args.bounds.resolve(is_topic)?, args.error_rules.clone());
     let input = args.input.unwrap_or(if is_topic { Format::OtlpProto } else { Format::Lines });
     let settings =
@@ -41,17 +42,27 @@ pub async fn run(args: &Args) -> Result<(Store, Manifest)> {
     let start = if args.start_at_end { Edge::End } else { Edge::Start };
     let wanted = args.streams.describe(settings, start)?;
 
-    let store = Store::in_new_folder(path).with_context(|| {
-        format!("cannot use {}; give --store a folder that can be written", path.display())
-    })?;
+    let store = create(location).await?;
     let manifest = store.initialise(&wanted).await?;
-    check_format(&manifest, path)?;
+    check_format(&manifest, location)?;
     args.streams.check(&manifest)?;
     check_settings(&manifest, &wanted)?;
     let opened =
         args.streams.open(&store, &manifest, &EndFlags::default(), MEMORY_BYTES_MIN).await?;
     check_streams(&store, &manifest, &*opened.streams).await?;
     Ok((store, manifest))
+}
+
+async fn create(location: &Location) -> Result<Store> {
+    let advice = || match location {
+        Location::Folder(_) => {
+            format!("cannot use {location}; give --store a folder that can be written")
+        }
+        Location::Bucket { .. } => format!("cannot use {location}"),
+    };
+    let store = location.create().with_context(advice)?;
+    store.prove_conditional_write(fastrand::u64(..)).await.with_context(advice)?;
+    Ok(store)
 }
 
 fn check_settings(stored: &Manifest, wanted: &Manifest) -> Result<()> {

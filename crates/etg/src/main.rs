@@ -3,13 +3,16 @@
 mod bounds;
 mod cat;
 mod config;
+mod ending;
 mod flags;
 mod init;
 mod log;
 mod members;
 mod node;
+mod positions;
 mod query;
 mod repair;
+mod retention;
 mod source;
 mod tls;
 mod topic;
@@ -50,6 +53,8 @@ enum Command {
     Repair(repair::Args),
     /// Go on without records that Kafka has deleted too early
     AcceptGap(topic::AcceptGapArgs),
+    /// Say how much of each stream is no longer needed
+    Positions(positions::Args),
     /// Make or check a store, for nodes that are started by hand
     Init(init::Args),
     /// Make certificates for mutual TLS between nodes
@@ -91,6 +96,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Verify(args) => return block_on(verify::run(args)),
         Command::Repair(args) => block_on(repair::run(args)),
         Command::AcceptGap(args) => block_on(topic::accept_gap(args)),
+        Command::Positions(args) => block_on(positions::run(args)),
         Command::Init(args) => block_on(init::run(&args)).map(drop),
         Command::Certs(args) => tls::make_certs(&args),
         Command::Collector(args) => block_on(node::run_collector(args)),
@@ -116,13 +122,22 @@ fn refuse_flags(error: &clap::Error) -> ExitCode {
     if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
         error.exit();
     }
-    let text = error.to_string();
+    let text = without_credentials(&error.to_string());
     let paragraphs =
         text.split("\n\n").filter(|p| !p.starts_with("Usage") && !p.starts_with("For"));
     let sentences: Vec<_> =
         paragraphs.map(|p| p.split_whitespace().collect::<Vec<_>>().join(" ")).collect();
     log::last_words(&format!("{}; see --help", sentences.join("; ")));
     ExitCode::from(2)
+}
+
+/// A refused URL is quoted, and may have been refused for the secret before its `@`.
+fn without_credentials(text: &str) -> String {
+    let word = |word: &str| match (word.split_once("://"), word.rsplit_once('@')) {
+        (Some((scheme, _)), Some((_, rest))) => format!("{scheme}://...@{rest}"),
+        _ => word.to_owned(),
+    };
+    text.split(' ').map(word).collect::<Vec<_>>().join(" ")
 }
 
 /// A thousand collectors take more sockets than the usual soft limit allows.

@@ -8,20 +8,21 @@ use anyhow::{Context, Result};
 use etg_cluster::grpc::{self, Intake, Membership};
 use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits, Node, Pace, Planner};
 use etg_core::Rules;
-use etg_store::{Manifest, Store};
+use etg_store::{Manifest, Store, StoreError};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
-use tracing::info;
+use tracing::{info, warn};
 
+use crate::ending::Watched;
 use crate::flags::{MEMORY_DEFAULT, StoreFlag, memory_after_connections, memory_bytes};
 use crate::members::{MemberFlags, Roll};
+use crate::retention::RetentionFlags;
 use crate::source::{EndFlags, KafkaConfigFlag, OpenStreams, Source, StreamsFlags};
 use crate::tls::TlsFlags;
 use crate::{log, topic, up};
 
-/// How often a node looks whether the work is done. `etg up` does not wait for that.
-const END_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 struct NodeArgs {
@@ -67,6 +68,8 @@ pub struct AssemblerArgs {
     group: String,
     #[command(flatten)]
     kafka: KafkaConfigFlag,
+    #[command(flatten)]
+    retention: RetentionFlags,
 }
 
 pub async fn run_collector(args: CollectorArgs) -> Result<()> {
@@ -91,6 +94,7 @@ pub async fn run_collector(args: CollectorArgs) -> Result<()> {
 pub async fn run_assembler(args: AssemblerArgs) -> Result<()> {
     let name = args.id.map_or(args.node.listen.to_string(), |id| id.to_string());
     let (store, manifest) = args.node.start(format!("assembler {name}")).await?;
+    prove_fit(&store).await?;
     let membership = args.node.membership(&manifest)?;
     let mut roll = Roll::call(args.members, &membership, args.id, args.node.listen).await?;
     let memory = memory_after_connections(args.node.memory, roll.collector_count(), "--memory")?;
@@ -106,7 +110,8 @@ pub async fn run_assembler(args: AssemblerArgs) -> Result<()> {
         loop {
             assembler.set_collectors(roll.collectors(&manifest)?);
             let (id, assemblers) = roll.assemblers()?;
-            let planner = Planner::new(assembler.clone(), id, assemblers, Pace::default());
+            let planner = Planner::new(assembler.clone(), id, assemblers, Pace::default())
+                .with_retention(args.retention.resolve());
             tokio::select! {
                 biased;
                 () = &mut terminated => {}
@@ -134,15 +139,23 @@ fn terminated() -> Result<impl Future<Output = ()>> {
     })
 }
 
+/// Each writer tries for itself, as its way to the bucket may not be that of `etg init`.
+async fn prove_fit(store: &Store) -> Result<()> {
+    loop {
+        match store.prove_conditional_write(fastrand::u64(..)).await {
+            Err(error @ StoreError::Unavailable(_)) => warn!("waiting: {error}"),
+            proof => return Ok(proof?),
+        }
+        tokio::time::sleep(PROOF_RETRY_INTERVAL).await;
+    }
+}
+
 impl NodeArgs {
     async fn start(&self, name: String) -> Result<(Store, Manifest)> {
         self.tls.check_listen(self.listen)?;
         log::start(name);
         up::die_with_supervisor()?;
         keep_freed_memory(self.memory);
-        if !self.store.path.exists() {
-            info!("waiting for a store in {}; `etg init` makes one", self.store.path.display());
-        }
         self.store.wait().await
     }
 
@@ -162,9 +175,10 @@ impl NodeArgs {
             format!("cannot listen on {}; is this node running already?", self.listen)
         })?;
         let membership = self.membership(manifest)?;
+        let node = Arc::new(Watched::new(node));
         tokio::select! {
-            served = grpc::serve(listener, node, &membership, intake) => served.context("cannot serve"),
-            () = ended(store) => Ok(()),
+            served = grpc::serve(listener, node.clone(), &membership, intake) => served.context("cannot serve"),
+            () = node.ended(store) => Ok(()),
         }
     }
 }
@@ -174,14 +188,4 @@ impl NodeArgs {
 fn keep_freed_memory(budget_bytes: u64) {
     let block_bytes = (budget_bytes / 32).min(etg_cluster::knob("KEEP_MB", 16) << 20);
     drop(std::hint::black_box(Vec::<u8>::with_capacity(block_bytes as usize)));
-}
-
-/// Returns some time after all work is done.
-pub async fn ended(store: &Store) {
-    loop {
-        tokio::time::sleep(END_POLL_INTERVAL).await;
-        if let Ok(true) = store.has_ended().await {
-            return;
-        }
-    }
 }

@@ -1,12 +1,15 @@
 //! `etg repair`: a part is a function of its plan and the streams, so it can be made again.
+//! It is published only if it has the digest of the part that it replaces.
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits};
-use etg_core::{Rules, WindowId};
+use etg_core::{Rules, Shard, StreamId, StreamPlan, WindowId};
+use etg_store::{Claim, Manifest, Store, StoreError, StoredPlan};
 
 use crate::flags::StoreFlag;
+use crate::log;
 use crate::source::{EndFlags, StreamsFlags};
 
 const MEMORY_BYTES_PER_ROLE: u64 = 256_000_000;
@@ -17,11 +20,15 @@ pub struct Args {
     streams: StreamsFlags,
     #[command(flatten)]
     store: StoreFlag,
+    /// Also rebuild a part of the last few windows, if nothing is left to compare it with
+    #[arg(long)]
+    trust_streams: bool,
 }
 
 /// Safe beside a running cluster: it is one more assembler, with a collector of its own.
 pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) = args.store.open().await?;
+    store.prove_conditional_write(fastrand::u64(..)).await?;
     let streams = args
         .streams
         .open(&store, &manifest, &EndFlags::default(), MEMORY_BYTES_PER_ROLE)
@@ -35,23 +42,97 @@ pub async fn run(args: Args) -> Result<()> {
         limits,
     ));
     let limits = AssemblerLimits::within(MEMORY_BYTES_PER_ROLE);
-    let assembler = Assembler::new(store.clone(), manifest, vec![collector], limits);
+    let assembler = Assembler::new(store.clone(), manifest.clone(), vec![collector], limits);
 
-    let windows = store.latest_plan().await?.map_or(0, |latest| latest.window.next().0);
-    let (mut checked, mut rebuilt) = (0, 0);
-    for window in (0..windows).map(WindowId) {
-        let plan = store.existing_plan(window).await?;
-        for shard in plan.shards() {
-            checked += 1;
-            if !store.check_or_discard_part(&plan, shard).await? {
+    let Some(latest) = store.latest_plan().await? else { return Ok(()) };
+    let has_ended = store.has_ended().await?;
+    let finished_below = if has_ended { latest.window.next() } else { latest.finished_below };
+    let repair = Repair { store, manifest, assembler, finished_below, trusts: args.trust_streams };
+    repair.all_before(latest.window.next()).await
+}
+
+struct Repair {
+    store: Store,
+    manifest: Manifest,
+    assembler: Assembler,
+    finished_below: WindowId,
+    trusts: bool,
+}
+
+impl Repair {
+    async fn all_before(&self, end: WindowId) -> Result<()> {
+        let (mut checked, mut rebuilt, mut refusals) = (0, 0, Vec::new());
+        let mut window = self.store.floor().await?.window;
+        while window < end {
+            let plan = match self.store.existing_plan(window).await {
+                Err(StoreError::Expired { floor, .. }) => {
+                    window = floor;
+                    continue;
+                }
+                plan => plan?,
+            };
+            for shard in plan.shards() {
+                checked += 1;
                 let part = format!("part {} of window {window}", shard.index());
-                let assembled = assembler.assemble(window, shard.index()).await;
-                assembled.with_context(|| format!("cannot rebuild {part}"))?;
-                println!("rebuilt {part}");
-                rebuilt += 1;
+                match self.mend(&plan, shard).await {
+                    Ok(false) => {}
+                    Ok(true) => {
+                        println!("rebuilt {part}");
+                        rebuilt += 1;
+                    }
+                    Err(_) if self.store.floor().await?.window > window => {}
+                    Err(error) => refusals.push(error.context(format!("cannot rebuild {part}"))),
+                }
             }
+            window = window.next();
         }
+        let deleted = self.store.tidy(self.finished_below).await? + self.store.sweep().await?;
+        println!("{checked} parts checked, {rebuilt} rebuilt, {deleted} leftovers deleted");
+        let last = refusals.pop();
+        refusals.iter().for_each(|error| log::last_words(&format!("error: {error:#}")));
+        last.map_or(Ok(()), Err)
     }
-    println!("{checked} parts checked, {rebuilt} rebuilt");
-    Ok(())
+
+    /// Returns whether the part had to be rebuilt.
+    async fn mend(&self, plan: &StoredPlan, shard: Shard) -> Result<bool> {
+        let (store, window) = (&self.store, plan.window);
+        if store.is_intact(plan, shard).await? {
+            return Ok(false);
+        }
+        let digest = match (store.receipt(window, shard).await?, store.claim(window, shard).await?)
+        {
+            (Some(receipt), _) | (None, Claim::Written(receipt)) => Some(receipt.digest),
+            // It is still to be written, and that is the cluster's work.
+            (None, Claim::Absent) if window >= self.finished_below => return Ok(false),
+            (None, _) => None,
+        };
+        ensure!(
+            digest.is_some() || self.trusts,
+            "no record of its text is left; if no stream has changed, give --trust-streams"
+        );
+        store.discard_pages(window, shard).await?;
+        let (part, strays) = self.assembler.prepare(plan, shard).await?;
+        ensure!(
+            digest.is_none_or(|digest| digest == part.digest()),
+            "it would not be what was output, so a stream has changed; restore lines {}",
+            self.gathered(plan)
+        );
+        store.discard_part(plan, shard).await?;
+        part.finish(strays).await?;
+        Ok(true)
+    }
+
+    /// Where the change must be. A digest cannot tell in which stream.
+    fn gathered(&self, plan: &StoredPlan) -> String {
+        let streams = (0..).map(StreamId).zip(&plan.streams).filter(|(_, s)| !s.gather.is_empty());
+        let stretches = streams.map(|(id, StreamPlan { gather, .. })| {
+            format!(
+                "{} to {} of {}",
+                gather.start,
+                gather.end.back(1),
+                self.manifest.stream_name(id)
+            )
+        });
+        stretches.collect::<Vec<_>>().join(", ")
+    }
 }

@@ -17,7 +17,7 @@ const READ_BYTES: usize = 64 << 10;
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits 0 if the store is right and complete, 4 if it is right so far but \
-    unfinished, and 1 if it is wrong or cannot be checked.")]
+    unfinished or thinned by retention, and 1 if it is wrong or cannot be checked.")]
 pub struct Args {
     /// The folder with the streams that the store was made from
     #[arg(long, value_name = "DIR")]
@@ -54,17 +54,24 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     if manifest.bounds.horizon.is_some() {
         expected = expected.with_late_records(&late[..])?;
     }
-    let report = check(store, output_bytes, expected).await?;
+    let report = check(store.clone(), output_bytes, expected).await?;
 
     let (due, is_right) = (report.count(Flaw::Missing), report.is_right());
     let units = if input == Input::Lines { "lines" } else { "records or spans" };
     let mut out = io::stdout().lock();
     writeln!(out, "the streams hold {spans} spans and {malformed} malformed {units}")?;
-    if is_finished {
+    let floor = store.floor().await?.window;
+    if floor.0 > 0 {
+        writeln!(
+            out,
+            "retention has deleted {floor} windows, so {due} absent traces prove nothing"
+        )?;
+    } else if is_finished {
         writeln!(out, "{report}{}", if is_right { "; the store is complete" } else { "" })?;
         return Ok(if is_right { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+    } else {
+        writeln!(out, "the store is unfinished, with {due} traces still to come; so far it is")?;
     }
-    writeln!(out, "the store is unfinished, with {due} traces still to come; so far it is")?;
     let report = report.excuse_missing();
     writeln!(out, "{report}")?;
     Ok(if report.is_right() { EXIT_UNFINISHED.into() } else { ExitCode::FAILURE })

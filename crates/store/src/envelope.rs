@@ -121,6 +121,13 @@ impl Envelope {
         serde_json::from_slice(header).ok()
     }
 
+    /// The header of the object that ends in `tail`, with no proof that it is intact.
+    pub fn unchecked_header<T: DeserializeOwned>(tail: &[u8]) -> Option<T> {
+        let footer = tail.len().checked_sub(FOOTER_BYTES)?;
+        let length = u32::from_le_bytes(*tail[footer..].first_chunk()?) as usize;
+        serde_json::from_slice(tail.get(tail.len().checked_sub(length)?..footer)?).ok()
+    }
+
     /// The content, unpacked.
     pub fn content(&self) -> Option<Vec<u8>> {
         let frame = &self.bytes[..self.content_end];

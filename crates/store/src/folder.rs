@@ -5,9 +5,11 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
+use etg_core::WindowId;
 use object_store::path::Path;
 
 use crate::store::MANIFEST;
+use crate::sweep::window_of;
 
 /// The folder of a local store.
 #[derive(Clone, Debug)]
@@ -62,6 +64,18 @@ impl Folder {
         Ok(())
     }
 
+    /// Removes a folder of windows, with any half-written files that no listing shows.
+    pub async fn remove(&self, group: &Path) -> io::Result<()> {
+        let group = self.root.join(group.as_ref());
+        tokio::task::spawn_blocking(|| unless_gone(std::fs::remove_dir_all(group))).await?
+    }
+
+    /// Removes the files `NAME#N` in which killed writers were preparing objects, and counts them.
+    pub async fn remove_staging_files(&self, finished_below: WindowId) -> io::Result<usize> {
+        let root = self.root.clone();
+        tokio::task::spawn_blocking(move || remove_staging_files(&root, finished_below)).await?
+    }
+
     fn folder_of(&self, object: &Path) -> PathBuf {
         let mut folder = self.root.join(object.as_ref());
         folder.pop();
@@ -73,4 +87,29 @@ impl Folder {
             move || folder.ancestors().take(levels).try_for_each(|dir| File::open(dir)?.sync_all());
         tokio::task::spawn_blocking(sync).await?
     }
+}
+
+/// Only where the object is no longer awaited. Else a second writer could take the staging name,
+/// and the first would publish the second's half-written file.
+fn remove_staging_files(folder: &std::path::Path, finished_below: WindowId) -> io::Result<usize> {
+    let mut removed = 0;
+    for entry in std::fs::read_dir(folder)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        if entry.file_type()?.is_dir() && name != "lost+found" {
+            removed += remove_staging_files(&entry.path(), finished_below)?;
+        } else if let Some((object, _)) = name.to_string_lossy().rsplit_once('#') {
+            let is_finished = window_of(object).is_some_and(|window| window < finished_below);
+            let is_of_part = object.ends_with(".part") || object.ends_with(".page");
+            if (is_of_part && is_finished) || folder.join(object).is_file() {
+                unless_gone(std::fs::remove_file(entry.path()))?;
+                removed += 1;
+            }
+        }
+    }
+    Ok(removed)
+}
+
+fn unless_gone(removal: io::Result<()>) -> io::Result<()> {
+    removal.or_else(|error| (error.kind() == io::ErrorKind::NotFound).then_some(()).ok_or(error))
 }

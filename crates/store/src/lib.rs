@@ -7,23 +7,33 @@
 //! | `windows/G/N-S.part` | The traces of its shard S, from a [`PartWriter`] |
 //! | `windows/G/N-S.HASH.page` | Earlier pages of a part that is too large for one object |
 //! | `gaps/N` | A [`Gap`](etg_core::Gap) in a topic that an operator has accepted |
+//! | `floors/N` | The Nth [`Floor`]: where the output starts, once retention has deleted some |
 //! | `end` | Says that the streams have ended and every part is there |
 //!
 //! Each is a checksummed zstd file. [`Output`] reads the traces back, in an order that is fixed,
 //! a page at a time. [`Traces`] does so a trace at a time, from any [`Bookmark`].
 
+mod bucket;
 mod envelope;
+mod floor;
 mod folder;
 mod gaps;
+mod location;
 mod manifest;
 mod output;
 mod part;
+mod receipts;
 mod store;
+mod sweep;
 mod traces;
 
+use etg_core::WindowId;
+pub use floor::Floor;
+pub use location::Location;
 pub use manifest::Manifest;
 pub use output::{Next, Output};
 pub use part::{Page, PartWriter, Records};
+pub use receipts::Claim;
 pub use store::{Store, StoredPlan};
 pub use traces::{Bookmark, NextTrace, Trace, Traces};
 
@@ -41,6 +51,17 @@ pub enum StoreError {
         /// What is wrong with it.
         defect: &'static str,
     },
+    /// Tell the user, as these traces are gone for good. The output goes on at `floor`.
+    #[error("retention has deleted windows {window} to {}", floor.0 - 1)]
+    Expired {
+        /// The window that was wanted.
+        window: WindowId,
+        /// The oldest that is kept.
+        floor: WindowId,
+    },
+    /// This place cannot hold a store.
+    #[error("{0}")]
+    Unfit(&'static str),
 }
 
 impl StoreError {
@@ -59,7 +80,7 @@ fn remedy(object: &str) -> &'static str {
 
 impl From<object_store::Error> for StoreError {
     fn from(error: object_store::Error) -> Self {
-        Self::Unavailable(error.to_string())
+        Self::Unavailable(bucket::describe(&error))
     }
 }
 

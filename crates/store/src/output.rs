@@ -1,19 +1,27 @@
-//! Reading the traces back: window by window, part by part, never skipping one.
+//! Reading the traces back: window by window, part by part, never skipping one in silence.
 
 use std::sync::Arc;
 
 use etg_core::{Shard, Strays, WindowId};
+use futures::future::{OptionFuture, join3};
 
 use crate::part::PartReader;
 use crate::store::{part_name, plan_name};
 use crate::{Page, Records, Store, StoreError, StoredPlan};
 
-/// A reader of a store's output. What it returns is a prefix of what any later reader will.
+/// A reader of a store's output. What it returns is a prefix of what any later reader will,
+/// retention aside. If retention overtakes it, it fails between two traces with
+/// [`StoreError::Expired`], until told to [skip](Self::skip_to).
 #[derive(Debug)]
 pub struct Output {
     store: Store,
     window: WindowId,
+    /// It starts at the floor, and has not looked where that is.
+    seeks_floor: bool,
     plan: Option<Arc<StoredPlan>>,
+    /// The floor was looked at after `plan` was read.
+    is_plan_retained: bool,
+    next_plan: Option<Arc<StoredPlan>>,
     shard: u32,
     part: Option<PartReader>,
     /// The shard after which to stop, in the first window.
@@ -34,15 +42,37 @@ pub enum Next {
 }
 
 impl Output {
-    /// Reads `store` from its first trace.
+    /// Reads `store` from the first trace that it has kept.
     pub fn new(store: Store) -> Self {
-        Self::from_part(store, WindowId(0), 0)
+        Self { seeks_floor: true, ..Self::from_part(store, WindowId(0), 0) }
     }
 
     /// Reads `store` from the first trace of a part.
     pub fn from_part(store: Store, window: WindowId, shard: u32) -> Self {
-        let (records, strays) = Default::default();
-        Self { store, window, plan: None, shard, part: None, last_shard: None, records, strays }
+        Self {
+            store,
+            window,
+            seeks_floor: false,
+            plan: None,
+            is_plan_retained: false,
+            next_plan: None,
+            shard,
+            part: None,
+            last_shard: None,
+            records: Records::default(),
+            strays: Strays::default(),
+        }
+    }
+
+    /// The store that it reads.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// After [`StoreError::Expired`]: goes on at the floor.
+    pub fn skip_to(&mut self, floor: WindowId) {
+        (self.window, self.shard) = (floor, 0);
+        (self.plan, self.next_plan, self.is_plan_retained) = (None, None, false);
     }
 
     /// Reads one part, and then ends.
@@ -83,9 +113,19 @@ impl Output {
 
     /// Moves on. After an error, another call tries the same thing again.
     pub async fn next(&mut self) -> Result<Next, StoreError> {
+        if self.seeks_floor {
+            (self.window, self.seeks_floor) = (self.store.floor().await?.window, false);
+        }
+        match self.advance().await {
+            Err(error) if self.part.is_none() => Err(self.store.explain(self.window, error).await),
+            next => next,
+        }
+    }
+
+    async fn advance(&mut self) -> Result<Next, StoreError> {
         loop {
             if let Some(part) = &mut self.part {
-                match part.next_page(&self.store, self.records).await? {
+                match part.next_page(self.records)? {
                     Some(page) => return Ok(Next::Page(page)),
                     None => self.strays.add(&part.strays),
                 }
@@ -97,20 +137,53 @@ impl Output {
             if self.plan.is_none() {
                 self.plan = self.store.plan(self.window).await?.map(Arc::new);
             }
-            let Some(plan) = &self.plan else { return Ok(Next::Pending) };
-            match Shard::new(self.shard, plan.shards) {
-                Some(shard) => match PartReader::open(&self.store, plan, shard).await? {
-                    None => return Ok(Next::Pending),
-                    part => self.part = part,
-                },
+            let Some(plan) = self.plan.clone() else { return Ok(Next::Pending) };
+            let shard = Shard::new(self.shard, plan.shards);
+            self.part = self.open_part(&plan, shard).await?;
+            match shard {
+                Some(_) if self.part.is_none() => return Ok(Next::Pending),
+                Some(_) => {}
                 None if plan.is_last() || self.last_shard.is_some() => return Ok(Next::End),
-                None => (self.window, self.plan, self.shard) = (self.window.next(), None, 0),
+                None => {
+                    (self.window, self.shard) = (self.window.next(), 0);
+                    (self.plan, self.is_plan_retained) = (self.next_plan.take(), false);
+                }
             }
         }
     }
 
-    /// After [`Next::Pending`]: fails if what is awaited is not late but lost.
+    /// Looks at the floor and for the next plan meanwhile, so that a window takes one round trip.
+    async fn open_part(
+        &mut self,
+        plan: &StoredPlan,
+        shard: Option<Shard>,
+    ) -> Result<Option<PartReader>, StoreError> {
+        let store = &self.store;
+        let looks_ahead = self.next_plan.is_none()
+            && self.last_shard.is_none()
+            && (shard.is_some() || !self.is_plan_retained);
+        let (retained, part, next_plan) = join3(
+            OptionFuture::from((!self.is_plan_retained).then(|| store.check_retained(plan.window))),
+            OptionFuture::from(shard.map(|shard| PartReader::open(store, plan, shard))),
+            OptionFuture::from(looks_ahead.then(|| store.plan(plan.window.next()))),
+        )
+        .await;
+        retained.transpose()?;
+        self.is_plan_retained = true;
+        // What is wrong with the next plan is told when its turn has come.
+        if let Some(Ok(Some(next_plan))) = next_plan {
+            self.next_plan = Some(Arc::new(next_plan));
+        }
+        Ok(part.transpose()?.flatten())
+    }
+
+    /// After [`Next::Pending`]: fails if what is awaited is not late, but lost or expired.
     pub async fn check_not_lost(&self) -> Result<(), StoreError> {
+        let found = self.check_not_missing().await;
+        self.store.check_retained(self.window).await.and(found)
+    }
+
+    async fn check_not_missing(&self) -> Result<(), StoreError> {
         let store = &self.store;
         let shard = self.plan.as_ref().and_then(|plan| Shard::new(self.shard, plan.shards));
         let (awaited, was_written) = match shard {

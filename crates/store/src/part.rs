@@ -5,16 +5,24 @@
 //! the part's own object, which lists the others and is written after them. So a part of any size
 //! appears all at once, and neither its writer nor its reader holds more than a page.
 
-use etg_core::{Format, Shard, Strays, WindowId};
+use std::io::{Read, Seek, SeekFrom, Write};
+
+use etg_core::{Format, Receipt, Shard, Strays, WindowId};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
+use tempfile::SpooledTempFile;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::envelope::{CONTENT_BYTES_MAX, Content, Envelope};
 use crate::store::{part_name, window_object};
-use crate::{Store, StoreError, StoredPlan};
+use crate::sweep::window_of;
+use crate::{Claim, Store, StoreError, StoredPlan};
+
+/// Beyond this, a reader keeps a part's pages in a temporary file.
+const SPOOL_BYTES: usize = 4 << 20;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Header {
+pub(crate) struct Header {
     /// The checksum of the plan that the part was made from.
     plan: u64,
     shard: u32,
@@ -26,6 +34,18 @@ struct Header {
     /// So many of them hold late records. They come first.
     late_pages: usize,
     strays: Strays,
+    /// Of the text of all pages.
+    digest: u64,
+    /// The size of the pages before the last.
+    pages_bytes: u64,
+}
+
+impl Header {
+    /// `bytes` is the size of the part's own object.
+    pub fn receipt(&self, window: WindowId, bytes: u64) -> Receipt {
+        let bytes = bytes.saturating_add(self.pages_bytes);
+        Receipt { window, shard: self.shard, digest: self.digest, bytes }
+    }
 }
 
 /// Pages are named by their content, so that two writers of one part cannot mix theirs.
@@ -46,6 +66,7 @@ pub struct PartWriter<'a> {
     format: Format,
     header: Header,
     text: Content,
+    digest: Box<Xxh3Default>,
     page_bytes: usize,
 }
 
@@ -67,6 +88,7 @@ impl<'a> PartWriter<'a> {
             format,
             header,
             text: Content::default(),
+            digest: Box::default(),
             page_bytes,
         }
     }
@@ -74,7 +96,7 @@ impl<'a> PartWriter<'a> {
     /// Adds a span to the current trace. Call [`Self::flush_page`] when this returns true.
     #[must_use]
     pub fn push_span(&mut self, item: &[u8]) -> bool {
-        self.format.frame(item, |bytes| self.text.push(bytes));
+        self.push(item);
         self.text.bytes() >= self.page_bytes
     }
 
@@ -85,7 +107,19 @@ impl<'a> PartWriter<'a> {
 
     /// Ends the current trace.
     pub fn end_trace(&mut self) {
-        self.format.frame(&[], |bytes| self.text.push(bytes));
+        self.push(&[]);
+    }
+
+    fn push(&mut self, item: &[u8]) {
+        self.format.frame(item, |bytes| {
+            self.text.push(bytes);
+            self.digest.update(bytes);
+        });
+    }
+
+    /// A hash of the text so far. It does not depend on the size of pages.
+    pub fn digest(&self) -> u64 {
+        self.digest.digest()
     }
 
     /// Moves the text so far out of memory.
@@ -93,6 +127,7 @@ impl<'a> PartWriter<'a> {
         let page = Envelope::new(&(), std::mem::take(&mut self.text));
         self.store.create(&page_name(self.window, self.shard, page.checksum()), &page).await?;
         self.header.pages.push(page.checksum());
+        self.header.pages_bytes += page.bytes().len() as u64;
         Ok(())
     }
 
@@ -105,10 +140,16 @@ impl<'a> PartWriter<'a> {
         Ok(())
     }
 
-    /// Publishes the part. If another writer was first, it wrote the same traces.
-    pub async fn finish(self, strays: Strays) -> Result<(), StoreError> {
-        let part = Envelope::new(&Header { strays, ..self.header }, self.text);
-        self.store.create(&part_name(self.window, self.shard), &part).await.map(drop)
+    /// Publishes the part. If another writer was first, the receipt is for what that one wrote.
+    pub async fn finish(self, strays: Strays) -> Result<Receipt, StoreError> {
+        let header = Header { strays, digest: self.digest(), ..self.header };
+        let (name, part) = (part_name(self.window, self.shard), Envelope::new(&header, self.text));
+        if !self.store.create(&name, &part).await?
+            && let Claim::Written(first) = self.store.claim(self.window, self.shard).await?
+        {
+            return Ok(first);
+        }
+        Ok(header.receipt(self.window, part.bytes().len() as u64))
     }
 }
 
@@ -128,7 +169,9 @@ pub enum Records {
 #[derive(Debug)]
 pub(crate) struct PartReader {
     name: Path,
-    earlier_pages: Vec<(Path, u64)>,
+    /// A copy of the pages before the last, and where each starts and ends in it.
+    spool: SpooledTempFile,
+    earlier_pages: Vec<(u64, u64)>,
     last_page: Envelope,
     pages_read: usize,
     pub is_unproven: bool,
@@ -137,7 +180,8 @@ pub(crate) struct PartReader {
 }
 
 impl PartReader {
-    /// Checks every page before the first is shown, so that damage cannot cut a trace short.
+    /// Copies every page before the first is shown, so that neither damage nor retention can cut a
+    /// trace short.
     pub async fn open(
         store: &Store,
         plan: &StoredPlan,
@@ -146,38 +190,45 @@ impl PartReader {
         let name = part_name(plan.window, shard);
         let decode = |last_page: Envelope| {
             let header: Header = last_page.header()?;
-            let pages = header.pages.iter().map(|&sum| (page_name(plan.window, shard, sum), sum));
-            let earlier_pages = pages.collect();
-            (header.plan == plan.checksum && header.shard == shard.index()).then(|| Self {
-                name: name.clone(),
-                earlier_pages,
-                last_page,
-                pages_read: 0,
-                is_unproven: header.is_unproven,
-                late_pages: header.late_pages.min(header.pages.len()),
-                strays: header.strays,
-            })
+            let is_this_part = header.plan == plan.checksum && header.shard == shard.index();
+            is_this_part.then_some((header, last_page))
         };
-        let Some(part) = store.get_as(&name, decode).await? else { return Ok(None) };
-        for (name, checksum) in &part.earlier_pages {
-            get_page(store, name, *checksum).await?;
+        let Some((header, last_page)) = store.get_as(&name, decode).await? else { return Ok(None) };
+        let (mut spool, mut earlier_pages) = (SpooledTempFile::new(SPOOL_BYTES), Vec::new());
+        for &checksum in &header.pages {
+            let page = get_page(store, &page_name(plan.window, shard, checksum), checksum).await?;
+            let start = spool.stream_position()?;
+            spool.write_all(&page.bytes())?;
+            earlier_pages.push((start, spool.stream_position()?));
         }
-        Ok(Some(part))
+        let Header { strays, is_unproven, .. } = header;
+        let late_pages = header.late_pages.min(header.pages.len());
+        Ok(Some(Self {
+            name,
+            spool,
+            earlier_pages,
+            last_page,
+            pages_read: 0,
+            is_unproven,
+            late_pages,
+            strays,
+        }))
     }
 
     /// The next page. After an error, another call tries the same page again.
-    pub async fn next_page(
-        &mut self,
-        store: &Store,
-        records: Records,
-    ) -> Result<Option<Page>, StoreError> {
+    pub fn next_page(&mut self, records: Records) -> Result<Option<Page>, StoreError> {
         match records {
             Records::Traces => self.pages_read = self.pages_read.max(self.late_pages),
             Records::Late if self.pages_read >= self.late_pages => return Ok(None),
             Records::Late | Records::All => {}
         }
         let text = match self.earlier_pages.get(self.pages_read) {
-            Some((name, checksum)) => get_page(store, name, *checksum).await?.content(),
+            Some(&(start, end)) => {
+                let mut page = vec![0; (end - start) as usize];
+                self.spool.seek(SeekFrom::Start(start))?;
+                self.spool.read_exact(&mut page)?;
+                Envelope::open(page.into()).and_then(|page| page.content())
+            }
             None if self.pages_read == self.earlier_pages.len() => self.last_page.content(),
             None => return Ok(None),
         };
@@ -198,29 +249,50 @@ async fn get_page(store: &Store, name: &Path, checksum: u64) -> Result<Envelope,
 }
 
 impl Store {
-    /// Deletes whatever is damaged of a part, so that it can be written again.
-    /// Returns whether the part is there and intact.
-    pub async fn check_or_discard_part(
-        &self,
-        plan: &StoredPlan,
-        shard: Shard,
-    ) -> Result<bool, StoreError> {
+    /// Whether a part is there, with all its pages, and undamaged.
+    pub async fn is_intact(&self, plan: &StoredPlan, shard: Shard) -> Result<bool, StoreError> {
         match PartReader::open(self, plan, shard).await {
-            Ok(Some(_)) => return Ok(true),
-            Ok(None) | Err(StoreError::Damaged { .. }) => {}
-            Err(error) => return Err(error),
+            Ok(part) => Ok(part.is_some()),
+            Err(StoreError::Damaged { .. }) => Ok(false),
+            Err(error) => Err(error),
         }
-        // The pages go by name, as a damaged part can no longer say which are its own.
-        let part = part_name(plan.window, shard);
+    }
+
+    /// Deletes the damaged pages of a part, so that they can be written again.
+    pub async fn discard_pages(&self, window: WindowId, shard: Shard) -> Result<(), StoreError> {
+        // They go by name, as a damaged part can no longer say which are its own.
+        let part = part_name(window, shard);
         let prefix = part.as_ref().trim_end_matches("part");
-        self.delete(&part).await?;
         for page in self.list_beside(&part).await? {
             let is_damaged = page.as_ref().starts_with(prefix)
+                && page != part
                 && matches!(self.get_as(&page, Some).await, Err(StoreError::Damaged { .. }));
             if is_damaged {
                 self.delete(&page).await?;
             }
         }
-        Ok(false)
+        Ok(())
+    }
+
+    /// Deletes a part unless it is intact, so that it can be written again.
+    pub async fn discard_part(&self, plan: &StoredPlan, shard: Shard) -> Result<(), StoreError> {
+        if self.is_intact(plan, shard).await? {
+            return Ok(());
+        }
+        self.delete(&part_name(plan.window, shard)).await
+    }
+
+    /// The pages that the part called `name` lists, unless it is missing or damaged.
+    pub(crate) async fn pages_of(&self, name: &Path) -> Result<Option<Vec<Path>>, StoreError> {
+        let pages = |part: Envelope| {
+            let header: Header = part.header()?;
+            let window = window_of(name.filename()?)?;
+            let shard = Shard::new(header.shard, u32::MAX)?;
+            Some(header.pages.iter().map(|&sum| page_name(window, shard, sum)).collect())
+        };
+        match self.get_as(name, pages).await {
+            Err(StoreError::Damaged { .. }) => Ok(None),
+            pages => pages,
+        }
     }
 }

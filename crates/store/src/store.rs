@@ -1,26 +1,44 @@
 //! Names, and the few operations that the cluster needs.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use etg_core::{Plan, Shard, WindowId};
+use etg_core::{Plan, Receipt, Shard, WindowId};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use serde::{Deserialize, Serialize};
 
 use crate::envelope::Envelope;
+use crate::floor::{KnownFloor, floor_name};
 use crate::folder::Folder;
 use crate::{Manifest, StoreError};
 
 pub(crate) const MANIFEST: &str = "manifest";
-const END: &str = "end";
+pub(crate) const END: &str = "end";
+pub(crate) const WINDOWS: &str = "windows";
 /// Keeps folders small enough to list by hand.
-const WINDOWS_PER_FOLDER: u64 = 10_000;
+pub(crate) const WINDOWS_PER_FOLDER: u64 = 10_000;
 
 /// A handle on a store. Whatever it returns, or says exists, is durable.
 #[derive(Clone, Debug)]
 pub struct Store {
-    objects: Arc<dyn ObjectStore>,
-    folder: Option<Folder>,
+    pub(crate) objects: Arc<dyn ObjectStore>,
+    pub(crate) folder: Option<Folder>,
+    /// Each request costs money.
+    pub(crate) is_billed: bool,
+    pub(crate) known_floor: Arc<KnownFloor>,
+    /// Every window below this had a plan at some time.
+    pub(crate) known_plans: Arc<AtomicU64>,
+}
+
+/// The content of `end`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct End {
+    last: WindowId,
+    /// Those that are in no plan.
+    pub receipts: Vec<Receipt>,
 }
 
 /// A plan that is in the store: the only kind from which a part can be written.
@@ -28,9 +46,20 @@ pub struct Store {
 pub struct StoredPlan {
     plan: Arc<Plan>,
     pub(crate) checksum: u64,
+    bytes: u64,
 }
 
 impl StoredPlan {
+    fn new(plan: Plan, envelope: &Envelope) -> Self {
+        let (checksum, bytes) = (envelope.checksum(), envelope.bytes().len() as u64);
+        Self { plan: Arc::new(plan), checksum, bytes }
+    }
+
+    /// The size of this plan and of all that it has counted.
+    pub fn stored_bytes_after(&self) -> u64 {
+        self.stored_bytes.saturating_add(self.bytes)
+    }
+
     /// The plan alone.
     pub fn shared(&self) -> Arc<Plan> {
         self.plan.clone()
@@ -46,7 +75,7 @@ impl std::ops::Deref for StoredPlan {
 }
 
 pub(crate) fn window_object(window: WindowId, suffix: &str) -> Path {
-    format!("windows/{:06}/{:010}{suffix}", window.0 / WINDOWS_PER_FOLDER, window.0).into()
+    format!("{WINDOWS}/{:06}/{:010}{suffix}", window.0 / WINDOWS_PER_FOLDER, window.0).into()
 }
 
 pub(crate) fn plan_name(window: WindowId) -> Path {
@@ -60,19 +89,33 @@ pub(crate) fn part_name(window: WindowId, shard: Shard) -> Path {
 impl Store {
     /// A store on `objects`, whose writes must be durable once they are visible.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        Self { objects, folder: None }
+        let (known_floor, known_plans) = Default::default();
+        Self { objects, folder: None, is_billed: false, known_floor, known_plans }
     }
 
     /// A store in the folder `root`, which must exist.
     pub fn in_folder(root: &std::path::Path) -> Result<Self, StoreError> {
         let objects = Arc::new(LocalFileSystem::new_with_prefix(root)?.with_fsync(true));
-        Ok(Self { objects, folder: Some(Folder::new(root.canonicalize()?)) })
+        Ok(Self { folder: Some(Folder::new(root.canonicalize()?)), ..Self::new(objects) })
     }
 
     /// A store in the folder `root`, which is made, durably, if it does not exist.
     pub fn in_new_folder(root: &std::path::Path) -> Result<Self, StoreError> {
         crate::folder::create_durably(root)?;
         Self::in_folder(root)
+    }
+
+    /// How long a follower should rest before it asks again, after `quiet` without news.
+    pub fn poll_interval(&self, quiet: Duration) -> Duration {
+        match self.is_billed {
+            true => (quiet / 8).clamp(Duration::from_millis(50), Duration::from_secs(1)),
+            false => Duration::from_millis(10),
+        }
+    }
+
+    /// Whether each request costs money.
+    pub fn is_billed(&self) -> bool {
+        self.is_billed
     }
 
     /// The store's settings, or `None` if it was never initialised.
@@ -82,7 +125,8 @@ impl Store {
 
     /// Initialises the store unless someone has. Returns the manifest that it has afterwards.
     pub async fn initialise(&self, manifest: &Manifest) -> Result<Manifest, StoreError> {
-        let has_windows = self.objects.head(&plan_name(WindowId(0))).await.is_ok();
+        let has_windows = self.objects.head(&plan_name(WindowId(0))).await.is_ok()
+            || self.objects.head(&floor_name(0)).await.is_ok();
         match self.manifest().await? {
             Some(existing) => return Ok(existing),
             None if has_windows => return Err(StoreError::damaged(&MANIFEST.into(), "missing")),
@@ -92,55 +136,88 @@ impl Store {
         self.manifest().await?.ok_or_else(|| StoreError::damaged(&MANIFEST.into(), "missing"))
     }
 
-    /// The plan of `window`, if it has one yet.
+    /// The plan of `window`, if it has one yet. It counts only if a later look finds the window
+    /// [retained](Self::check_retained).
     pub async fn plan(&self, window: WindowId) -> Result<Option<StoredPlan>, StoreError> {
         self.get_as(&plan_name(window), |envelope| {
             let plan = envelope.json().filter(|plan: &Plan| plan.window == window)?;
-            Some(StoredPlan { plan: Arc::new(plan), checksum: envelope.checksum() })
+            Some(StoredPlan::new(plan, &envelope))
         })
         .await
     }
 
     /// The plan of a window that is known to have one.
     pub async fn existing_plan(&self, window: WindowId) -> Result<StoredPlan, StoreError> {
-        self.plan(window).await?.ok_or_else(|| StoreError::damaged(&plan_name(window), "missing"))
-    }
-
-    /// The newest plan. Plans are numbered without gaps, so it is found without listing them.
-    pub async fn latest_plan(&self) -> Result<Option<StoredPlan>, StoreError> {
-        // Every window below `planned` has a plan, and `unplanned` had none when it was tried.
-        let (mut planned, mut unplanned) = (0, None);
-        while unplanned != Some(planned) {
-            let probe =
-                unplanned.map_or(2 * planned, |unplanned| u64::midpoint(planned, unplanned));
-            if self.is_visible(&plan_name(WindowId(probe))).await? {
-                planned = probe + 1;
-            } else {
-                unplanned = Some(probe);
+        match self.plan(window).await? {
+            Some(plan) => Ok(plan),
+            None => {
+                Err(self.explain(window, StoreError::damaged(&plan_name(window), "missing")).await)
             }
         }
-        match planned.checked_sub(1) {
-            Some(latest) => Ok(Some(self.existing_plan(WindowId(latest)).await?)),
-            None => Ok(None),
+    }
+
+    /// Whether `window` has a plan, or had one that retention deleted.
+    pub async fn was_planned(&self, window: WindowId) -> Result<bool, StoreError> {
+        Ok(self.is_visible(&plan_name(window)).await? || self.floor().await?.window > window)
+    }
+
+    /// The newest plan.
+    pub async fn latest_plan(&self) -> Result<Option<StoredPlan>, StoreError> {
+        let mut floor = self.floor().await?.window;
+        loop {
+            // The floor's own window has a plan, unless both are the first.
+            let known = floor.0 + u64::from(floor.0 > 0);
+            let known = known.max(self.known_plans.load(Ordering::Relaxed));
+            let planned = self.first_absent(known, |window| plan_name(WindowId(window))).await?;
+            let latest = WindowId(planned.saturating_sub(1));
+            let plan = if planned > 0 { self.plan(latest).await? } else { None };
+            // Plans that were deleted during the search would have cut it short.
+            floor = self.floor().await?.window;
+            if floor > latest {
+                continue;
+            }
+            if planned > 0 && plan.is_none() {
+                return Err(StoreError::damaged(&plan_name(latest), "missing"));
+            }
+            self.known_plans.fetch_max(planned, Ordering::Relaxed);
+            return Ok(plan);
         }
     }
 
-    /// Records `plan`, or returns `None` if its window has one already.
+    /// Where a series of objects ends that is numbered without gaps, and has all below `known`. It
+    /// takes no listing: 1 request if nothing is new, and about 30 for a million.
+    pub(crate) async fn first_absent(
+        &self,
+        known: u64,
+        name: impl Fn(u64) -> Path,
+    ) -> Result<u64, StoreError> {
+        let (mut present_below, mut absent) = (known, None);
+        while absent != Some(present_below) {
+            let leap = present_below.saturating_add(7 * (present_below - known));
+            let probe = absent.map_or(leap, |absent| u64::midpoint(present_below, absent));
+            if self.is_visible(&name(probe)).await? {
+                present_below = probe + 1;
+            } else {
+                absent = Some(probe);
+            }
+        }
+        Ok(present_below)
+    }
+
+    /// Records `plan`, or returns `None` if its window has one already, or once had.
     pub async fn create_plan(&self, plan: Plan) -> Result<Option<StoredPlan>, StoreError> {
         let envelope = Envelope::of_json(&plan);
-        let is_ours = self.create(&plan_name(plan.window), &envelope).await?;
-        Ok(is_ours.then(|| StoredPlan { plan: Arc::new(plan), checksum: envelope.checksum() }))
+        let is_ours = self.create(&plan_name(plan.window), &envelope).await?
+            && self.floor().await?.window <= plan.window;
+        self.known_plans.fetch_max(plan.window.next().0, Ordering::Relaxed);
+        Ok(is_ours.then(|| StoredPlan::new(plan, &envelope)))
     }
 
-    /// Whether a part was written.
-    pub async fn has_part(&self, window: WindowId, shard: Shard) -> Result<bool, StoreError> {
-        self.exists(&part_name(window, shard)).await
-    }
-
-    /// Records that `last`, and every window before it, is finished.
-    pub async fn end(&self, last: &StoredPlan) -> Result<(), StoreError> {
+    /// Records that `last` and every window before it is finished, with the receipts still due.
+    pub async fn end(&self, last: &StoredPlan, receipts: &[Receipt]) -> Result<(), StoreError> {
         assert!(last.is_last(), "the streams have not ended");
-        self.create(&END.into(), &Envelope::of_json(&last.window)).await.map(drop)
+        let end = End { last: last.window, receipts: receipts.to_vec() };
+        self.create(&END.into(), &Envelope::of_json(&end)).await.map(drop)
     }
 
     /// Whether all the work is done.
@@ -192,7 +269,11 @@ impl Store {
     async fn put_if_absent(&self, name: &Path, object: &Envelope) -> Result<bool, StoreError> {
         match self.objects.put_opts(name, object.bytes().into(), PutMode::Create.into()).await {
             Ok(_) => Ok(true),
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            // S3's 409 arrives as this too, and only says that another write was under way.
+            Err(object_store::Error::AlreadyExists { .. }) => match self.is_visible(name).await? {
+                true => Ok(false),
+                false => Err(StoreError::Unavailable(format!("writes of {name} collided"))),
+            },
             Err(error) => Err(error.into()),
         }
     }
@@ -206,9 +287,13 @@ impl Store {
     }
 
     pub(crate) async fn is_visible(&self, name: &Path) -> Result<bool, StoreError> {
+        Ok(self.size(name).await?.is_some())
+    }
+
+    pub(crate) async fn size(&self, name: &Path) -> Result<Option<u64>, StoreError> {
         match self.objects.head(name).await {
-            Ok(_) => Ok(true),
-            Err(object_store::Error::NotFound { .. }) => self.absent(name).map(|()| false),
+            Ok(object) => Ok(Some(object.size)),
+            Err(object_store::Error::NotFound { .. }) => self.absent(name).map(|()| None),
             Err(error) => Err(error.into()),
         }
     }
@@ -222,7 +307,7 @@ impl Store {
         Ok(self.folder.as_ref().map_or(Ok(()), Folder::check_present)?)
     }
 
-    async fn make_durable(&self, name: &Path) -> Result<(), StoreError> {
+    pub(crate) async fn make_durable(&self, name: &Path) -> Result<(), StoreError> {
         match &self.folder {
             Some(folder) => Ok(folder.make_durable(name).await?),
             None => Ok(()),

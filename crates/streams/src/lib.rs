@@ -19,7 +19,7 @@ use etg_core::{Anchor, Block, Cursor, Framing, StreamId};
 pub use folder::Folder;
 pub use opened::{Opened, ScanEnd};
 pub use reader::{
-    BLOCK_BYTES_MAX, BLOCK_BYTES_POSSIBLE, BlockReader, Buffer, LoadedBlock, ReadError,
+    BLOCK_BYTES_MAX, BLOCK_BYTES_POSSIBLE, BlockReader, Buffer, LoadedBlock, ReadError, SEAL_BYTES,
     check_cursor,
 };
 pub use recent::Recent;

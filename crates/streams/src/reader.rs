@@ -28,7 +28,7 @@ const SCRATCH_BYTES: usize = LINE_BYTES_MAX + STEP_BYTES;
 /// Vectors load faster if none lies across two of these.
 const CACHE_LINE_BYTES: usize = 64;
 /// How many bytes before a cursor go into its seal.
-const SEAL_BYTES: usize = 512;
+pub const SEAL_BYTES: usize = 512;
 
 /// Why a block could not be read.
 #[derive(Debug, thiserror::Error)]

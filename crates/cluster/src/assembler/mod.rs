@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
-use etg_core::{Garbled, Plan, Shard, Strays, WindowId};
-use etg_store::{Manifest, PartWriter, Store, StoreError};
+use etg_core::{Garbled, Plan, Receipt, Shard, Strays, WindowId};
+use etg_store::{Manifest, PartWriter, Store, StoreError, StoredPlan};
 use tokio::sync::Semaphore;
 
 use self::gather::Gathering;
@@ -107,24 +107,35 @@ impl Assembler {
     }
 
     /// Writes one part, but only with an answer for every block that the window gathers.
-    pub async fn assemble(&self, window: WindowId, shard: u32) -> Result<Strays, CallError> {
+    async fn assemble(&self, window: WindowId, shard: u32) -> Result<wire::Assembled, CallError> {
         let _permit = self.parts.acquire().await.expect("the semaphore is never closed");
         let plan = self.store.existing_plan(window).await?;
-        let (whole, _) = self.complete(&plan).await?;
         let shard = Shard::new(shard, plan.shards).ok_or(Garbled("shard"))?;
+        let (part, strays) = self.prepare(&plan, shard).await?;
+        let Receipt { digest, bytes, .. } = part.finish(strays).await?;
+        Ok(wire::Assembled { strays: Some(strays.into()), digest, bytes })
+    }
+
+    /// All of a part's making but the last step, so that a repair can look at it first.
+    pub async fn prepare(
+        &self,
+        plan: &StoredPlan,
+        shard: Shard,
+    ) -> Result<(PartWriter<'_>, Strays), CallError> {
+        let (whole, _) = self.complete(plan).await?;
         let (collectors, calls) = (&self.collectors, self.limits.calls);
         let gathering =
             Gathering { collectors, format: self.manifest.input, plan: &whole, shard, calls };
         let Manifest { input, bounds, .. } = self.manifest;
-        let part = PartWriter::new(&self.store, &plan, shard, input, self.limits.page_bytes);
+        let part = PartWriter::new(&self.store, plan, shard, input, self.limits.page_bytes);
         let spare = self.spare_sorters.lock().unwrap().pop();
         let mut sorter = spare.unwrap_or_else(|| Sorter::new(self.limits.sort_bytes));
         let is_unproven = self.is_unproven(&whole);
         let maker =
             PartMaker { gathering, bounds, sorter: &mut sorter, part, strays: Strays::default() };
-        let strays = maker.run(is_unproven).await?;
+        let made = maker.run(is_unproven).await?;
         self.spare_sorters.lock().unwrap().push(sorter);
-        Ok(strays)
+        Ok(made)
     }
 
     /// `plan` with all its blocks listed and checked, and the plans that it inherits.
@@ -147,8 +158,7 @@ impl Node for Assembler {
             }
             Call::Assemble(_) if is_leaving => Err(CallError::Unable("it is leaving".into())),
             Call::Assemble(part) => {
-                let strays = self.assemble(WindowId(part.window), part.shard).await?;
-                Ok(Answer::Assembled(wire::Assembled { strays: Some(strays.into()) }))
+                self.assemble(WindowId(part.window), part.shard).await.map(Answer::Assembled)
             }
             _ => Err(CallError::Unable("this node is an assembler".into())),
         }

@@ -12,21 +12,21 @@ use crate::protocol::CallError;
 /// The planner and the probes share the thread, so writing lets them in every few milliseconds.
 const SPANS_BETWEEN_YIELDS: u64 = 4096;
 
-pub struct PartMaker<'a> {
+pub struct PartMaker<'a, 'store> {
     pub gathering: Gathering<'a>,
     pub bounds: Bounds,
     pub sorter: &'a mut Sorter,
-    pub part: PartWriter<'a>,
+    pub part: PartWriter<'store>,
     pub strays: Strays,
 }
 
-impl PartMaker<'_> {
-    /// Publishes the part, and says how its traces kept the reach.
+impl<'store> PartMaker<'_, 'store> {
+    /// The part, ready to be published, and how its traces kept the reach.
     /// `is_unproven` is awaited once all is gathered.
     pub async fn run(
         mut self,
         is_unproven: impl Future<Output = Result<bool, etg_store::StoreError>>,
-    ) -> Result<Strays, CallError> {
+    ) -> Result<(PartWriter<'store>, Strays), CallError> {
         let (owned, earlier) = self.gathering.list_errors().await?;
         let wanted = Wanted::new(owned, &earlier);
         if self.bounds.horizon.is_some() {
@@ -34,8 +34,7 @@ impl PartMaker<'_> {
         }
         self.add_traces(&wanted).await?;
         self.part.set_unproven(is_unproven.await?);
-        self.part.finish(self.strays).await?;
-        Ok(self.strays)
+        Ok((self.part, self.strays))
     }
 
     /// A trace with an error behind this window was output by an earlier one, and no earlier window

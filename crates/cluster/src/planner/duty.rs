@@ -94,7 +94,7 @@ impl Planner {
 
     async fn plan_when_needed(&self) -> Result<(), Halt> {
         if self.id == 0 {
-            return self.plan().await;
+            return self.retaining(self.plan()).await;
         }
         let mut senior = Some(0);
         loop {
@@ -111,9 +111,18 @@ impl Planner {
             tokio::select! {
                 biased;
                 back = self.await_fit_senior() => senior = Some(back),
-                result = self.stand_in() => return result,
+                result = self.retaining(self.stand_in()) => return result,
             }
             info!("this assembler has handed planning back");
+        }
+    }
+
+    /// Retention goes with planning, so that one node sees to it. Planning never waits for it.
+    async fn retaining<T>(&self, planning: impl Future<Output = T>) -> T {
+        tokio::select! {
+            biased;
+            result = planning => result,
+            never = self.retainer.run(&self.assembler.store) => match never {},
         }
     }
 
@@ -138,7 +147,7 @@ impl Planner {
             sleep(STALE_AFTER).await;
             // Starting afresh while still cut off would make it look fit.
             self.assembler.pulse.beats.notified().await;
-            if let Ok(Some(_)) = self.assembler.store.plan(window).await {
+            if let Ok(true) = self.assembler.store.was_planned(window).await {
                 return;
             }
         }

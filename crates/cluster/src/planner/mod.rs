@@ -7,6 +7,7 @@
 mod clock;
 mod duty;
 mod pace;
+mod retention;
 mod round;
 mod scan;
 mod strays;
@@ -15,14 +16,16 @@ mod unfinished;
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_core::{Frontier, Plan, Shard, WindowId};
-use etg_store::{StoreError, StoredPlan};
+use etg_core::{Frontier, Plan, Receipt, Shard, WindowId};
+use etg_store::{Claim, StoreError, StoredPlan};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use tracing::warn;
 
 pub(crate) use self::duty::Pulse;
 pub use self::pace::Pace;
+use self::retention::Retainer;
+pub use self::retention::Retention;
 use self::scan::Scanner;
 use self::strays::StrayTally;
 use self::unfinished::Unfinished;
@@ -53,6 +56,7 @@ pub struct Planner {
     id: usize,
     assemblers: Peers,
     pace: Pace,
+    retainer: Retainer,
     complaints: Throttle,
     reminders: Throttle,
     malformed_reports: Throttle,
@@ -93,11 +97,17 @@ impl Planner {
             id,
             assemblers: Peers::new("assembler", assemblers, ASSEMBLER_PATIENCE_MIN),
             pace,
+            retainer: Retainer::default(),
             complaints: Throttle::new(16, Duration::from_secs(1)),
             reminders: Throttle::new(1, Duration::from_secs(10)),
             malformed_reports: Throttle::new(100, Duration::from_secs(1)),
             strays: StrayTally::default(),
         }
+    }
+
+    /// Also deletes old windows, while it is on duty.
+    pub fn with_retention(self, retention: Retention) -> Self {
+        Self { retainer: Retainer::new(retention), ..self }
     }
 
     /// Plans until the streams have ended and every part is in the store.
@@ -106,9 +116,27 @@ impl Planner {
         Ok(())
     }
 
+    /// A planner that has slept may find its windows deleted, or their lines. That is no damage, so
+    /// only one that is up to date may halt.
     async fn plan_from_latest(&self) -> Result<Outcome, Halt> {
+        let Assembler { store, pulse, .. } = &*self.assembler;
+        let look = || pulse.during(self.persist(|| store.latest_plan()));
+        let latest = look().await?;
+        let mut known = latest.as_ref().map(|latest| latest.window);
+        match self.plan_after(latest, &mut known).await {
+            Err(_) if look().await?.map(|latest| latest.window) > known => Ok(Outcome::Overtaken),
+            outcome => outcome,
+        }
+    }
+
+    /// Keeps `known` at the newest window that it knows of.
+    async fn plan_after(
+        &self,
+        latest: Option<StoredPlan>,
+        known: &mut Option<WindowId>,
+    ) -> Result<Outcome, Halt> {
         let Assembler { store, manifest, pulse, .. } = &*self.assembler;
-        let latest = pulse.during(self.persist(|| store.latest_plan())).await?;
+        let mut stored_bytes = latest.as_ref().map_or(0, StoredPlan::stored_bytes_after);
         let (mut frontier, mut unfinished) = match &latest {
             Some(latest) => self.resume_after(latest).await?,
             None => (Frontier::new(manifest.streams.len(), manifest.bounds), Unfinished::default()),
@@ -129,16 +157,23 @@ impl Planner {
             let whole = plan.with_inherited(frontier.inherited());
             plan.shards = self.pace.shards(&whole, &manifest.bounds, self.assemblers.count());
             plan.finished_below = unfinished.oldest_window().unwrap_or(plan.window);
+            plan.receipts = unfinished.take_receipts();
+            let sizes = plan.receipts.iter().map(|receipt| receipt.bytes);
+            plan.stored_bytes = sizes.fold(stored_bytes, u64::saturating_add);
             let create = pulse.during(self.persist(|| store.create_plan(plan.clone())));
             let Some(plan) = unfinished.meanwhile(create).await? else {
                 return Ok(Outcome::Overtaken);
             };
+            (*known, stored_bytes) = (Some(window), plan.stored_bytes_after());
             unfinished.push(&plan, self.finish(plan.shared(), Origin::Own).boxed());
             frontier = self.frontier_after(&plan, frontier.inherited().to_vec());
             last = plan.is_last().then_some(plan);
         };
         unfinished.wait_until_at_most(0).await?;
-        self.persist(|| store.end(&last)).await?;
+        let receipts = unfinished.take_receipts();
+        // Best effort, and before `end`, at which the nodes stop.
+        _ = self.retainer.enforce(store).await;
+        self.persist(|| store.end(&last, &receipts)).await?;
         Ok(Outcome::AllDone)
     }
 
@@ -161,31 +196,49 @@ impl Planner {
     }
 
     /// Returns once every part of the window is in the store.
-    async fn finish(&self, plan: Arc<Plan>, origin: Origin) -> Result<(), Halt> {
+    async fn finish(&self, plan: Arc<Plan>, origin: Origin) -> Result<Vec<Receipt>, Halt> {
         let parts = plan.shards().map(|shard| self.finish_part(plan.window, shard, origin));
-        stream::iter(parts).buffer_unordered(self.assemblers.count()).boxed().try_collect().await
+        let parts = stream::iter(parts).buffer_unordered(self.assemblers.count()).boxed();
+        let receipts: Vec<_> = parts.try_collect().await?;
+        Ok(receipts.into_iter().flatten().collect())
     }
 
+    /// A part that is found damaged has no receipt. It holds up readers, but not later windows.
     async fn finish_part(
         &self,
         window: WindowId,
         shard: Shard,
         origin: Origin,
-    ) -> Result<(), Halt> {
-        let store = &self.assembler.store;
-        if origin == Origin::Adopted && self.persist(|| store.has_part(window, shard)).await? {
-            return Ok(());
+    ) -> Result<Option<Receipt>, Halt> {
+        if origin == Origin::Adopted {
+            match self.persist(|| self.assembler.store.claim(window, shard)).await? {
+                Claim::Written(receipt) => return Ok(Some(receipt)),
+                Claim::Illegible => return Ok(None),
+                Claim::Absent => {}
+            }
         }
+        let wire::Assembled { strays, digest, bytes } =
+            self.persist(|| self.have_assembled(window, shard)).await?;
+        self.strays.add(&strays.unwrap_or_default().into(), self.assembler.manifest.bounds.reach);
+        Ok(Some(Receipt { window, shard: shard.index(), digest, bytes }))
+    }
+
+    async fn have_assembled(
+        &self,
+        window: WindowId,
+        shard: Shard,
+    ) -> Result<wire::Assembled, Setback> {
         let count = self.assemblers.count();
         let first = (window.0 + u64::from(shard.index())) as usize % count;
         let call = Call::Assemble(wire::Assemble { window: window.0, shard: shard.index() });
-        let ask = || self.assemblers.ask((first..count).chain(0..first), call.clone());
-        if let Answer::Assembled(wire::Assembled { strays: Some(strays) }) =
-            self.persist(ask).await?
-        {
-            self.strays.add(&strays.into(), self.assembler.manifest.bounds.reach);
+        match self.assemblers.ask((first..count).chain(0..first), call).await {
+            Ok(Answer::Assembled(assembled)) => Ok(assembled),
+            Ok(_) => Err(Setback::Passing("an assembler's answer is garbled".into())),
+            Err(error) => match self.assembler.store.check_retained(window).await {
+                Err(expired @ StoreError::Expired { .. }) => Err(expired.into()),
+                _ => Err(error.into()),
+            },
         }
-        Ok(())
     }
 
     /// Tries `step` until it works or never can, and says meanwhile what traces are waiting for.
@@ -215,7 +268,7 @@ impl From<StoreError> for Setback {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Unavailable(_) => Self::Passing(error.to_string()),
-            StoreError::Damaged { .. } => Self::Final(Halt::Store(error)),
+            _ => Self::Final(Halt::Store(error)),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use etg_core::{Front, Plan, WindowId};
+use etg_core::{Front, Plan, Receipt, WindowId};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
@@ -12,16 +12,23 @@ use super::Halt;
 /// Their work moves only while one of these methods is awaited.
 #[derive(Default)]
 pub struct Unfinished<'a> {
-    work: FuturesOrdered<BoxFuture<'a, Result<(), Halt>>>,
+    work: FuturesOrdered<BoxFuture<'a, Result<Vec<Receipt>, Halt>>>,
     /// Each window with where it starts to gather, oldest first.
     windows: VecDeque<(WindowId, Front)>,
+    /// For the windows that have finished since the last plan.
+    receipts: Vec<Receipt>,
 }
 
 impl<'a> Unfinished<'a> {
-    pub fn push(&mut self, plan: &Plan, work: BoxFuture<'a, Result<(), Halt>>) {
+    pub fn push(&mut self, plan: &Plan, work: BoxFuture<'a, Result<Vec<Receipt>, Halt>>) {
         let start = plan.streams.iter().map(|stream| stream.gather.start).collect();
         self.windows.push_back((plan.window, start));
         self.work.push_back(work);
+    }
+
+    /// The receipts of all windows before the oldest, as far as they were not taken before.
+    pub fn take_receipts(&mut self) -> Vec<Receipt> {
+        std::mem::take(&mut self.receipts)
     }
 
     pub fn oldest_window(&self) -> Option<WindowId> {
@@ -56,7 +63,8 @@ impl<'a> Unfinished<'a> {
     }
 
     async fn finish_oldest(&mut self) -> Result<(), Halt> {
-        self.work.next().await.expect("each window has its work")?;
+        let receipts = self.work.next().await.expect("each window has its work")?;
+        self.receipts.extend(receipts);
         self.windows.pop_front();
         Ok(())
     }

@@ -17,7 +17,6 @@ use self::tree::Tree;
 use crate::flags::StoreFlag;
 use crate::log;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How often a follower that gets nothing checks that what it awaits was not lost.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -92,15 +91,15 @@ async fn copy_naming(
     out: &mut impl Write,
     input: Option<etg_core::Format>,
 ) -> Result<bool> {
-    let mut last_news = Instant::now();
+    let (mut last_news, mut last_check) = (Instant::now(), Instant::now());
     let mut has_warned = false;
     loop {
         let mut next = output.next().await;
         if matches!(next, Ok(Next::Pending))
-            && (!follow || last_news.elapsed() > LOSS_CHECK_INTERVAL)
+            && (!follow || last_news.max(last_check).elapsed() > LOSS_CHECK_INTERVAL)
         {
             next = output.check_not_lost().await.map(|()| Next::Pending);
-            last_news = Instant::now();
+            last_check = Instant::now();
         }
         match next {
             Ok(Next::Page(Page(text))) => {
@@ -115,6 +114,11 @@ async fn copy_naming(
             Ok(Next::End) => return Ok(true),
             Ok(Next::Pending) if !follow => return Ok(false),
             Ok(Next::Pending) => {}
+            Err(error @ StoreError::Expired { floor, .. }) => {
+                warn!("traces are skipped: {error} before they were read");
+                output.skip_to(floor);
+                continue;
+            }
             Err(error @ StoreError::Unavailable(_)) if follow => {
                 if !std::mem::replace(&mut has_warned, true) {
                     warn!("waiting: {error}");
@@ -122,7 +126,7 @@ async fn copy_naming(
             }
             Err(error) => return Err(error.into()),
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(output.store().poll_interval(last_news.elapsed())).await;
     }
 }
 

@@ -10,7 +10,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use etg_core::Cursor;
-use etg_store::Store;
+use etg_store::{Location, Store};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::info;
 
@@ -18,6 +18,7 @@ pub use self::process::die_with_supervisor;
 use self::process::{Port, Process, Role};
 use self::supervisor::{Ending, Supervisor};
 use crate::flags::{MEMORY_DEFAULT, memory_after_connections, memory_bytes};
+use crate::retention::RetentionFlags;
 use crate::source::{EndFlags, Source};
 use crate::{init, log, topic};
 
@@ -48,6 +49,8 @@ pub struct Args {
     /// Leave a node dead when it dies. The others take over its work
     #[arg(long)]
     no_restart: bool,
+    #[command(flatten)]
+    retention: RetentionFlags,
 }
 
 fn node_count() -> clap::builder::RangedI64ValueParser<u16> {
@@ -94,7 +97,11 @@ impl Args {
         let assemblers = ports(self.assemblers.unwrap_or((self.collectors / 16).clamp(2, 16)))?;
         let list = |ports: &[Port]| ports.iter().map(Port::to_string).collect::<Vec<_>>().join(",");
         let peers = ["--collectors", &list(&collectors), "--assemblers", &list(&assemblers)];
-        let store = process::path_text(&self.init.store.path)?;
+        let store = match &self.init.store.location {
+            Location::Folder(path) => process::path_text(path)?,
+            bucket => bucket.to_string(),
+        };
+        let retention = self.retention.words();
         let [for_collectors, for_assemblers] = self.streams_flags()?;
 
         let mut processes = Vec::new();
@@ -108,7 +115,7 @@ impl Args {
             let (place, memory) = (id.to_string(), self.assembler_memory.to_string());
             let flags = [&["--store", &store, "--id", &place, "--memory", &memory][..], &peers];
             let mut flags = flags.concat();
-            flags.extend(for_assemblers.iter().map(String::as_str));
+            flags.extend(for_assemblers.iter().chain(&retention).map(String::as_str));
             processes.push(Process::new(Role::Assembler, id, port, &flags)?);
         }
         Ok(processes)

@@ -9,7 +9,7 @@ use tokio::signal::unix::SignalKind;
 use tracing::{info, warn};
 
 use super::process::{Event, Process, Role};
-use crate::{EXIT_HALTED, node};
+use crate::{EXIT_HALTED, ending};
 
 pub enum Ending {
     /// Every stream has ended and every trace is in the store.
@@ -32,7 +32,7 @@ impl Supervisor {
 
     pub async fn run(&mut self, store: &Store) -> Result<Ending> {
         self.start_all().await?;
-        let mut ended = std::pin::pin!(node::ended(store));
+        let mut ended = std::pin::pin!(ending::ended(store));
         loop {
             let events = self.processes.iter_mut().map(|process| Box::pin(process.next_event()));
             let (event, index) = tokio::select! {

@@ -111,7 +111,6 @@ fn a_part_is_not_rebuilt_from_other_streams() {
 }
 
 #[test]
-#[ignore = "a known gap: a plan pins the IDs and lengths of lines, but only the last bytes of a block"]
 fn a_part_is_not_rebuilt_from_a_stream_with_one_changed_byte() {
     let world = World::new(1);
     (0..2000).for_each(|n| world.append(0, long_span(&format!("{n:x}"), 100, "error=1")));

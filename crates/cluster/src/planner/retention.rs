@@ -1,0 +1,137 @@
+//! Retention: deciding where the floor should be, and deleting what is below it.
+//!
+//! Each plan carries the store's clock and a running total of bytes. Both only rise, so the windows
+//! to give up are found by bisection, with no listing. No wall clock has a say.
+
+use std::convert::Infallible;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use etg_core::{Plan, WindowId};
+use etg_store::{Floor, Store, StoreError, StoredPlan};
+use tokio::time::{Instant, sleep};
+use tracing::{info, warn};
+
+/// The floor moves in steps of this share of a limit, as every floor is kept for good.
+const STEP_DIVISOR: u32 = 32;
+
+/// How much of the output to keep. The default is all of it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Retention {
+    /// A window may go once it has been finished for this long.
+    pub age: Option<Duration>,
+    /// The oldest windows go when all together are larger than this.
+    pub bytes: Option<u64>,
+    /// How often to look.
+    pub interval: Duration,
+}
+
+#[derive(Default)]
+pub struct Retainer {
+    retention: Retention,
+    /// The newest window, and when it was first seen. An idle store's clock is in no plan.
+    newest: Mutex<Option<(WindowId, Instant)>>,
+    swept: Mutex<Floor>,
+}
+
+impl Retainer {
+    pub fn new(retention: Retention) -> Self {
+        Self { retention, ..Self::default() }
+    }
+
+    fn is_off(&self) -> bool {
+        self.retention.age.is_none() && self.retention.bytes.is_none()
+    }
+
+    pub async fn run(&self, store: &Store) -> Infallible {
+        if self.is_off() {
+            return std::future::pending().await;
+        }
+        loop {
+            sleep(self.retention.interval).await;
+            match self.enforce(store).await {
+                // Another node was at it too.
+                Ok(()) | Err(StoreError::Expired { .. }) => {}
+                Err(error) => warn!("retention is behind: {error}"),
+            }
+        }
+    }
+
+    /// One pass. It also finishes the deletions of a node that died in the middle of one.
+    pub async fn enforce(&self, store: &Store) -> Result<(), StoreError> {
+        if self.is_off() {
+            return Ok(());
+        }
+        let mut floor = store.floor().await?;
+        if let Some(witness) = self.find_witness(store, floor.window).await?
+            && witness.finished_below > floor.window
+        {
+            floor = store.raise_floor(&witness).await?;
+        }
+        if *self.swept.lock().unwrap() != floor {
+            let deleted = store.sweep().await?;
+            info!("retention deleted {deleted} objects; output starts at window {}", floor.window);
+            *self.swept.lock().unwrap() = floor;
+        }
+        Ok(())
+    }
+
+    /// If a step is due: a plan whose finished windows are those that should go.
+    async fn find_witness(
+        &self,
+        store: &Store,
+        floor: WindowId,
+    ) -> Result<Option<StoredPlan>, StoreError> {
+        let Some(latest) = store.latest_plan().await? else { return Ok(None) };
+        let idle = self.idle_since(latest.window).elapsed();
+        let age = |plan: &Plan| {
+            Duration::from_millis(latest.timeline.now.since(plan.timeline.now)).saturating_add(idle)
+        };
+        let bytes_since = |plan: &Plan| latest.stored_bytes.saturating_sub(plan.stored_bytes);
+        let oldest = store.existing_plan(floor).await?;
+        let mut witness = None;
+        // Nothing goes before its age, and a size is not exceeded for long: so the step is taken
+        // late for the one, and in advance for the other.
+        if let Some(limit) = self.retention.age
+            && age(&oldest) >= limit.saturating_add(limit / STEP_DIVISOR)
+        {
+            witness = Some(last(store, floor, latest.window, |plan| age(plan) >= limit).await?);
+        }
+        if let Some(limit) = self.retention.bytes
+            && bytes_since(&oldest) > limit
+        {
+            let aim = limit - limit / u64::from(STEP_DIVISOR);
+            let too_much =
+                last(store, floor, latest.window, |plan| bytes_since(plan) > aim).await?;
+            witness = witness.max(Some(too_much.next().min(latest.window)));
+        }
+        match witness {
+            Some(witness) => store.existing_plan(witness).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    fn idle_since(&self, latest: WindowId) -> Instant {
+        let mut newest = self.newest.lock().unwrap();
+        newest.take_if(|(window, _)| *window != latest);
+        newest.get_or_insert((latest, Instant::now())).1
+    }
+}
+
+/// The last window up to `high` of whose plan `holds` is true, given that it is of `low`'s.
+async fn last(
+    store: &Store,
+    mut low: WindowId,
+    mut high: WindowId,
+    holds: impl Fn(&Plan) -> bool,
+) -> Result<WindowId, StoreError> {
+    while low < high {
+        let middle = WindowId(u64::midpoint(low.0, high.0 + 1));
+        if holds(&*store.existing_plan(middle).await?) {
+            low = middle;
+        } else {
+            high = WindowId(middle.0 - 1);
+        }
+    }
+    Ok(low)
+}

@@ -1,0 +1,102 @@
+//! `etg positions`: tells the streams' owner what may be deleted.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use etg_core::{Cursor, StreamId, WindowId};
+use etg_store::{Manifest, Store, StoreError};
+use etg_streams::SEAL_BYTES;
+use serde::Serialize;
+
+use crate::flags::StoreFlag;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "What lies before NEEDED FROM is never read again, except by `etg repair`, \
+    which reads from REPAIR FROM. Neither ever goes back. An offset is a file's byte, or a \
+    partition's offset. Free the start of a file with `fallocate --punch-hole`: its bytes must stay \
+    where they are."
+)]
+pub struct Args {
+    #[command(flatten)]
+    store: StoreFlag,
+    /// Print one JSON object a line, for each stream
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Clone, Copy, Default, Serialize)]
+struct Place {
+    position: u64,
+    offset: u64,
+}
+
+#[derive(Serialize)]
+struct Row {
+    stream: String,
+    needed_from: Place,
+    repair_from: Place,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (store, manifest) = args.store.open().await?;
+    let rows = loop {
+        match rows(&store, &manifest).await {
+            Err(StoreError::Expired { .. }) => {}
+            rows => break rows?,
+        }
+    };
+    let mut out = io::stdout().lock();
+    if args.json {
+        return rows
+            .iter()
+            .try_for_each(|row| Ok(writeln!(out, "{}", serde_json::to_string(row)?)?));
+    }
+    let width = rows.iter().map(|row| row.stream.len()).fold("STREAM".len(), usize::max);
+    let mut line = |stream: &str, [a, b, c, d]: [String; 4]| {
+        writeln!(out, "{stream:width$} {a:>14} {b:>16} {c:>14} {d:>16}")
+    };
+    line("STREAM", ["NEEDED FROM", "OFFSET", "REPAIR FROM", "OFFSET"].map(String::from))?;
+    for Row { stream, needed_from: needed, repair_from: repair } in &rows {
+        let numbers = [needed.position, needed.offset, repair.position, repair.offset];
+        line(stream, numbers.map(|number| number.to_string()))?;
+    }
+    Ok(())
+}
+
+async fn rows(store: &Store, manifest: &Manifest) -> Result<Vec<Row>, StoreError> {
+    let floor = store.floor().await?.window;
+    let (needed, repairable) = match store.latest_plan().await? {
+        Some(latest) => (starts(store, latest.finished_below).await?, starts(store, floor).await?),
+        None => Default::default(),
+    };
+    store.check_retained(floor).await?;
+    // A file is recognised by the bytes just before a block.
+    let margin = if manifest.topic.is_none() { SEAL_BYTES as u64 } else { 0 };
+    let place = |starts: &[Cursor], index| {
+        starts.get(index).map_or(Place::default(), |start: &Cursor| Place {
+            position: start.position.0,
+            offset: start.offset.saturating_sub(margin),
+        })
+    };
+    let row = |index| Row {
+        stream: manifest.stream_name(StreamId(index as u32)),
+        needed_from: place(&needed, index),
+        repair_from: place(&repairable, index),
+    };
+    Ok((0..needed.len().max(manifest.streams.len())).map(row).collect())
+}
+
+/// For each stream, the start of the first block that `window` or a later one can read.
+async fn starts(store: &Store, window: WindowId) -> Result<Vec<Cursor>, StoreError> {
+    let plan = store.existing_plan(window).await?;
+    let mut inherited = Vec::new();
+    for &earlier in &plan.inherits {
+        inherited.push(store.existing_plan(earlier).await?.shared());
+    }
+    let streams = plan.with_inherited(&inherited).streams.into_iter().map(|stream| {
+        let first = stream.blocks.iter().find(|block| block.end.position > stream.gather.start);
+        first.or(stream.blocks.last()).map(|block| block.start).unwrap_or_default()
+    });
+    Ok(streams.collect())
+}

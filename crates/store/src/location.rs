@@ -1,0 +1,69 @@
+//! Where a store is, as the user writes it.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use object_store::path::Path;
+
+use crate::{Store, StoreError};
+
+/// A folder, or `s3://BUCKET/PREFIX`. It never holds a secret, so it may be shown and passed on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Location {
+    /// An absolute path.
+    Folder(PathBuf),
+    /// In S3, or in a server that speaks its protocol.
+    Bucket {
+        /// The bucket's name.
+        bucket: String,
+        /// What the names of the store's objects start with. It may be empty.
+        prefix: Path,
+    },
+}
+
+impl Location {
+    /// A handle, or `None` if this is a folder that does not exist. It makes no request.
+    pub fn open(&self) -> Result<Option<Store>, StoreError> {
+        match self {
+            Self::Folder(root) if !root.is_dir() => Ok(None),
+            Self::Folder(root) => Store::in_folder(root).map(Some),
+            Self::Bucket { bucket, prefix } => Store::in_bucket(bucket, prefix).map(Some),
+        }
+    }
+
+    /// A handle. A folder is made if need be, a bucket never.
+    pub fn create(&self) -> Result<Store, StoreError> {
+        match self {
+            Self::Folder(root) => Store::in_new_folder(root),
+            Self::Bucket { bucket, prefix } => Store::in_bucket(bucket, prefix),
+        }
+    }
+}
+
+impl FromStr for Location {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let Some((scheme, rest)) = text.split_once("://") else {
+            return std::path::absolute(text).map(Self::Folder).map_err(|error| error.to_string());
+        };
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let is_name = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+        if scheme != "s3" || bucket.is_empty() || !bucket.bytes().all(is_name) || rest.contains('?')
+        {
+            return Err("give a folder or s3://BUCKET/PREFIX, with credentials in AWS_*".into());
+        }
+        let prefix = Path::parse(prefix).map_err(|error| error.to_string())?;
+        Ok(Self::Bucket { bucket: bucket.into(), prefix })
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Folder(root) => root.display().fmt(f),
+            Self::Bucket { bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Deleting what no reader will look at: all below the floor, and what writers left behind.
+
+use std::collections::BTreeMap;
+
+use etg_core::WindowId;
+use futures::{StreamExt, stream};
+use object_store::path::Path;
+
+use crate::store::{WINDOWS, WINDOWS_PER_FOLDER};
+use crate::{Store, StoreError};
+
+/// The window that a file is named for.
+pub(crate) fn window_of(file_name: &str) -> Option<WindowId> {
+    file_name.split(['.', '-']).next()?.parse().ok().map(WindowId)
+}
+
+impl Store {
+    /// Deletes what is below the floor, whoever left it there. Returns how many objects that were.
+    pub async fn sweep(&self) -> Result<usize, StoreError> {
+        let floor = self.floor().await?;
+        let is_expired = |name: &Path| {
+            let is_plan = name.extension() == Some("plan");
+            let kept_from = if is_plan { floor.plans_from } else { floor.window };
+            name.filename().and_then(window_of).is_some_and(|window| window < kept_from)
+        };
+        let mut deleted = 0;
+        for (first, group) in self.groups().await?.range(..floor.window) {
+            let expired = self.list(group).await?.into_iter().filter(is_expired).collect();
+            deleted += self.delete_all(expired).await?;
+            if let Some(folder) = &self.folder
+                && first.0 + WINDOWS_PER_FOLDER <= floor.plans_from.0
+            {
+                folder.remove(group).await?;
+            }
+        }
+        Ok(deleted)
+    }
+
+    /// Deletes pages that their part does not list, and the half-written files of killed writers.
+    /// Windows from `finished_below` on may have writers at work. Returns how many it deleted.
+    pub async fn tidy(&self, finished_below: WindowId) -> Result<usize, StoreError> {
+        let mut deleted = 0;
+        for group in self.groups().await?.values() {
+            let mut pages_by_part = BTreeMap::<_, Vec<_>>::new();
+            for page in self.list(group).await? {
+                let stem = page.as_ref().strip_suffix(".page");
+                if let Some((part, _)) = stem.and_then(|stem| stem.rsplit_once('.')) {
+                    pages_by_part.entry(Path::from(format!("{part}.part"))).or_default().push(page);
+                }
+            }
+            for (part, mut pages) in pages_by_part {
+                let Some(listed) = self.pages_of(&part).await? else { continue };
+                pages.retain(|page| !listed.contains(page));
+                deleted += self.delete_all(pages).await?;
+            }
+        }
+        if let Some(folder) = &self.folder {
+            deleted += folder.remove_staging_files(finished_below).await?;
+        }
+        Ok(deleted)
+    }
+
+    /// The folders of windows, each under its first window.
+    async fn groups(&self) -> Result<BTreeMap<WindowId, Path>, StoreError> {
+        let groups = self.objects.list_with_delimiter(Some(&WINDOWS.into())).await?.common_prefixes;
+        let with_first = |group: Path| {
+            let first = group.filename()?.parse::<u64>().ok()?.checked_mul(WINDOWS_PER_FOLDER)?;
+            Some((WindowId(first), group))
+        };
+        Ok(groups.into_iter().filter_map(with_first).collect())
+    }
+
+    async fn list(&self, folder: &Path) -> Result<Vec<Path>, StoreError> {
+        let listing = self.objects.list_with_delimiter(Some(folder)).await?;
+        Ok(listing.objects.into_iter().map(|object| object.location).collect())
+    }
+
+    /// On a bucket, a thousand to a request.
+    pub(crate) async fn delete_all(&self, names: Vec<Path>) -> Result<usize, StoreError> {
+        let count = names.len();
+        let mut results = self.objects.delete_stream(stream::iter(names).map(Ok).boxed());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(count)
+    }
+}
