@@ -25,7 +25,7 @@ pub struct Args {
     json: bool,
 }
 
-#[derive(Clone, Copy, Default, Serialize)]
+#[derive(Clone, Copy, Serialize)]
 struct Place {
     position: u64,
     offset: u64,
@@ -71,13 +71,14 @@ async fn rows(store: &Store, manifest: &Manifest) -> Result<Vec<Row>, StoreError
         None => Default::default(),
     };
     store.check_retained(floor).await?;
-    // A file is recognised by the bytes just before a block.
-    let margin = if manifest.topic.is_none() { SEAL_BYTES as u64 } else { 0 };
-    let place = |starts: &[Cursor], index| {
-        starts.get(index).map_or(Place::default(), |start: &Cursor| Place {
-            position: start.position.0,
-            offset: start.offset.saturating_sub(margin),
-        })
+    let place = |starts: &[Cursor], index: usize| {
+        let start = starts.get(index).copied().unwrap_or_default();
+        let offset = match &manifest.origin {
+            Some(topic) => start.anchor.record.max(topic.start(StreamId(index as u32))),
+            // A file is recognised by the bytes just before a block.
+            None => start.offset.saturating_sub(SEAL_BYTES as u64),
+        };
+        Place { position: start.position.0, offset }
     };
     let row = |index| Row {
         stream: manifest.stream_name(StreamId(index as u32)),

@@ -213,6 +213,11 @@ impl Store {
         Ok(is_ours.then(|| StoredPlan::new(plan, &envelope)))
     }
 
+    /// Whether a part was written.
+    pub async fn has_part(&self, window: WindowId, shard: Shard) -> Result<bool, StoreError> {
+        self.exists(&part_name(window, shard)).await
+    }
+
     /// Records that `last` and every window before it is finished, with the receipts still due.
     pub async fn end(&self, last: &StoredPlan, receipts: &[Receipt]) -> Result<(), StoreError> {
         assert!(last.is_last(), "the streams have not ended");
