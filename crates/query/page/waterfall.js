@@ -1,0 +1,130 @@
+// The spans as bars. Only the rows in sight exist, so 50,000 spans cost no more than 50.
+
+import { fill, h } from './dom.js';
+import { count, duration, hue } from './format.js';
+
+const ROW_PX = 22;
+const SPARE_ROWS = 10;
+const INDENT_MAX = 20;
+const EVENTS_MAX = 50;
+
+/** For each span, the index after the last of its calls. */
+function subtreeEnds(spans) {
+  const [ends, open] = [spans.map(() => spans.length), []];
+  spans.forEach((span, index) => {
+    while (open.length > span.depth) ends[open.pop()] = index;
+    open.push(index);
+  });
+  return ends;
+}
+
+function textOf(span) {
+  const tags = [...span.tags, ...span.context, ...span.events.flatMap((event) => event.tags)];
+  return [span.id, span.service, span.operation, span.message, ...tags.map((tag) => tag.join('='))].join(' ').toLowerCase();
+}
+
+export function createWaterfall(trace, onChoose) {
+  const { spans } = trace;
+  const [ends, folded] = [subtreeEnds(spans), new Set()];
+  const whole = { start: 0, length: Math.max(trace.duration_us, 1) };
+  const [ruler, rows] = [h('.ruler'), h('.rows', { role: 'tree', 'aria-label': 'Spans' })];
+  const scroller = h('.scroller', { onscroll: draw }, rows);
+  let [shown, chosen, scale] = [[], 0, whole];
+
+  const at = (us) => Math.max(0, Math.min(100, (100 * (us - scale.start)) / scale.length));
+
+  function bar(span) {
+    const [left, right] = [at(span.offset_us), at(span.offset_us + span.duration_us)];
+    const place = right < 84 ? { left: `${right}%` } : left > 16 ? { right: `${100 - left}%` } : { right: `${100 - right}%` };
+    return h('.track',
+      h('.bar', { style: { left: `${left}%`, width: `${right - left}%` } }),
+      span.events.slice(0, EVENTS_MAX).map((event) => h('i.event', { style: { left: `${at(event.offset_us)}%` } })),
+      h(`span.took.${right >= 84 && left <= 16 ? 'inside' : ''}`, { style: place }, duration(span.duration_us)));
+  }
+
+  function spanRow(index, line) {
+    const [span, calls] = [spans[index], ends[index] - index - 1];
+    const style = { top: `${line * ROW_PX}px`, '--depth': Math.min(span.depth, INDENT_MAX), '--hue': hue(span.service) };
+    const state = { 'aria-selected': index === chosen, 'aria-level': span.depth + 1, 'aria-expanded': calls ? !folded.has(index) : null };
+    return h(`.span.${span.is_error ? 'failed' : ''}.${index === trace.origin ? 'origin' : ''}`, { role: 'treeitem', 'data-index': index, style, ...state },
+      h('.name',
+        h('i.twist'),
+        span.is_error && h('span.cross', { 'aria-label': 'error' }, '✕'),
+        h('span.cut', h('b', span.service), ' ', span.operation),
+        folded.has(index) && h('span.badge', `+${count(calls)}`),
+        span.missing_parent && h('span.badge.warn', 'no parent'),
+        span.is_late && h('span.badge.warn', 'late'),
+        index === trace.origin && h('span.badge.bad', 'origin')),
+      bar(span));
+  }
+
+  function draw() {
+    const first = Math.max(0, Math.floor(scroller.scrollTop / ROW_PX) - SPARE_ROWS);
+    const lines = Math.ceil(innerHeight / ROW_PX) + 2 * SPARE_ROWS;
+    fill(rows, shown.slice(first, first + lines).map((index, line) => spanRow(index, first + line)));
+  }
+
+  function arrange() {
+    shown = [];
+    for (let index = 0; index < spans.length; index = folded.has(index) ? ends[index] : index + 1) shown.push(index);
+    rows.style.height = `${shown.length * ROW_PX}px`;
+    fill(ruler, h('span', scale === whole ? 'Service and operation' : 'Zoomed in (z)'),
+      h('.track', [0, 1, 2, 3].map((quarter) => h('span', duration(scale.start + (scale.length * quarter) / 4)))));
+  }
+
+  function choose(index, centre) {
+    chosen = index;
+    const [top, height] = [shown.indexOf(index) * ROW_PX, scroller.clientHeight];
+    const nearest = Math.max(top + ROW_PX - height, Math.min(top, scroller.scrollTop));
+    scroller.scrollTop = centre && nearest !== scroller.scrollTop ? top - height / 2 : nearest;
+    draw();
+    onChoose(spans[index]);
+  }
+
+  function jumpTo(index) {
+    for (const caller of folded) if (caller < index && index < ends[caller]) folded.delete(caller);
+    arrange();
+    choose(index, true);
+  }
+
+  function setFolded(index, isFolded) {
+    if (isFolded && ends[index] > index + 1) folded.add(index);
+    else folded.delete(index);
+    jumpTo(index);
+  }
+
+  /** Goes to the next span that passes `test`, and says whether there is one. */
+  function next(test) {
+    for (let step = 1; step <= spans.length; step++) {
+      const index = (chosen + step) % spans.length;
+      if (test(spans[index])) return jumpTo(index), true;
+    }
+    return false;
+  }
+
+  rows.onmousedown = (event) => {
+    const index = Number(event.target.closest('.span')?.dataset.index ?? chosen);
+    if (event.target.matches('.twist')) setFolded(index, !folded.has(index));
+    else choose(index);
+  };
+
+  return {
+    element: h('.waterfall', ruler, scroller),
+    chosen: () => spans[chosen],
+    jumpTo,
+    next,
+    find: (words) => next((span) => textOf(span).includes(words.toLowerCase())),
+    step: (lines) => choose(shown[Math.max(0, Math.min(shown.length - 1, shown.indexOf(chosen) + lines))]),
+    unfold: () => setFolded(chosen, false),
+    fold() {
+      if (ends[chosen] > chosen + 1 && !folded.has(chosen)) return setFolded(chosen, true);
+      const caller = spans.findLastIndex((span, index) => index < chosen && span.depth < spans[chosen].depth);
+      if (caller >= 0) choose(caller);
+    },
+    zoom() {
+      const span = { start: spans[chosen].offset_us, length: Math.max(spans[chosen].duration_us, 1) };
+      scale = scale.start === span.start && scale.length === span.length ? whole : span;
+      jumpTo(chosen);
+    },
+  };
+}
