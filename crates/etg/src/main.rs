@@ -4,6 +4,7 @@ mod bounds;
 mod cat;
 mod config;
 mod ending;
+mod export;
 mod flags;
 mod init;
 mod log;
@@ -47,6 +48,9 @@ enum Command {
     Cat(cat::Args),
     /// Serve the web page and Jaeger's HTTP API for a store
     Query(query::Args),
+    /// Follow a store, and send its traces to Kafka or to an OTLP endpoint
+    #[command(subcommand)]
+    Export(export::Command),
     /// Check a store against its streams, and name every trace that is wrong
     Verify(verify::Args),
     /// Rebuild damaged or missing parts of a store from the streams
@@ -93,6 +97,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Up(args) => return block_on(up::run(args)),
         Command::Cat(args) => block_on(cat::run(args)),
         Command::Query(args) => block_on(query::run(args)),
+        Command::Export(command) => block_on(export::run(command)),
         Command::Verify(args) => return block_on(verify::run(args)),
         Command::Repair(args) => block_on(repair::run(args)),
         Command::AcceptGap(args) => block_on(topic::accept_gap(args)),

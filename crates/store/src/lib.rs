@@ -8,6 +8,7 @@
 //! | `windows/G/N-S.HASH.page` | Earlier pages of a part that is too large for one object |
 //! | `gaps/N` | A [`Gap`](etg_core::Gap) in a topic that an operator has accepted |
 //! | `floors/N` | The Nth [`Floor`]: where the output starts, once retention has deleted some |
+//! | `exports/NAME/...` | An exporter's [`Ledger`] |
 //! | `end` | Says that the streams have ended and every part is there |
 //!
 //! Each is a checksummed zstd file. [`Output`] reads the traces back, in an order that is fixed,
@@ -18,6 +19,7 @@ mod envelope;
 mod floor;
 mod folder;
 mod gaps;
+mod ledger;
 mod location;
 mod manifest;
 mod output;
@@ -29,6 +31,7 @@ mod traces;
 
 use etg_core::WindowId;
 pub use floor::Floor;
+pub use ledger::Ledger;
 pub use location::Location;
 pub use manifest::Manifest;
 pub use output::{Next, Output};

@@ -111,6 +111,11 @@ impl Output {
         self.part.as_ref().is_some_and(|part| part.is_unproven)
     }
 
+    /// The window and the shard that are read next.
+    pub(crate) fn awaited(&self) -> (WindowId, u32) {
+        (self.window, self.shard)
+    }
+
     /// Moves on. After an error, another call tries the same thing again.
     pub async fn next(&mut self) -> Result<Next, StoreError> {
         if self.seeks_floor {

@@ -173,6 +173,13 @@ impl Traces {
         }
     }
 
+    /// After [`NextTrace::Pending`] or [`NextTrace::End`]: where to resume. Unlike the end of the
+    /// last trace, it lies after the empty windows that followed.
+    pub fn awaited(&self) -> Bookmark {
+        let (window, shard) = self.output.awaited();
+        self.from.max(Bookmark { window, shard, ..Bookmark::default() })
+    }
+
     /// After [`NextTrace::Pending`]: fails if what is awaited is not late but lost.
     pub async fn check_not_lost(&self) -> Result<(), StoreError> {
         self.output.check_not_lost().await

@@ -8,6 +8,7 @@
 
 mod harness;
 
+mod export;
 mod hostile;
 mod lines;
 mod live;

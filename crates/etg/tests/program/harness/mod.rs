@@ -7,7 +7,7 @@ mod world;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-pub use process::{Node, Process};
+pub use process::{Node, Process, send};
 pub use traffic::{Traffic, noise};
 pub use world::World;
 

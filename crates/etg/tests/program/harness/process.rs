@@ -38,6 +38,11 @@ impl Process {
         send(self.child.id(), signal);
     }
 
+    pub fn peak_memory_bytes(&self) -> u64 {
+        let node = Node { pid: self.child.id(), ..Node::default() };
+        node.peak_memory_bytes().expect("the process is alive")
+    }
+
     pub fn is_running(&mut self) -> bool {
         self.child.try_wait().unwrap().is_none()
     }
@@ -83,7 +88,7 @@ impl Drop for Process {
 }
 
 /// An entry of `nodes.json`.
-#[derive(Clone, Debug, Deserialize, PartialEq)]
+#[derive(Clone, Debug, Default, Deserialize, PartialEq)]
 pub struct Node {
     pub role: String,
     pub id: u32,
@@ -132,7 +137,7 @@ impl Node {
     }
 }
 
-pub(super) fn send(pid: u32, signal: Signal) {
+pub fn send(pid: u32, signal: Signal) {
     // A process that has just exited needs no signal.
     let _ = kill_process(Pid::from_raw(pid as i32).unwrap(), signal);
 }

@@ -88,7 +88,13 @@ impl World {
 
     /// Starts `etg` in the world's folder. `arguments` are split at spaces.
     pub fn etg(&self, arguments: &str) -> Process {
+        self.etg_with(arguments, &[])
+    }
+
+    /// The same, with more variables in its environment.
+    pub fn etg_with(&self, arguments: &str, variables: &[(&str, &str)]) -> Process {
         let mut command = Command::new(env!("CARGO_BIN_EXE_etg"));
+        command.envs(variables.iter().copied());
         self.spawn(
             command
                 .args(arguments.split_whitespace())

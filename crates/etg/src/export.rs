@@ -1,0 +1,185 @@
+//! `etg export`: follows a store, and sends its traces on.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use etg_core::Format;
+use etg_export::{kafka, otlp};
+
+use crate::flags::StoreFlag;
+use crate::log;
+
+/// A secret on the command line could be read by everyone on the machine.
+const HEADERS_VARIABLE: &str = "OTEL_EXPORTER_OTLP_HEADERS";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// To a Kafka topic, a trace a record, exactly once for a read_committed consumer
+    Kafka(KafkaArgs),
+    /// To an OTLP endpoint, at least once
+    #[command(after_help = "Tokens go in OTEL_EXPORTER_OTLP_HEADERS, as in 'api-key=SECRET,a=b'.")]
+    Otlp(OtlpArgs),
+}
+
+#[derive(clap::Args)]
+pub struct KafkaArgs {
+    #[command(flatten)]
+    store: StoreFlag,
+    /// The topic, which must exist
+    #[arg(long, value_name = "kafka://BROKERS/TOPIC")]
+    to: String,
+    /// How to write a trace: otlp-proto, otlp-json, or lines if the streams are
+    #[arg(long, default_value_t = Format::OtlpProto)]
+    format: Format,
+    /// The largest record. A larger trace goes out in pieces
+    #[arg(long, default_value = "1MB", value_name = "SIZE", value_parser = size_bytes)]
+    record_size: usize,
+    /// The compacted topic in which the exporter keeps its place [default: TOPIC-bookmarks]
+    #[arg(long, value_name = "TOPIC")]
+    bookmarks_topic: Option<String>,
+    /// How long no exporter has to be at work before one that stands by takes over
+    #[arg(long, default_value = "5s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    takeover: Duration,
+    /// How long to wait for Kafka before starting afresh
+    #[arg(long, default_value = "30s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+#[derive(clap::Args)]
+pub struct OtlpArgs {
+    #[command(flatten)]
+    store: StoreFlag,
+    /// The receiver, such as http://jaeger:4317. https means TLS
+    #[arg(long, value_name = "URL", env = "OTEL_EXPORTER_OTLP_ENDPOINT", value_parser = url)]
+    to: String,
+    /// How to speak to it
+    #[arg(long, value_enum, default_value_t = Protocol::Grpc, env = "OTEL_EXPORTER_OTLP_PROTOCOL")]
+    protocol: Protocol,
+    /// The name under which the store keeps this exporter's place [default: the URL's HOST-PORT]
+    #[arg(long, value_parser = name)]
+    name: Option<String>,
+    /// The largest request
+    #[arg(long, default_value = "4MB", value_name = "SIZE", value_parser = size_bytes)]
+    request_size: usize,
+    /// Stop at spans that the receiver rejects, rather than note them in the store and go on
+    #[arg(long)]
+    stop_on_rejection: bool,
+    /// How long to wait for an answer before sending again
+    #[arg(long, default_value = "30s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    /// The certificates to trust, in place of the system's
+    #[arg(long, value_name = "PEM", env = "OTEL_EXPORTER_OTLP_CERTIFICATE")]
+    ca: Option<PathBuf>,
+    /// A certificate to show the receiver
+    #[arg(
+        long,
+        value_name = "PEM",
+        env = "OTEL_EXPORTER_OTLP_CLIENT_CERTIFICATE",
+        requires = "key"
+    )]
+    certificate: Option<PathBuf>,
+    /// Its private key
+    #[arg(
+        long,
+        value_name = "PEM",
+        env = "OTEL_EXPORTER_OTLP_CLIENT_KEY",
+        requires = "certificate"
+    )]
+    key: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Protocol {
+    Grpc,
+    #[value(alias = "http/protobuf")]
+    Http,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    log::start("export".into());
+    match command {
+        Command::Kafka(args) => to_kafka(args).await,
+        Command::Otlp(args) => to_otlp(args).await,
+    }
+}
+
+async fn to_kafka(args: KafkaArgs) -> Result<()> {
+    let (brokers, topic) =
+        args.to.strip_prefix("kafka://").and_then(|it| it.split_once('/')).context("url")?;
+    let mut client = kafka::ClientConfig::new();
+    client.set("bootstrap.servers", brokers);
+    let (store, manifest) = args.store.wait().await?;
+    ensure!(
+        args.format != Format::Lines || manifest.input == Format::Lines,
+        "this store holds OTLP, which lines cannot carry; choose --format otlp-proto or otlp-json"
+    );
+    let settings = kafka::Settings {
+        client,
+        bookmarks_topic: args.bookmarks_topic.unwrap_or_else(|| format!("{topic}-bookmarks")),
+        topic: topic.into(),
+        format: args.format,
+        record_bytes_max: args.record_size,
+        takeover: args.takeover,
+        timeout: args.timeout,
+    };
+    Ok(kafka::run(&store, &manifest, settings).await?)
+}
+
+async fn to_otlp(args: OtlpArgs) -> Result<()> {
+    let read = |path: PathBuf| {
+        std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let [authority_pem, certificate, key] =
+        [args.ca, args.certificate, args.key].map(|path| path.map(read).transpose());
+    let headers = otlp::parse_headers(&std::env::var(HEADERS_VARIABLE).unwrap_or_default());
+    let settings = otlp::Settings {
+        name: args.name.unwrap_or_else(|| host_and_port(&args.to)),
+        target: otlp::Target {
+            endpoint: args.to,
+            protocol: match args.protocol {
+                Protocol::Grpc => otlp::Protocol::Grpc,
+                Protocol::Http => otlp::Protocol::Http,
+            },
+            headers: headers.with_context(|| format!("write {HEADERS_VARIABLE} as a=1,b=2"))?,
+            authority_pem: authority_pem?,
+            identity_pem: certificate?.zip(key?),
+            timeout: args.timeout,
+        },
+        request_bytes_max: args.request_size,
+        stops_on_rejection: args.stop_on_rejection,
+    };
+    let (store, manifest) = args.store.wait().await?;
+    let notes = format!("exports/{}/rejected", settings.name);
+    let rejected_spans = otlp::run(&store, &manifest, settings).await?;
+    ensure!(rejected_spans == 0, "{rejected_spans} spans were rejected; see {notes} in the store");
+    Ok(())
+}
+
+fn size_bytes(text: &str) -> Result<usize, &'static str> {
+    let allowed = kafka::RECORD_BYTES_MIN as u64..=64 << 20;
+    let size = text.parse::<ByteSize>().ok().filter(|size| allowed.contains(&size.0));
+    size.map(|size| size.0 as usize).ok_or("write a size from 1KiB to 64MiB")
+}
+
+fn url(text: &str) -> Result<String, &'static str> {
+    let is_url = text.starts_with("http://") || text.starts_with("https://");
+    is_url.then(|| text.into()).ok_or("write http://HOST:PORT or https://HOST:PORT")
+}
+
+fn name(text: &str) -> Result<String, &'static str> {
+    let is_plain =
+        text.starts_with(|c: char| c.is_ascii_alphanumeric()) && text.chars().all(is_of_name);
+    is_plain.then(|| text.into()).ok_or("use letters, digits, dots and dashes")
+}
+
+fn is_of_name(character: char) -> bool {
+    character.is_ascii_alphanumeric() || ".-".contains(character)
+}
+
+fn host_and_port(url: &str) -> String {
+    let authority = url.split('/').nth(2).unwrap_or_default();
+    let without_password = authority.rsplit('@').next().unwrap_or_default();
+    without_password.replace(|character| !is_of_name(character), "-")
+}

@@ -1,0 +1,162 @@
+//! `etg export otlp`.
+
+use etg_core::Format;
+use etg_tools::{free_port, start_otelcol};
+
+use super::receiver::{Answer, Receiver, THROTTLE};
+use super::*;
+use crate::harness::{Process, wait_for};
+
+const PROTOCOLS: [&str; 2] = ["grpc", "http"];
+
+fn arguments(port: u16, protocol: &str) -> String {
+    format!(
+        "export otlp --store store --to http://127.0.0.1:{port} --protocol {protocol} --name {protocol}"
+    )
+}
+
+fn export(world: &World, receiver: &Receiver, protocol: &str, flags: &str) -> Process {
+    world.etg(&format!("{} {flags}", arguments(receiver.port, protocol)))
+}
+
+#[test]
+fn it_waits_for_the_collector_and_fits_its_size_limit_over_mutual_tls() {
+    let world = World::new(4);
+    Traffic::SMALL.append(&world, 0..2_000);
+    append_trace(&world, "a11", 6_000, 1_000);
+    world.run("--reach 6000 --collectors 2");
+    let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let (certificate, key) = (world.path("certificate.pem"), world.path("key.pem"));
+    fs::write(&certificate, identity.cert.pem()).unwrap();
+    fs::write(&key, identity.signing_key.serialize_pem()).unwrap();
+
+    for (protocol, limit) in
+        [("grpc", "max_recv_msg_size_mib: 1"), ("http", "max_request_body_size: 500000")]
+    {
+        let (port, file) = (free_port().unwrap(), world.path(format!("{protocol}.out")));
+        let to = format!(
+            "export otlp --store store --to https://localhost:{port} --protocol {protocol}"
+        );
+        let mut exporter = world
+            .etg(&format!("{to} --ca certificate.pem --certificate certificate.pem --key key.pem"));
+        wait_for("a retry", || exporter.stderr().contains("trying again").then_some(()));
+        let config = format!(
+            r#"
+            receivers:
+              otlp:
+                protocols:
+                  {protocol}:
+                    endpoint: 127.0.0.1:{port}
+                    {limit}
+                    tls: {{cert_file: {certificate:?}, key_file: {key:?}, client_ca_file: {certificate:?}}}
+            exporters:
+              file: {{path: {file:?}, format: proto, flush_interval: 50ms}}
+            service:
+              pipelines: {{traces: {{receivers: [otlp], exporters: [file]}}}}
+              telemetry: {{metrics: {{level: none}}}}
+            "#
+        );
+        let _collector = start_otelcol(&config, &[], &world.path(protocol)).unwrap();
+        assert!(exporter.succeeds().stderr().contains("going on with requests of at most"));
+
+        // Neither one that lacks a certificate nor one that does not trust the Collector gets through.
+        for flags in ["--ca certificate.pem", "--certificate certificate.pem --key key.pem"] {
+            let stranger = world.etg(&format!("{to} --name stranger {flags}"));
+            wait_for("a retry", || stranger.stderr().contains("trying again").then_some(()));
+        }
+        let expected = stored_span_ids(&world);
+        let count = |spans: &SpanIds| spans.values().map(Vec::len).sum::<usize>();
+        let written = wait_for("the Collector to flush", || {
+            let written =
+                span_ids(Format::OtlpProto.items(&fs::read(&file).ok()?).map(from_protobuf));
+            (count(&written) >= count(&expected)).then_some(written)
+        });
+        assert_same(&written, &expected);
+    }
+}
+
+#[test]
+fn it_sends_its_token_and_retries_no_sooner_than_it_is_told_to() {
+    let world = finished_world();
+    for protocol in PROTOCOLS {
+        let script = [Answer::Unavailable, Answer::Throttle];
+        let receiver = Receiver::start(move |call, _| *script.get(call).unwrap_or(&Answer::Accept));
+        let token = [("OTEL_EXPORTER_OTLP_HEADERS", "a=1, Authorization=Bearer%20secret")];
+        let mut exporter = world.etg_with(&arguments(receiver.port, protocol), &token);
+        assert!(!exporter.succeeds().stderr().contains("secret"));
+        let calls = receiver.calls();
+        assert!(calls.iter().all(|call| call.headers["authorization"] == "Bearer secret"));
+        assert!(calls[2].at - calls[1].at >= THROTTLE);
+        // Run again, it finds nothing left to send.
+        export(&world, &receiver, protocol, "").succeeds();
+        assert_same(&receiver.taken(), &stored_span_ids(&world));
+    }
+}
+
+#[test]
+fn a_rejection_is_noted_and_takes_no_other_trace_with_it() {
+    let world = finished_world();
+    let mut others = stored_span_ids(&world);
+    let [bad, old] = [7, 70].map(|index| others.keys().nth(index).unwrap().clone());
+    others.remove(&bad);
+    for protocol in PROTOCOLS {
+        let (bad, old, named) = (bad.clone(), old.clone(), bad.trim_start_matches('0'));
+        let receiver = Receiver::start(move |_, spans| match spans {
+            _ if spans.contains_key(&bad) => Answer::Invalid,
+            _ if spans.contains_key(&old) => Answer::Partial,
+            _ => Answer::Accept,
+        });
+        let log = export(&world, &receiver, protocol, "").fails();
+        assert!(log.contains(&format!("of trace {named}")) && log.contains("too old"), "{log}");
+        assert_same(&receiver.taken(), &others);
+        let notes = fs::read_dir(world.path(format!("store/exports/{protocol}/rejected")));
+        assert_eq!(notes.unwrap().count(), 2);
+    }
+}
+
+#[test]
+fn it_stops_at_a_bad_token_or_if_told_to_and_goes_on_from_there() {
+    let world = finished_world();
+    for protocol in PROTOCOLS {
+        let refusing = Receiver::start(|_, _| Answer::Unauthenticated);
+        assert!(export(&world, &refusing, protocol, "").fails().contains("a bad token"));
+        assert_eq!(refusing.calls().len(), 1);
+        let rejecting = Receiver::start(|_, _| Answer::Invalid);
+        let log = export(&world, &rejecting, protocol, "--stop-on-rejection").fails();
+        assert!(log.contains("a bad span"), "{log}");
+
+        let mended = Receiver::start(|_, _| Answer::Accept);
+        export(&world, &mended, protocol, "").succeeds();
+        assert_same(&mended.taken(), &stored_span_ids(&world));
+    }
+}
+
+#[test]
+fn at_least_once_through_kills_and_a_store_that_is_away() {
+    let world = World::new(4);
+    let receiver =
+        Receiver::start(|call, _| if call % 5 == 4 { Answer::Unavailable } else { Answer::Accept });
+    let mut up = world.up_live("--reach 100 --collectors 2");
+    let mut feeder = Feeder { world: &world, position: 0 };
+    for round in 0..6 {
+        let _killed = export(&world, &receiver, "grpc", "");
+        feeder.feed(3 + noise(round, 0) % 20);
+    }
+    let mut exporter = export(&world, &receiver, "grpc", "");
+    feeder.feed(20);
+    feeder.hide_store();
+    world.end_streams();
+    exporter.succeeds();
+    world.assert_completes(&mut up);
+
+    let mut taken = receiver.taken();
+    let expected = stored_span_ids(&world);
+    for (id, spans) in &mut taken {
+        let copies: Vec<_> = spans.chunks(expected[id].len()).collect();
+        assert!(copies.iter().all(|copy| *copy == copies[0]), "a copy of {id} is not whole");
+        spans.truncate(expected[id].len());
+    }
+    assert_same(&taken, &expected);
+    let kept = fs::read_dir(world.path("store/exports/grpc")).unwrap().flatten();
+    assert!(kept.filter(|file| file.path().extension() == Some("place".as_ref())).count() <= 2);
+}

@@ -1,0 +1,118 @@
+//! Stands before a broker, and leaves a client in doubt about a commit.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+const INIT_PRODUCER_ID: [u8; 2] = 22_u16.to_be_bytes();
+const END_TXN: [u8; 2] = 26_u16.to_be_bytes();
+
+/// What is lost of a commit and of its retries, until the client starts afresh.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Loss {
+    Request,
+    Reply,
+}
+
+#[derive(Default)]
+struct Plan {
+    loss: Option<Loss>,
+    has_struck: bool,
+}
+
+#[derive(Clone)]
+pub struct Proxy {
+    pub port: u16,
+    broker_port: u16,
+    plan: Arc<Mutex<Plan>>,
+}
+
+impl Proxy {
+    pub fn start(broker: &str) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let broker_port = broker.rsplit_once(':').unwrap().1.parse().unwrap();
+        let proxy =
+            Self { port: listener.local_addr().unwrap().port(), broker_port, plan: Arc::default() };
+        let shared = proxy.clone();
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let proxy = shared.clone();
+                thread::spawn(move || proxy.serve(client));
+            }
+        });
+        proxy
+    }
+
+    pub fn lose(&self, loss: Loss) {
+        *self.plan.lock().unwrap() = Plan { loss: Some(loss), has_struck: false };
+    }
+
+    /// Whether a commit was hit, and the client has started afresh since.
+    pub fn is_done(&self) -> bool {
+        self.plan.lock().unwrap().loss.is_none()
+    }
+
+    fn serve(&self, client: TcpStream) -> io::Result<()> {
+        let broker = TcpStream::connect(("127.0.0.1", self.broker_port))?;
+        let is_muted = AtomicBool::new(false);
+        let close = |_| [&client, &broker].map(|socket| socket.shutdown(Shutdown::Both));
+        thread::scope(|scope| {
+            scope.spawn(|| close(self.pass_replies(&broker, &client, &is_muted)));
+            _ = close(self.pass_requests(&client, &broker, &is_muted));
+        });
+        Ok(())
+    }
+
+    fn pass_requests(
+        &self,
+        from: &TcpStream,
+        mut to: &TcpStream,
+        is_muted: &AtomicBool,
+    ) -> io::Result<()> {
+        loop {
+            let frame = read_frame(from)?;
+            let mut plan = self.plan.lock().unwrap();
+            if frame[4..6] == INIT_PRODUCER_ID && plan.has_struck {
+                *plan = Plan::default();
+            }
+            let loss = plan.loss.filter(|_| frame[4..6] == END_TXN);
+            plan.has_struck |= loss.is_some();
+            drop(plan);
+            is_muted.fetch_or(loss.is_some(), SeqCst);
+            if loss != Some(Loss::Request) {
+                to.write_all(&frame)?;
+            }
+        }
+    }
+
+    /// Puts our port wherever the broker names its own, or the client would go around us.
+    fn pass_replies(
+        &self,
+        from: &TcpStream,
+        mut to: &TcpStream,
+        is_muted: &AtomicBool,
+    ) -> io::Result<()> {
+        let address = |port: u16| [&b"127.0.0.1"[..], &u32::from(port).to_be_bytes()].concat();
+        let (theirs, ours) = (address(self.broker_port), address(self.port));
+        loop {
+            let mut frame = read_frame(from)?;
+            while let Some(at) = memchr::memmem::find(&frame, &theirs) {
+                frame[at..][..ours.len()].copy_from_slice(&ours);
+            }
+            if !is_muted.load(SeqCst) {
+                to.write_all(&frame)?;
+            }
+        }
+    }
+}
+
+/// With its length.
+fn read_frame(mut from: &TcpStream) -> io::Result<Vec<u8>> {
+    let mut length = [0; 4];
+    from.read_exact(&mut length)?;
+    let mut frame = length.to_vec();
+    frame.resize(4 + u32::from_be_bytes(length) as usize, 0);
+    from.read_exact(&mut frame[4..]).map(|()| frame)
+}

@@ -1,0 +1,139 @@
+//! An OTLP receiver that answers as a test tells it to, which no real one can be made to do.
+
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use axum::body::Bytes;
+use axum::response::IntoResponse;
+use etg_otlp::ExportTraceServiceRequest;
+use etg_otlp::proto::collector::trace::v1::trace_service_server::{
+    TraceService, TraceServiceServer,
+};
+use etg_otlp::proto::collector::trace::v1::{
+    ExportTracePartialSuccess, ExportTraceServiceResponse,
+};
+use http::{HeaderMap, StatusCode};
+use prost::Message;
+use tonic::{Code, Request, Response, Status};
+use tonic_types::{ErrorDetails, StatusExt};
+
+use super::{SpanIds, from_protobuf, span_ids};
+
+pub const THROTTLE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Answer {
+    Accept,
+    /// Takes all but one span.
+    Partial,
+    Unavailable,
+    /// Asks for a pause of [`THROTTLE`].
+    Throttle,
+    Invalid,
+    Unauthenticated,
+}
+
+#[derive(Clone)]
+pub struct Call {
+    pub at: Instant,
+    pub headers: HeaderMap,
+    pub request: ExportTraceServiceRequest,
+    pub answer: Answer,
+}
+
+/// Gets the number of earlier calls, and the spans of this one.
+type Script = dyn Fn(usize, &SpanIds) -> Answer + Send + Sync;
+
+#[derive(Clone)]
+struct Service {
+    script: Arc<Script>,
+    calls: Arc<Mutex<Vec<Call>>>,
+}
+
+/// Speaks both protocols on one port.
+pub struct Receiver {
+    pub port: u16,
+    service: Service,
+    _runtime: tokio::runtime::Runtime,
+}
+
+impl Receiver {
+    pub fn start(script: impl Fn(usize, &SpanIds) -> Answer + Send + Sync + 'static) -> Self {
+        let service = Service { script: Arc::new(script), calls: Arc::default() };
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime = runtime.worker_threads(1).enable_all().build().unwrap();
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let over_http = service.clone();
+        let over_http =
+            axum::routing::post(async move |headers, body| over_http.post(headers, &body));
+        let routes = tonic::service::Routes::new(TraceServiceServer::new(service.clone()));
+        runtime.spawn(
+            axum::serve(listener, routes.into_axum_router().route("/v1/traces", over_http))
+                .into_future(),
+        );
+        Self { port, service, _runtime: runtime }
+    }
+
+    pub fn calls(&self) -> Vec<Call> {
+        self.service.calls.lock().unwrap().clone()
+    }
+
+    /// What it took, wholly or in part.
+    pub fn taken(&self) -> SpanIds {
+        let calls = self.calls().into_iter();
+        let taken = calls.filter(|call| matches!(call.answer, Answer::Accept | Answer::Partial));
+        span_ids(taken.map(|call| call.request))
+    }
+}
+
+impl Service {
+    fn answer(&self, headers: HeaderMap, request: ExportTraceServiceRequest) -> Answer {
+        let mut calls = self.calls.lock().unwrap();
+        let answer = (self.script)(calls.len(), &span_ids([request.clone()]));
+        calls.push(Call { at: Instant::now(), headers, request, answer });
+        answer
+    }
+
+    fn post(&self, headers: HeaderMap, body: &Bytes) -> axum::response::Response {
+        match self.answer(headers, from_protobuf(body)) {
+            answer @ (Answer::Accept | Answer::Partial) => {
+                success(answer).encode_to_vec().into_response()
+            }
+            Answer::Unavailable => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+            Answer::Throttle => {
+                (StatusCode::TOO_MANY_REQUESTS, [("retry-after", THROTTLE.as_secs())])
+                    .into_response()
+            }
+            Answer::Invalid => (StatusCode::BAD_REQUEST, "a bad span").into_response(),
+            Answer::Unauthenticated => (StatusCode::UNAUTHORIZED, "a bad token").into_response(),
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl TraceService for Service {
+    async fn export(
+        &self,
+        request: Request<ExportTraceServiceRequest>,
+    ) -> Result<Response<ExportTraceServiceResponse>, Status> {
+        let (metadata, _, request) = request.into_parts();
+        Err(match self.answer(metadata.into_headers(), request) {
+            answer @ (Answer::Accept | Answer::Partial) => {
+                return Ok(Response::new(success(answer)));
+            }
+            Answer::Unavailable => Status::unavailable("busy"),
+            Answer::Throttle => {
+                let pause = ErrorDetails::with_retry_info(Some(THROTTLE));
+                Status::with_error_details(Code::ResourceExhausted, "slow down", pause)
+            }
+            Answer::Invalid => Status::invalid_argument("a bad span"),
+            Answer::Unauthenticated => Status::unauthenticated("a bad token"),
+        })
+    }
+}
+
+fn success(answer: Answer) -> ExportTraceServiceResponse {
+    let partial = ExportTracePartialSuccess { rejected_spans: 1, error_message: "too old".into() };
+    ExportTraceServiceResponse { partial_success: (answer == Answer::Partial).then_some(partial) }
+}

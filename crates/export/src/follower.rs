@@ -1,0 +1,142 @@
+//! Reads a store in batches, and waits while it is away.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use etg_core::{Format, Rules};
+use etg_otlp::Encoder;
+use etg_store::{Bookmark, Manifest, NextTrace, Records, Store, StoreError, Trace, Traces};
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+/// A batch is closed once it has this much, as stored, or has been filling for this long.
+const BATCH_BYTES: usize = 2 << 20;
+const BATCH_TIME: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a follower that gets nothing checks that what it awaits was not lost.
+const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A trace, a late record, or a piece of a giant one.
+pub struct Found {
+    pub id: String,
+    pub trace: Trace,
+    encoder: Encoder,
+    span_count: usize,
+}
+
+impl Found {
+    pub fn spans(&self) -> Range<usize> {
+        0..self.span_count
+    }
+
+    /// Some of its spans as one request, or as lines if the store holds lines.
+    pub fn encode(&self, spans: Range<usize>, format: Format) -> Vec<u8> {
+        let items = self.trace.items().skip(spans.start).take(spans.len());
+        match format {
+            Format::OtlpProto => self.encoder.protobuf(items),
+            Format::OtlpJson => self.encoder.json(items),
+            Format::Lines => items.flat_map(|line| [line, b"\n"]).collect::<Vec<_>>().concat(),
+        }
+    }
+}
+
+/// The two halves of `range`, if it has more than one element.
+pub fn halve(range: &Range<usize>) -> Option<[Range<usize>; 2]> {
+    let middle = usize::midpoint(range.start, range.end);
+    (range.len() > 1).then_some([range.start..middle, middle..range.end])
+}
+
+pub struct Batch {
+    /// May be empty.
+    pub traces: Vec<Found>,
+    /// Where to resume once they are dealt with.
+    pub bookmark: Bookmark,
+    /// Whether the output ends here.
+    pub is_last: bool,
+}
+
+impl Batch {
+    /// Whether its last trace goes on in the next batch, which then is not empty.
+    pub fn ends_within_a_trace(&self) -> bool {
+        self.traces.last().is_some_and(|found| !found.trace.is_last)
+    }
+}
+
+pub struct Follower {
+    traces: Traces,
+    encoder: Encoder,
+    has_caught_up: bool,
+    last_loss_check: Instant,
+}
+
+impl Follower {
+    /// A trace with more than `piece_bytes`, as stored, comes in pieces.
+    pub fn new(store: &Store, manifest: &Manifest, from: Bookmark, piece_bytes: usize) -> Self {
+        Self {
+            traces: Traces::new(store.clone(), manifest.input, from)
+                .with_records(Records::All)
+                .with_piece_bytes(piece_bytes),
+            encoder: Encoder::new(manifest.input, Rules::new(&manifest.error_rules)),
+            has_caught_up: false,
+            last_loss_check: Instant::now(),
+        }
+    }
+
+    /// What there is now. If the last batch took all there was, it first lets a moment pass.
+    pub async fn next_batch(&mut self) -> Result<Batch, StoreError> {
+        if std::mem::take(&mut self.has_caught_up) {
+            self.rest().await?;
+        }
+        let (mut traces, mut bytes, started) = (Vec::new(), 0, Instant::now());
+        loop {
+            let is_last = match patiently(async || self.traces.next().await).await? {
+                NextTrace::Trace(trace) => {
+                    bytes += trace.framed.len();
+                    let (id, bookmark) = (trace.id.to_string(), trace.end);
+                    let (encoder, span_count) = (self.encoder.clone(), trace.items().count());
+                    traces.push(Found { id, trace, encoder, span_count });
+                    if bytes >= BATCH_BYTES || started.elapsed() > BATCH_TIME {
+                        return Ok(Batch { traces, bookmark, is_last: false });
+                    }
+                    continue;
+                }
+                NextTrace::Pending => false,
+                NextTrace::End => true,
+            };
+            self.has_caught_up = true;
+            return Ok(Batch { traces, bookmark: self.traces.awaited(), is_last });
+        }
+    }
+
+    async fn rest(&mut self) -> Result<(), StoreError> {
+        if self.last_loss_check.elapsed() > LOSS_CHECK_INTERVAL {
+            patiently(async || self.traces.check_not_lost().await).await?;
+            self.last_loss_check = Instant::now();
+        }
+        sleep(POLL_INTERVAL).await;
+        Ok(())
+    }
+}
+
+/// Tries `operation` until the store is there to answer it.
+pub async fn patiently<T>(
+    mut operation: impl AsyncFnMut() -> Result<T, StoreError>,
+) -> Result<T, StoreError> {
+    let mut has_waited = false;
+    loop {
+        match operation().await {
+            Err(error @ StoreError::Unavailable(_)) => {
+                if !std::mem::replace(&mut has_waited, true) {
+                    warn!("waiting: {error}");
+                }
+                sleep(5 * POLL_INTERVAL).await;
+            }
+            answer => {
+                if has_waited {
+                    info!("the store is back");
+                }
+                return answer;
+            }
+        }
+    }
+}

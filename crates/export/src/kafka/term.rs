@@ -1,0 +1,102 @@
+//! One transactional producer, used until its first failure.
+
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use rdkafka::ClientContext;
+use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
+use rdkafka::producer::{BaseProducer, BaseRecord, DeliveryResult, Producer, ProducerContext};
+
+use super::Settings;
+
+const QUEUE_BYTES_MIN: usize = 8 << 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The right to write, until someone else begins a term.
+///
+/// It never aborts a transaction, and is dropped after any error. The next term's fencing settles
+/// what is open, and makes the broker ignore whatever of ours is still on its way.
+pub struct Term {
+    producer: BaseProducer<FirstFailure>,
+    timeout: Duration,
+}
+
+#[derive(Default)]
+struct FirstFailure(OnceLock<KafkaError>);
+
+impl ClientContext for FirstFailure {}
+
+impl ProducerContext for FirstFailure {
+    type DeliveryOpaque = ();
+
+    fn delivery(&self, result: &DeliveryResult<'_>, (): ()) {
+        if let Err((error, _)) = result {
+            self.0.get_or_init(|| error.clone());
+        }
+    }
+}
+
+impl Term {
+    /// Fences all earlier terms of this store and topic.
+    pub fn begin(settings: &Settings, store_id: u64) -> KafkaResult<Self> {
+        let queue_bytes = QUEUE_BYTES_MIN.max(2 * settings.record_bytes_max);
+        let mut config = settings.client.clone();
+        // The partitioner is that of Kafka's own client, so a trace's ID tells its partition.
+        for (key, value) in [("partitioner", "murmur2_random"), ("compression.type", "lz4")] {
+            if config.get(key).is_none() {
+                config.set(key, value);
+            }
+        }
+        let producer: BaseProducer<_> = config
+            .set("transactional.id", format!("etg-{}-{store_id:016x}", settings.topic))
+            .set("acks", "all")
+            .set("linger.ms", "2")
+            .set("message.max.bytes", settings.record_bytes_max.to_string())
+            .set("queue.buffering.max.kbytes", (queue_bytes >> 10).to_string())
+            .create_with_context(FirstFailure::default())?;
+        producer.init_transactions(settings.timeout)?;
+        Ok(Self { producer, timeout: settings.timeout })
+    }
+
+    /// Opens a transaction.
+    pub fn open(&self) -> KafkaResult<()> {
+        self.producer.begin_transaction()
+    }
+
+    /// Adds a record to the transaction, and waits if too many are on their way.
+    pub fn send(&self, mut record: BaseRecord<'_, str, [u8]>) -> KafkaResult<()> {
+        loop {
+            match self.producer.send(record) {
+                Ok(()) => return Ok(()),
+                Err((KafkaError::MessageProduction(RDKafkaErrorCode::QueueFull), unsent)) => {
+                    record = unsent;
+                    self.flush()?;
+                }
+                // Once a delivery has failed, sending fails too, and says less about why.
+                Err((error, _)) => return self.flush().and(Err(error)),
+            }
+        }
+    }
+
+    /// Waits until the brokers have all that was sent. The client's own flush would take 100 ms.
+    pub fn flush(&self) -> KafkaResult<()> {
+        let started = Instant::now();
+        loop {
+            let is_flushed = self.producer.in_flight_count() == 0;
+            if let Some(failure) = self.producer.context().0.get() {
+                return Err(failure.clone());
+            } else if is_flushed {
+                return Ok(());
+            } else if started.elapsed() > self.timeout {
+                return Err(KafkaError::Flush(RDKafkaErrorCode::OperationTimedOut));
+            }
+            self.producer.poll(POLL_INTERVAL);
+        }
+    }
+
+    /// Commits the transaction. After an error, it may or may not be committed.
+    pub fn commit(&self) -> KafkaResult<()> {
+        self.flush()?;
+        self.producer.commit_transaction(self.timeout)
+    }
+}

@@ -1,0 +1,119 @@
+//! OTLP over gRPC. Messages stay bytes, so that fields which we do not know get through.
+
+use std::error::Error;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes};
+use http::uri::PathAndQuery;
+use tonic::client::Grpc;
+use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
+use tonic::metadata::MetadataMap;
+use tonic::transport::{self, Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::{Code, Extensions, Request, Status};
+use tonic_types::StatusExt;
+
+use super::Target;
+use super::outcome::{Outcome, speaks_of_size};
+
+const METHOD: &str = "/opentelemetry.proto.collector.trace.v1.TraceService/Export";
+
+pub struct Client {
+    endpoint: Endpoint,
+    channel: Option<Channel>,
+    metadata: MetadataMap,
+    timeout: Duration,
+}
+
+impl Client {
+    pub fn new(target: &Target) -> Result<Self, transport::Error> {
+        let mut endpoint = Endpoint::from_shared(target.endpoint.clone())?;
+        if endpoint.uri().scheme_str() == Some("https") {
+            let mut tls = match &target.authority_pem {
+                Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
+                None => ClientTlsConfig::new().with_native_roots(),
+            };
+            if let Some((certificate, key)) = &target.identity_pem {
+                tls = tls.identity(Identity::from_pem(certificate, key));
+            }
+            endpoint = endpoint.tls_config(tls)?;
+        }
+        let metadata = MetadataMap::from_headers(target.headers.clone());
+        Ok(Self { endpoint, channel: None, metadata, timeout: target.timeout })
+    }
+
+    pub async fn send(&mut self, body: Bytes) -> Outcome {
+        let channel = self.channel.get_or_insert_with(|| self.endpoint.connect_lazy());
+        let mut grpc = Grpc::new(channel.clone());
+        let request = Request::from_parts(self.metadata.clone(), Extensions::new(), body);
+        let call = async {
+            grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
+            grpc.unary(request, PathAndQuery::from_static(METHOD), AsBytes).await
+        };
+        match tokio::time::timeout(self.timeout, call).await {
+            Ok(Ok(response)) => Outcome::of_success(response.get_ref()),
+            Ok(Err(status)) => outcome_of(&status),
+            Err(elapsed) => {
+                // The connection may be dead without our having been told.
+                self.channel = None;
+                Outcome::unanswered(&elapsed)
+            }
+        }
+    }
+}
+
+fn outcome_of(status: &Status) -> Outcome {
+    // Only a status that was made on our side has a cause.
+    if let Some(cause) = status.source() {
+        return Outcome::unanswered(cause);
+    }
+    let reason = format!("{:?}: {}", status.code(), status.message());
+    let hint = status.get_details_retry_info().map(|info| info.retry_delay.unwrap_or_default());
+    match (status.code(), hint) {
+        (Code::ResourceExhausted | Code::OutOfRange, None) if speaks_of_size(&reason) => {
+            Outcome::TooLarge(reason)
+        }
+        (Code::ResourceExhausted, Some(_))
+        | (Code::Cancelled | Code::DeadlineExceeded | Code::Aborted, _)
+        | (Code::OutOfRange | Code::Unavailable | Code::DataLoss, _) => {
+            Outcome::Retry { after: hint.unwrap_or_default(), reason }
+        }
+        (Code::InvalidArgument, _) => Outcome::Invalid(reason),
+        _ => Outcome::Refused(reason),
+    }
+}
+
+struct AsBytes;
+
+impl Codec for AsBytes {
+    type Encode = Bytes;
+    type Decode = Bytes;
+    type Encoder = Self;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self {
+        Self
+    }
+
+    fn decoder(&mut self) -> Self {
+        Self
+    }
+}
+
+impl Encoder for AsBytes {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn encode(&mut self, message: Bytes, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
+        buffer.put(message);
+        Ok(())
+    }
+}
+
+impl Decoder for AsBytes {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
+        Ok(Some(buffer.copy_to_bytes(buffer.remaining())))
+    }
+}

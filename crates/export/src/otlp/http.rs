@@ -1,0 +1,86 @@
+//! OTLP over HTTP, as protobuf.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use http::header::{CONTENT_TYPE, RETRY_AFTER};
+use http::{HeaderMap, StatusCode};
+use prost::Message;
+use reqwest::redirect::Policy;
+use reqwest::{Certificate, Identity, Url};
+
+use super::Target;
+use super::outcome::{Outcome, speaks_of_size};
+
+const PATH: &str = "/v1/traces";
+const ANSWER_BYTES_MAX: usize = 4 << 20;
+
+pub struct Client {
+    client: reqwest::Client,
+    url: Url,
+}
+
+impl Client {
+    pub fn new(target: &Target) -> reqwest::Result<Self> {
+        // A redirect can turn the POST into a GET, whose success would pass for ours.
+        let mut builder = reqwest::Client::builder()
+            .redirect(Policy::none())
+            .timeout(target.timeout)
+            .default_headers(target.headers.clone());
+        if let Some(pem) = &target.authority_pem {
+            builder = builder.tls_certs_only(Certificate::from_pem_bundle(pem)?);
+        }
+        if let Some((certificate, key)) = &target.identity_pem {
+            builder =
+                builder.identity(Identity::from_pem(&[certificate, &b"\n"[..], key].concat())?);
+        }
+        let client = builder.build()?;
+        let base = target.endpoint.trim_end_matches('/').trim_end_matches(PATH);
+        let url = client.post(format!("{base}{PATH}")).build()?.url().clone();
+        Ok(Self { client, url })
+    }
+
+    pub async fn send(&self, body: Bytes) -> Outcome {
+        self.post(body).await.unwrap_or_else(|error| Outcome::unanswered(&error.without_url()))
+    }
+
+    async fn post(&self, body: Bytes) -> reqwest::Result<Outcome> {
+        let request = self.client.post(self.url.clone()).body(body);
+        let mut response = request.header(CONTENT_TYPE, "application/x-protobuf").send().await?;
+        let mut answer = Vec::new();
+        while answer.len() < ANSWER_BYTES_MAX
+            && let Some(chunk) = response.chunk().await?
+        {
+            answer.extend(chunk);
+        }
+        Ok(outcome_of(response.status(), response.headers(), &answer))
+    }
+}
+
+fn outcome_of(status: StatusCode, headers: &HeaderMap, answer: &[u8]) -> Outcome {
+    let is_page =
+        headers.get(CONTENT_TYPE).is_some_and(|it| it.as_bytes().starts_with(b"text/html"));
+    let message = tonic_types::Status::decode(answer).map(|status| status.message);
+    let message = message.unwrap_or_else(|_| String::from_utf8_lossy(answer).into_owned());
+    let reason = format!("{status}: {message:.300}");
+    match status.as_u16() {
+        200..300 if is_page && !answer.is_empty() => {
+            Outcome::Refused("with a web page, not OTLP".into())
+        }
+        200..300 => Outcome::of_success(answer),
+        429 | 502 | 503 | 504 => {
+            Outcome::Retry { after: retry_after(headers).unwrap_or_default(), reason }
+        }
+        413 => Outcome::TooLarge(reason),
+        400 if speaks_of_size(&reason) => Outcome::TooLarge(reason),
+        400 => Outcome::Invalid(reason),
+        _ => Outcome::Refused(reason),
+    }
+}
+
+fn retry_after(headers: &HeaderMap) -> Option<Duration> {
+    let text = headers.get(RETRY_AFTER)?.to_str().ok()?;
+    let until_date =
+        || httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok();
+    text.parse().ok().map(Duration::from_secs).or_else(until_date)
+}

@@ -1,0 +1,156 @@
+//! To an OTLP endpoint, over gRPC or HTTP, at least once.
+//!
+//! One request is on its way at a time. What to do after each is an `Outcome`, into which `grpc`
+//! and `http` turn their answers as the OTLP specification says.
+
+mod grpc;
+mod http;
+mod outcome;
+mod request;
+mod target;
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use etg_store::{Bookmark, Ledger, Manifest, Store};
+use serde_json::json;
+use tokio::time::sleep;
+use tracing::{error, info, warn};
+
+use self::outcome::Outcome;
+use self::request::Request;
+use self::target::Client;
+pub use self::target::{Protocol, Target, parse_headers};
+use crate::ExportError;
+use crate::follower::{Follower, patiently};
+
+/// A crash repeats what was sent in about this long.
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const BACK_OFF_MIN: Duration = Duration::from_millis(200);
+const BACK_OFF_MAX: Duration = Duration::from_secs(10);
+
+/// Where and how to export.
+pub struct Settings {
+    /// The receiver.
+    pub target: Target,
+    /// The name under which the place is kept in the store.
+    pub name: String,
+    /// The most that a request takes. It is lowered if the receiver takes less.
+    pub request_bytes_max: usize,
+    /// Whether to stop at spans that the receiver will never take, rather than note them and go on.
+    pub stops_on_rejection: bool,
+}
+
+struct Exporter {
+    client: Client,
+    ledger: Ledger,
+    settings: Settings,
+    rejected_spans: u64,
+}
+
+/// Exports all that `store` holds and will hold. Returns how many spans the receiver rejected.
+pub async fn run(
+    store: &Store,
+    manifest: &Manifest,
+    settings: Settings,
+) -> Result<u64, ExportError> {
+    let client = Client::new(&settings.target)?;
+    let (ledger, saved) = patiently(async || Ledger::open(store, &settings.name).await).await?;
+    let mut saved: Bookmark = saved.unwrap_or_default();
+    info!("exporting as {}, from {saved}", settings.name);
+
+    let mut follower = Follower::new(store, manifest, saved, settings.request_bytes_max);
+    let mut exporter = Exporter { client, ledger, settings, rejected_spans: 0 };
+    let mut last_save = Instant::now();
+    loop {
+        let batch = follower.next_batch().await?;
+        if !batch.traces.is_empty() {
+            exporter.deliver(Request::of(&batch.traces)).await?;
+        }
+        if batch.bookmark != saved && (batch.is_last || last_save.elapsed() > SAVE_INTERVAL) {
+            patiently(async || exporter.ledger.save_place(&batch.bookmark).await).await?;
+            (saved, last_save) = (batch.bookmark, Instant::now());
+        }
+        if batch.is_last {
+            return Ok(exporter.rejected_spans);
+        }
+    }
+}
+
+impl Exporter {
+    /// Returns once each span was either accepted, or noted as rejected.
+    async fn deliver(&mut self, request: Request<'_>) -> Result<(), ExportError> {
+        let mut unsent = vec![request];
+        while let Some(request) = unsent.pop() {
+            let body = Bytes::from(request.encode());
+            let halves = request.halve();
+            if body.len() <= self.settings.request_bytes_max || halves.is_none() {
+                match self.send_until_answered(&body).await {
+                    Outcome::Accepted => continue,
+                    Outcome::TooLarge(reason) if halves.is_some() => {
+                        self.settings.request_bytes_max = body.len() / 2;
+                        warn!(
+                            "going on with requests of at most {} bytes: {reason}",
+                            body.len() / 2
+                        );
+                    }
+                    // One bad trace must not take the others with it.
+                    Outcome::Invalid(_) if request.trace_ids().len() > 1 => {}
+                    Outcome::TooLarge(reason) | Outcome::Invalid(reason) => {
+                        self.reject(&request, request.span_count(), &reason).await?;
+                        continue;
+                    }
+                    Outcome::Partial { rejected_spans, reason } => {
+                        self.reject(&request, rejected_spans, &reason).await?;
+                        continue;
+                    }
+                    Outcome::Refused(reason) | Outcome::Retry { reason, .. } => {
+                        return Err(ExportError::Refused(format!(
+                            "the receiver answered {reason}"
+                        )));
+                    }
+                }
+            }
+            unsent.extend(halves.into_iter().flatten().rev());
+        }
+        Ok(())
+    }
+
+    async fn send_until_answered(&mut self, body: &Bytes) -> Outcome {
+        let mut back_off = BACK_OFF_MIN;
+        loop {
+            match self.client.send(body.clone()).await {
+                Outcome::Retry { after, reason } => {
+                    let pause = back_off.mul_f64(0.5 + fastrand::f64() / 2.0).max(after);
+                    warn!("trying again in {pause:.1?}: {reason}");
+                    sleep(pause).await;
+                    back_off = BACK_OFF_MAX.min(2 * back_off);
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    /// The note is durable before the place can move past it.
+    async fn reject(
+        &mut self,
+        request: &Request<'_>,
+        spans: u64,
+        reason: &str,
+    ) -> Result<(), ExportError> {
+        let ids = request.trace_ids();
+        let traces = match ids[..] {
+            [id] => format!("trace {id}"),
+            _ => format!("{} traces", ids.len()),
+        };
+        let what = format!("the receiver rejected {spans} spans of {traces}: {reason}");
+        if self.settings.stops_on_rejection {
+            return Err(ExportError::Refused(what));
+        }
+        let report = json!({ "rejected_spans": spans, "reason": reason, "traces": ids });
+        let object = patiently(async || self.ledger.note_rejection(&report).await).await?;
+        error!("{what}; noted in the store as {object}");
+        self.rejected_spans += spans;
+        Ok(())
+    }
+}
