@@ -7,9 +7,11 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use etg_core::Format;
 use etg_export::{kafka, otlp};
+use etg_kafka::Address;
 
 use crate::flags::StoreFlag;
 use crate::log;
+use crate::source::KafkaConfigFlag;
 
 /// A secret on the command line could be read by everyone on the machine.
 const HEADERS_VARIABLE: &str = "OTEL_EXPORTER_OTLP_HEADERS";
@@ -29,7 +31,9 @@ pub struct KafkaArgs {
     store: StoreFlag,
     /// The topic, which must exist
     #[arg(long, value_name = "kafka://BROKERS/TOPIC")]
-    to: String,
+    to: Address,
+    #[command(flatten)]
+    config: KafkaConfigFlag,
     /// How to write a trace: otlp-proto, otlp-json, or lines if the streams are
     #[arg(long, default_value_t = Format::OtlpProto)]
     format: Format,
@@ -106,10 +110,10 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 async fn to_kafka(args: KafkaArgs) -> Result<()> {
-    let (brokers, topic) =
-        args.to.strip_prefix("kafka://").and_then(|it| it.split_once('/')).context("url")?;
+    let Address { brokers, topic } = args.to;
     let mut client = kafka::ClientConfig::new();
-    client.set("bootstrap.servers", brokers);
+    args.config.properties()?.iter().for_each(|(name, value)| _ = client.set(name, value));
+    client.set("bootstrap.servers", brokers.join(","));
     let (store, manifest) = args.store.wait().await?;
     ensure!(
         args.format != Format::Lines || manifest.input == Format::Lines,
@@ -118,7 +122,7 @@ async fn to_kafka(args: KafkaArgs) -> Result<()> {
     let settings = kafka::Settings {
         client,
         bookmarks_topic: args.bookmarks_topic.unwrap_or_else(|| format!("{topic}-bookmarks")),
-        topic: topic.into(),
+        topic,
         format: args.format,
         record_bytes_max: args.record_size,
         takeover: args.takeover,

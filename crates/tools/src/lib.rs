@@ -17,7 +17,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 pub use daemon::Daemon;
 pub use kafka::{Kafka, KafkaOptions};
-pub use otel::{Jaeger, Shop, start_otelcol};
+pub use otel::{Jaeger, Shop, start_otelcol, start_otelcol_with};
 
 /// The folder that holds the tool `name`, which should include its version. If there is none yet,
 /// `install` fills an empty one, while other processes wait.

@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::{Result, ensure};
 
-use crate::go::{GoProgram, JAEGER, OTELCOL, SHOP};
+use crate::go::{JAEGER, OTELCOL, SHOP};
 use crate::{Daemon, free_port};
 
 /// Starts the OpenTelemetry Collector 0.165.0 on the YAML in `config`, and waits until it is ready.
@@ -14,20 +14,25 @@ use crate::{Daemon, free_port};
 ///
 /// It has the receivers `otlp` and `kafka`, the processors `batch` and `tail_sampling`, and the
 /// exporters `file` and `kafka`.
-pub fn start_otelcol(config: &str, variables: &[(&str, &str)], stem: &Path) -> Result<Daemon> {
-    start(&OTELCOL, config, variables, stem)
+pub fn start_otelcol(config: &str, stem: &Path) -> Result<Daemon> {
+    start_otelcol_with(config, stem, |_| {})
 }
 
-fn start(
-    program: &GoProgram,
+/// The same, with whatever flags and variables `adjust` adds.
+pub fn start_otelcol_with(
     config: &str,
-    variables: &[(&str, &str)],
     stem: &Path,
+    adjust: impl FnOnce(&mut Command),
 ) -> Result<Daemon> {
+    let mut command = OTELCOL.command()?;
+    adjust(&mut command);
+    start(command, config, stem)
+}
+
+fn start(mut command: Command, config: &str, stem: &Path) -> Result<Daemon> {
     let file = stem.with_extension("yaml");
     fs::write(&file, config)?;
-    let mut command = program.command()?;
-    command.arg("--config").arg(file).envs(variables.iter().copied());
+    command.arg("--config").arg(file);
     let mut daemon = Daemon::start(&command, &stem.with_extension("log"))?;
     daemon.wait_for_text("Everything is ready")?;
     Ok(daemon)
@@ -71,9 +76,10 @@ impl Jaeger {
             "#,
             unused_port = free_port()?,
         );
+        let mut command = JAEGER.command()?;
         // Or it would trace its own queries, to a port that is not ours.
-        let variables = [("OTEL_TRACES_SAMPLER", "always_off")];
-        let _daemon = start(&JAEGER, &config, &variables, &folder.join("jaeger"))?;
+        command.env("OTEL_TRACES_SAMPLER", "always_off");
+        let _daemon = start(command, &config, &folder.join("jaeger"))?;
         Ok(Self { grpc_port, http_port, query_port, _daemon })
     }
 }

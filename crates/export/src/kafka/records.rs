@@ -44,6 +44,7 @@ impl<'a> Records<'a> {
         for (fragment, value) in (1..).zip(fragments) {
             let headers = [
                 found.trace.is_late.then(|| ("etg-late", "true".to_owned())),
+                found.trace.is_unproven.then(|| ("etg-unproven", "true".to_owned())),
                 is_cut.then(|| ("etg-piece", number.to_string())),
                 (is_cut && is_last).then(|| ("etg-last-piece", "true".to_owned())),
                 (fragment_count > 1)

@@ -56,7 +56,7 @@ fn it_waits_for_the_collector_and_fits_its_size_limit_over_mutual_tls() {
               telemetry: {{metrics: {{level: none}}}}
             "#
         );
-        let _collector = start_otelcol(&config, &[], &world.path(protocol)).unwrap();
+        let _collector = start_otelcol(&config, &world.path(protocol)).unwrap();
         assert!(exporter.succeeds().stderr().contains("going on with requests of at most"));
 
         // Neither one that lacks a certificate nor one that does not trust the Collector gets through.
