@@ -99,6 +99,17 @@ impl Collectors {
         }
     }
 
+    /// Asks one collector once, so that it has no bearing on who does the work.
+    pub async fn measure(&self, stream: StreamId) -> Option<u64> {
+        let roster = self.roster();
+        let mut order = roster.placement.preference(stream, 0);
+        let node = order.find(|&node| !roster.peers.is_suspect(node))?;
+        match roster.peers.tell(node, Call::Measure(wire::Measure { stream: stream.0 })).await? {
+            Answer::Measured(measured) => Some(measured.extent),
+            _ => None,
+        }
+    }
+
     pub async fn scan(&self, order: &ScanOrder<'_>) -> Result<wire::Scanned, CallError> {
         let ScanOrder { stream, block, bytes_max, needed_from, passed_over } = *order;
         let scan = wire::Scan {
@@ -175,7 +186,10 @@ impl Collectors {
             Ok(answer) => answer,
             Err(_) => {
                 if self.notices.allows() {
-                    warn!("traces are waiting: no collector answers for stream {name}");
+                    warn!(
+                        stream = name,
+                        "traces are waiting: no collector answers for stream {name}"
+                    );
                 }
                 answer.await
             }

@@ -12,6 +12,7 @@
 //! tokio's alone.
 
 mod assembler;
+mod board;
 mod collector;
 mod collectors;
 #[allow(clippy::disallowed_methods, reason = "sockets are not simulated")]
@@ -25,6 +26,7 @@ mod stagger;
 mod throttle;
 
 pub use assembler::{Assembler, AssemblerLimits, Offsets};
+pub use board::{Failure, OpenWindow, Progress, StreamProgress};
 pub use collector::{Collector, CollectorLimits};
 pub use placement::{Placement, Reachable};
 pub use planner::{Halt, Pace, Planner, Retention};

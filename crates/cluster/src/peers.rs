@@ -164,7 +164,13 @@ impl Peers {
     pub fn suspect(&self, node: usize, reason: &str) {
         let standing = &mut self.standings.lock().unwrap()[node];
         if !standing.is_suspect {
-            warn!("others take over from {} {node}: {reason}", self.role);
+            warn!(
+                role = self.role,
+                peer = node,
+                reason,
+                "others take over from {} {node}: {reason}",
+                self.role
+            );
             let is_relapse = standing.since.elapsed() < RELAPSE_WITHIN;
             let avoid_for = if is_relapse { standing.avoid_for * 2 } else { AVOID_MIN };
             let avoid_for = avoid_for.clamp(AVOID_MIN, AVOID_MAX);
@@ -177,7 +183,11 @@ impl Peers {
         }
     }
 
-    fn is_suspect(&self, node: usize) -> bool {
+    pub fn suspects(&self) -> Vec<usize> {
+        (0..self.count()).filter(|&node| self.is_suspect(node)).collect()
+    }
+
+    pub fn is_suspect(&self, node: usize) -> bool {
         self.standings.lock().unwrap()[node].is_suspect
     }
 
@@ -195,7 +205,7 @@ impl Peers {
 
     async fn pardon_if_well(&self, node: usize) {
         if self.probe(node).await.is_some_and(|health| !health.is_stuck) {
-            info!("{} {node} is back", self.role);
+            info!(role = self.role, peer = node, "{} {node} is back", self.role);
             let standing = &mut self.standings.lock().unwrap()[node];
             (standing.is_suspect, standing.since) = (false, Instant::now());
         }

@@ -59,7 +59,10 @@ impl Watched {
 #[async_trait]
 impl Node for Watched {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
-        *self.called.lock().unwrap() = Instant::now();
+        // Someone who only watches is no sign of work.
+        if !matches!(call, Call::Report(_)) {
+            *self.called.lock().unwrap() = Instant::now();
+        }
         self.node.call(call).await
     }
 }

@@ -9,6 +9,7 @@ mod flags;
 mod init;
 mod log;
 mod members;
+mod metrics;
 mod node;
 mod positions;
 mod query;

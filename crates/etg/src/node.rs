@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use etg_cluster::grpc::{self, Intake, Membership};
 use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits, Node, Pace, Planner};
 use etg_core::Rules;
+use etg_status::{Monitor, Role, Watch};
 use etg_store::{Manifest, Store, StoreError};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -16,11 +17,12 @@ use tracing::{info, warn};
 
 use crate::ending::Watched;
 use crate::flags::{MEMORY_DEFAULT, StoreFlag, memory_after_connections, memory_bytes};
+use crate::log::LogFlags;
 use crate::members::{MemberFlags, Roll};
 use crate::retention::RetentionFlags;
 use crate::source::{EndFlags, KafkaConfigFlag, OpenStreams, Source, StreamsFlags};
 use crate::tls::TlsFlags;
-use crate::{log, topic, up};
+use crate::{metrics, topic, up};
 
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -39,6 +41,12 @@ struct NodeArgs {
     /// The most memory that this node may use
     #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
     memory: u64,
+    /// Where to serve /metrics, /healthz and /readyz, in plain HTTP [default: 127.0.0.1:7480, or a
+    /// free port if that is taken]
+    #[arg(long, value_name = "ADDR")]
+    metrics: Option<SocketAddr>,
+    #[command(flatten)]
+    log: LogFlags,
 }
 
 #[derive(clap::Args)]
@@ -73,19 +81,24 @@ pub struct AssemblerArgs {
 }
 
 pub async fn run_collector(args: CollectorArgs) -> Result<()> {
-    let (store, manifest) = args.node.start(format!("collector {}", args.node.listen)).await?;
+    let monitor = Monitor::new(Role::Collector, args.node.memory);
+    let name = format!("collector {}", args.node.listen);
+    let (store, manifest) = args.node.start(name, &monitor).await?;
+    if let Source::Folder(folder) = &args.streams.source {
+        monitor.set_folder(std::path::absolute(folder)?.display().to_string());
+    }
     let OpenStreams { streams, topic } =
         args.streams.open(&store, &manifest, &args.end, args.node.memory).await?;
     let limits = CollectorLimits::within(args.node.memory);
     let collector =
         Collector::new(streams, manifest.input, Rules::new(&manifest.error_rules), limits);
-    let (collector, terminated) = (Arc::new(collector), terminated()?);
+    let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);
     let leave = async {
         terminated.await;
         _ = timeout(args.node.drain, collector.leave()).await;
     };
     tokio::select! {
-        served = args.node.serve(collector.clone(), Intake::COLLECTOR, &store, &manifest) => served,
+        served = args.node.serve(monitor.serve(collector.clone()), Intake::COLLECTOR, &store, &manifest) => served,
         () = leave => Ok(()),
         never = topic::watch_gaps(&store, topic) => match never {},
     }
@@ -93,7 +106,8 @@ pub async fn run_collector(args: CollectorArgs) -> Result<()> {
 
 pub async fn run_assembler(args: AssemblerArgs) -> Result<()> {
     let name = args.id.map_or(args.node.listen.to_string(), |id| id.to_string());
-    let (store, manifest) = args.node.start(format!("assembler {name}")).await?;
+    let monitor = Monitor::new(Role::Assembler, args.node.memory);
+    let (store, manifest) = args.node.start(format!("assembler {name}"), &monitor).await?;
     prove_fit(&store).await?;
     let membership = args.node.membership(&manifest)?;
     let mut roll = Roll::call(args.members, &membership, args.id, args.node.listen).await?;
@@ -105,18 +119,21 @@ pub async fn run_assembler(args: AssemblerArgs) -> Result<()> {
         Some(Source::Topic(address)) => Some(args.kafka.client(address)?),
         _ => None,
     };
-    let mut terminated = std::pin::pin!(terminated()?);
+    let watch = Arc::new(Watch::new(assembler.clone(), store.clone(), manifest.clone()));
+    monitor.set_watch(watch.clone());
+    let mut terminated = std::pin::pin!(terminated(&monitor)?);
     let plan = async {
         loop {
             assembler.set_collectors(roll.collectors(&manifest)?);
             let (id, assemblers) = roll.assemblers()?;
+            let members = roll.members(&assemblers, membership.tls.is_some());
             let planner = Planner::new(assembler.clone(), id, assemblers, Pace::default())
                 .with_retention(args.retention.resolve());
             tokio::select! {
                 biased;
                 () = &mut terminated => {}
                 () = roll.changed(&manifest, args.node.memory) => continue,
-                planned = planner.run() => return Ok(planned?),
+                planned = watch.over(&planner, members) => return Ok(planned?),
             }
             _ = timeout(args.node.drain, planner.leave()).await;
             return Ok(());
@@ -124,17 +141,18 @@ pub async fn run_assembler(args: AssemblerArgs) -> Result<()> {
     };
     tokio::select! {
         biased;
-        served = args.node.serve(assembler.clone(), Intake::ASSEMBLER, &store, &manifest) => served,
+        served = args.node.serve(monitor.serve(assembler.clone()), Intake::ASSEMBLER, &store, &manifest) => served,
         planned = plan => planned,
         never = topic::publish(&assembler, client, &args.group) => match never {},
     }
 }
 
 /// Returns at SIGTERM, which from now on no longer ends the process by itself.
-fn terminated() -> Result<impl Future<Output = ()>> {
+fn terminated(monitor: &Monitor) -> Result<impl Future<Output = ()>> {
     let mut terminate = signal(SignalKind::terminate())?;
     Ok(async move {
         terminate.recv().await;
+        monitor.leave();
         info!("handing over, to stop");
     })
 }
@@ -151,10 +169,11 @@ async fn prove_fit(store: &Store) -> Result<()> {
 }
 
 impl NodeArgs {
-    async fn start(&self, name: String) -> Result<(Store, Manifest)> {
+    async fn start(&self, name: String, monitor: &Arc<Monitor>) -> Result<(Store, Manifest)> {
         self.tls.check_listen(self.listen)?;
-        log::start(name);
+        self.log.start(name);
         up::die_with_supervisor()?;
+        tokio::spawn(metrics::serve(self.metrics, monitor.clone()));
         keep_freed_memory(self.memory);
         self.store.wait().await
     }

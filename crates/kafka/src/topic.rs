@@ -125,6 +125,10 @@ impl Streams for Topic {
         Ok(self.reader().client.count_partitions()? as usize)
     }
 
+    fn measure(&self, stream: StreamId) -> io::Result<u64> {
+        self.reader().client.offset(stream.0, crate::Edge::End)
+    }
+
     fn past_gap(&self, stream: StreamId, from: Anchor) -> Option<Anchor> {
         let reader = self.reader();
         let record = reader.gaps.floor(stream);

@@ -67,6 +67,7 @@ pub struct PartWriter<'a> {
     header: Header,
     text: Content,
     digest: Box<Xxh3Default>,
+    traces: u64,
     page_bytes: usize,
 }
 
@@ -89,6 +90,7 @@ impl<'a> PartWriter<'a> {
             header,
             text: Content::default(),
             digest: Box::default(),
+            traces: 0,
             page_bytes,
         }
     }
@@ -108,6 +110,12 @@ impl<'a> PartWriter<'a> {
     /// Ends the current trace.
     pub fn end_trace(&mut self) {
         self.push(&[]);
+        self.traces += 1;
+    }
+
+    /// How many traces were added, late records aside.
+    pub fn traces(&self) -> u64 {
+        self.traces
     }
 
     fn push(&mut self, item: &[u8]) {
@@ -136,7 +144,7 @@ impl<'a> PartWriter<'a> {
         if self.text.bytes() > 0 {
             self.flush_page().await?;
         }
-        self.header.late_pages = self.header.pages.len();
+        (self.header.late_pages, self.traces) = (self.header.pages.len(), 0);
         Ok(())
     }
 

@@ -258,6 +258,11 @@ impl Store {
         Ok(is_ours)
     }
 
+    pub(crate) async fn replace(&self, name: &Path, object: &Envelope) -> Result<(), StoreError> {
+        self.check_present()?;
+        Ok(self.objects.put(name, object.bytes().into()).await.map(drop)?)
+    }
+
     pub(crate) async fn delete(&self, name: &Path) -> Result<(), StoreError> {
         match self.objects.delete(name).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),

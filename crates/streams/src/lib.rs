@@ -33,6 +33,14 @@ pub trait Streams: Send + Sync {
     /// The stream as it is now. It is opened anew for each request, so that a replacement shows.
     fn open(&self, stream: StreamId) -> io::Result<Opened<'_>>;
 
+    /// How far the stream reaches now, without reading it: in bytes, or in a topic's offsets.
+    fn measure(&self, stream: StreamId) -> io::Result<u64> {
+        match self.open(stream)? {
+            Opened::Bytes(stream) => Ok(stream.extent()?.bytes),
+            Opened::Records(_) => Err(io::ErrorKind::Unsupported.into()),
+        }
+    }
+
     /// Where to go on, if an operator has given up what lies at `from`.
     fn past_gap(&self, _stream: StreamId, _from: Anchor) -> Option<Anchor> {
         None

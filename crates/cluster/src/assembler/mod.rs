@@ -20,6 +20,7 @@ pub use self::offsets::Offsets;
 use self::part::PartMaker;
 use self::plans::Inheritance;
 use self::sorter::Sorter;
+use crate::board::Board;
 use crate::collectors::Collectors;
 use crate::placement::Reachable;
 use crate::planner::Pulse;
@@ -62,6 +63,7 @@ pub struct Assembler {
     pub(crate) collectors: Collectors,
     /// Kept by this node's planner, and shown to whoever probes.
     pub(crate) pulse: Pulse,
+    pub(crate) board: Board,
     /// It takes no more parts, and wants another to plan.
     pub(crate) is_leaving: AtomicBool,
     inheritance: Inheritance,
@@ -88,6 +90,7 @@ impl Assembler {
             manifest,
             collectors,
             pulse,
+            board: Board::default(),
             is_leaving,
             inheritance,
             limits,
@@ -112,8 +115,9 @@ impl Assembler {
         let plan = self.store.existing_plan(window).await?;
         let shard = Shard::new(shard, plan.shards).ok_or(Garbled("shard"))?;
         let (part, strays) = self.prepare(&plan, shard).await?;
+        let traces = part.traces();
         let Receipt { digest, bytes, .. } = part.finish(strays).await?;
-        Ok(wire::Assembled { strays: Some(strays.into()), digest, bytes })
+        Ok(wire::Assembled { strays: Some(strays.into()), digest, bytes, traces })
     }
 
     /// All of a part's making but the last step, so that a repair can look at it first.
@@ -153,7 +157,7 @@ impl Node for Assembler {
                 if probe.is_leaving {
                     self.pulse.senior_leaves.notify_one();
                 }
-                let is_stuck = self.pulse.is_stuck(self.collectors.roster().peers.patience());
+                let is_stuck = self.is_stuck();
                 Ok(Answer::Health(wire::Health { is_stuck: is_stuck || is_leaving }))
             }
             Call::Assemble(_) if is_leaving => Err(CallError::Unable("it is leaving".into())),

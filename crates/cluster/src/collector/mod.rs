@@ -237,7 +237,13 @@ impl Node for Collector {
             Call::ListErrors(list) => self.list_errors(list).map(Answer::ErrorIds),
             Call::ListSpans(list) => self.list_spans(list).map(Answer::Fingerprints),
             Call::Pull(pull) => self.pull(pull).map(Answer::Spans),
-            Call::Assemble(_) => Err(CallError::Unable("this node is a collector".into())),
+            Call::Measure(wire::Measure { stream }) => {
+                let extent = self.streams.measure(StreamId(stream)).map_err(ReadError::Io)?;
+                Ok(Answer::Measured(wire::Measured { extent }))
+            }
+            Call::Assemble(_) | Call::Report(_) => {
+                Err(CallError::Unable("this node is a collector".into()))
+            }
         }
     }
 }

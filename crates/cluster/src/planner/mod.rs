@@ -20,7 +20,7 @@ use etg_core::{Frontier, Plan, Receipt, Shard, WindowId};
 use etg_store::{Claim, StoreError, StoredPlan};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
-use tracing::warn;
+use tracing::{debug, warn};
 
 pub(crate) use self::duty::Pulse;
 pub use self::pace::Pace;
@@ -110,6 +110,11 @@ impl Planner {
         Self { retainer: Retainer::new(retention), ..self }
     }
 
+    /// The assemblers that it asks last, as it found them slow or silent.
+    pub fn avoided_assemblers(&self) -> Vec<usize> {
+        self.assemblers.suspects()
+    }
+
     /// Plans until the streams have ended and every part is in the store.
     async fn plan(&self) -> Result<(), Halt> {
         while let Outcome::Overtaken = self.plan_from_latest().await? {}
@@ -119,7 +124,8 @@ impl Planner {
     /// A planner that has slept may find its windows deleted, or their lines. That is no damage, so
     /// only one that is up to date may halt.
     async fn plan_from_latest(&self) -> Result<Outcome, Halt> {
-        let Assembler { store, pulse, .. } = &*self.assembler;
+        let Assembler { store, pulse, board, .. } = &*self.assembler;
+        let _term = board.begin_term();
         let look = || pulse.during(self.persist(|| store.latest_plan()));
         let latest = look().await?;
         let mut known = latest.as_ref().map(|latest| latest.window);
@@ -135,7 +141,7 @@ impl Planner {
         latest: Option<StoredPlan>,
         known: &mut Option<WindowId>,
     ) -> Result<Outcome, Halt> {
-        let Assembler { store, manifest, pulse, .. } = &*self.assembler;
+        let Assembler { store, manifest, pulse, board, .. } = &*self.assembler;
         let mut stored_bytes = latest.as_ref().map_or(0, StoredPlan::stored_bytes_after);
         let (mut frontier, mut unfinished) = match &latest {
             Some(latest) => self.resume_after(latest).await?,
@@ -165,6 +171,8 @@ impl Planner {
                 return Ok(Outcome::Overtaken);
             };
             (*known, stored_bytes) = (Some(window), plan.stored_bytes_after());
+            board.note_plan(&plan);
+            debug!(window = window.0, shards = plan.shards, "window {window} has its plan");
             unfinished.push(&plan, self.finish(plan.shared(), Origin::Own).boxed());
             frontier = self.frontier_after(&plan, frontier.inherited().to_vec());
             last = plan.is_last().then_some(plan);
@@ -184,7 +192,8 @@ impl Planner {
         let mut unfinished = Unfinished::default();
         for window in (latest.finished_below.0..=latest.window.0).map(WindowId) {
             let plan = pulse.during(self.persist(|| store.existing_plan(window))).await?;
-            pulse.during(self.persist(|| self.assembler.complete(&plan))).await?;
+            let (whole, _) = pulse.during(self.persist(|| self.assembler.complete(&plan))).await?;
+            self.assembler.board.note_adopted(&whole);
             unfinished.push(&plan, self.finish(plan.shared(), Origin::Adopted).boxed());
         }
         Ok((self.frontier_after(latest, inherited), unfinished))
@@ -200,6 +209,8 @@ impl Planner {
         let parts = plan.shards().map(|shard| self.finish_part(plan.window, shard, origin));
         let parts = stream::iter(parts).buffer_unordered(self.assemblers.count()).boxed();
         let receipts: Vec<_> = parts.try_collect().await?;
+        self.assembler.board.note_finished(plan.window);
+        debug!(window = plan.window.0, "window {} has all its parts", plan.window);
         Ok(receipts.into_iter().flatten().collect())
     }
 
@@ -217,8 +228,9 @@ impl Planner {
                 Claim::Absent => {}
             }
         }
-        let wire::Assembled { strays, digest, bytes } =
-            self.persist(|| self.have_assembled(window, shard)).await?;
+        let part = self.persist(|| self.have_assembled(window, shard)).await?;
+        self.assembler.board.note_part(&part);
+        let wire::Assembled { strays, digest, bytes, .. } = part;
         self.strays.add(&strays.unwrap_or_default().into(), self.assembler.manifest.bounds.reach);
         Ok(Some(Receipt { window, shard: shard.index(), digest, bytes }))
     }
@@ -252,9 +264,10 @@ impl Planner {
                 Ok(value) => return Ok(value),
                 Err(Setback::Final(halt)) => return Err(halt),
                 Err(Setback::Passing(reason)) => {
+                    self.assembler.board.note_failure(&reason);
                     let throttle = if has_complained { &self.reminders } else { &self.complaints };
                     if throttle.allows() {
-                        warn!("traces are waiting: {reason}");
+                        warn!(reason, "traces are waiting: {reason}");
                         has_complained = true;
                     }
                 }

@@ -53,6 +53,7 @@ impl<'a> Rounds<'a> {
         self.take_in_new_streams(frontier).await?;
         let listing_had_outage = started.elapsed() > patience * OUTAGE_FACTOR;
         let before: Vec<Cursor> = frontier.scanned().copied().collect();
+        self.planner.assembler.board.note_streams(before.len());
         self.silent_rounds.resize(before.len(), 0);
         let streams = (0..).map(StreamId).zip(frontier.blocks_mut()).zip(&before);
         let scans = streams.map(|((id, blocks), before)| {
@@ -115,6 +116,7 @@ impl<'a> Rounds<'a> {
                 (pace.block_bytes_at(block.start.offset), self.passed_over(stream));
             let order = ScanOrder { stream, block: *block, bytes_max, needed_from, passed_over };
             let started = Instant::now();
+            assembler.board.note_asking(stream, started);
             let scan = self.planner.persist(|| self.scan(&order));
             let (end, scanned) = assembler.pulse.during(scan).await?;
             self.report(stream, &scanned, &end);
@@ -122,6 +124,7 @@ impl<'a> Rounds<'a> {
             found.had_outage |=
                 scanned.is_held_back || started.elapsed() > patience * OUTAGE_FACTOR;
             block.end = end;
+            assembler.board.note_scanned(stream, block, &scanned);
             // Closed at half its size, or nearly every round would need two scans.
             let is_full = !scanned.caught_up || block.bytes() >= bytes_max as u64 / 2;
             // A block is read again from its start, which a topic does not keep for ever.
@@ -153,6 +156,8 @@ impl<'a> Rounds<'a> {
         let unit = if assembler.manifest.input == Format::Lines { "line" } else { "record" };
         for line in scanned.malformed.iter().take_while(|_| malformed_reports.allows()) {
             warn!(
+                stream = name(),
+                position = line.position,
                 "malformed {unit} in stream {} at position {}: {} ({} in this stream so far)",
                 name(),
                 line.position,
@@ -161,7 +166,11 @@ impl<'a> Rounds<'a> {
             );
         }
         if scanned.is_held_back && reminders.allows() {
-            warn!("traces are waiting: a producer's open transaction holds back stream {}", name());
+            warn!(
+                stream = name(),
+                "traces are waiting: a producer's open transaction holds back stream {}",
+                name()
+            );
         }
     }
 }

@@ -131,10 +131,13 @@ impl<'a> Scanner<'a> {
         let streams = (0..).map(StreamId).zip(frontier.scanned());
         let growing = streams.filter(|(_, scanned)| !scanned.has_ended());
         if let Some((stream, scanned)) = growing.min_by_key(|(_, scanned)| scanned.position) {
+            let name = self.planner.assembler.manifest.stream_name(stream);
             info!(
-                "waiting for stream {}, silent or slow at {} lines: traces from position {} on \
+                stream = name,
+                position = scanned.position.0,
+                window = frontier.window().0,
+                "waiting for stream {name}, silent or slow at {} lines: traces from position {} on \
                  are known to be whole once every stream is {reach} lines past them, or has ended",
-                self.planner.assembler.manifest.stream_name(stream),
                 scanned.position,
                 start_of(frontier),
             );

@@ -55,6 +55,16 @@ impl Roll {
         }
     }
 
+    /// The lists, for those who watch. `assemblers` are those of [`Self::assemblers`].
+    pub fn members(&self, assemblers: &[Arc<dyn Node>], uses_tls: bool) -> etg_status::Members {
+        let addresses = |list: &[Member]| list.iter().map(|node| node.address.clone()).collect();
+        let mut colleagues = assemblers.to_vec();
+        colleagues.remove(self.lists.own_place);
+        let (collectors, assemblers) =
+            (addresses(&self.lists.collectors), addresses(&self.lists.assemblers));
+        etg_status::Members { collectors, assemblers, uses_tls, colleagues }
+    }
+
     pub fn collector_count(&self) -> usize {
         self.lists.collectors.len()
     }

@@ -18,15 +18,16 @@ pub use self::process::die_with_supervisor;
 use self::process::{Port, Process, Role};
 use self::supervisor::{Ending, Supervisor};
 use crate::flags::{MEMORY_DEFAULT, memory_after_connections, memory_bytes};
+use crate::log::LogFlags;
 use crate::retention::RetentionFlags;
 use crate::source::{EndFlags, Source};
-use crate::{init, log, topic};
+use crate::{init, topic};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     init: init::Args,
-    /// Where nodes.json goes. Nothing in it is needed by a later run
+    /// Where nodes.json and Prometheus's targets.json go. Nothing in it is needed by a later run
     #[arg(long, value_name = "DIR")]
     run_dir: PathBuf,
     /// How many collectors share the reading
@@ -51,6 +52,8 @@ pub struct Args {
     no_restart: bool,
     #[command(flatten)]
     retention: RetentionFlags,
+    #[command(flatten)]
+    log: LogFlags,
 }
 
 fn node_count() -> clap::builder::RangedI64ValueParser<u16> {
@@ -59,7 +62,7 @@ fn node_count() -> clap::builder::RangedI64ValueParser<u16> {
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     memory_after_connections(args.assembler_memory, args.collectors.into(), "--assembler-memory")?;
-    log::start("up".into());
+    args.log.start("up".into());
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     std::fs::create_dir_all(&args.run_dir).with_context(|| {
@@ -102,7 +105,8 @@ impl Args {
             bucket => bucket.to_string(),
         };
         let retention = self.retention.words();
-        let [for_collectors, for_assemblers] = self.streams_flags()?;
+        let [for_collectors, for_assemblers] =
+            self.streams_flags()?.map(|flags| [flags, self.log.words()].concat());
 
         let mut processes = Vec::new();
         for (id, port) in collectors.into_iter().enumerate() {

@@ -82,12 +82,14 @@ pub struct Entry {
     id: usize,
     pid: u32,
     addr: SocketAddr,
+    /// Where it serves metrics, health and readiness.
+    pub metrics: SocketAddr,
     argv: Vec<String>,
 }
 
 pub struct Process {
     pub entry: Entry,
-    _port: Port,
+    _ports: [Port; 2],
     child: Option<Child>,
     started: Instant,
     restart_delay: Duration,
@@ -105,10 +107,12 @@ impl Process {
     pub fn new(role: Role, id: usize, port: Port, flags: &[&str]) -> Result<Self> {
         let program = path_text(&std::env::current_exe()?)?;
         let head = [&program, role.command(), "--listen", &port.to_string()];
-        let argv = head.iter().chain(flags).map(|&word| word.to_owned()).collect();
+        let metrics = Port::reserve()?;
+        let tail = ["--metrics", &metrics.to_string()];
+        let argv = head.iter().chain(flags).chain(&tail).map(|&word| word.to_owned()).collect();
         Ok(Self {
-            entry: Entry { role, id, pid: 0, addr: port.address, argv },
-            _port: port,
+            entry: Entry { role, id, pid: 0, addr: port.address, metrics: metrics.address, argv },
+            _ports: [port, metrics],
             child: None,
             started: Instant::now(),
             restart_delay: Duration::ZERO,

@@ -5,11 +5,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use etg_store::Store;
 use futures::future::{join_all, select_all};
+use serde::Serialize;
+use serde_json::json;
 use tokio::signal::unix::SignalKind;
 use tracing::{info, warn};
 
-use super::process::{Event, Process, Role};
+use super::process::{Entry, Event, Process, Role};
 use crate::{EXIT_HALTED, ending};
+
+const NODES_JSON: &str = "nodes.json";
 
 pub enum Ending {
     /// Every stream has ended and every trace is in the store.
@@ -50,7 +54,8 @@ impl Supervisor {
                     return Ok(Ending::Halted);
                 }
                 Event::Exited(status) => {
-                    warn!("{} has died ({status})", self.processes[index]);
+                    let peer = self.processes[index].to_string();
+                    warn!(peer, "{peer} has died ({status})");
                     if self.restarts {
                         self.processes[index].schedule_restart();
                     }
@@ -93,16 +98,26 @@ impl Supervisor {
     }
 
     fn nodes_json(&self) -> PathBuf {
-        self.run_dir.join("nodes.json")
+        self.run_dir.join(NODES_JSON)
     }
 
     fn write_nodes_json(&self) -> Result<()> {
         let entries: Vec<_> = self.processes.iter().map(|process| &process.entry).collect();
-        let draft = self.run_dir.join(format!(".nodes.json.{}", std::process::id()));
-        let text = serde_json::to_string_pretty(&entries)? + "\n";
+        // In the form of Prometheus's `file_sd_configs`.
+        let targets = self.processes.iter().map(|process| {
+            let Entry { role, metrics, .. } = process.entry;
+            json!({"targets": [metrics], "labels": {"role": role, "node": process.to_string()}})
+        });
+        self.replace("targets.json", &targets.collect::<Vec<_>>())?;
+        self.replace(NODES_JSON, &entries)
+    }
+
+    fn replace(&self, name: &str, content: &impl Serialize) -> Result<()> {
+        let draft = self.run_dir.join(format!(".{name}.{}", std::process::id()));
+        let (text, path) = (serde_json::to_string_pretty(content)? + "\n", self.run_dir.join(name));
         std::fs::create_dir_all(&self.run_dir)
             .and_then(|()| std::fs::write(&draft, text))
-            .and_then(|()| std::fs::rename(&draft, self.nodes_json()))
-            .with_context(|| format!("cannot write {}", self.nodes_json().display()))
+            .and_then(|()| std::fs::rename(&draft, &path))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 }

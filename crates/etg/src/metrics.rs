@@ -1,0 +1,35 @@
+//! A node's port for metrics, health and readiness. The node works on without it if it must.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use etg_status::Monitor;
+use tokio::net::TcpListener;
+use tracing::{info, warn};
+
+const PORT_DEFAULT: u16 = 7480;
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Serves for ever, at `address` or else on loopback.
+pub async fn serve(address: Option<SocketAddr>, monitor: Arc<Monitor>) {
+    let choices = match address {
+        Some(address) => vec![address],
+        None => [PORT_DEFAULT, 0].map(|port| (Ipv4Addr::LOCALHOST, port).into()).into(),
+    };
+    let mut has_warned = false;
+    let listener = loop {
+        match TcpListener::bind(&choices[..]).await {
+            Ok(listener) => break listener,
+            Err(_) if std::mem::replace(&mut has_warned, true) => {}
+            Err(error) => warn!("cannot serve metrics on {} ({error}); trying on", choices[0]),
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    };
+    if let Ok(bound) = listener.local_addr()
+        && (has_warned || address != Some(bound))
+    {
+        info!("metrics are at http://{bound}/metrics");
+    }
+    match etg_status::serve_http(listener, monitor).await {}
+}

@@ -1,0 +1,296 @@
+//! Taking a snapshot from outside the cluster.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use etg_cluster::Node;
+use etg_cluster::grpc::{Intake, Membership, Remote, Tls};
+use etg_cluster::protocol::wire;
+use etg_core::{StreamId, TraceId};
+use etg_store::{Manifest, Store};
+use futures::future::join_all;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::report::{self, Addresses, Detail, NodeReport, Note, Overview, now_millis};
+use crate::saved::unread_unit;
+use crate::words::defuse;
+use crate::{ClusterStatus, Condition, Counts, NodeState, NodeStatus, Role, Saved, Verdict};
+
+const NODE_PATIENCE: Duration = Duration::from_secs(1);
+const STORE_PATIENCE: Duration = Duration::from_secs(5);
+const SEARCH_PATIENCE: Duration = Duration::from_secs(5);
+/// However many people are looking, the assemblers are asked no more often than this.
+const FRESH_FOR: Duration = Duration::from_millis(500);
+/// And the collectors, which may be a thousand, no more often than this.
+const COLLECTORS_FRESH_FOR: Duration = Duration::from_secs(2);
+/// Without a planner a snapshot takes some dozen requests, which a bucket charges for.
+const BILLED_FRESH_FOR: Duration = Duration::from_secs(5);
+const TEXT_CHARS_MAX: usize = 600;
+
+type Answers = Vec<Result<NodeReport, String>>;
+
+/// Looks at the cluster of one store. Keep it between snapshots: it holds the connections.
+pub struct Observer {
+    store: Store,
+    manifest: Manifest,
+    asks_collectors: bool,
+    state: Mutex<State>,
+}
+
+/// What a running cluster knows of a trace that is not in the store.
+#[derive(Clone, Debug, Default)]
+pub struct Sighting {
+    /// The stream in which an error span of it was read, and waits to be output.
+    pub waiting_in: Option<StreamId>,
+    /// The folders that collectors read, on their machines.
+    pub folders: Vec<String>,
+}
+
+struct State {
+    membership: Membership,
+    remotes: BTreeMap<String, Arc<dyn Node>>,
+    addresses: Addresses,
+    collectors: Option<(Instant, Answers)>,
+    /// With the time until which it will do.
+    last: Option<(Instant, ClusterStatus)>,
+}
+
+impl Observer {
+    /// For `store`, whose nodes are called with `tls` if they use it.
+    pub fn new(store: Store, manifest: Manifest, tls: Option<Tls>) -> Self {
+        let (remotes, addresses, collectors, last) = Default::default();
+        let membership = Membership { store_id: manifest.id, tls };
+        let state = Mutex::new(State { membership, remotes, addresses, collectors, last });
+        Self { store, manifest, asks_collectors: true, state }
+    }
+
+    /// Leaves the collectors alone, and out of its snapshots.
+    pub fn without_collectors(self) -> Self {
+        Self { asks_collectors: false, ..self }
+    }
+
+    /// A recent snapshot. It never fails: what is wrong is in its verdict.
+    pub async fn status(&self) -> ClusterStatus {
+        let state = &mut *self.state.lock().await;
+        if let Some((_, last)) = state.last.as_ref().filter(|(until, _)| Instant::now() < *until) {
+            return last.clone();
+        }
+        let status = defused(self.take(state).await);
+        let has_planner = status.nodes.iter().any(|node| node.state == NodeState::Planning);
+        let is_dear = self.store.is_billed() && !has_planner;
+        let fresh_for = if is_dear { BILLED_FRESH_FOR } else { FRESH_FOR };
+        state.last.insert((Instant::now() + fresh_for, status)).1.clone()
+    }
+
+    /// Asks the nodes that the last [`Self::status`] found about `trace`.
+    pub async fn look_for(&self, trace: TraceId) -> Sighting {
+        let state = &mut *self.state.lock().await;
+        let question = wire::Report { is_brief: true, trace: trace.to_string() };
+        let assemblers = state.ask(state.addresses.assemblers.clone(), question, SEARCH_PATIENCE);
+        let waiting_in = assemblers.await.iter().flatten().find_map(|report| report.waiting_in);
+        let collectors = state.collectors.iter().flat_map(|(_, answers)| answers).flatten();
+        let mut folders: Vec<_> = collectors.filter_map(|report| report.folder.clone()).collect();
+        folders.dedup();
+        Sighting { waiting_in: waiting_in.map(StreamId), folders }
+    }
+
+    async fn take(&self, state: &mut State) -> ClusterStatus {
+        let mut assemblers = state.ask_assemblers().await;
+        let mut note = None;
+        if !best_overview(&assemblers).is_some_and(|overview| overview.is_planning) {
+            let read = timeout(STORE_PATIENCE, self.store.note::<Note>()).await;
+            note = read.ok().and_then(Result::ok).flatten();
+            if note.as_ref().is_some_and(|note| state.move_to(&note.addresses)) {
+                assemblers = state.ask_assemblers().await;
+            }
+        }
+        let overview = best_overview(&assemblers).cloned();
+        let planner = overview.as_ref().filter(|overview| overview.is_planning);
+        if planner.is_some_and(|planner| state.move_to(&planner.detail.addresses)) {
+            assemblers = state.ask_assemblers().await;
+        }
+        if self.asks_collectors {
+            state.refresh_collectors().await;
+        }
+        let no_detail = Detail::default();
+        let detail = planner.map_or(&no_detail, |planner| &planner.detail);
+        let mut status = ClusterStatus {
+            time_millis: now_millis(),
+            reach: self.manifest.bounds.reach.to_string(),
+            unread_unit: unread_unit(&self.manifest).into(),
+            nodes: state.nodes(&assemblers, detail),
+            ..ClusterStatus::default()
+        };
+        if let Some(overview) = overview.clone() {
+            status.oldest_error_seconds = Some(overview.oldest_error_seconds);
+            (status.verdict, status.counts) = (overview.verdict, overview.counts);
+            (status.streams, status.history) = (overview.detail.streams, overview.detail.history);
+        }
+        if planner.is_none() {
+            let lacks_tls = state.addresses.uses_tls && state.membership.tls.is_none();
+            self.fill_from_store(&mut status, note, lacks_tls).await;
+        }
+        status
+    }
+
+    /// Says what can be said without a planner.
+    async fn fill_from_store(&self, status: &mut ClusterStatus, note: Option<Note>, no_tls: bool) {
+        let is_running = status.nodes.iter().any(|node| node.state != NodeState::Unreachable);
+        let saved = match timeout(STORE_PATIENCE, Saved::read(&self.store, &self.manifest)).await {
+            Ok(saved) => saved.map_err(|error| error.to_string()),
+            Err(_) => Err("the store does not answer".into()),
+        };
+        status.verdict = without_planner(&saved, note.as_ref(), is_running, no_tls);
+        if let Some(note) = note.filter(|_| status.oldest_error_seconds.is_none()) {
+            let age_millis = status.time_millis.saturating_sub(note.output_until_millis);
+            status.oldest_error_seconds = Some(age_millis as f64 / 1e3);
+            (status.counts.traces, status.counts.late_spans) = (note.traces, note.late_spans);
+        }
+        if let Ok(saved) = saved {
+            let Saved { windows, windows_open, has_ended, .. } = saved;
+            status.streams = saved.streams(&self.manifest);
+            status.counts =
+                Counts { windows, windows_open, ..status.counts }.having_read(&status.streams);
+            status.oldest_error_seconds = has_ended.then_some(0.0).or(status.oldest_error_seconds);
+        }
+        if !is_running {
+            status.nodes.clear();
+        }
+    }
+}
+
+fn without_planner(
+    saved: &Result<Saved, String>,
+    note: Option<&Note>,
+    is_running: bool,
+    lacks_tls: bool,
+) -> Verdict {
+    use Condition::*;
+    match (saved, note.map(|note| &note.halt)) {
+        (Ok(saved), _) if saved.has_ended => {
+            Done.saying("The streams have ended, and every error trace is output.")
+        }
+        (_, Some(Some(halt))) => Halted.saying(format!("The cluster has halted: {halt}.")),
+        (Err(error), _) => StoreUnavailable.saying(format!("No planner answers, and {error}.")),
+        _ if is_running => NoPlanner.saying("No assembler is planning, so nothing is being read."),
+        (_, None) => Stopped.saying("No cluster has worked on this store yet; start `etg up`."),
+        _ if lacks_tls => {
+            Stopped.saying("The cluster uses TLS; give --tls to see how it is doing.")
+        }
+        _ => Stopped.saying("No node answers: the cluster is stopped, or out of reach from here."),
+    }
+}
+
+/// That of a planner, if there is one, and of those the one that has got furthest.
+fn best_overview(assemblers: &Answers) -> Option<&Overview> {
+    let overviews = assemblers.iter().flatten().filter_map(|report| report.overview.as_ref());
+    overviews.min_by(|a, b| {
+        let by_age = a.oldest_error_seconds.total_cmp(&b.oldest_error_seconds);
+        b.is_planning.cmp(&a.is_planning).then(by_age)
+    })
+}
+
+fn defused(mut status: ClusterStatus) -> ClusterStatus {
+    let names = status.streams.iter_mut().map(|stream| &mut stream.name);
+    let of_nodes =
+        status.nodes.iter_mut().flat_map(|node| node.problem.iter_mut().chain([&mut node.address]));
+    for text in names.chain(of_nodes).chain([&mut status.verdict.sentence]) {
+        *text = defuse(text, TEXT_CHARS_MAX);
+    }
+    status
+}
+
+impl State {
+    /// Returns whether these are other addresses than before.
+    fn move_to(&mut self, addresses: &Addresses) -> bool {
+        let has_moved = self.addresses != *addresses;
+        if has_moved {
+            (self.addresses, self.collectors) = (addresses.clone(), None);
+            self.remotes.clear();
+        }
+        has_moved
+    }
+
+    async fn ask_assemblers(&mut self) -> Answers {
+        self.ask(self.addresses.assemblers.clone(), wire::Report::default(), NODE_PATIENCE).await
+    }
+
+    async fn refresh_collectors(&mut self) {
+        if self.collectors.as_ref().is_none_or(|(at, _)| at.elapsed() >= COLLECTORS_FRESH_FOR) {
+            let addresses = self.addresses.collectors.clone();
+            let answers = self.ask(addresses, wire::Report::default(), NODE_PATIENCE).await;
+            self.collectors = Some((Instant::now(), answers));
+        }
+    }
+
+    async fn ask(&mut self, nodes: Vec<String>, what: wire::Report, patience: Duration) -> Answers {
+        let remotes: Vec<_> = nodes.into_iter().map(|address| self.remote(address)).collect();
+        let ask = async |remote: Result<Arc<dyn Node>, String>| {
+            report::ask(&*remote?, what.clone(), patience).await
+        };
+        let calls: Vec<_> = remotes.into_iter().map(ask).collect();
+        join_all(calls).await
+    }
+
+    fn remote(&mut self, address: String) -> Result<Arc<dyn Node>, String> {
+        if let Some(known) = self.remotes.get(&address) {
+            return Ok(known.clone());
+        }
+        let remote = Remote::new(&address, &self.membership, Intake::COLLECTOR);
+        let remote = Arc::new(remote.map_err(|error| error.to_string())?);
+        Ok(self.remotes.entry(address).or_insert(remote).clone())
+    }
+
+    fn nodes(&self, assemblers: &Answers, detail: &Detail) -> Vec<NodeStatus> {
+        let collectors = self.collectors.as_ref().map_or(&[][..], |(_, answers)| answers);
+        let groups = [
+            (
+                Role::Assembler,
+                &self.addresses.assemblers,
+                &assemblers[..],
+                &detail.avoided_assemblers,
+            ),
+            (Role::Collector, &self.addresses.collectors, collectors, &detail.avoided_collectors),
+        ];
+        let nodes = groups.into_iter().flat_map(|(role, addresses, answers, avoided)| {
+            let nodes = addresses.iter().zip(answers).enumerate();
+            nodes.map(move |(id, (at, answer))| node(role, id, at, answer, avoided.contains(&id)))
+        });
+        nodes.collect()
+    }
+}
+
+fn node(
+    role: Role,
+    id: usize,
+    address: &str,
+    answer: &Result<NodeReport, String>,
+    is_avoided: bool,
+) -> NodeStatus {
+    let state = match answer {
+        Err(_) => NodeState::Unreachable,
+        Ok(report) if report.is_leaving => NodeState::Leaving,
+        Ok(_) if is_avoided => NodeState::Avoided,
+        Ok(NodeReport { overview: Some(own), .. }) if own.is_planning => NodeState::Planning,
+        Ok(_) if role == Role::Assembler => NodeState::StandingBy,
+        Ok(_) => NodeState::Serving,
+    };
+    let usage = answer.as_ref().map(|report| report.usage).unwrap_or_default();
+    NodeStatus {
+        role,
+        id,
+        address: address.into(),
+        state,
+        problem: answer.as_ref().err().cloned(),
+        memory_bytes: usage.memory_bytes,
+        memory_peak_bytes: usage.memory_peak_bytes,
+        memory_budget_bytes: usage.memory_budget_bytes,
+        cpu_seconds: usage.cpu_seconds,
+        uptime_seconds: usage.uptime_seconds,
+    }
+}
+
+/// Web servers need to await a snapshot on any thread.
+const _: fn(&Observer) = |observer| _ = Box::new(observer.status()) as Box<dyn Send + '_>;

@@ -1,0 +1,99 @@
+//! What nodes tell each other and observers, as JSON inside a call, and what the planner notes in
+//! the store. Unknown fields are passed over and missing ones have defaults, so versions can mix.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use etg_cluster::Node;
+use etg_cluster::protocol::{Answer, Call, wire};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{Counts, Sample, StreamStatus, Verdict};
+
+/// One node's account of itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeReport {
+    pub is_leaving: bool,
+    pub usage: Usage,
+    /// A collector's `--streams`, if that is a folder.
+    pub folder: Option<String>,
+    /// From an assembler that has looked at the store.
+    pub overview: Option<Overview>,
+    /// From a planner that was asked about a trace: the stream where its error span waits.
+    pub waiting_in: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Usage {
+    pub memory_bytes: u64,
+    pub memory_peak_bytes: u64,
+    pub memory_budget_bytes: u64,
+    pub cpu_seconds: f64,
+    pub uptime_seconds: f64,
+}
+
+/// What an assembler knows of the whole.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Overview {
+    pub is_planning: bool,
+    /// An age and not a time, so that two machines' clocks need not agree.
+    pub oldest_error_seconds: f64,
+    pub counts: Counts,
+    pub verdict: Verdict,
+    /// Left out of a brief report.
+    pub detail: Detail,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Detail {
+    pub addresses: Addresses,
+    pub avoided_collectors: Vec<usize>,
+    pub avoided_assemblers: Vec<usize>,
+    pub streams: Vec<StreamStatus>,
+    pub history: Vec<Sample>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Addresses {
+    pub collectors: Vec<String>,
+    pub assemblers: Vec<String>,
+    pub uses_tls: bool,
+}
+
+/// The planner's note in the store: how to find the nodes, and what must outlive them all.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Note {
+    pub addresses: Addresses,
+    /// Every error that entered a stream before this is output.
+    pub output_until_millis: u64,
+    pub traces: u64,
+    pub late_spans: u64,
+    /// Why the planner stopped for good, if it did.
+    pub halt: Option<String>,
+}
+
+/// The report of `node`, or why there is none.
+pub async fn ask(
+    node: &dyn Node,
+    question: wire::Report,
+    patience: Duration,
+) -> Result<NodeReport, String> {
+    match timeout(patience, node.call(Call::Report(question))).await {
+        Ok(Ok(Answer::Reported(reported))) => {
+            serde_json::from_slice(&reported.json).map_err(|_| "its report is garbled".into())
+        }
+        Ok(Ok(_)) => Err("its report is garbled".into()),
+        Ok(Err(error)) => Err(error.to_string()),
+        Err(_) => Err(format!("no answer within {patience:?}")),
+    }
+}
+
+pub fn now_millis() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+}

@@ -1,0 +1,244 @@
+//! The snapshot. Its JSON is what `etg status --json` prints, so fields are added but not changed.
+
+use serde::{Deserialize, Serialize};
+
+/// A cluster at one moment. No text in it has a control character, but it is not escaped for HTML.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// When it was taken, since 1970.
+    pub time_millis: u64,
+    /// What is holding output up, if anything is.
+    pub verdict: Verdict,
+    /// The headline: no error that is still to be output, read or not, entered its stream longer ago
+    /// than this. Unknown if no cluster has run yet.
+    pub oldest_error_seconds: Option<f64>,
+    /// Since the store was made.
+    pub counts: Counts,
+    /// The store's reach, in words.
+    pub reach: String,
+    /// What [`StreamStatus::unread`] counts: `bytes`, or `offsets` of a topic.
+    pub unread_unit: String,
+    /// In the store's order.
+    pub streams: Vec<StreamStatus>,
+    /// Assemblers first. Empty when no cluster is running.
+    pub nodes: Vec<NodeStatus>,
+    /// One for each second of the last five minutes, oldest first.
+    pub history: Vec<Sample>,
+}
+
+/// How things stand, for a program and for a person.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The kind of case.
+    pub condition: Condition,
+    /// One sentence, which names the stream or node if one is to blame.
+    pub sentence: String,
+}
+
+/// What output is waiting for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// Nothing: traces come out as soon as they are known to be whole.
+    Flowing,
+    /// Nothing: the streams have ended, and all is output.
+    Done,
+    /// The streams have more than was read so far.
+    Backlog,
+    /// A stream has stopped growing, and the reach is in lines.
+    SilentStream,
+    /// A stream grows, but is short of the others or of the reach in lines.
+    LaggingStream,
+    /// A producer's open transaction hides a stream's newer records.
+    OpenTransaction,
+    /// No collector can read some stream.
+    NoCollector,
+    /// A window has its plan, but not yet its parts.
+    Assembling,
+    /// The store is away, full or not answering.
+    StoreUnavailable,
+    /// Nodes are running, but none is planning.
+    NoPlanner,
+    /// The cluster has stopped for something that an operator must put right.
+    Halted,
+    /// No node answers.
+    #[default]
+    Stopped,
+}
+
+impl Condition {
+    /// Each of them, with its name in JSON and in metrics.
+    pub const ALL: [(Self, &'static str); 12] = [
+        (Self::Flowing, "flowing"),
+        (Self::Done, "done"),
+        (Self::Backlog, "backlog"),
+        (Self::SilentStream, "silent_stream"),
+        (Self::LaggingStream, "lagging_stream"),
+        (Self::OpenTransaction, "open_transaction"),
+        (Self::NoCollector, "no_collector"),
+        (Self::Assembling, "assembling"),
+        (Self::StoreUnavailable, "store_unavailable"),
+        (Self::NoPlanner, "no_planner"),
+        (Self::Halted, "halted"),
+        (Self::Stopped, "stopped"),
+    ];
+
+    /// Whether nothing is holding output up.
+    pub fn is_well(self) -> bool {
+        matches!(self, Self::Flowing | Self::Done)
+    }
+
+    /// Whether traces are delayed though the cluster is at work on them, or ready to be.
+    pub fn is_delay(self) -> bool {
+        use Condition::*;
+        matches!(self, Backlog | SilentStream | LaggingStream | OpenTransaction | Assembling)
+    }
+
+    pub(crate) fn saying(self, sentence: impl Into<String>) -> Verdict {
+        Verdict { condition: self, sentence: sentence.into() }
+    }
+}
+
+/// Totals since the store was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// Spans read. In a stream of lines, empty lines count too.
+    pub spans: u64,
+    /// Error spans among them.
+    pub errors: u64,
+    /// Lines or records that are no span.
+    pub malformed: u64,
+    /// Traces output. It can be off by a few windows for each planner that died.
+    pub traces: u64,
+    /// Spans that came after their trace was output. Likewise.
+    pub late_spans: u64,
+    /// Windows with a plan.
+    pub windows: u64,
+    /// Those that are not yet output.
+    pub windows_open: u64,
+}
+
+/// One stream.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StreamStatus {
+    /// Its file, or its topic and partition.
+    pub name: String,
+    /// What it is doing.
+    pub state: StreamState,
+    /// How far it was read.
+    pub position: u64,
+    /// Every error span before this position is output.
+    pub output_position: u64,
+    /// How many positions it was read beyond the slowest stream that has not ended.
+    pub ahead_of_slowest: u64,
+    /// What was read of it, in [`ClusterStatus::unread_unit`].
+    pub read: u64,
+    /// What it has beyond that, if a collector could tell.
+    pub unread: Option<u64>,
+    /// Nothing that is unread entered it longer ago than this.
+    pub lag_seconds: f64,
+    /// For how long nothing new was found in it.
+    pub silent_seconds: f64,
+    /// The spans read from it.
+    pub spans: u64,
+    /// The error spans among them.
+    pub errors: u64,
+    /// The lines or records that are no span.
+    pub malformed: u64,
+}
+
+/// What a stream is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StreamState {
+    /// It grows, and is read as it does.
+    Live,
+    /// It was read to its present end, and has not grown for a while.
+    Silent,
+    /// It has more than was read.
+    Behind,
+    /// An open transaction hides its newer records.
+    HeldBack,
+    /// No collector answers for it.
+    Unreadable,
+    /// It was read to its end.
+    Ended,
+    /// No planner is there to say.
+    #[default]
+    Unknown,
+}
+
+/// One node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// What it is.
+    pub role: Role,
+    /// Its place among those of its role.
+    pub id: usize,
+    /// Where the assemblers call it.
+    pub address: String,
+    /// What it is doing.
+    pub state: NodeState,
+    /// Why it is unreachable, if it is. The figures below are then 0.
+    pub problem: Option<String>,
+    /// Its resident memory now.
+    pub memory_bytes: u64,
+    /// The most that has been.
+    pub memory_peak_bytes: u64,
+    /// The most that it may be.
+    pub memory_budget_bytes: u64,
+    /// The processor time that it has used.
+    pub cpu_seconds: f64,
+    /// Since it was started.
+    pub uptime_seconds: f64,
+}
+
+/// What a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum Role {
+    Collector,
+    Assembler,
+}
+
+impl Role {
+    /// As in JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Collector => "collector",
+            Self::Assembler => "assembler",
+        }
+    }
+}
+
+/// What a node is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// An assembler that plans, besides writing parts.
+    Planning,
+    /// An assembler that writes parts, and would plan if those before it failed.
+    StandingBy,
+    /// A collector that answers calls.
+    Serving,
+    /// It answers, but the planner has found it slow or silent and asks others first.
+    Avoided,
+    /// It is handing over its work and will exit.
+    Leaving,
+    /// It does not answer.
+    Unreachable,
+}
+
+/// One second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sample {
+    /// Its end, since 1970.
+    pub time_millis: u64,
+    /// The wait: the greatest age that the oldest error had in it.
+    pub oldest_error_seconds: f64,
+    /// Read in it.
+    pub spans_per_second: f64,
+    /// Output in it.
+    pub traces_per_second: f64,
+}
