@@ -5,7 +5,7 @@ use std::time::Duration;
 use etg_core::{Block, Bounds, Format, Frontier, Plan, Spread, StreamPlan};
 
 /// A guess at how many spans are output for each error span. Only speed depends on it.
-const SPANS_PER_ERROR: u64 = 8;
+const SPANS_PER_ERROR: u64 = 5;
 /// A guess at the spans in a record, until one was read. The Collector's batches are this large.
 const SPANS_PER_RECORD: u64 = 8192;
 
@@ -45,7 +45,7 @@ impl Default for Pace {
             block_bytes: etg_streams::BLOCK_BYTES_MAX,
             turn_bytes: crate::knob("TURN_MB", 32) << 20,
             shard_errors: 128 << 10,
-            shard_bytes: 32 << 20,
+            shard_bytes: 40 << 20,
         }
     }
 }
