@@ -122,6 +122,36 @@ impl Kafka {
         self.tool("TopicCommand", &arguments).map(drop)
     }
 
+    /// Changes one setting of a `--topic` or a `--user`, as `kind` says.
+    pub fn configure(&self, kind: &str, name: &str, setting: &str) -> Result<()> {
+        self.tool("ConfigCommand", &["--alter", kind, name, "--add-config", setting]).map(drop)
+    }
+
+    /// The size of a topic's logs, over all replicas.
+    pub fn topic_bytes(&self, topic: &str) -> Result<u64> {
+        let mut bytes = 0;
+        for broker in 0..self.brokers.len() {
+            let partitions = (0..).map(|n| self.file(broker, "data").join(format!("{topic}-{n}")));
+            for file in partitions.map_while(|folder| fs::read_dir(folder).ok()).flatten() {
+                let path = file?.path();
+                if path.extension() == Some("log".as_ref()) {
+                    bytes += path.metadata()?.len();
+                }
+            }
+        }
+        Ok(bytes)
+    }
+
+    /// What the running brokers have written to sockets and files, as Linux counts it.
+    pub fn written_bytes(&self) -> Result<u64> {
+        let written = |pid| {
+            let counts = fs::read_to_string(format!("/proc/{pid}/io"))?;
+            let count = counts.lines().find_map(|line| line.strip_prefix("wchar: "));
+            Ok(count.unwrap_or_default().parse::<u64>()?)
+        };
+        self.pids().into_iter().map(written).sum()
+    }
+
     /// Runs one of Kafka's own tools, a class in `org.apache.kafka.tools`, on this cluster.
     pub fn tool(&self, class: &str, arguments: &[&str]) -> Result<String> {
         let mut java = self.java(&format!("org.apache.kafka.tools.{class}"));

@@ -1,6 +1,6 @@
 //! What the store says of a topic: how far it is done with, and what is missing from it.
 
-use etg_core::{Gap, Plan, Position, StreamPlan, TopicOrigin, WindowId};
+use etg_core::{Front, Frontier, Gap, Plan, Position, StreamPlan, TopicOrigin, WindowId};
 use etg_store::{Manifest, Store, StoreError};
 
 use super::Assembler;
@@ -34,18 +34,24 @@ impl Offsets {
         };
         let window = first_unfinished(store, &latest).await?;
         let plan = store.existing_plan(window.min(latest.window)).await?;
-        let (plan, _) = inheritance.complete(&plan, store, manifest).await?;
-        let offsets = |offset: &dyn Fn(&StreamPlan) -> u64| {
+        let (whole, inherited) = inheritance.complete(&plan, store, manifest).await?;
+        let (own_from, gather_from): (Front, Front) = if window > plan.window {
+            let next = Frontier::after(&plan.shared(), inherited, manifest.bounds, usize::MAX);
+            (next.start(), next.gather_start())
+        } else {
+            plan.streams.iter().map(|stream| (stream.own.start, stream.gather.start)).unzip()
+        };
+        let offsets = |front: Front, offset: fn(&StreamPlan, Position) -> u64| {
             let offsets = (0..latest.streams.len()).map(|index| {
-                plan.streams.get(index).map(offset).max(starts.get(index).copied()).unwrap_or(0)
+                let offset = whole.streams.get(index).map(|stream| offset(stream, front[index]));
+                offset.max(starts.get(index).copied()).unwrap_or(0)
             });
             offsets.collect()
         };
-        let is_finished = window > plan.window;
         let scanned = latest.streams.iter().map(|stream| stream.scanned().position);
         Ok(Self {
-            done: offsets(&|s| s.offset_near(if is_finished { s.own.end } else { s.own.start })),
-            needed: offsets(&|s| s.offset_needed_for(s.gather.start)),
+            done: offsets(own_from, StreamPlan::offset_near),
+            needed: offsets(gather_from, StreamPlan::offset_needed_for),
             gap: Gap {
                 floors: Vec::new(),
                 window,

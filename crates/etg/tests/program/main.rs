@@ -10,6 +10,7 @@ mod harness;
 
 mod export;
 mod hostile;
+mod kafka;
 mod lines;
 mod live;
 mod machines;

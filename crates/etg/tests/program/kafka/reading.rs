@@ -1,0 +1,170 @@
+//! What is in a topic, and what it costs to read.
+
+use std::fs;
+
+use rdkafka::producer::Producer;
+
+use super::{BY_LINES, PATIENCE, Site, TOPIC, put};
+use crate::harness::{
+    SMALL_BUDGET_BYTES, Traffic, count_traces, linger, long_span, span, wait_for,
+};
+
+const CODECS: [&str; 5] = ["none", "gzip", "snappy", "lz4", "zstd"];
+
+#[test]
+fn every_compression_and_any_number_of_lines_in_a_record() {
+    let mut site = Site::new(3);
+    for (round, codec) in (0..).zip(CODECS.repeat(2)) {
+        Traffic::SMALL.append(&site.world, round * 3_000..(round + 1) * 3_000);
+        site.record_lines = if round < 5 { 1 } else { 700 };
+        site.send_with(&site.producer(&[("compression.type", codec)]));
+    }
+    site.finish(&mut site.up(BY_LINES));
+    assert!(site.etg("verify").succeeds().stdout().ends_with(b"the store is complete\n"));
+
+    let output = site.world.cat();
+    site.world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
+    site.etg("repair").succeeds();
+    assert!(site.world.cat() == output, "rebuilt parts read the same");
+}
+
+/// A broker that compresses anew does it with Java's libraries, which frame snappy and lz4 their way.
+#[test]
+fn batches_that_java_has_compressed() {
+    let mut site = Site::new(1);
+    for (round, codec) in (0..).zip(&CODECS[1..]) {
+        site.kafka.configure("--topic", TOPIC, &format!("compression.type={codec}")).unwrap();
+        Traffic::SMALL.append(&site.world, round * 3_000..(round + 1) * 3_000);
+        site.send();
+    }
+    site.finish(&mut site.up(BY_LINES));
+}
+
+#[test]
+fn a_record_larger_than_a_block_stays_within_the_smallest_budget() {
+    let mut site = Site::new(1);
+    for number in 0..150 {
+        let length_bytes = if number == 70 { 3 << 20 } else { 600_000 };
+        site.world.append(0, long_span(&format!("{number:x}"), length_bytes, "error=1"));
+    }
+    site.world.pad_streams(200_000);
+    site.record_lines = usize::MAX;
+    let settings = [("compression.type", "zstd"), ("message.max.bytes", "200000000")];
+    site.send_with(&site.producer(&settings));
+    let mut up = site.up_live("--reach 100 --collectors 2 --memory 64MiB");
+    site.world.await_all_traces(&mut up);
+    for collector in site.world.collectors() {
+        assert!(collector.peak_memory_bytes().unwrap() <= SMALL_BUDGET_BYTES);
+    }
+    site.finish(&mut up);
+}
+
+#[test]
+fn aborted_records_are_left_out_and_take_no_position() {
+    let mut site = Site::new(2);
+    let producers = ["a", "b"].map(|id| site.producer(&[("transactional.id", id)]));
+    producers.iter().for_each(|producer| producer.init_transactions(PATIENCE).unwrap());
+    let mut up = site.up_live(BY_LINES);
+    for round in 0..12 {
+        // They swap roles, and the aborted transaction lies on both sides of the committed one.
+        let (good, bad) = (&producers[round as usize % 2], &producers[1 - round as usize % 2]);
+        let spoil = || {
+            (0..300).for_each(|_| put(bad, 0, span("bad", 1, "aborted", "error=1").as_bytes()));
+            bad.flush(PATIENCE).unwrap();
+        };
+        [good, bad].iter().for_each(|producer| producer.begin_transaction().unwrap());
+        spoil();
+        Traffic::SMALL.append(&site.world, round * 500..(round + 1) * 500);
+        site.send_with(good);
+        spoil();
+        good.commit_transaction(PATIENCE).unwrap();
+        bad.abort_transaction(PATIENCE).unwrap();
+    }
+    let output = site.finish(&mut up);
+    site.world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
+    site.etg("repair").succeeds();
+    assert!(site.world.cat() == output, "blocks read the same again");
+}
+
+#[test]
+fn an_open_transaction_holds_traces_back_and_is_named() {
+    let mut site = Site::new(2);
+    let producer = site.producer(&[("transactional.id", "slow")]);
+    producer.init_transactions(PATIENCE).unwrap();
+    producer.begin_transaction().unwrap();
+    site.world.append(1, span("a1", 1, "uncommitted", ""));
+    site.send_with(&producer);
+    site.world.append(0, span("a1", 2, "failing", "error=1"));
+    site.send();
+    let mut up = site.up_live("--reach-time 3s --collectors 2");
+    wait_for("the warning", || up.stderr().contains("holds back stream spans-1").then_some(()));
+    linger(6);
+    assert!(site.world.cat().is_empty(), "half a trace was output");
+    producer.commit_transaction(PATIENCE).unwrap();
+    site.world.await_all_traces(&mut up);
+    site.finish(&mut up);
+}
+
+#[test]
+fn the_last_error_comes_out_of_idle_partitions_and_the_lag_falls_to_nothing() {
+    let mut site = Site::new(4);
+    site.world.append(0, span("a1", 1, "first", "") + &span("b2", 1, "healthy", ""));
+    site.world.append(2, span("a1", 2, "last", "error=1"));
+    site.send();
+    let mut up = site.up_live("--collectors 3 --group watchers");
+    assert_eq!(count_traces(&site.world.await_all_traces(&mut up)), 1);
+    up.runs_until("no lag", || site.group("watchers") == [(2, 0), (0, 0), (1, 0), (0, 0)]);
+    assert_eq!(site.group("watchers-needed")[0], (0, 2), "the horizon still needs them");
+    site.finish(&mut up);
+}
+
+#[test]
+fn partitions_that_are_added_are_taken_in() {
+    let mut site = Site::new(2);
+    let mut up = site.up_live("--reach-time 2s --collectors 3");
+    site.world.append(0, span("a1", 1, "before", "error=1"));
+    site.send();
+    site.world.await_all_traces(&mut up);
+
+    site.kafka.tool("TopicCommand", &["--alter", "--topic", TOPIC, "--partitions", "4"]).unwrap();
+    (site.world.stream_count, site.sent_bytes) = (4, [site.sent_bytes, vec![0, 0]].concat());
+    fs::write(site.world.stream(2), span("b2", 2, "new", "")).unwrap();
+    fs::write(site.world.stream(3), span("c3", 2, "new", "error=1")).unwrap();
+    site.send();
+    site.world.append(0, span("b2", 1, "old", "error=1"));
+    site.send();
+    site.world.await_all_traces(&mut up);
+    drop(up);
+    site.world.kill_everything();
+    site.finish(&mut site.up("--reach-time 2s --collectors 5"));
+}
+
+#[test]
+fn collectors_share_a_partition_and_fetch_it_about_once() {
+    for (batch_bytes, codec) in [("16384", "none"), ("600000", "none"), ("100000", "zstd")] {
+        let mut site = Site::new(1);
+        Traffic { reach: 100, failing_one_in: 50, span_bytes: 400 }.append(&site.world, 0..400_000);
+        site.send_with(&site.producer(&[("batch.size", batch_bytes), ("compression.type", codec)]));
+        let before = site.kafka.written_bytes().unwrap();
+        site.finish(&mut site.up(BY_LINES));
+        let fetched = site.kafka.written_bytes().unwrap() - before;
+        let times = fetched as f64 / site.kafka.topic_bytes(TOPIC).unwrap() as f64;
+        eprintln!("batches of {batch_bytes} bytes, compression {codec}: fetched {times:.3} times");
+        assert!((0.99..=1.3).contains(&times));
+    }
+}
+
+#[test]
+fn spans_that_are_no_longer_held_are_fetched_alone() {
+    let mut site = Site::new(1);
+    site.world.append(0, span("a1", 1, "early", ""));
+    Traffic { reach: 100, failing_one_in: u64::MAX, span_bytes: 400 }
+        .append(&site.world, 0..200_000);
+    site.world.append(0, span("a1", 2, "late", "error=1"));
+    site.send_with(&site.producer(&[("batch.size", "100000")]));
+    let before = site.kafka.written_bytes().unwrap();
+    let output = site.finish(&mut site.up("--collectors 1 --memory 64MiB"));
+    assert_eq!(count_traces(&output), 1);
+    let fetched = site.kafka.written_bytes().unwrap() - before;
+    assert!(fetched < site.kafka.topic_bytes(TOPIC).unwrap() * 21 / 20);
+}

@@ -1,0 +1,116 @@
+//! Records that Kafka deletes: those that are done with, and those that are still needed.
+
+use std::fs;
+
+use super::{BY_LINES, Site};
+use crate::harness::{Traffic, count_traces, span};
+
+const BY_TIME: &str = "--reach-time 1s --horizon 0 --collectors 3";
+
+fn unproven(site: &Site) -> String {
+    site.world.etg("cat --store store").succeeds().stderr()
+}
+
+#[test]
+fn all_before_the_published_offsets_may_be_deleted() {
+    let mut site = Site::new(2);
+    Traffic::SMALL.append(&site.world, 0..30_000);
+    site.send();
+    let mut up = site.up_live(BY_LINES);
+    up.runs_until("progress", || site.group("etg-needed").first().is_some_and(|at| at.0 > 20_000));
+    site.world.kill_everything();
+    site.delete_before(&Vec::from_iter(site.group("etg-needed").iter().map(|at| at.0)));
+    assert!(site.etg("accept-gap").succeeds().stdout().starts_with(b"nothing that is needed"));
+
+    Traffic::SMALL.append(&site.world, 30_000..40_000);
+    site.send();
+    site.finish(&mut site.up(BY_LINES));
+    assert_eq!(unproven(&site), "");
+}
+
+#[test]
+fn an_idle_partition_may_lose_all_its_records() {
+    let mut site = Site::new(2);
+    site.world.append(0, span("a1", 1, "old", "error=1"));
+    site.send();
+    let mut up = site.up_live(BY_TIME);
+    up.runs_until("the record to be done with", || {
+        site.world.append(1, span("f0", 1, "healthy", ""));
+        site.send();
+        site.group("etg-needed").first() == Some(&(1, 0))
+    });
+    site.world.kill_everything();
+    site.delete_before(&[1]);
+    site.world.append(0, span("b2", 1, "new", "error=1"));
+    site.send();
+    assert_eq!(count_traces(&site.finish(&mut site.up(BY_TIME))), 2);
+}
+
+#[test]
+fn after_a_gap_work_goes_on_only_at_the_operators_word() {
+    let mut site = Site::new(2);
+    site.world.append(0, span("a1", 1, "before", "error=1"));
+    site.send();
+    let before = site.world.await_all_traces(&mut site.up_live(BY_TIME));
+    site.world.kill_everything();
+
+    site.world.append(0, span("b2", 1, "lost", "").repeat(3) + &span("b2", 2, "kept", ""));
+    site.world.append(1, span("b2", 3, "failing", "error=1"));
+    site.send();
+    site.delete_before(&[4]);
+    for _ in 0..2 {
+        let complaint = site.up(BY_TIME).fails();
+        assert!(complaint.contains("spans-0 has lost") && complaint.contains("offsets 1 to 3"));
+        site.etg("accept-gap --dry-run").succeeds();
+    }
+    assert!(site.etg("accept-gap").succeeds().stdout().starts_with(b"partition 0 has lost"));
+
+    let mut up = site.up_live(BY_TIME);
+    let rest = span("b2", 2, "kept", "") + &span("b2", 3, "failing", "error=1") + "\n";
+    assert_eq!(site.world.await_traces(&mut up, 2), [before, rest.into()].concat());
+    assert!(unproven(&site).contains("b2 is unproven") && !unproven(&site).contains("trace a1"));
+
+    // Once the gap lies beyond the reach, traces are proven again.
+    let (mut traces, mut is_proven) = (2, false);
+    while !is_proven {
+        traces += 1;
+        assert!(traces < 30, "traces stay unproven");
+        site.world.append(0, span(&format!("c{traces}"), 1, "after", "error=1"));
+        site.send();
+        site.world.await_traces(&mut up, traces);
+        is_proven = !unproven(&site).contains(&format!("trace c{traces} "));
+    }
+}
+
+#[test]
+fn an_unfinished_window_whose_records_are_gone_halts_and_then_finishes() {
+    let mut site = Site::new(2);
+    site.world.append(0, span("a1", 1, "lost", ""));
+    site.world.append(1, span("a1", 2, "kept", "error=1"));
+    site.send();
+    site.finish(&mut site.up(BY_TIME));
+    // As if the cluster had died between its plan and its part.
+    for object in [site.world.stored("part"), vec![site.world.path("store/end")]].concat() {
+        fs::remove_file(object).unwrap();
+    }
+    site.delete_before(&[1]);
+    let complaint = site.up(BY_TIME).fails();
+    assert!(complaint.contains("spans-0 has lost") && complaint.contains("etg accept-gap"));
+    site.etg("accept-gap").succeeds();
+    site.up(BY_TIME).succeeds();
+    assert_eq!(site.world.cat(), (span("a1", 2, "kept", "error=1") + "\n").as_bytes());
+    assert!(unproven(&site).contains("trace a1 is unproven"));
+}
+
+#[test]
+fn the_first_traces_after_a_start_in_mid_stream_are_unproven() {
+    let mut site = Site::new(1);
+    site.world.append(0, span("a1", 1, "skipped", "error=1") + &span("b2", 1, "skipped", ""));
+    site.send();
+    site.etg("init --input lines --start-at-end").succeeds();
+    site.world.append(0, span("b2", 2, "read", "error=1"));
+    site.send();
+    site.etg("up --run-dir run --input lines --collectors 1 --stop-at-end").succeeds();
+    assert_eq!(site.world.cat(), (span("b2", 2, "read", "error=1") + "\n").as_bytes());
+    assert!(unproven(&site).contains("trace b2 is unproven"));
+}
