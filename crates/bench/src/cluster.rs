@@ -63,7 +63,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(setup: &Setup, scratch: &Scratch) -> Result<Self> {
-        let network = Network::isolate();
+        let network = if scratch.broker.is_some() { Network::Shared } else { Network::isolate() };
         let roster = Roster { run_dir: scratch.run_dir(), own: Arc::default() };
         let mut cluster = Self {
             processes: Vec::new(),
@@ -86,13 +86,19 @@ impl Cluster {
     /// Runs `etg up`.
     pub fn up(&mut self, setup: &Setup, scratch: &Scratch, collectors: u32) -> Result<()> {
         let mut up = self.network.command(&setup.program);
-        up.arg("up").arg("--streams").arg(scratch.streams()).arg("--store").arg(scratch.store());
+        up.arg("up").arg("--store").arg(scratch.store());
         up.arg("--run-dir").arg(scratch.run_dir());
         up.args(["--collectors", &collectors.to_string()]);
         up.args(["--memory", &setup.memory_bytes.to_string()]);
-        up.args(["--reach", &setup.traffic.reach_in_positions().to_string()]);
+        if let Some(broker) = &scratch.broker {
+            up.args(["--streams", &broker.address(), "--stop-file"]).arg(scratch.stop_file());
+        } else {
+            up.arg("--streams").arg(scratch.streams());
+            up.args(["--reach", &setup.traffic.reach_in_positions().to_string()]);
+            up.args((setup.load != Load::Backlog).then_some("--follow"));
+        }
         up.args(["--input", &setup.traffic.format.to_string()]);
-        up.args((setup.load != Load::Backlog).then_some("--follow")).args(&setup.up_args);
+        up.args(&setup.up_args);
         self.spawn(SUPERVISOR, 0, up)
     }
 

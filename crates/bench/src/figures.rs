@@ -30,6 +30,8 @@ pub struct Figures {
     pub spans: u64,
     pub traces: u64,
     pub stream_bytes: u64,
+    /// What the broker sent, as a multiple of the topic's size.
+    pub fetched_times: Option<f64>,
     pub failing_bytes: u64,
     pub output_bytes: u64,
 

@@ -17,6 +17,7 @@
 //! The meter reads `/proc`. Without it, as on macOS, the figures by role are left out.
 
 pub mod bench;
+mod broker;
 mod cluster;
 pub mod demo;
 mod faults;

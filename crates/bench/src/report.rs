@@ -97,6 +97,9 @@ fn byte_rows(figures: &Figures) -> Vec<(&'static str, String)> {
         let (read, times) = (DecimalBytes(bytes), ratio(bytes, figures.stream_bytes));
         rows.push(("read", format!("{read} by collectors: {times:.3} times the streams")));
     }
+    if let Some(times) = figures.fetched_times {
+        rows.push(("fetched", format!("{times:.3} times the topic")));
+    }
     if let Some(bytes) = figures.network_bytes {
         let whose = if figures.own_network { "between nodes" } else { "on the MACHINE'S loopback" };
         let text = format!(

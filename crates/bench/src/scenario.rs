@@ -100,6 +100,30 @@ pub const SCENARIOS: &[Scenario] = &[
         about: "The same in OTLP JSON, for 5 s",
         adjust: |setup| (setup.traffic.format, setup.seconds) = (Encoding::OtlpJson, 5),
     },
+    Scenario {
+        name: "kafka",
+        about: "The sale from Kafka, a line a record, for 30 s. These need Java, and Maven once",
+        adjust: |setup| (setup.is_on_kafka, setup.seconds) = (true, 30),
+    },
+    Scenario {
+        name: "kafka-otlp",
+        about: "The sale from Kafka as OTLP protobuf, for 30 s",
+        adjust: |setup| {
+            (setup.is_on_kafka, setup.seconds) = (true, 30);
+            setup.traffic.format = Encoding::OtlpProto;
+        },
+    },
+    Scenario {
+        name: "kafka-long-reach",
+        about: "One partition of that with its four collectors, and a reach of 5 minutes, for 330 s",
+        adjust: |setup| {
+            (setup.is_on_kafka, setup.seconds, setup.collectors) = (true, 330, 4);
+            (setup.traffic.streams, setup.traffic.rate) = (1, 125_000);
+            setup.traffic.format = Encoding::OtlpProto;
+            setup.up_args.extend(["--reach-time", "5m"].map(Into::into));
+            setup.wait_limit += Duration::from_secs(300);
+        },
+    },
 ];
 
 fn burst(setup: &mut Setup) {
@@ -122,6 +146,8 @@ pub enum Load {
 pub struct Setup {
     pub name: &'static str,
     pub load: Load,
+    /// The streams are a topic in a broker of the trial's own, with the default reach in time.
+    pub is_on_kafka: bool,
     /// The length of the traffic at its rate, or of the silence.
     pub seconds: u64,
     pub traffic: Settings,
@@ -146,6 +172,7 @@ impl Setup {
         Self {
             name,
             load: Load::Live,
+            is_on_kafka: false,
             seconds: 60,
             traffic: Settings { seed, ..Settings::default() },
             script: |_| Ok(()),

@@ -9,6 +9,7 @@ use indicatif::DecimalBytes;
 use nix::sys::statvfs::statvfs;
 use tempfile::TempDir;
 
+use crate::broker::Broker;
 use crate::faults::NotPermitted;
 use crate::meter::number_after;
 
@@ -16,6 +17,8 @@ const MEMORY_DIR: &str = "/dev/shm";
 
 /// Streams, store and run folder. Dropping it deletes them.
 pub struct Scratch {
+    /// Holds the streams, if they are a topic. It must be killed before its files go.
+    pub broker: Option<Broker>,
     dir: TempDir,
     has_volume: bool,
 }
@@ -40,7 +43,7 @@ impl Scratch {
             DecimalBytes(free_bytes),
         );
         let dir = TempDir::with_prefix_in("etg-", &parent).with_context(context)?;
-        Ok(Self { dir, has_volume: false })
+        Ok(Self { broker: None, dir, has_volume: false })
     }
 
     /// Gives the store a file system of its own.
@@ -67,6 +70,11 @@ impl Scratch {
 
     pub fn run_dir(&self) -> PathBuf {
         self.path().join("run")
+    }
+
+    /// Ends a topic, as `.done` does a file.
+    pub fn stop_file(&self) -> PathBuf {
+        self.path().join("stop")
     }
 
     pub fn log(&self) -> PathBuf {

@@ -10,6 +10,7 @@ use etg_reference::{Expected, Rules};
 use etg_traffic::{Feed, Streams, Timeline};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
+use crate::broker::Broker;
 use crate::cluster::Cluster;
 use crate::faults::{Findings, NotPermitted};
 use crate::figures::{Figures, Folder, Role, Waits};
@@ -47,6 +48,9 @@ pub fn run(setup: &Setup) -> Result<Figures> {
     if setup.fault.needs_volume {
         scratch.mount_store(setup.scratch_bytes() - setup.traffic.bytes_estimate())?;
     }
+    if setup.is_on_kafka {
+        scratch.broker = Some(Broker::start(&scratch.streams(), setup.traffic.streams)?);
+    }
     let progress = ProgressBar::new(setup.traffic.spans).with_finish(ProgressFinish::AndClear);
     progress.set_prefix(setup.name);
     progress.enable_steady_tick(Duration::from_millis(200));
@@ -59,6 +63,7 @@ pub fn run(setup: &Setup) -> Result<Figures> {
     let ((mut figures, followed, timeline), Findings { checks, outage }) =
         ran.map_err(|error| with_log(error, &scratch))?;
     figures.checks = checks;
+    scratch.broker.iter().try_for_each(|broker| broker.measure(&mut figures))?;
     if let Some(times_max) = setup.fault.reads_max {
         figures.check_reads(times_max);
     }
@@ -67,7 +72,10 @@ pub fn run(setup: &Setup) -> Result<Figures> {
     figures.floor_cpu_s = floor(&scratch)?.as_secs_f64();
     show_step(&progress, "checking every trace against the streams");
     let input = setup.traffic.format.to_string().parse()?;
-    let expected = Expected::from_streams_of(input, &scratch.streams(), &rules)?;
+    let expected = match &scratch.broker {
+        Some(broker) => broker.expected(input, &rules)?,
+        None => Expected::from_streams_of(input, &scratch.streams(), &rules)?,
+    };
     interrupt::check()?;
     let (report, digest) = check_store(&setup.program, &scratch.store(), &expected)?;
     figures.add_answer(&expected, &report, digest == followed.digest);
@@ -79,7 +87,10 @@ pub fn run(setup: &Setup) -> Result<Figures> {
 
 impl<'a> Running<'a> {
     fn start(setup: &'a Setup, scratch: &'a Scratch, progress: &'a ProgressBar) -> Result<Self> {
-        let streams = Streams::create(&scratch.streams(), &setup.traffic)?;
+        let streams = match &scratch.broker {
+            Some(broker) => Streams::in_topic(&broker.topic, &setup.traffic, &[])?,
+            None => Streams::create(&scratch.streams(), &setup.traffic)?,
+        };
         let unwritten = if setup.load == Load::Backlog {
             show_spans(progress, "writing the backlog");
             streams.write_backlog_reporting(|lines| {
@@ -167,6 +178,9 @@ impl<'a> Running<'a> {
         }
         self.cluster.meter.hurry();
         let timeline = self.feed.take().map(Feed::finish).transpose()?;
+        if self.scratch.broker.is_some() {
+            fs::write(self.scratch.stop_file(), "")?;
+        }
 
         show_step(self.progress, "waiting for the cluster to finish");
         let exit = self.cluster.wait(PATIENCE)?;
@@ -197,9 +211,8 @@ impl<'a> Running<'a> {
 fn floor(scratch: &Scratch) -> Result<Duration> {
     let mut wc = Command::new("wc");
     wc.arg("-l").stdout(Stdio::null());
-    for entry in fs::read_dir(scratch.streams())? {
-        wc.arg(entry?.path());
-    }
+    let files = walkdir::WalkDir::new(scratch.streams()).into_iter().flatten();
+    wc.args(files.map(|file| file.into_path()).filter(|path| path.extension() == Some("log".as_ref())));
     Ok(Process::spawn("wc -l", &mut wc)?.wait(Duration::MAX)?.cpu)
 }
 

@@ -1,15 +1,18 @@
 //! `etg verify`: holds a store against what the naive reference makes of its streams.
 
 use std::io::{self, BufReader, Read, Write};
-use std::path::PathBuf;
+use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use etg_reference::{Expected, Flaw, Input, Report, Rules};
-use etg_store::{Output, Records, Store};
+use etg_store::{Manifest, Output, Records, Store};
+use etg_core::StreamId;
+use etg_kafka::{Client, Edge};
 
 use crate::cat;
 use crate::flags::StoreFlag;
+use crate::source::{Source, StreamsFlags};
 
 /// Neither success nor failure, so that no script takes a part of the answer for all of it.
 const EXIT_UNFINISHED: u8 = 4;
@@ -19,15 +22,15 @@ const READ_BYTES: usize = 64 << 10;
 #[command(after_help = "Exits 0 if the store is right and complete, 4 if it is right so far but \
     unfinished or thinned by retention, and 1 if it is wrong or cannot be checked.")]
 pub struct Args {
-    /// The folder with the streams that the store was made from
-    #[arg(long, value_name = "DIR")]
-    streams: PathBuf,
+    #[command(flatten)]
+    streams: StreamsFlags,
     #[command(flatten)]
     store: StoreFlag,
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     let (store, manifest) = args.store.open().await?;
+    args.streams.check(&manifest)?;
     let rules: Vec<_> = manifest.error_rules.iter().map(ToString::to_string).collect();
 
     // A running cluster may output spans that come after the streams are read here. So how much
@@ -45,7 +48,16 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     }
     let output_bytes = if is_finished { u64::MAX } else { so_far.0 };
     let input = manifest.input.to_string().parse()?;
-    let mut expected = Expected::from_streams_of(input, &args.streams, &Rules::parse(&rules)?)?;
+    let rules = Rules::parse(&rules)?;
+    let mut expected = match &args.streams.source {
+        Source::Folder(folder) => Expected::from_streams_of(input, folder, &rules)?,
+        Source::Topic(address) => {
+            let client = args.streams.config.client(address)?;
+            let offsets = offsets(&store, &manifest, is_finished, client).await?;
+            let config = args.streams.config.properties()?.with_brokers(address).collect();
+            Expected::from_topic(input, &config, &address.topic, &offsets, &rules)?
+        }
+    };
     let (spans, malformed) = (expected.spans(), expected.malformed());
     // The streams do not show when a span entered them, so only a reach in lines can be judged.
     if let Some(reach) = manifest.bounds.lines_alone() {
@@ -75,6 +87,19 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let report = report.excuse_missing();
     writeln!(out, "{report}")?;
     Ok(if report.is_right() { EXIT_UNFINISHED.into() } else { ExitCode::FAILURE })
+}
+
+/// What the store is to hold of each partition: up to where it ended, or up to now.
+async fn offsets(store: &Store, manifest: &Manifest, is_finished: bool, mut client: Client) -> Result<Vec<Range<u64>>> {
+    let ends: Vec<_> = match store.latest_plan().await?.filter(|_| is_finished) {
+        Some(last) => last.streams.iter().map(|stream| stream.scanned().anchor.record).collect(),
+        None => {
+            let partitions = 0..client.count_partitions()?;
+            partitions.map(|partition| client.offset(partition, Edge::End)).collect::<Result<_, _>>()?
+        }
+    };
+    let origin = manifest.origin.clone().unwrap_or_default();
+    Ok((0..).zip(ends).map(|(partition, end)| origin.start(StreamId(partition))..end).collect())
 }
 
 /// Checks the first `output_bytes` of what `etg cat --format items` would print.

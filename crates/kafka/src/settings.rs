@@ -67,7 +67,13 @@ impl Properties {
         Ok(properties)
     }
 
-    /// All names and values, for handing to librdkafka.
+    /// All that librdkafka needs to reach `address`.
+    pub fn with_brokers(mut self, address: &Address) -> impl Iterator<Item = (String, String)> + use<> {
+        self.set("bootstrap.servers", &address.brokers.join(","));
+        self.0.into_iter()
+    }
+
+    /// All names and values.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &str)> {
         self.0.iter().map(|(name, value)| (name.as_str(), value.as_str()))
     }

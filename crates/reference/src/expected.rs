@@ -96,7 +96,7 @@ impl Expected {
         Self { reach: Some(reach), ..self }
     }
 
-    fn build<R: BufRead>(
+    pub(crate) fn build<R: BufRead>(
         input: Input,
         streams: usize,
         open: impl Fn(usize) -> io::Result<R> + Sync,

@@ -32,6 +32,7 @@ mod line;
 mod otlp;
 mod report;
 mod rules;
+mod topic;
 
 pub use expected::Expected;
 pub use input::Input;

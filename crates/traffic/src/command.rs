@@ -1,20 +1,24 @@
 //! `etg generate`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use etg_kafka::{Address, Properties};
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressStyle};
 
-use crate::{Encoding, Feed, Settings, Streams};
+use crate::{Encoding, Feed, Settings, Streams, Topic};
 
 /// Write span streams like those of a ticket sale, as a backlog or live
 #[derive(clap::Args, Debug)]
 pub struct Args {
-    /// Folder for the stream files
-    #[arg(value_name = "DIR")]
+    /// Folder for the stream files, or kafka://HOST:PORT,../TOPIC with a partition for each stream
+    #[arg(value_name = "DIR|TOPIC")]
     dir: PathBuf,
+    /// A file of librdkafka's settings: TLS, SASL, compression.type and so on
+    #[arg(long, value_name = "FILE")]
+    kafka_config: Option<PathBuf>,
     /// Append at the set rate, instead of writing everything at once
     #[arg(long)]
     live: bool,
@@ -37,9 +41,12 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(seconds) = args.seconds {
         settings.spans = seconds.saturating_mul(settings.rate);
     }
-    let streams = match args.only.as_slice() {
-        [] => Streams::create(&args.dir, &settings)?,
-        only => Streams::create_only(&args.dir, &settings, only)?,
+    let address = args.dir.to_str().filter(|text| text.contains("://"));
+    let topic = address.map(|address| topic(address, args.kafka_config.as_deref())).transpose()?;
+    let streams = match (topic, args.only.as_slice()) {
+        (Some(topic), only) => Streams::in_topic(&topic, &settings, only)?,
+        (None, []) => Streams::create(&args.dir, &settings)?,
+        (None, only) => Streams::create_only(&args.dir, &settings, only)?,
     };
     let count = streams.writers.len() as u64;
     let spans = settings.lines_per_stream() * count;
@@ -70,6 +77,12 @@ pub fn run(args: Args) -> Result<()> {
         eprintln!("Read them with --input {input} --reach {reach}.");
     }
     Ok(())
+}
+
+fn topic(address: &str, config_file: Option<&Path>) -> Result<Topic> {
+    let address: Address = address.parse().map_err(anyhow::Error::msg)?;
+    let config = Properties::load(config_file)?.with_brokers(&address).collect();
+    Ok(Topic { config, name: address.topic })
 }
 
 fn instant_at(unix_seconds: f64) -> Result<Instant> {

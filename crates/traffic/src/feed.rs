@@ -40,6 +40,7 @@ impl Feed {
         ensure!(!streams.writers.is_empty(), "there is no stream to feed");
         let settings = &streams.world.settings;
         let cost = if settings.format == Encoding::Lines { 1 } else { OTLP_COST };
+        let cost = cost + 2 * u64::from(streams.writers[0].partition.is_some());
         let wanted =
             settings.rate.saturating_mul(cost).div_ceil(SPANS_PER_SECOND_PER_THREAD) as usize;
         let threads = wanted.min(thread::available_parallelism()?.get());

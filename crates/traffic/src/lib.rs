@@ -32,6 +32,7 @@ mod streams;
 mod tags;
 mod tile;
 mod timeline;
+mod topic;
 mod world;
 
 pub use command::{Args, run};
@@ -40,3 +41,4 @@ pub use records::{Records, Round};
 pub use settings::{Burst, Encoding, Ids, Settings};
 pub use streams::Streams;
 pub use timeline::Timeline;
+pub use topic::Topic;

@@ -16,6 +16,7 @@ use crate::otlp::Batch;
 use crate::settings::{Encoding, Settings};
 use crate::tile::Tile;
 use crate::timeline::Mark;
+use crate::topic::{Partition, Topic};
 use crate::world::World;
 
 /// The most lines that a stream gains in one round. It bounds the tiles held in memory.
@@ -54,6 +55,18 @@ impl Streams {
             .map(|stream| Writer::create(dir, stream, settings))
             .collect::<Result<_>>()?;
         Ok(Self { world: World::new(settings.clone()), writers, tiles: HashMap::new() })
+    }
+
+    /// Streams in the partitions of `topic`, or `only` in some of them if any are named.
+    pub fn in_topic(topic: &Topic, settings: &Settings, only: &[usize]) -> Result<Self> {
+        only.iter().try_for_each(|&stream| settings.validate_stream(stream))?;
+        let mut streams = Self::in_memory(settings)?;
+        let partitions = topic.partitions(settings.streams, settings.format)?;
+        for (writer, partition) in streams.writers.iter_mut().zip(partitions) {
+            writer.partition = Some(partition);
+        }
+        streams.writers.retain(|writer| only.is_empty() || only.contains(&writer.stream));
+        Ok(streams)
     }
 
     /// Streams without files, whose bytes stay in their writers' buffers.
@@ -122,13 +135,14 @@ pub struct Writer {
     records: u64,
     batch: Option<Batch>,
     file: Option<(PathBuf, File)>,
+    pub(crate) partition: Option<Partition>,
 }
 
 impl Writer {
     fn new(stream: usize, settings: &Settings) -> Self {
         let batch = (settings.format != Encoding::Lines).then(|| Batch::new(settings.format));
         let (position, written_bytes, marks, ended, buffer, records, file) = Default::default();
-        Self { stream, position, written_bytes, marks, ended, buffer, records, batch, file }
+        Self { stream, position, written_bytes, marks, ended, buffer, records, batch, file, partition: None }
     }
 
     fn create(dir: &Path, stream: usize, settings: &Settings) -> Result<Self> {
@@ -179,6 +193,12 @@ impl Writer {
     }
 
     fn flush(&mut self, held_bytes: usize) -> Result<()> {
+        if let Some(partition) = &self.partition {
+            // A record cannot be torn, so nothing is held back.
+            self.marks.push(Mark { lines: self.records, at: Instant::now() });
+            self.written_bytes += self.buffer.len() as u64;
+            return partition.send(&self.buffer).map(|()| self.buffer.clear());
+        }
         let Some((path, file)) = &mut self.file else { return Ok(()) };
         // The time is taken before the write, so that a wait is never measured too short.
         let mark = Mark { lines: self.records - u64::from(held_bytes > 0), at: Instant::now() };
@@ -194,6 +214,10 @@ impl Writer {
     /// Writes what was held back, and says that the stream will not grow again.
     pub fn end(&mut self) -> Result<()> {
         self.flush(0)?;
+        if let Some(partition) = &self.partition {
+            self.ended = true;
+            return partition.flush();
+        }
         let (path, _) = self.file.as_ref().expect("only files are ended");
         let path = path.with_added_extension("done");
         File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;

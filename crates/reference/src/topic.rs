@@ -1,0 +1,112 @@
+//! A Kafka topic as streams, read with librdkafka, which the product's collectors do not use.
+
+use std::io::{self, BufRead, Read};
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::error::KafkaError;
+use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+
+use crate::{Expected, Input, Rules};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const SETTINGS: [(&str, &str); 8] = [
+    ("group.id", "etg-verify"),
+    ("enable.auto.commit", "false"),
+    ("enable.partition.eof", "true"),
+    ("auto.offset.reset", "error"),
+    ("isolation.level", "read_committed"),
+    ("queued.max.messages.kbytes", "8192"),
+    ("fetch.queue.backoff.ms", "5"),
+    ("fetch.wait.max.ms", "10"),
+];
+
+impl Expected {
+    /// Reads the committed records at some `offsets` of each partition of `topic`.
+    pub fn from_topic(
+        input: Input,
+        config: &ClientConfig,
+        topic: &str,
+        offsets: &[Range<u64>],
+        rules: &Rules,
+    ) -> Result<Self> {
+        let open = |partition: usize| {
+            let offsets = offsets[partition].clone();
+            let consumer = consumer(config, topic, partition as i32, offsets.start)?;
+            Ok(Partition { consumer, input, offsets, framed: Vec::new(), taken_bytes: 0 })
+        };
+        Self::build(input, offsets.len(), open, rules)
+            .with_context(|| format!("cannot read topic {topic}"))
+    }
+}
+
+fn consumer(config: &ClientConfig, topic: &str, partition: i32, offset: u64) -> io::Result<BaseConsumer> {
+    let mut config = config.clone();
+    config.extend(SETTINGS.map(|(name, value)| (name.into(), value.into())));
+    let mut start = TopicPartitionList::new();
+    let assigned = start.add_partition_offset(topic, partition, Offset::Offset(offset as i64));
+    let consumer = assigned.and_then(|()| config.create::<BaseConsumer>());
+    consumer.and_then(|consumer| consumer.assign(&start).map(|()| consumer)).map_err(|error| match error {
+        // Its own text would show the value, which may be a secret.
+        KafkaError::ClientConfig(_, _, name, _) => io::Error::other(format!("{name} is wrong")),
+        error => io::Error::other(error),
+    })
+}
+
+/// The bytes that a file of the same records would hold.
+struct Partition {
+    consumer: BaseConsumer,
+    input: Input,
+    /// Those still to be read.
+    offsets: Range<u64>,
+    framed: Vec<u8>,
+    taken_bytes: usize,
+}
+
+impl Partition {
+    fn next_record(&mut self) -> io::Result<()> {
+        let record = match self.consumer.poll(PATIENCE).ok_or(io::ErrorKind::TimedOut)? {
+            Ok(record) if self.offsets.contains(&(record.offset() as u64)) => record,
+            Ok(_) | Err(KafkaError::PartitionEOF(_)) => {
+                self.offsets.start = self.offsets.end;
+                return Ok(());
+            }
+            Err(error) => return Err(io::Error::other(error)),
+        };
+        self.offsets.start = record.offset() as u64 + 1;
+        let value = record.payload().unwrap_or_default();
+        if self.input == Input::OtlpProto {
+            self.framed.extend((value.len() as u32).to_be_bytes());
+        }
+        self.framed.extend(value);
+        if self.input != Input::OtlpProto && !value.ends_with(b"\n") {
+            self.framed.push(b'\n');
+        }
+        Ok(())
+    }
+}
+
+impl BufRead for Partition {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.taken_bytes == self.framed.len() && !self.offsets.is_empty() {
+            self.framed.clear();
+            self.taken_bytes = 0;
+            self.next_record()?;
+        }
+        Ok(&self.framed[self.taken_bytes..])
+    }
+
+    fn consume(&mut self, bytes: usize) {
+        self.taken_bytes += bytes;
+    }
+}
+
+impl Read for Partition {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.fill_buf()?.read(buffer)?;
+        self.consume(bytes);
+        Ok(bytes)
+    }
+}
