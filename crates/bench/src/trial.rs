@@ -212,7 +212,9 @@ fn floor(scratch: &Scratch) -> Result<Duration> {
     let mut wc = Command::new("wc");
     wc.arg("-l").stdout(Stdio::null());
     let files = walkdir::WalkDir::new(scratch.streams()).into_iter().flatten();
-    wc.args(files.map(|file| file.into_path()).filter(|path| path.extension() == Some("log".as_ref())));
+    wc.args(
+        files.map(|file| file.into_path()).filter(|path| path.extension() == Some("log".as_ref())),
+    );
     Ok(Process::spawn("wc -l", &mut wc)?.wait(Duration::MAX)?.cpu)
 }
 

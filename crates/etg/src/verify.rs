@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use etg_reference::{Expected, Flaw, Input, Report, Rules};
-use etg_store::{Manifest, Output, Records, Store};
 use etg_core::StreamId;
 use etg_kafka::{Client, Edge};
+use etg_reference::{Expected, Flaw, Input, Report, Rules};
+use etg_store::{Manifest, Output, Records, Store};
 
 use crate::cat;
 use crate::flags::StoreFlag;
@@ -90,12 +90,19 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 }
 
 /// What the store is to hold of each partition: up to where it ended, or up to now.
-async fn offsets(store: &Store, manifest: &Manifest, is_finished: bool, mut client: Client) -> Result<Vec<Range<u64>>> {
+async fn offsets(
+    store: &Store,
+    manifest: &Manifest,
+    is_finished: bool,
+    mut client: Client,
+) -> Result<Vec<Range<u64>>> {
     let ends: Vec<_> = match store.latest_plan().await?.filter(|_| is_finished) {
         Some(last) => last.streams.iter().map(|stream| stream.scanned().anchor.record).collect(),
         None => {
             let partitions = 0..client.count_partitions()?;
-            partitions.map(|partition| client.offset(partition, Edge::End)).collect::<Result<_, _>>()?
+            partitions
+                .map(|partition| client.offset(partition, Edge::End))
+                .collect::<Result<_, _>>()?
         }
     };
     let origin = manifest.origin.clone().unwrap_or_default();

@@ -68,7 +68,10 @@ impl Properties {
     }
 
     /// All that librdkafka needs to reach `address`.
-    pub fn with_brokers(mut self, address: &Address) -> impl Iterator<Item = (String, String)> + use<> {
+    pub fn with_brokers(
+        mut self,
+        address: &Address,
+    ) -> impl Iterator<Item = (String, String)> + use<> {
         self.set("bootstrap.servers", &address.brokers.join(","));
         self.0.into_iter()
     }

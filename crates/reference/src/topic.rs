@@ -42,16 +42,23 @@ impl Expected {
     }
 }
 
-fn consumer(config: &ClientConfig, topic: &str, partition: i32, offset: u64) -> io::Result<BaseConsumer> {
+fn consumer(
+    config: &ClientConfig,
+    topic: &str,
+    partition: i32,
+    offset: u64,
+) -> io::Result<BaseConsumer> {
     let mut config = config.clone();
     config.extend(SETTINGS.map(|(name, value)| (name.into(), value.into())));
     let mut start = TopicPartitionList::new();
     let assigned = start.add_partition_offset(topic, partition, Offset::Offset(offset as i64));
     let consumer = assigned.and_then(|()| config.create::<BaseConsumer>());
-    consumer.and_then(|consumer| consumer.assign(&start).map(|()| consumer)).map_err(|error| match error {
-        // Its own text would show the value, which may be a secret.
-        KafkaError::ClientConfig(_, _, name, _) => io::Error::other(format!("{name} is wrong")),
-        error => io::Error::other(error),
+    consumer.and_then(|consumer| consumer.assign(&start).map(|()| consumer)).map_err(|error| {
+        match error {
+            // Its own text would show the value, which may be a secret.
+            KafkaError::ClientConfig(_, _, name, _) => io::Error::other(format!("{name} is wrong")),
+            error => io::Error::other(error),
+        }
     })
 }
 

@@ -142,7 +142,18 @@ impl Writer {
     fn new(stream: usize, settings: &Settings) -> Self {
         let batch = (settings.format != Encoding::Lines).then(|| Batch::new(settings.format));
         let (position, written_bytes, marks, ended, buffer, records, file) = Default::default();
-        Self { stream, position, written_bytes, marks, ended, buffer, records, batch, file, partition: None }
+        Self {
+            stream,
+            position,
+            written_bytes,
+            marks,
+            ended,
+            buffer,
+            records,
+            batch,
+            file,
+            partition: None,
+        }
     }
 
     fn create(dir: &Path, stream: usize, settings: &Settings) -> Result<Self> {

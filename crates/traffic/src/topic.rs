@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rdkafka::error::KafkaError;
-use rdkafka::producer::{
-    BaseRecord, DeliveryResult, Producer, ProducerContext, ThreadedProducer,
-};
+use rdkafka::producer::{BaseRecord, DeliveryResult, Producer, ProducerContext, ThreadedProducer};
 use rdkafka::types::RDKafkaErrorCode;
 use rdkafka::{ClientConfig, ClientContext};
 
@@ -63,15 +61,20 @@ impl Topic {
     /// The first `streams` partitions.
     pub(crate) fn partitions(&self, streams: usize, format: Encoding) -> Result<Vec<Partition>> {
         let mut config = self.config.clone();
-        for (name, value) in DEFAULTS.into_iter().filter(|(name, _)| self.config.get(name).is_none()) {
+        for (name, value) in
+            DEFAULTS.into_iter().filter(|(name, _)| self.config.get(name).is_none())
+        {
             config.set(name, value);
         }
         // The error's own text would show the value of a wrong setting, which may be a secret.
         let create = |_| match config.create_with_context(Deliveries::default()) {
-            Err(KafkaError::ClientConfig(_, _, name, _)) => Err(anyhow!("the setting {name} is wrong")),
+            Err(KafkaError::ClientConfig(_, _, name, _)) => {
+                Err(anyhow!("the setting {name} is wrong"))
+            }
             created => Ok(Arc::<ThreadedProducer<_>>::new(created?)),
         };
-        let producers: Vec<_> = (0..streams.min(PRODUCERS_MAX)).map(create).collect::<Result<_>>()?;
+        let producers: Vec<_> =
+            (0..streams.min(PRODUCERS_MAX)).map(create).collect::<Result<_>>()?;
         for producer in &producers {
             let metadata = producer.client().fetch_metadata(Some(&self.name), PATIENCE);
             let metadata = metadata.context("cannot reach Kafka")?;
@@ -79,7 +82,8 @@ impl Topic {
             ensure!(found >= streams, "create topic {} with {streams} partitions first", self.name);
         }
         let partitions = (0..streams as i32).zip(producers.into_iter().cycle());
-        let partition = |(number, producer)| Partition { producer, topic: self.name.clone(), number, format };
+        let partition =
+            |(number, producer)| Partition { producer, topic: self.name.clone(), number, format };
         Ok(partitions.map(partition).collect())
     }
 }
@@ -96,7 +100,8 @@ impl Partition {
                 let end = memchr::memchr(b'\n', framed).expect("lines are whole");
                 (&framed[..end], &framed[end + 1..])
             };
-            let mut record = BaseRecord::<(), _>::to(&self.topic).partition(self.number).payload(value);
+            let mut record =
+                BaseRecord::<(), _>::to(&self.topic).partition(self.number).payload(value);
             while let Err((error, refused)) = self.producer.send(record) {
                 ensure!(error.rdkafka_error_code() == Some(RDKafkaErrorCode::QueueFull), error);
                 thread::sleep(Duration::from_millis(1));
