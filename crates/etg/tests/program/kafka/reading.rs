@@ -168,3 +168,22 @@ fn spans_that_are_no_longer_held_are_fetched_alone() {
     let fetched = site.kafka.written_bytes().unwrap() - before;
     assert!(fetched < site.kafka.topic_bytes(TOPIC).unwrap() * 21 / 20);
 }
+
+/// The smallest budget holds few of the bytes, so most spans are picked out of records fetched again.
+#[test]
+fn generated_otlp_is_right_with_and_without_its_bytes_at_hand() {
+    for (input, memory) in [("otlp-proto", "64MiB"), ("otlp-json", "512MB")] {
+        let site = Site::new(2);
+        let traffic = format!("--format {input} --streams 2 --spans 200000 --failing 0.05");
+        site.world.etg(&format!("generate {} {traffic}", site.address())).succeeds();
+        let flags = format!("--input {input} --memory {memory} --collectors 2 --stop-at-end");
+        site.etg(&format!("up --run-dir run {flags}")).succeeds();
+        // What comes after the end is no business of the store's.
+        site.world.etg(&format!("generate {} {traffic} --seed 2", site.address())).succeeds();
+        let verdict = String::from_utf8(site.etg("verify").succeeds().stdout()).unwrap();
+        assert!(
+            verdict.contains("hold 200000 spans") && verdict.contains("is complete"),
+            "{verdict}"
+        );
+    }
+}
