@@ -41,6 +41,12 @@ impl<'a> Reader<'a> {
         Self { text, at: 0, depth: 0 }
     }
 
+    /// Passes `text` if it comes next, with no white space before it.
+    #[inline(always)]
+    pub(crate) fn take_text<const BYTES: usize>(&mut self, text: &[u8; BYTES]) -> Option<()> {
+        (self.text[self.at..].first_chunk() == Some(text)).then(|| self.at += BYTES)
+    }
+
     /// How many bytes were read.
     pub fn offset(&self) -> usize {
         self.at
@@ -164,7 +170,7 @@ impl<'a> Reader<'a> {
     }
 
     #[inline(always)]
-    fn string(&mut self) -> Option<Text<'a>> {
+    pub(crate) fn string(&mut self) -> Option<Text<'a>> {
         self.take(b'"').then_some(())?;
         let (start, mut has_escapes) = (self.at, false);
         loop {

@@ -31,6 +31,34 @@ impl<'a> Fields<'a> {
         Some((tag >> 3, self.value(tag)?))
     }
 
+    /// Reads the next field only if it is bytes with this `number`, below 16. Where fields come in a
+    /// usual order, asking for them in turn is faster than [`Self::read`] and a jump on the number.
+    #[inline(always)]
+    pub(crate) fn bytes_if(&mut self, number: u32) -> Option<&'a [u8]> {
+        let mut after = self.after_tag(number << 3 | LENGTH_DELIMITED)?;
+        let length = after.varint()?.try_into().ok()?;
+        after.0.split_off(..length).inspect(|_| *self = after)
+    }
+
+    /// Likewise.
+    #[inline(always)]
+    pub(crate) fn varint_if(&mut self, number: u32) -> Option<u64> {
+        let mut after = self.after_tag(number << 3)?;
+        after.varint().inspect(|_| *self = after)
+    }
+
+    /// Likewise.
+    #[inline(always)]
+    pub(crate) fn fixed64_if(&mut self, number: u32) -> Option<u64> {
+        let mut after = self.after_tag(number << 3 | 1)?;
+        after.fixed().map(u64::from_le_bytes).inspect(|_| *self = after)
+    }
+
+    #[inline(always)]
+    fn after_tag(self, tag: u32) -> Option<Self> {
+        self.0.strip_prefix(&[tag as u8]).map(Self)
+    }
+
     /// The fields up to the first that is broken.
     pub fn intact(mut self) -> impl Iterator<Item = (u32, Value<'a>)> {
         std::iter::from_fn(move || self.read()).fuse()

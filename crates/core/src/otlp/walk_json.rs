@@ -95,6 +95,10 @@ fn trace_id(value: Value<'_>) -> Option<TraceId> {
 /// Reads an attribute, and says whether it makes its span an error.
 #[inline(always)]
 fn matches(reader: &mut Reader<'_>, rules: &Rules) -> Option<bool> {
+    if let Some(after) = after_plain_attribute(*reader, rules) {
+        *reader = after;
+        return Some(false);
+    }
     let (mut key, mut value) = (Value::Null, None);
     members(reader, |reader, name| match name {
         b"key" => reader.value().map(|text| key = text),
@@ -108,6 +112,18 @@ fn matches(reader: &mut Reader<'_>, rules: &Rules) -> Option<bool> {
     let key = key.unescaped();
     let is_named = key.first().is_some_and(|&first| rules.may_name(key.len(), first));
     if is_named { value_matches(&key, &mut value, rules) } else { Some(false) }
+}
+
+/// A shortcut past an attribute that is written as nearly all are, and that no rule names.
+#[inline(always)]
+fn after_plain_attribute<'a>(mut reader: Reader<'a>, rules: &Rules) -> Option<Reader<'a>> {
+    reader.take_text(br#"{"key":"#)?;
+    let key = reader.string()?.unescaped();
+    (!rules.may_name(key.len(), *key.first()?)).then_some(())?;
+    reader.take_text(br#","value":{"#)?;
+    reader.take_text(br#""stringValue":"#).or_else(|| reader.take_text(br#""intValue":"#))?;
+    reader.string()?;
+    reader.take_text(b"}}").map(|()| reader)
 }
 
 #[inline(never)]

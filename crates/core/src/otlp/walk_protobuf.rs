@@ -12,7 +12,9 @@ use crate::rules::Attribute;
 use crate::{Rules, TraceId};
 
 const SPAN_TRACE_ID: u32 = 1;
+const SPAN_KIND: u32 = 6;
 const SPAN_START_TIME: u32 = 7;
+const SPAN_END_TIME: u32 = 8;
 const SPAN_ATTRIBUTE: u32 = 9;
 const SPAN_STATUS: u32 = 15;
 const STATUS_CODE: u32 = 3;
@@ -58,14 +60,25 @@ fn message(
 
 #[inline(always)]
 fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, Malformed> {
-    let (mut id, mut start_nanos, mut code, mut is_error) = (&bytes[..0], 0, 0, false);
+    let is_match = |pair| rules.is_some_and(|rules| may_match(pair, rules) && matches(pair, rules));
     let mut fields = Fields(bytes);
+
+    // A shortcut through the fields that come in the order of their numbers, as most do.
+    let mut id = fields.bytes_if(SPAN_TRACE_ID).unwrap_or_default();
+    for number in SPAN_TRACE_ID + 1..SPAN_KIND {
+        fields.bytes_if(number);
+    }
+    fields.varint_if(SPAN_KIND);
+    let mut start_nanos = fields.fixed64_if(SPAN_START_TIME).unwrap_or(0);
+    fields.fixed64_if(SPAN_END_TIME);
+    let (mut code, mut is_error) = (0, false);
+    while let Some(pair) = fields.bytes_if(SPAN_ATTRIBUTE) {
+        is_error |= is_match(pair);
+    }
+
     while !fields.0.is_empty() {
         match fields.read().ok_or(Malformed::Span)? {
-            (SPAN_ATTRIBUTE, Value::Bytes(pair)) => {
-                is_error |=
-                    rules.is_some_and(|rules| may_match(pair, rules) && matches(pair, rules));
-            }
+            (SPAN_ATTRIBUTE, Value::Bytes(pair)) => is_error |= is_match(pair),
             (SPAN_TRACE_ID, Value::Bytes(bytes)) => id = bytes,
             (SPAN_START_TIME, Value::Fixed64(nanos)) => start_nanos = nanos,
             (SPAN_STATUS, Value::Bytes(status)) => {

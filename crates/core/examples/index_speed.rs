@@ -1,0 +1,37 @@
+//! Times the indexing of a stream file, without the reading: `index_speed FORMAT FILE`.
+
+use std::error::Error;
+use std::time::Duration;
+
+use etg_core::{BlockIndex, Cursor, Format, Rules};
+
+/// As much as stays in the processor's cache, like a step of a scan.
+const STEP_BYTES: usize = 512 << 10;
+const STEPS_MAX: usize = 200;
+
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it is a stopwatch")]
+fn main() -> Result<(), Box<dyn Error>> {
+    let [_, format, file] = &std::env::args().collect::<Vec<_>>()[..] else {
+        return Err("give a format and a file".into());
+    };
+    let (format, stream, rules): (Format, _, _) =
+        (format.parse()?, std::fs::read(file)?, Rules::new(&[]));
+    let mut best = [Duration::MAX; STEPS_MAX];
+    let mut end = Cursor::default();
+    // The best of several passes, step by step, as a busy machine only ever adds time.
+    for _ in 0..30 {
+        let mut index = BlockIndex::of_format(format, Cursor::default());
+        for best in &mut best {
+            let rest = &stream[index.end().offset as usize..];
+            let step = rest[..rest.len().min(STEP_BYTES)].to_vec();
+            let start = std::time::Instant::now();
+            index.feed(&step, &rules);
+            *best = start.elapsed().min(*best);
+        }
+        end = *index.end();
+    }
+    let spans = end.spans.max(end.position.0);
+    let nanos = best.iter().sum::<Duration>().as_nanos() as u64 / spans;
+    println!("{spans} spans of {} bytes: {nanos} ns a span", end.offset / spans);
+    Ok(())
+}
