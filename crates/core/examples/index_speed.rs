@@ -23,7 +23,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         let mut index = BlockIndex::of_format(format, Cursor::default());
         for best in &mut best {
             let rest = &stream[index.end().offset as usize..];
-            let step = rest[..rest.len().min(STEP_BYTES)].to_vec();
+            let record_bytes =
+                format.split_first(rest).map_or(0, |(_, after)| rest.len() - after.len());
+            let step = rest[..rest.len().min(STEP_BYTES).max(record_bytes)].to_vec();
             let start = std::time::Instant::now();
             index.feed(&step, &rules);
             *best = start.elapsed().min(*best);

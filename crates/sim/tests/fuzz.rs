@@ -16,6 +16,11 @@ proptest! {
     }
 
     #[test]
+    fn records(input in vec(any::<u8>(), 0..1_000)) {
+        fuzz::records(&input);
+    }
+
+    #[test]
     fn requests(input in vec(any::<u8>(), 0..400)) {
         fuzz::requests(&input);
     }

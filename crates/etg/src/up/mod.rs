@@ -152,13 +152,16 @@ impl Args {
 async fn report_totals(store: &Store) -> Result<()> {
     let last = store.latest_plan().await?.context("the store has ended without a plan")?;
     let total = |of: fn(Cursor) -> u64| last.streams.iter().map(|s| of(s.scanned())).sum::<u64>();
+    let (read, unit) = match (total(|cursor| cursor.position.0), total(|cursor| cursor.spans)) {
+        (lines, 0) => (format!("{lines} lines"), "lines"),
+        (records, spans) => (format!("{spans} spans in {records} records"), "records or spans"),
+    };
     let malformed = match total(|cursor| cursor.malformed) {
         0 => String::new(),
-        lines => format!(", {lines} malformed lines"),
+        count => format!(", {count} malformed {unit}"),
     };
     info!(
-        "done: {} lines, {} error spans{malformed}; read the traces with `etg cat`",
-        total(|cursor| cursor.position.0),
+        "done: {read}, {} error spans{malformed}; read the traces with `etg cat`",
         total(|cursor| cursor.errors),
     );
     Ok(())

@@ -16,6 +16,7 @@ mod live;
 mod machines;
 mod memory;
 mod nodes;
+mod otlp;
 mod refusals;
 mod resume;
 mod storage;

@@ -6,12 +6,15 @@
 
 mod messages;
 mod objects;
+mod odd_records;
+mod records;
 mod rig;
 mod spans;
 
 use arbitrary::Unstructured;
 pub use messages::{replies, requests};
 pub use objects::objects;
+pub use records::records;
 pub use spans::spans;
 
 /// A number below `count`; 0 once the input is used up.

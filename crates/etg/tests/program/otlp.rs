@@ -1,0 +1,260 @@
+//! Streams of OTLP records, in protobuf and in JSON.
+
+use std::path::PathBuf;
+
+use etg_core::Format;
+use etg_otlp::ExportTraceServiceRequest;
+use etg_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
+use prost::Message;
+use serde_json::{Value, json};
+
+use crate::harness::{Process, SMALL_BUDGET_BYTES, World, noise, wait_for};
+
+const BOTH: [Format; 2] = [Format::OtlpProto, Format::OtlpJson];
+const RECORD_BYTES_MAX: usize = 16 << 20;
+
+fn span(trace: u128, start: u64, name: &str, fails: bool) -> Span {
+    Span {
+        trace_id: trace.to_be_bytes().into(),
+        start_time_unix_nano: start,
+        name: name.into(),
+        status: fails.then(|| Status { message: "no seats".into(), code: 2 }),
+        ..Span::default()
+    }
+}
+
+fn request(format: Format, spans: &[Span]) -> Vec<u8> {
+    if format == Format::OtlpProto {
+        let scope_spans = vec![ScopeSpans { spans: spans.into(), ..ScopeSpans::default() }];
+        let group = ResourceSpans { scope_spans, schema_url: "v1".into(), resource: None };
+        return ExportTraceServiceRequest { resource_spans: vec![group] }.encode_to_vec();
+    }
+    let spans = spans.iter().map(|span| {
+        let id: String = span.trace_id.iter().map(|byte| format!("{byte:02X}")).collect();
+        let status = span.status.as_ref().map(|status| json!({"code": 2, "message": status.message}));
+        json!({"traceId": id, "startTimeUnixNano": span.start_time_unix_nano, "name": span.name, "status": status})
+    });
+    let group = json!({"scopeSpans": [{"spans": spans.collect::<Vec<_>>()}], "schemaUrl": "v1"});
+    json!({"resourceSpans": [group]}).to_string().into()
+}
+
+fn framed(format: Format, record: &[u8]) -> Vec<u8> {
+    let mut framed = Vec::new();
+    format.frame(record, |bytes| framed.extend(bytes));
+    framed
+}
+
+fn record(format: Format, spans: &[Span]) -> Vec<u8> {
+    framed(format, &request(format, spans))
+}
+
+/// A record of exactly `bytes`, nearly all in the name of one failing span, and hard to compress.
+fn giant_record(format: Format, trace: u128, bytes: usize) -> Vec<u8> {
+    let mut name: String =
+        (0..bytes as u64 / 16).map(|n| format!("{:016x}", noise(n, 1))).collect();
+    let excess = request(format, &[span(trace, 1, &name, true)]).len() - bytes;
+    name.truncate(name.len() - excess);
+    record(format, &[span(trace, 1, &name, true)])
+}
+
+/// Holds the store against the reference, and returns its traces.
+#[track_caller]
+fn verified(world: &World) -> Vec<Value> {
+    world.etg("verify --streams streams --store store").succeeds();
+    let json = world.etg("cat --store store --format otlp-json").succeeds().stdout();
+    Format::OtlpJson.items(&json).map(|line| serde_json::from_slice(line).unwrap()).collect()
+}
+
+fn spans_of(trace: &Value) -> Vec<&Value> {
+    fn list<'a>(value: &'a Value, key: &str) -> &'a [Value] {
+        value[key].as_array().unwrap()
+    }
+    let scopes = list(trace, "resourceSpans").iter().flat_map(|group| list(group, "scopeSpans"));
+    scopes.flat_map(|scope| list(scope, "spans")).collect()
+}
+
+fn names(trace: &Value) -> Vec<&str> {
+    spans_of(trace).iter().map(|span| span["name"].as_str().unwrap()).collect()
+}
+
+/// Ends the streams, and watches every node's peak memory until the work is done.
+#[track_caller]
+fn finish_within_budget(world: &World, up: &mut Process) {
+    let nodes = world.nodes();
+    world.end_streams();
+    wait_for("the end of the work", || {
+        for node in &nodes {
+            let peak_bytes = node.peak_memory_bytes().unwrap_or(0);
+            assert!(peak_bytes <= SMALL_BUDGET_BYTES, "{} took {peak_bytes} bytes", node.role);
+        }
+        (!up.is_running()).then_some(())
+    });
+    up.succeeds();
+}
+
+fn up_small(world: &World, format: Format) -> Process {
+    let budgets = "--memory 64MiB --assembler-memory 64MiB --no-restart";
+    world.up_live(&format!("--input {format} --collectors 1 {budgets}"))
+}
+
+#[test]
+fn ties_go_by_stream_then_position_then_place_in_the_record() {
+    for format in BOTH {
+        let world = World::new(2);
+        let of = |start, name| span(1, start, name, name == "d");
+        world.append(0, record(format, &[of(5, "c"), span(2, 1, "healthy", false), of(5, "b")]));
+        world.append(
+            0,
+            [framed(format, &[]), record(format, &[of(5, "a"), of(6, "last")])].concat(),
+        );
+        world.append(1, record(format, &[of(5, "d"), of(4, "first")]));
+        world.up(&format!("--input {format} --collectors 2 --reach 2")).succeeds();
+        let traces = verified(&world);
+        assert_eq!(
+            traces.iter().map(names).collect::<Vec<_>>(),
+            [["first", "c", "b", "a", "d", "last"]]
+        );
+        let tree = world.etg("cat --store store").succeeds().stdout();
+        assert!(String::from_utf8(tree).unwrap().contains(" d: no seats"));
+        assert!(world.up("--reach 2").fails().contains(&format!("--input {format}")));
+    }
+}
+
+#[test]
+fn unknown_fields_are_kept_at_every_level() {
+    let world = World::new(1);
+    let span = r#"{"z":4,"traceId":"000000000000000000000000000000AB","status":{"code":"STATUS_CODE_ERROR"}}"#;
+    world.append(
+        0,
+        format!(
+            r#"{{"resourceSpans":[{{"x":2,"scopeSpans":[{{"spans":[{span}],"y":3}}]}}],"w":1}}"#
+        ),
+    );
+    world.up("--input otlp-json --collectors 1").succeeds();
+    let expected = format!(
+        r#"{{"resourceSpans":[{{"x":2,"scopeSpans":[{{"y":3,"spans":[{span}]}}]}}],"w":1}}"#
+    );
+    let output = world.etg("cat --store store --format otlp-json").succeeds().stdout();
+    assert_eq!(String::from_utf8(output).unwrap(), expected + "\n");
+}
+
+#[test]
+fn what_is_bad_is_reported_and_stops_nothing() {
+    for format in BOTH {
+        let world = World::new(1);
+        let whole = request(format, &[span(1, 1, "in a broken record", true)]);
+        world.append(0, framed(format, &[&whole[..], b"\x0f"].concat()));
+        world.append(0, record(format, &[span(0, 1, "no ID", true), span(1, 2, "good", true)]));
+        world.append(0, giant_record(format, 1, RECORD_BYTES_MAX + 1));
+        world.append(0, record(format, &[span(1, 3, "after", false)]));
+        world.append(0, &framed(format, &whole)[..20]);
+        let log = world.up(&format!("--input {format} --collectors 2")).succeeds().stderr();
+        for report in ["0: it is not", "1: one of its spans", "2: it is longer", "4: "] {
+            assert!(
+                log.contains(&format!("record in stream s00.log at position {report}")),
+                "{log}"
+            );
+        }
+        assert_eq!(verified(&world).iter().map(names).collect::<Vec<_>>(), [["good", "after"]]);
+    }
+}
+
+#[test]
+fn a_writer_may_stop_anywhere_in_a_record() {
+    for format in BOTH {
+        let world = World::new(1);
+        let mut up = world.up_live(&format!("--input {format} --collectors 2 --reach 0"));
+        let mut rest = Vec::new();
+        for (count, cut) in (1..).zip([2, 4, 25]) {
+            let torn = record(format, &[span(100 + count, 1, "torn", true)]);
+            let whole = record(format, &[span(count, 1, "whole", true)]);
+            world.append(0, [&rest, &whole, &torn[..cut]].concat());
+            rest = torn[cut..].into();
+            world.await_traces(&mut up, 2 * count as u64 - 1);
+        }
+        world.append(0, rest);
+        world.end_streams();
+        assert!(!up.succeeds().stderr().contains("malformed"));
+        assert_eq!(verified(&world).len(), 6);
+    }
+}
+
+#[test]
+fn spans_of_16_mib_within_the_smallest_budget() {
+    for format in BOTH {
+        let world = World::new(2);
+        for (stream, trace) in [(0, 1), (1, 1), (0, 2)] {
+            world.append(stream, record(format, &[span(trace, 0, "small", false)]));
+            world.append(stream, giant_record(format, trace, RECORD_BYTES_MAX));
+        }
+        finish_within_budget(&world, &mut up_small(&world, format));
+        assert_eq!(verified(&world).iter().map(|trace| names(trace).len()).sum::<usize>(), 6);
+    }
+}
+
+#[test]
+fn records_of_16_mib_full_of_wanted_spans_within_the_smallest_budget() {
+    for (format, count) in BOTH.into_iter().zip([280_000, 120_000]) {
+        let world = World::new(1);
+        for trace_of in [|_| 1, |number| 2 + number] {
+            let spans = (0..count).map(|n| span(trace_of(n), 7, &format!("{n:012}"), true));
+            world.append(0, record(format, &spans.collect::<Vec<_>>()));
+        }
+        assert!(world.streams_bytes() > 2 * 15_000_000);
+        finish_within_budget(&world, &mut up_small(&world, format));
+        assert_eq!(verified(&world).len() as u128, 1 + count);
+    }
+}
+
+#[test]
+fn generated_traffic_with_a_killed_collector_a_rule_and_a_repair() {
+    for format in BOTH {
+        let world = World::new(0);
+        let traffic = "--streams 3 --spans 30000 --rate 10000 --batch 7 --reach 700 --failing 0.1";
+        let mut feed = world.etg(&format!("generate streams --live --format {format} {traffic}"));
+        wait_for("the streams", || world.path("streams/stream-002.log").exists().then_some(()));
+        let flags = "--collectors 5 --reach 100 --error-rule db.rows>=39";
+        let mut up = world.up_live(&format!("--input {format} {flags}"));
+        world.await_traces(&mut up, 1);
+        world.collectors()[1].kill();
+        feed.succeeds();
+        up.succeeds();
+        let traces = verified(&world);
+
+        std::fs::write(&world.stored("part")[0], "damaged").unwrap();
+        world.etg("repair --streams streams --store store").succeeds();
+        assert!(verified(&world) == traces);
+    }
+}
+
+/// `astronomy-oteltraces.zst` of the project `splunk/stef`: a capture of the OpenTelemetry demo.
+fn capture() -> Option<PathBuf> {
+    let beside =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/data/astronomy-oteltraces.zst");
+    let named = std::env::var_os("ETG_OTLP_CAPTURE").map(PathBuf::from);
+    named.or_else(|| Some(PathBuf::from(beside)).filter(|path| path.exists()))
+}
+
+#[test]
+fn a_capture_of_real_services() {
+    let Some(path) = capture() else {
+        return eprintln!("skipped: set ETG_OTLP_CAPTURE to the path of astronomy-oteltraces.zst");
+    };
+    let capture = zstd::decode_all(std::fs::File::open(path).unwrap()).unwrap();
+    let world = World::new(4);
+    for (number, record) in (0..).zip(Format::OtlpProto.items(&capture)) {
+        world.append(number % 4, framed(Format::OtlpProto, record));
+    }
+    world.up("--input otlp-proto --collectors 6 --reach 100").succeeds();
+    let traces = verified(&world);
+    assert_eq!((traces.len(), traces.iter().flat_map(spans_of).count()), (1_258, 8_072));
+
+    // That output is a stream of JSON in its turn, and holds nothing but error traces.
+    let again = World::new(1);
+    traces.iter().for_each(|trace| again.append(0, format!("{trace}\n")));
+    again.up("--input otlp-json --collectors 2 --reach 0").succeeds();
+    let sorted = |traces: Vec<Value>| {
+        traces.iter().map(Value::to_string).collect::<std::collections::BTreeSet<_>>()
+    };
+    assert!(sorted(verified(&again)) == sorted(traces));
+}

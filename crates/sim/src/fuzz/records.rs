@@ -1,0 +1,100 @@
+//! OTLP records: the product's reading of any bytes, in any pieces, must be the reference's, and
+//! whatever it stores must convert.
+
+use arbitrary::Unstructured;
+use etg_core::{BlockIndex, Cursor, Filter, Format, Position, Rules, Shard};
+use etg_otlp::Encoder;
+use etg_reference::Expected;
+use serde_json::value::RawValue;
+
+use super::{choose, odd_records};
+
+const RULES: [&str; 2] = ["code>=500", "ok!=true"];
+
+/// Makes a stream of odd records from `input`, damages it a little, and assembles its traces.
+pub fn records(input: &[u8]) {
+    let input = &mut Unstructured::new(input);
+    let format = [Format::OtlpProto, Format::OtlpJson][choose(input, 2)];
+    let piece_bytes = choose(input, 256) + 1;
+    let stream = stream(input, format);
+    let rules = Rules::new(&RULES.map(|rule| rule.parse().unwrap()));
+    let index = index_in_pieces(format, &stream, &rules, piece_bytes);
+    assert_eq!(index.end(), index_in_pieces(format, &stream, &rules, usize::MAX).end());
+
+    let (everywhere, shard) = (Position(0)..Position(u64::MAX), Shard::new(0, 1).unwrap());
+    let (mut output, encoder) = (Vec::new(), Encoder::new(format, rules));
+    for id in index.error_ids(&everywhere, shard) {
+        let filter = Filter::decode(&Filter::encode(32, [id.fingerprint()].into_iter())).unwrap();
+        let mut framed = Vec::new();
+        for (_, span) in index.matching_spans(&everywhere, &filter) {
+            let (item, start) = (index.item(span), framed.len());
+            let copy = |range: std::ops::Range<u32>, out: &mut Vec<u8>| {
+                out.extend(&stream[range.start as usize..range.end as usize]);
+                Ok::<_, ()>(())
+            };
+            item.write(&mut framed, copy).unwrap();
+            assert_eq!(item.framed_bytes(), framed.len() - start);
+            assert!(item.recognises(&framed[start..]));
+        }
+        let mut items: Vec<_> = format.items(&framed).collect();
+        items.retain(|item| format.sort_key(item).unwrap().0 == id);
+        items.sort_by_key(|item| format.sort_key(item));
+        check_conversions(&encoder, &items);
+        for item in items.into_iter().chain([&[][..]]) {
+            format.frame(item, |bytes| output.extend(bytes));
+        }
+    }
+
+    let rules = etg_reference::Rules::parse(&RULES.map(String::from)).unwrap();
+    let expected = Expected::from_memory_of(format.to_string().parse().unwrap(), &[stream], &rules);
+    assert_eq!(
+        (index.end().spans, index.end().malformed),
+        (expected.spans(), expected.malformed())
+    );
+    let report = expected.check(&output[..]).unwrap();
+    assert!(report.is_right(), "{report}");
+}
+
+fn check_conversions(encoder: &Encoder, items: &[&[u8]]) {
+    assert!(items.iter().any(|item| encoder.is_error(item)));
+    let json = encoder.json(items.iter().copied());
+    serde_json::from_slice::<&RawValue>(&json).expect("the output is JSON");
+    let resources = encoder.decoded(items.iter().copied()).resource_spans;
+    let scopes = resources.iter().flat_map(|resource| &resource.scope_spans);
+    assert_eq!(scopes.map(|scope| scope.spans.len()).sum::<usize>(), items.len());
+    assert!(items.iter().all(|item| !encoder.line(item).is_empty()));
+}
+
+fn stream(input: &mut Unstructured, format: Format) -> Vec<u8> {
+    let mut stream = Vec::new();
+    for _ in 0..=choose(input, 4) {
+        let damage = [(); 2].map(|()| (choose(input, 16), choose(input, 4096), choose(input, 256)));
+        let mut record = match format {
+            Format::OtlpProto => odd_records::protobuf(input, 0),
+            _ => odd_records::json(input, 0).into_bytes(),
+        };
+        for (how, at, byte) in damage {
+            match (how, at % record.len().max(1)) {
+                (1, at) if !record.is_empty() => record[at] = byte as u8,
+                (2, at) if !record.is_empty() => _ = record.remove(at),
+                (3, at) => record.insert(at, byte as u8),
+                _ => {}
+            }
+        }
+        format.frame(&record, |bytes| stream.extend(bytes));
+    }
+    if choose(input, 4) == 1 {
+        stream.extend(input.bytes(input.len()).unwrap_or_default());
+    }
+    stream
+}
+
+fn index_in_pieces(format: Format, stream: &[u8], rules: &Rules, piece_bytes: usize) -> BlockIndex {
+    let (mut index, mut rest) = (BlockIndex::of_format(format, Cursor::default()), Vec::new());
+    for piece in stream.chunks(piece_bytes) {
+        rest.extend(piece);
+        rest.drain(..index.feed(&rest, rules));
+    }
+    index.end_stream(&rest, rules);
+    index
+}
