@@ -33,3 +33,9 @@ None gave a wrong answer. Figures are in [takeover.md](takeover.md).
 - **A planner back from a cut read a whole window of old lines** after its stand-in had stepped back. It now looks at the
   store first. `planner-deaf` and `planner-mute`.
 - **Four silent collectors took 1.5 s to get past**, and a planner counts as stuck after 0.9 s. `stream-paused`.
+
+## Found by the tests of OTLP
+
+- **Records of 280,000 failing spans broke a collector's 64 MiB**, with 70 MB. Their indexes grew by doubling, and the last
+  one stayed while the next was built. A test with real processes; see [otlp-in-place.md](otlp-in-place.md).
+- **The sorter could swap an empty item with the next**, once it kept the order of equal keys. Its property test.

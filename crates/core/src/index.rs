@@ -2,6 +2,7 @@
 //!
 //! A block of OTLP records takes twelve bytes a span, and a few for each resource and scope.
 
+mod census;
 mod item;
 mod records;
 
@@ -9,8 +10,8 @@ use std::ops::Range;
 
 use fearless_simd::{Level, Simd, dispatch};
 
+pub use self::census::RECORD_INDEX_BYTES_MAX;
 pub use self::item::ItemLayout;
-pub use self::records::RECORD_INDEX_BYTES_MAX;
 use self::records::Records;
 use crate::line::{LINE_BYTES_MAX, Malformed, Span};
 use crate::skim;

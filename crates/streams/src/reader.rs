@@ -27,6 +27,8 @@ const GAP_BYTES_MAX: usize = 2 << 10;
 const SCRATCH_BYTES: usize = LINE_BYTES_MAX + STEP_BYTES;
 /// Vectors load faster if none lies across two of these.
 const CACHE_LINE_BYTES: usize = 64;
+/// What a giant record took is given back, as pulling its spans may need as much.
+const SCRATCH_KEPT_BYTES_MAX: usize = 4 << 20;
 /// How many bytes before a cursor go into its seal.
 pub const SEAL_BYTES: usize = 512;
 
@@ -287,6 +289,10 @@ impl BlockReader {
             let room = room_for(0, &mut rest, buffer, &mut self.scratch);
             index.end_stream(&room[rest], &self.rules);
         }
+        if self.scratch.len() > SCRATCH_KEPT_BYTES_MAX {
+            self.scratch.truncate(SCRATCH_BYTES);
+            self.scratch.shrink_to_fit();
+        }
         index.seal(seal_at(stream, index.end().offset)?);
         Ok(got_there)
     }
@@ -312,6 +318,8 @@ fn room_for<'a>(
         *rest = aligned..aligned + rest.len();
     }
     if scratch.len() < rest.end + step {
+        // Moved only once, as each move leaves used pages with the allocator.
+        scratch.reserve_exact((RECORD_BYTES_MAX + SCRATCH_BYTES).saturating_sub(scratch.len()));
         scratch.resize(rest.end + step, 0);
     }
     scratch

@@ -53,6 +53,8 @@ impl Cache {
             Some(other) => self.discard(other),
             None => {}
         }
+        // A giant record's index is kept though it is over the limit, but not beside the next one.
+        self.shrink_to_limit();
         LoadedBlock::new(BlockIndex::of_format(self.format, block.start), self.buffer())
     }
 
@@ -63,11 +65,7 @@ impl Cache {
             return self.discard(loaded);
         }
         self.index_bytes += Self::cost_bytes(&loaded);
-        while self.index_bytes > self.limits.index_bytes {
-            let oldest = self.blocks.iter().min_by_key(|(_, (_, used))| used);
-            let Some((&key, _)) = oldest else { break };
-            self.evict(key);
-        }
+        self.shrink_to_limit();
         self.uses += 1;
         self.blocks.insert((stream, offset), (loaded, self.uses));
     }
@@ -79,6 +77,14 @@ impl Cache {
     /// Whether reading further ahead would soon push out indexes that are still needed.
     pub fn is_crowded(&self) -> bool {
         self.index_bytes > self.limits.index_bytes / 2
+    }
+
+    fn shrink_to_limit(&mut self) {
+        while self.index_bytes > self.limits.index_bytes {
+            let oldest = self.blocks.iter().min_by_key(|(_, (_, used))| used);
+            let Some((&key, _)) = oldest else { break };
+            self.evict(key);
+        }
     }
 
     fn cost_bytes(loaded: &LoadedBlock) -> usize {

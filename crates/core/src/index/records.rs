@@ -7,9 +7,6 @@ use crate::line::Malformed;
 use crate::otlp::{self, Facts, Level, RECORD_BYTES_MAX, Visitor};
 use crate::{Filter, Format, Framing, Position, Positions, Rules};
 
-/// A record that needs a larger index is refused, so that none can break a memory budget. That takes
-/// 16 MiB of spans with next to nothing in them.
-pub const RECORD_INDEX_BYTES_MAX: usize = 20 << 20;
 const LENGTH_BYTES: usize = 4;
 
 /// Where the spans of a block's records lie, and what lies around them. Bytes are counted from the
@@ -26,8 +23,8 @@ pub(super) struct Records {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Messages {
     /// The spans in each, and which of the `fields` are its own.
-    messages: Vec<(Range<u32>, Range<u32>)>,
-    fields: Vec<Range<u32>>,
+    pub messages: Vec<(Range<u32>, Range<u32>)>,
+    pub fields: Vec<Range<u32>>,
 }
 
 impl Records {
@@ -176,30 +173,22 @@ impl BlockIndex {
         if record.is_empty() {
             return Ok(());
         }
+        self.make_room_for(record, rules)?;
         let (end, spans, errors, malformed) =
             (self.end, self.fingerprints.len(), self.errors.len(), self.malformed.len());
         let format = self.format;
-        let mut indexer = Indexer {
-            offset: (end.offset - self.start.offset) as u32,
-            first_spans: [spans as u32; 3],
-            bytes_max: self.records_bytes() + RECORD_INDEX_BYTES_MAX,
-            // No byte of a record takes eight of the index.
-            is_large: record.len() > RECORD_INDEX_BYTES_MAX / 8,
-            has_overflowed: false,
-            index: self,
-        };
-        let defect = match otlp::walk(format, record, Some(rules), &mut indexer) {
-            Some(()) if !indexer.has_overflowed => return Ok(()),
-            Some(()) => Malformed::RecordTooDense,
-            None => Malformed::Record,
-        };
+        let offset = (end.offset - self.start.offset) as u32;
+        let mut indexer = Indexer { index: self, offset, first_spans: [spans as u32; 3] };
+        if otlp::walk(format, record, Some(rules), &mut indexer).is_some() {
+            return Ok(());
+        }
         self.end = end;
         self.fingerprints.truncate(spans);
         self.errors.truncate(errors);
         self.malformed.truncate(malformed);
         self.records.spans.truncate(spans);
         self.records.levels.iter_mut().for_each(|level| level.truncate(spans as u32));
-        Err(defect)
+        Err(Malformed::Record)
     }
 }
 
@@ -210,26 +199,19 @@ struct Indexer<'a> {
     offset: u32,
     /// Of the open message of each level.
     first_spans: [u32; 3],
-    bytes_max: usize,
-    /// Whether the record could need more than that.
-    is_large: bool,
-    has_overflowed: bool,
 }
 
 impl Indexer<'_> {
-    /// Where `bytes` of the record are in the block, if the index has room for more.
     #[inline(always)]
-    fn admit(&mut self, bytes: Range<usize>) -> Option<Range<u32>> {
-        self.has_overflowed |= self.is_large && self.index.records_bytes() > self.bytes_max;
-        let in_block = self.offset + bytes.start as u32..self.offset + bytes.end as u32;
-        (!self.has_overflowed).then_some(in_block)
+    fn in_block(&self, bytes: Range<usize>) -> Range<u32> {
+        self.offset + bytes.start as u32..self.offset + bytes.end as u32
     }
 }
 
 impl Visitor for Indexer<'_> {
     #[inline(always)]
     fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, Malformed>) {
-        let Some(bytes) = self.admit(bytes) else { return };
+        let bytes = self.in_block(bytes);
         let index = &mut *self.index;
         let Facts { trace_id, is_error, .. } = match facts {
             Ok(facts) => facts,
@@ -249,9 +231,8 @@ impl Visitor for Indexer<'_> {
 
     #[inline(always)]
     fn fields(&mut self, level: Level, bytes: Range<usize>) {
-        if let Some(bytes) = self.admit(bytes) {
-            self.index.records.levels[level as usize].fields.push(bytes);
-        }
+        let bytes = self.in_block(bytes);
+        self.index.records.levels[level as usize].fields.push(bytes);
     }
 
     #[inline(always)]
