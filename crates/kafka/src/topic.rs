@@ -52,6 +52,7 @@ struct Reader {
     /// The first end that a broker has told of since the last seek.
     end: Option<End>,
     shapes: HashMap<u32, Shape>,
+    fetched_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -83,7 +84,7 @@ impl Topic {
         recent_bytes: usize,
     ) -> Self {
         let fetched = Fetched::empty(Anchor::default(), delimiter);
-        let (gaps, has_missed_records, partition, end, shapes) = Default::default();
+        let (gaps, has_missed_records, partition, end, shapes, fetched_bytes) = Default::default();
         let reader = Reader {
             client,
             origin,
@@ -95,6 +96,7 @@ impl Topic {
             fetched,
             end,
             shapes,
+            fetched_bytes,
         };
         Self { reader: Arc::new(reader.into()), recent: Arc::new(Recent::new(recent_bytes).into()) }
     }
@@ -127,6 +129,10 @@ impl Streams for Topic {
 
     fn measure(&self, stream: StreamId) -> io::Result<u64> {
         self.reader().client.offset(stream.0, crate::Edge::End)
+    }
+
+    fn fetched_bytes(&self) -> u64 {
+        self.reader().fetched_bytes
     }
 
     fn past_gap(&self, stream: StreamId, from: Anchor) -> Option<Anchor> {
@@ -200,6 +206,7 @@ impl Reader {
         let data = self.client.fetch(self.partition, self.fetched.anchor, bytes);
         let data = data.map_err(ReadError::Io)?;
         self.check(&data)?;
+        self.fetched_bytes += data.records.as_ref().map_or(0, |records| records.len() as u64);
         let shape = self.shapes.entry(self.partition).or_default();
         let is_held_back = shape.note(&data);
         let offset = data.last_stable_offset as u64;

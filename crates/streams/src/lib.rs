@@ -41,6 +41,11 @@ pub trait Streams: Send + Sync {
         }
     }
 
+    /// How much was fetched from elsewhere so far, for scans or for single spans.
+    fn fetched_bytes(&self) -> u64 {
+        0
+    }
+
     /// Where to go on, if an operator has given up what lies at `from`.
     fn past_gap(&self, _stream: StreamId, _from: Anchor) -> Option<Anchor> {
         None

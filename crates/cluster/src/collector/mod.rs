@@ -178,7 +178,8 @@ impl Collector {
         slice: &Slice,
         mut visit: impl FnMut(&Opened, &LoadedBlock, Positions) -> Result<Option<Position>, ReadError>,
     ) -> Result<Option<u64>, CallError> {
-        let read_bytes = || self.state.lock().unwrap().1.read_bytes();
+        let read_bytes =
+            || self.state.lock().unwrap().1.read_bytes() + self.streams.fetched_bytes();
         let read_bytes_max = read_bytes() + CALL_READ_BYTES_MAX;
         for (number, (block, positions)) in slice.pieces().enumerate() {
             if self.streams.past_gap(slice.stream, block.start.anchor).is_some() {
