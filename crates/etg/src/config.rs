@@ -7,9 +7,11 @@
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
-use clap::Command;
+use anyhow::{Context, Result, anyhow, bail};
+use clap::{Command, CommandFactory, Parser};
 use toml::{Table, Value};
+
+use crate::Cli;
 
 pub const VARIABLE: &str = "ETG_CONFIG";
 /// These make up their own streams and clusters, so keys at the top are not for them.
@@ -24,7 +26,7 @@ pub struct Config {
 /// The command line, with the flags that the file adds if there is one.
 pub fn arguments(cli: &Command) -> Result<Vec<OsString>> {
     let mut words: Vec<OsString> = std::env::args_os().collect();
-    let Some(path) = path(&words) else { return Ok(words) };
+    let Some(path) = path() else { return Ok(words) };
     let config = Config::load(&path, cli)?;
     let (mut command, mut names, mut end) = (cli, Vec::new(), 0);
     for (place, word) in words.iter().enumerate().skip(1) {
@@ -47,7 +49,8 @@ fn name_of(flag: &str) -> &str {
 }
 
 /// The file that `--config` or the environment names.
-pub fn path(words: &[OsString]) -> Option<PathBuf> {
+pub fn path() -> Option<PathBuf> {
+    let words: Vec<_> = std::env::args_os().collect();
     let own = words.iter().take_while(|&word| word != "--");
     let mut flags = own.enumerate().filter_map(|(place, word)| match word.to_str()? {
         "--config" => words.get(place + 1).cloned(),
@@ -64,7 +67,7 @@ impl Config {
             let table = text.parse().map_err(|error: toml::de::Error| {
                 let start = error.span().map_or(0, |span| span.start);
                 // Not the line itself, in case someone put a secret there.
-                anyhow::anyhow!("line {}: {}", text[..start].split('\n').count(), error.message())
+                anyhow!("line {}: {}", text[..start].split('\n').count(), error.message())
             })?;
             check_keys(&table, cli, "")?;
             anyhow::Ok(Self { table })
@@ -72,8 +75,28 @@ impl Config {
         load().with_context(|| format!("in {}", path.display()))
     }
 
+    /// The commands that have a section, each as the words that name it.
+    pub fn sections(&self) -> Vec<Vec<&str>> {
+        fn within<'a>(table: &'a Table, above: &[&'a str]) -> Vec<Vec<&'a str>> {
+            let inner =
+                table.iter().filter_map(|(name, value)| Some((&name[..], value.as_table()?)));
+            let found: Vec<_> =
+                inner.flat_map(|(name, table)| within(table, &[above, &[name]].concat())).collect();
+            if found.is_empty() && !above.is_empty() { vec![above.into()] } else { found }
+        }
+        within(&self.table, &[])
+    }
+
+    /// The command that `names` would start, with nothing but this file.
+    pub fn command(&self, names: &[&str]) -> Result<crate::Command> {
+        let flags = self.flags(&Cli::command(), names)?;
+        let words = ["etg"].iter().chain(names).copied().chain(flags.iter().map(String::as_str));
+        let refuse = |error| anyhow!("for {}: {}", names.join(" "), crate::in_one_line(&error));
+        Ok(Cli::try_parse_from(words).map_err(refuse)?.command)
+    }
+
     /// The flags for the subcommand that `names` lead to.
-    pub fn flags(&self, cli: &Command, names: &[&str]) -> Result<Vec<String>> {
+    fn flags(&self, cli: &Command, names: &[&str]) -> Result<Vec<String>> {
         let Some(command) =
             names.iter().try_fold(cli, |command, name| command.find_subcommand(name))
         else {

@@ -1,6 +1,9 @@
 //! `etg init`, and the first step of `etg up`: makes a store, or checks that it fits this run.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
+use clap::CommandFactory;
 use etg_cluster::MEMORY_BYTES_MIN;
 use etg_core::{Format, Rule, StreamId};
 use etg_kafka::Edge;
@@ -8,8 +11,13 @@ use etg_store::{Location, Manifest, Store};
 use etg_streams::{ReadError, Streams};
 
 use crate::bounds::{self, BoundsFlags};
+use crate::config::{self, Config};
 use crate::flags::{StoreFlag, check_format};
 use crate::source::{EndFlags, Source, StreamsFlags};
+use crate::{Cli, Command, members};
+
+/// Keeps clap from taking the inner list for a list of values.
+type Names = Vec<String>;
 
 #[derive(clap::Args)]
 #[group(id = "init")]
@@ -22,6 +30,9 @@ pub struct Args {
     /// otlp-proto for Kafka]
     #[arg(long, value_name = "FORMAT")]
     input: Option<Format>,
+    /// The names of all streams, such as s{00..15}.log, if their files are not all on this machine
+    #[arg(long, value_name = "NAME,..", value_delimiter = ',', value_parser = members::expand)]
+    stream_names: Vec<Names>,
     /// A new store skips what the topic holds already
     #[arg(long)]
     start_at_end: bool,
@@ -33,24 +44,69 @@ pub struct Args {
 }
 
 pub async fn run(args: &Args) -> Result<(Store, Manifest)> {
-    let (location, is_topic) =
-        (&args.store.location, matches!(args.streams.source, Source::Topic(_)));
-    let (bounds, rules) = (args.bounds.resolve(is_topic)?, args.error_rules.clone());
-    let input = args.input.unwrap_or(if is_topic { Format::OtlpProto } else { Format::Lines });
-    let settings =
-        Manifest { input, ..Manifest::new(fastrand::u64(..), Vec::new(), bounds, rules) };
-    let start = if args.start_at_end { Edge::End } else { Edge::Start };
-    let wanted = args.streams.describe(settings, start)?;
-
-    let store = create(location).await?;
+    let wanted = args.wanted()?;
+    let store = create(&args.store.location).await?;
     let manifest = store.initialise(&wanted).await?;
-    check_format(&manifest, location)?;
-    args.streams.check(&manifest)?;
-    check_settings(&manifest, &wanted)?;
-    let opened =
-        args.streams.open(&store, &manifest, &EndFlags::default(), MEMORY_BYTES_MIN).await?;
-    check_streams(&store, &manifest, &*opened.streams).await?;
+    args.check_fits(&store, &manifest, &wanted).await?;
     Ok((store, manifest))
+}
+
+impl Args {
+    /// What the flags alone say of the manifest.
+    pub fn settings(&self) -> Result<Manifest> {
+        let is_topic = matches!(self.streams.source, Source::Topic(_));
+        let (bounds, rules) = (self.bounds.resolve(is_topic)?, self.error_rules.clone());
+        let input = self.input.unwrap_or(if is_topic { Format::OtlpProto } else { Format::Lines });
+        Ok(Manifest { input, ..Manifest::new(fastrand::u64(..), Vec::new(), bounds, rules) })
+    }
+
+    /// The manifest of a new store, with the streams as they are now.
+    pub fn wanted(&self) -> Result<Manifest> {
+        if self.stream_names.is_empty() {
+            let start = if self.start_at_end { Edge::End } else { Edge::Start };
+            return self.streams.describe(self.settings()?, start);
+        }
+        ensure!(matches!(self.streams.source, Source::Folder(_)), "--stream-names is for files");
+        let streams = BTreeSet::from_iter(self.stream_names.concat()).into_iter().collect();
+        Ok(Manifest { streams, ..self.settings()? })
+    }
+
+    /// Does all that [`run`] does, short of making the store. Returns its manifest if it exists.
+    pub async fn try_store(&self, wanted: &Manifest) -> Result<(Option<Manifest>, String)> {
+        let location = &self.store.location;
+        if location.open()?.is_some() {
+            let store = create(location).await?;
+            if let Some(manifest) = store.manifest().await? {
+                self.check_fits(&store, &manifest, wanted).await?;
+                return Ok((Some(manifest), format!("{location} was made with these settings")));
+            }
+        }
+        Ok((None, format!("{location} is new; `etg init` makes it")))
+    }
+
+    async fn check_fits(&self, store: &Store, stored: &Manifest, wanted: &Manifest) -> Result<()> {
+        check_format(stored, &self.store.location)?;
+        self.streams.check(stored)?;
+        check_settings(stored, wanted)?;
+        check_names(stored, wanted)?;
+        // Streams that are named are on other machines, whose collectors check them.
+        if self.stream_names.is_empty() {
+            let end = EndFlags::default();
+            let opened = self.streams.open(store, stored, &end, MEMORY_BYTES_MIN).await?;
+            check_streams(store, stored, &*opened.streams).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Keeps a node from starting with a configuration file that says other than its store.
+pub fn check_config(stored: &Manifest) -> Result<()> {
+    let Some(path) = config::path() else { return Ok(()) };
+    // A file that could not make a store, such as one with only addresses, has nothing to disagree on.
+    let Ok(Command::Init(init)) = Config::load(&path, &Cli::command())?.command(&["init"]) else {
+        return Ok(());
+    };
+    check_settings(stored, &init.settings()?).with_context(|| format!("in {}", path.display()))
 }
 
 async fn create(location: &Location) -> Result<Store> {
@@ -84,6 +140,10 @@ fn check_settings(stored: &Manifest, wanted: &Manifest) -> Result<()> {
         let flags = if flags.is_empty() { "no --error-rule".into() } else { flags.join(" ") };
         bail!("the store was made with other error rules; give {flags}, or start a new store");
     }
+    Ok(())
+}
+
+fn check_names(stored: &Manifest, wanted: &Manifest) -> Result<()> {
     if let (Some(topic), Some(then), Some(now)) = (&stored.topic, &stored.origin, &wanted.origin) {
         ensure!(then.id == now.id, "topic {topic} was replaced by a new one; start a new store");
         return Ok(());

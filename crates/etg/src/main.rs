@@ -2,6 +2,7 @@
 
 mod bounds;
 mod cat;
+mod check;
 mod config;
 mod ending;
 mod export;
@@ -62,6 +63,8 @@ enum Command {
     Positions(positions::Args),
     /// Make or check a store, for nodes that are started by hand
     Init(init::Args),
+    /// Check a configuration file, and try the streams, the store and the nodes in it
+    Check(check::Args),
     /// Make certificates for mutual TLS between nodes
     Certs(tls::CertsArgs),
     /// Run one collector
@@ -104,6 +107,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::AcceptGap(args) => block_on(topic::accept_gap(args)),
         Command::Positions(args) => block_on(positions::run(args)),
         Command::Init(args) => block_on(init::run(&args)).map(drop),
+        Command::Check(args) => return block_on(check::run(args)),
         Command::Certs(args) => tls::make_certs(&args),
         Command::Collector(args) => block_on(node::run_collector(args)),
         Command::Assembler(args) => block_on(node::run_assembler(args)),
@@ -128,13 +132,17 @@ fn refuse_flags(error: &clap::Error) -> ExitCode {
     if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
         error.exit();
     }
+    log::last_words(&format!("error: {}; see --help", in_one_line(error)));
+    ExitCode::from(2)
+}
+
+fn in_one_line(error: &clap::Error) -> String {
     let text = without_credentials(&error.to_string());
-    let paragraphs =
-        text.split("\n\n").filter(|p| !p.starts_with("Usage") && !p.starts_with("For"));
+    let paragraphs = text.trim_start_matches("error: ").split("\n\n");
+    let paragraphs = paragraphs.filter(|p| !p.starts_with("Usage") && !p.starts_with("For"));
     let sentences: Vec<_> =
         paragraphs.map(|p| p.split_whitespace().collect::<Vec<_>>().join(" ")).collect();
-    log::last_words(&format!("{}; see --help", sentences.join("; ")));
-    ExitCode::from(2)
+    sentences.join("; ")
 }
 
 /// A refused URL is quoted, and may have been refused for the secret before its `@`.

@@ -22,17 +22,17 @@ use crate::members::{MemberFlags, Roll};
 use crate::retention::RetentionFlags;
 use crate::source::{EndFlags, KafkaConfigFlag, OpenStreams, Source, StreamsFlags};
 use crate::tls::TlsFlags;
-use crate::{metrics, topic, up};
+use crate::{init, metrics, topic, up};
 
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
-struct NodeArgs {
+pub struct NodeArgs {
     /// The address to answer on. Any but loopback needs --tls
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7400")]
     listen: SocketAddr,
     #[command(flatten)]
-    tls: TlsFlags,
+    pub tls: TlsFlags,
     /// After SIGTERM, the longest that it goes on while it hands its work over
     #[arg(long, value_name = "TIME", default_value = "25s", value_parser = humantime::parse_duration)]
     drain: Duration,
@@ -40,7 +40,7 @@ struct NodeArgs {
     store: StoreFlag,
     /// The most memory that this node may use
     #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
-    memory: u64,
+    pub memory: u64,
     /// Where to serve /metrics, /healthz and /readyz, in plain HTTP [default: 127.0.0.1:7480, or a
     /// free port if that is taken]
     #[arg(long, value_name = "ADDR")]
@@ -52,7 +52,7 @@ struct NodeArgs {
 #[derive(clap::Args)]
 pub struct CollectorArgs {
     #[command(flatten)]
-    node: NodeArgs,
+    pub node: NodeArgs,
     #[command(flatten)]
     streams: StreamsFlags,
     #[command(flatten)]
@@ -62,7 +62,7 @@ pub struct CollectorArgs {
 #[derive(clap::Args)]
 pub struct AssemblerArgs {
     #[command(flatten)]
-    node: NodeArgs,
+    pub node: NodeArgs,
     /// This assembler's place in --assemblers, from 0 [default: found by its address]
     #[arg(long, value_name = "N")]
     id: Option<usize>,
@@ -169,13 +169,19 @@ async fn prove_fit(store: &Store) -> Result<()> {
 }
 
 impl NodeArgs {
+    pub fn check_listen(&self) -> Result<()> {
+        self.tls.check_listen(self.listen)
+    }
+
     async fn start(&self, name: String, monitor: &Arc<Monitor>) -> Result<(Store, Manifest)> {
-        self.tls.check_listen(self.listen)?;
+        self.check_listen()?;
         self.log.start(name);
         up::die_with_supervisor()?;
         tokio::spawn(metrics::serve(self.metrics, monitor.clone()));
         keep_freed_memory(self.memory);
-        self.store.wait().await
+        let (store, manifest) = self.store.wait().await?;
+        init::check_config(&manifest)?;
+        Ok((store, manifest))
     }
 
     fn membership(&self, manifest: &Manifest) -> Result<Membership> {

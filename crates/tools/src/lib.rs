@@ -7,6 +7,7 @@
 mod daemon;
 mod go;
 mod kafka;
+mod kubernetes;
 mod otel;
 
 use std::fs::{self, File};
@@ -17,6 +18,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 pub use daemon::Daemon;
 pub use kafka::{Kafka, KafkaOptions};
+pub use kubernetes::{helm, validate_manifests};
 pub use otel::{Jaeger, Shop, start_otelcol, start_otelcol_with};
 
 /// The folder that holds the tool `name`, which should include its version. If there is none yet,

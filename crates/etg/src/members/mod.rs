@@ -68,7 +68,7 @@ impl FromStr for Entry {
 }
 
 /// Expands each `{FIRST..LAST}`, keeping leading zeros, as a shell does.
-fn expand(text: &str) -> Result<Vec<String>, &'static str> {
+pub fn expand(text: &str) -> Result<Vec<String>, &'static str> {
     const RANGE: &str = "write a range as {0..63}";
     let Some((before, rest)) = text.split_once('{') else { return Ok(vec![text.into()]) };
     let (range, after) = rest.split_once('}').ok_or(RANGE)?;

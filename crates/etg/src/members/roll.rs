@@ -115,11 +115,11 @@ impl Roll {
 
     fn may_change(&self) -> bool {
         let mut entries = self.flags.collectors.iter().chain(&self.flags.assemblers);
-        has_config() || entries.any(|entry| entry.is_looked_up)
+        config::path().is_some() || entries.any(|entry| entry.is_looked_up)
     }
 
     async fn look(&mut self) -> Result<Lists> {
-        if has_config()
+        if config::path().is_some()
             && let Command::Assembler(args) = crate::parse()?.command
         {
             self.flags = args.members;
@@ -146,8 +146,4 @@ impl Roll {
         }
         bail!("this assembler ({}) is not among --assemblers; add it, or give --id", self.listen)
     }
-}
-
-fn has_config() -> bool {
-    config::path(&std::env::args_os().collect::<Vec<_>>()).is_some()
 }

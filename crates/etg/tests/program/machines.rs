@@ -120,7 +120,7 @@ fn collectors_are_added_and_removed_while_it_runs() {
 fn collectors_are_asked_only_for_the_streams_that_their_machine_has() {
     let site = Site::new(2);
     site.configure("'{host}:7400=s00.log', '{host}:7401=s01.log'", "");
-    site.etg("init").succeeds();
+    site.etg("init --streams nowhere --stream-names s{00..01}.log").succeeds();
     Traffic::SMALL.append(&site.world, 0..5_000);
     site.world.end_streams();
     let machines = [0, 1].map(|stream| {
@@ -180,4 +180,47 @@ fn a_wrong_key_is_named_with_the_one_that_was_meant() {
         let complaint = site.etg("init").fails();
         assert!(complaint.contains(remedy), "{complaint}");
     }
+}
+
+#[test]
+fn a_node_whose_file_disagrees_with_the_store_does_not_start() {
+    let site = Site::new(1);
+    site.configure("'{host}:7400'", "");
+    site.etg("init --error-rule code=500").succeeds();
+    for role in ["collector", "assembler"] {
+        assert!(site.etg(role).fails().contains("other error rules"));
+    }
+}
+
+#[test]
+fn check_tries_everything_and_names_what_would_not_work() {
+    let site = Site::new(2);
+    let check = |flags: &str| {
+        let mut check = site.etg(&format!("check {flags}"));
+        let has_passed = check.exits().success();
+        (has_passed, String::from_utf8(check.stdout()).unwrap())
+    };
+    let assert_fails = |flags, why| {
+        let (has_passed, text) = check(flags);
+        assert!(
+            !has_passed && text.lines().any(|l| l.starts_with("FAIL") && l.contains(why)),
+            "{text}"
+        );
+    };
+    site.configure("'{host}:{7400..7401}'", "");
+    assert!(check("").0 && !site.world.path("store").exists());
+    site.etg("init").succeeds();
+    let _collector = site.node("collector", 7400, "");
+    assert!(check("").1.contains("1 of 4 nodes are running"));
+
+    site.configure("'{host}:7400=s00.log'", "");
+    assert_fails("", "no collector is listed for stream s01.log");
+    site.configure("'{host}:7400'", "[collector]\nmemory = '1MB'");
+    assert_fails("", "at least 64MiB");
+    site.configure("'{host}:7400'", "reach-time = '5m'");
+    assert_fails("", "the store was made with --reach 100");
+    assert_fails("--offline --rate 2000000", "add collectors or memory");
+    site.world.etg("certs tls").succeeds();
+    site.configure("'{host}:7400'", "tls = 'tls'");
+    assert_fails("", "refuses us");
 }

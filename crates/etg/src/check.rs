@@ -1,0 +1,186 @@
+//! `etg check`: would a cluster with this configuration file work? It changes nothing that lasts.
+
+use std::process::ExitCode;
+
+use anstyle::AnsiColor;
+use anyhow::{Context, Result, bail, ensure};
+use clap::CommandFactory;
+use etg_cluster::grpc::{Intake, Membership};
+use etg_cluster::protocol::{Call, wire};
+use etg_cluster::{CollectorLimits, Placement};
+use etg_core::{Format, StreamId};
+use etg_store::Manifest;
+use futures::future::join_all;
+
+use crate::config::{self, Config};
+use crate::flags::memory_after_connections;
+use crate::members::{Directory, Member};
+use crate::node::{AssemblerArgs, CollectorArgs};
+use crate::{Cli, Command, init};
+
+const PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  etg check --config etg.toml --rate 2000000")]
+pub struct Args {
+    /// The spans a second that you expect at the peak, to judge the collectors' memory by
+    #[arg(long, value_name = "N")]
+    rate: Option<u64>,
+    /// Check the file alone: try no stream, store, certificate or node
+    #[arg(long)]
+    offline: bool,
+}
+
+/// The commands that make up a cluster, as the file would start them.
+struct Roles {
+    init: init::Args,
+    collector: CollectorArgs,
+    assembler: AssemblerArgs,
+}
+
+/// Prints each finding as it is made.
+#[derive(Default)]
+struct Findings {
+    has_failed: bool,
+}
+
+impl Findings {
+    fn note<T>(&mut self, subject: &str, result: Result<(T, String)>) -> Option<T> {
+        let (colour, mark, text) = match &result {
+            Ok((_, text)) => (AnsiColor::Green, "ok  ", text.clone()),
+            Err(error) => (AnsiColor::Red, "FAIL", format!("{error:#}")),
+        };
+        let style = colour.on_default();
+        anstream::println!("{style}{mark}{style:#}  {subject:<8} {text}");
+        self.has_failed |= result.is_err();
+        result.ok().map(|(value, _)| value)
+    }
+
+    fn say(&mut self, subject: &str, result: Result<String>) {
+        self.note(subject, result.map(|text| ((), text)));
+    }
+}
+
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let mut findings = Findings::default();
+    if let Some(roles) = findings.note("file", read_roles()) {
+        // Looking names up needs no membership, so any will do.
+        let mut directory =
+            Directory::new(Membership { store_id: 0, tls: None }, Intake::COLLECTOR);
+        let collectors = directory.members(&roles.assembler.members.collectors).await;
+        let assemblers = directory.members(&roles.assembler.members.assemblers).await;
+        findings.say("nodes", count_nodes(&roles, collectors.len(), assemblers.len()));
+        let mut manifest = roles.init.settings()?;
+        if !args.offline
+            && let Some(found) = findings.note("streams", try_streams(&roles))
+        {
+            let stored = findings.note("store", roles.init.try_store(&found).await).flatten();
+            findings.say("readers", count_readers(&found, &collectors));
+            let nodes = [&collectors[..], &assemblers].concat();
+            findings.say("calls", try_nodes(&roles, stored.as_ref(), &nodes).await);
+            manifest = found;
+        }
+        findings.say("memory", judge_memory(&roles, &manifest, collectors.len(), args.rate));
+    }
+    Ok(if findings.has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+fn read_roles() -> Result<(Roles, String)> {
+    let path = config::path().context("give --config FILE")?;
+    let config = Config::load(&path, &Cli::command())?;
+    for names in config.sections() {
+        config.command(&names)?;
+    }
+    let roles = match [["init"], ["collector"], ["assembler"]].map(|names| config.command(&names)) {
+        [
+            Ok(Command::Init(init)),
+            Ok(Command::Collector(collector)),
+            Ok(Command::Assembler(assembler)),
+        ] => Roles { init, collector, assembler },
+        others => return Err(others.into_iter().find_map(Result::err).expect("one did not parse")),
+    };
+    roles.collector.node.check_listen()?;
+    roles.assembler.node.check_listen()?;
+    let Manifest { input, bounds, .. } = roles.init.settings()?;
+    Ok((roles, format!("{input}, {}", crate::bounds::flags(&bounds))))
+}
+
+fn count_nodes(roles: &Roles, collectors: usize, assemblers: usize) -> Result<String> {
+    ensure!(collectors > 0 && assemblers > 0, "DNS knows of no collector, or of no assembler");
+    memory_after_connections(roles.assembler.node.memory, collectors, "memory")?;
+    let caution = if assemblers == 1 { "; with one, nothing takes over from it" } else { "" };
+    Ok(format!("{collectors} collectors and {assemblers} assemblers{caution}"))
+}
+
+fn try_streams(roles: &Roles) -> Result<(Manifest, String)> {
+    let manifest = roles.init.wanted()?;
+    let text = format!("{} streams, from {}", manifest.streams.len(), manifest.streams[0]);
+    Ok((manifest, text))
+}
+
+fn count_readers(manifest: &Manifest, collectors: &[Member]) -> Result<String> {
+    let reachable: Vec<_> =
+        collectors.iter().map(|c| c.reachable(manifest)).collect::<Result<_>>()?;
+    let placement = Placement::new(manifest.streams.len(), &reachable);
+    let readers = (0..).map(StreamId).map(|stream| placement.preference(stream, 0).count());
+    match readers.zip(&manifest.streams).min() {
+        Some((0, name)) => bail!("no collector is listed for stream {name}"),
+        Some((1, name)) => {
+            Ok(format!("stream {name} has one collector, and waits if that is down"))
+        }
+        least => {
+            Ok(format!("{} or more collectors can reach each stream", least.map_or(0, |l| l.0)))
+        }
+    }
+}
+
+/// A node that is not running is no fault of the file. One that refuses us is.
+async fn try_nodes(roles: &Roles, stored: Option<&Manifest>, nodes: &[Member]) -> Result<String> {
+    let store_id = stored.map_or(0, |manifest| manifest.id);
+    let membership = Membership { store_id, tls: roles.assembler.node.tls.load()? };
+    let security = if membership.tls.is_some() { "mutual TLS" } else { "plain text" };
+    let remotes = Directory::new(membership, Intake::COLLECTOR).connect(nodes)?;
+    let probe = Call::Probe(wire::Probe::default());
+    let probes =
+        remotes.iter().map(|node| tokio::time::timeout(PROBE_TIMEOUT, node.call(probe.clone())));
+    let mut answering = 0;
+    for (node, answer) in nodes.iter().zip(join_all(probes).await) {
+        match answer {
+            Ok(Ok(_)) => answering += 1,
+            Ok(Err(error)) if tokio::net::TcpStream::connect(&node.address).await.is_ok() => {
+                bail!("{} refuses us: {error}", node.address)
+            }
+            _ => {}
+        }
+    }
+    Ok(format!("{security}; {answering} of {} nodes are running", nodes.len()))
+}
+
+/// Whether the collectors can keep an index of all that windows gather.
+fn judge_memory(
+    roles: &Roles,
+    manifest: &Manifest,
+    collectors: usize,
+    rate: Option<u64>,
+) -> Result<String> {
+    // With the spare room of growing lists.
+    let span_bytes = if manifest.input == Format::Lines { 12 } else { 24 };
+    let index_bytes = CollectorLimits::within(roles.collector.node.memory).index_bytes as u64;
+    let room_spans = index_bytes * collectors as u64 / span_bytes;
+    let (reach, behind) = (manifest.bounds.reach, manifest.bounds.horizon.unwrap_or_default());
+    let behind = behind.max(reach);
+    let too_little =
+        "answers would be right, but blocks read again and again; add collectors or memory";
+    if let (None, Some(lines)) = (behind.millis, behind.lines) {
+        let lines = lines.saturating_add(reach.lines.unwrap_or(0).saturating_mul(2));
+        let held = lines.saturating_mul(manifest.streams.len().max(1) as u64);
+        let sums = format!("room for {room_spans} spans, and windows gather {held} positions");
+        ensure!(held <= room_spans, "{sums}: {too_little}");
+        return Ok(sums);
+    }
+    let held_millis = behind.millis.unwrap_or(0) + reach.millis.unwrap_or(0) + 3_000;
+    let rate_max = room_spans.saturating_mul(1000) / held_millis;
+    let sums = format!("room for {} s of {rate_max} spans a second", held_millis / 1000);
+    ensure!(rate.is_none_or(|rate| rate <= rate_max), "{sums}: {too_little}");
+    Ok(sums)
+}

@@ -1,0 +1,54 @@
+//! The Helm chart and the example configuration. No Kubernetes runs here, so this shows that the
+//! manifests are valid and that `etg` accepts what they would give it, and no more.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use etg_tools::{helm, run, validate_manifests};
+
+const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+const VALUES: &str = r#"
+streams: kafka://kafka:9092/spans
+store: s3://bucket/prefix
+settings: {reach-time: 10s, error-rule: ["http.status_code>=500"]}
+secrets: {environment: credentials}
+environment: {AWS_REGION: eu-north-1}
+query: {enabled: true}
+exporters: {jaeger: [otlp, --to, "https://jaeger:4317"]}
+"#;
+
+fn check_offline(config: &Path) -> String {
+    run(Command::new(env!("CARGO_BIN_EXE_etg"))
+        .args(["check", "--offline", "--config"])
+        .arg(config))
+    .unwrap()
+}
+
+#[test]
+fn the_chart_gives_valid_manifests_and_a_configuration_that_etg_accepts() {
+    let folder = tempfile::tempdir().unwrap();
+    let [values, manifests, config] =
+        ["v.yaml", "m.yaml", "etg.toml"].map(|n| folder.path().join(n));
+    fs::write(&values, VALUES).unwrap();
+    let helm = |verb: &[&str]| {
+        run(helm().unwrap().args(verb).arg(format!("{DEPLOY}/chart")).arg("-f").arg(&values))
+            .unwrap()
+    };
+    helm(&["lint", "--strict"]);
+    let rendered = helm(&["template", "sale"]);
+    fs::write(&manifests, &rendered).unwrap();
+    run(validate_manifests().unwrap().arg(&manifests)).unwrap();
+
+    fs::write(&manifests, rendered.replace("readinessProbe", "readynessProbe")).unwrap();
+    assert!(run(validate_manifests().unwrap().arg(&manifests)).is_err(), "it notices nothing");
+
+    let (_, file) = rendered.split_once("etg.toml: |\n").unwrap();
+    fs::write(&config, file.split("\n---").next().unwrap()).unwrap();
+    assert!(check_offline(&config).contains("64 collectors and 4 assemblers"));
+}
+
+#[test]
+fn the_example_configuration_is_accepted() {
+    check_offline(&Path::new(DEPLOY).join("etg.toml"));
+}
