@@ -60,7 +60,7 @@ impl LogFlags {
         json.into_iter().chain((self.log_level != Level::INFO).then_some(level)).collect()
     }
 
-    pub fn is_json(self) -> bool {
+    fn is_json(self) -> bool {
         self.log_format == Format::Json
     }
 }
@@ -87,7 +87,8 @@ fn write_line(line: String) {
     _ = std::io::stderr().write_all(format!("{clear}{line}\n").as_bytes());
 }
 
-fn is_for_eyes() -> bool {
+/// Whether the log goes to a terminal, as text.
+pub fn is_for_eyes() -> bool {
     std::io::stderr().is_terminal() && LOG.get().is_none_or(|log| log.format == Format::Text)
 }
 

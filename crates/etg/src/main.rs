@@ -7,6 +7,7 @@ mod config;
 mod ending;
 mod export;
 mod flags;
+mod help;
 mod init;
 mod log;
 mod members;
@@ -16,7 +17,10 @@ mod positions;
 mod query;
 mod repair;
 mod retention;
+mod show;
 mod source;
+mod status;
+mod terminal;
 mod tls;
 mod topic;
 mod up;
@@ -26,7 +30,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::error::ErrorKind;
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 /// The exit code of a node that must not be restarted, as an operator has to act first.
 const EXIT_HALTED: u8 = 3;
@@ -48,6 +52,13 @@ enum Command {
     Up(up::Args),
     /// Print the error traces in a store
     Cat(cat::Args),
+    /// Draw one trace, or say why it is not there
+    #[command(after_help = "Exits 0 if the trace is in the store, and 4 if it is not.")]
+    Show(show::Args),
+    /// Say how the cluster is doing, and what is holding output up
+    Status(status::Args),
+    /// Watch the cluster live
+    Top(status::ClusterFlags),
     /// Serve the web page and Jaeger's HTTP API for a store
     Query(query::Args),
     /// Follow a store, and send its traces to Kafka or to an OTLP endpoint
@@ -77,6 +88,8 @@ enum Command {
     Bench(etg_bench::bench::Args),
     /// Watch error traces come out of live traffic
     Demo(etg_bench::demo::Args),
+    /// Print the completions for a shell
+    Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
@@ -92,7 +105,9 @@ fn main() -> ExitCode {
 
 /// The command line and the configuration file, as they are now.
 fn parse() -> Result<Cli> {
-    Ok(Cli::try_parse_from(config::arguments(&Cli::command())?)?)
+    let cli = help::with_examples(Cli::command(), "");
+    let words = config::arguments(&cli)?;
+    Ok(Cli::from_arg_matches(&cli.try_get_matches_from(words)?)?)
 }
 
 fn run(command: Command) -> Result<ExitCode> {
@@ -100,6 +115,14 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Up(args) => return block_on(up::run(args)),
         Command::Cat(args) => block_on(cat::run(args)),
+        Command::Show(args) => return block_on(show::run(args)),
+        Command::Status(args) => block_on(status::run(args)),
+        Command::Top(flags) => block_on(status::top::run(flags)),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "etg", &mut script);
+            terminal::print(&String::from_utf8(script)?)
+        }
         Command::Query(args) => block_on(query::run(args)),
         Command::Export(command) => block_on(export::run(command)),
         Command::Verify(args) => return block_on(verify::run(args)),

@@ -30,13 +30,16 @@ pub struct TlsFlags {
 
 impl TlsFlags {
     pub fn load(&self) -> Result<Option<Tls>> {
-        let Some(folder) = &self.tls else { return Ok(None) };
+        self.tls.as_deref().map(Self::read).transpose()
+    }
+
+    pub fn read(folder: &Path) -> Result<Tls> {
         let [authority, certificate, key] = FILES.map(|name| {
             let path = folder.join(name);
             fs::read(&path)
                 .with_context(|| format!("cannot read {}; see `etg certs`", path.display()))
         });
-        Ok(Some(Tls::new(&authority?, &certificate?, &key?)))
+        Ok(Tls::new(&authority?, &certificate?, &key?))
     }
 
     /// Spans hold private data, so a node that others can reach must know who is asking.
@@ -51,9 +54,6 @@ impl TlsFlags {
 }
 
 #[derive(clap::Args)]
-#[command(
-    after_help = "Example:\n  etg certs tls/ && etg collector --tls tls/ --listen 0.0.0.0:7400 ..."
-)]
 pub struct CertsArgs {
     /// Where to put them. Copy this folder to every node, and to no one else
     #[arg(value_name = "DIR")]

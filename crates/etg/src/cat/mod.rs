@@ -1,9 +1,10 @@
 //! `etg cat`: prints the traces in a store.
 
 mod printer;
+mod select;
 mod tree;
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -13,9 +14,11 @@ use etg_store::{Next, Output, Page, Records, StoreError};
 use tracing::warn;
 
 use self::printer::{Lines, Printer};
+use self::select::Selection;
+pub use self::select::trace_id;
 use self::tree::Tree;
 use crate::flags::StoreFlag;
-use crate::log;
+use crate::{log, terminal};
 
 /// How often a follower that gets nothing checks that what it awaits was not lost.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -33,6 +36,8 @@ pub struct Args {
     /// Print the late records instead: spans that came after their trace was output
     #[arg(long)]
     late: bool,
+    #[command(flatten)]
+    selection: Selection,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -51,7 +56,7 @@ pub async fn run(args: Args) -> Result<()> {
     log::start("cat".into());
     let (store, manifest) =
         if args.follow { args.store.wait().await? } else { args.store.open().await? };
-    let (input, out) = (manifest.input, io::stdout().lock());
+    let (input, out) = (manifest.input, terminal::raw_stdout());
     let encoder = Encoder::new(input, Rules::new(&manifest.error_rules));
     let mut out: Box<dyn Write> = match (args.format, input) {
         (Format::Items, _) | (Format::Lines, etg_core::Format::Lines) => Box::new(out),
@@ -60,22 +65,21 @@ pub async fn run(args: Args) -> Result<()> {
             Box::new(Printer { input, encoder, style: JsonWriter::default(), out })
         }
         (Format::Tree, _) => {
-            let out = anstream::AutoStream::auto(out);
+            let out = anstream::stdout().lock();
             Box::new(Printer { input, encoder, style: Tree::default(), out })
         }
     };
     let records = if args.late { Records::Late } else { Records::Traces };
+    if !args.selection.is_everything() {
+        let copy = args.selection.copy((store, manifest), records, args.follow, &mut out);
+        return terminal::ignore_closed(copy.await);
+    }
     let mut output = Output::new(store).with_records(records);
     let printed = copy_naming(&mut output, args.follow, &mut out, Some(input)).await;
     if !output.strays().is_empty() {
         warn!("producers broke the reach of {}: {}", manifest.bounds.reach, output.strays());
     }
-    // As with `etg cat | head`: the reader has all that it wants.
-    let is_closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
-    match printed {
-        Err(error) if error.downcast_ref().is_some_and(is_closed) => Ok(()),
-        printed => printed.map(drop),
-    }
+    terminal::ignore_closed(printed.map(drop))
 }
 
 /// Writes the output to `out` as items, a page at a time. Returns whether that was all there will

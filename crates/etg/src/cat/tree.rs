@@ -2,21 +2,18 @@
 
 use std::collections::HashMap;
 use std::fmt::{self, Write as _};
-use std::time::{Duration, UNIX_EPOCH};
 
-use anstyle::{AnsiColor, Style};
 use etg_core::line::{self, LINE_BYTES_MAX, Span};
 use etg_otlp::Encoder;
+use etg_status::words::{defuse, several};
 
 use super::printer;
+use crate::terminal::{BOLD, DIM, RED, time};
 
 /// Of a giant trace, only this much is held and drawn, besides its error spans.
 const DRAWN_BYTES_MAX: usize = 1 << 20;
 const INDENT_MAX: usize = 24;
 const FIELD_CHARS_MAX: usize = 240;
-const BOLD: Style = Style::new().bold();
-const DIM: Style = Style::new().dimmed();
-const RED: Style = AnsiColor::Red.on_default();
 
 /// Draws each trace as a tree once it is complete.
 #[derive(Default)]
@@ -56,7 +53,11 @@ impl Tree {
         let mut text = String::new();
         let Some(first) = spans.first() else { return Ok(text) };
         let (id, time) = (Printable(first.trace_id), time(first.start_micros));
-        let counts = format!("{}, {}", count(self.spans, "span"), count(self.errors, "error"));
+        let counts = format!(
+            "{}, {}",
+            several(self.spans as u64, "span"),
+            several(self.errors as u64, "error")
+        );
         writeln!(text, "{BOLD}trace {id}{BOLD:#}  {time}  {counts}")?;
         for (depth, number) in call_order(&spans) {
             let span = &spans[number];
@@ -78,7 +79,7 @@ impl Tree {
             }
         }
         if self.spans > spans.len() {
-            let rest = count(self.spans - spans.len(), "more span");
+            let rest = several((self.spans - spans.len()) as u64, "more span");
             writeln!(text, "  … and {rest}; --format lines prints them all")?;
         }
         Ok(text + "\n")
@@ -117,20 +118,8 @@ fn call_order(spans: &[Span<'_>]) -> Vec<(usize, usize)> {
     order
 }
 
-fn count(count: usize, thing: &str) -> String {
-    format!("{count} {thing}{}", if count == 1 { "" } else { "s" })
-}
-
 fn millis(micros: u64) -> String {
     format!("{:.1} ms", micros as f64 / 1e3)
-}
-
-fn time(micros: u64) -> String {
-    const YEAR_10000_MICROS: u64 = 253_402_300_800_000_000;
-    if micros >= YEAR_10000_MICROS {
-        return format!("{micros} µs");
-    }
-    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(micros)).to_string()
 }
 
 /// A span's field, shortened, and with nothing in it that a terminal would obey.
@@ -138,14 +127,7 @@ struct Printable<'a>(&'a [u8]);
 
 impl fmt::Display for Printable<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (number, character) in String::from_utf8_lossy(self.0).chars().enumerate() {
-            match character {
-                _ if number == FIELD_CHARS_MAX => return f.write_char('…'),
-                '"' | '\'' | '\\' => f.write_char(character)?,
-                _ => write!(f, "{}", character.escape_debug())?,
-            }
-        }
-        Ok(())
+        f.write_str(&defuse(&String::from_utf8_lossy(self.0), FIELD_CHARS_MAX))
     }
 }
 

@@ -3,6 +3,7 @@
 //! It takes no part in the work. On many machines, Kubernetes or systemd stands in its place.
 
 mod process;
+mod progress;
 mod supervisor;
 
 use std::path::PathBuf;
@@ -18,7 +19,7 @@ pub use self::process::die_with_supervisor;
 use self::process::{Port, Process, Role};
 use self::supervisor::{Ending, Supervisor};
 use crate::flags::{MEMORY_DEFAULT, memory_after_connections, memory_bytes};
-use crate::log::LogFlags;
+use crate::log::{self, LogFlags};
 use crate::retention::RetentionFlags;
 use crate::source::{EndFlags, Source};
 use crate::{init, topic};
@@ -71,7 +72,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             args.run_dir.display()
         )
     })?;
-    let (store, _) = init::run(&args.init).await?;
+    let (store, manifest) = init::run(&args.init).await?;
+    let observer = log::is_for_eyes()
+        .then(|| etg_status::Observer::new(store.clone(), manifest, None).without_collectors());
 
     let mut supervisor = Supervisor::new(args.processes()?, &args.run_dir, !args.no_restart);
     let ending = tokio::select! {
@@ -79,6 +82,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         _ = interrupt.recv() => Ok(Ending::Signal(SignalKind::interrupt())),
         _ = terminate.recv() => Ok(Ending::Signal(SignalKind::terminate())),
         ending = supervisor.run(&store) => ending,
+        never = progress::show(observer) => match never {},
     };
     supervisor.stop_all().await;
     match ending? {

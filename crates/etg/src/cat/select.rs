@@ -1,0 +1,238 @@
+//! Printing some of the traces: those that meet conditions, from a bookmark on.
+
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use etg_core::{Rules, TraceId};
+use etg_store::{Bookmark, Manifest, NextTrace, Records, Store, StoreError, Trace, Traces};
+use etg_trace::{Decoder, Filter, parse_duration_nanos};
+use serde::{Deserialize, Serialize};
+use tracing::warn;
+
+use super::LOSS_CHECK_INTERVAL;
+
+/// A giant trace is judged by this much of its beginning, and then printed whole or not at all.
+const JUDGED_BYTES_MAX: usize = 64 << 20;
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Which traces (all conditions must hold)")]
+pub struct Selection {
+    /// With this ID
+    #[arg(long, value_name = "ID", value_parser = trace_id)]
+    id: Option<TraceId>,
+    /// With a span in this service
+    #[arg(long, value_name = "NAME")]
+    service: Option<String>,
+    /// With a span of this name; with --service, the same span
+    #[arg(long, value_name = "NAME")]
+    operation: Option<String>,
+    /// Whose failure began in this service
+    #[arg(long, value_name = "SERVICE")]
+    origin: Option<String>,
+    /// With a span that has this tag. May be repeated
+    #[arg(long = "tag", value_name = "KEY=VALUE", value_parser = tag)]
+    tags: Vec<(String, String)>,
+    /// That took at least this long, as in 250ms
+    #[arg(long, value_name = "TIME", value_parser = parse_duration_nanos)]
+    min_duration: Option<u64>,
+    /// That took at most this long
+    #[arg(long, value_name = "TIME", value_parser = parse_duration_nanos)]
+    max_duration: Option<u64>,
+    /// That started at this time or later: 2026-06-01T10:00:00Z, or 15m for so long ago
+    #[arg(long, value_name = "WHEN", value_parser = time_nanos)]
+    since: Option<u64>,
+    /// That started at this time or earlier
+    #[arg(long, value_name = "WHEN", value_parser = time_nanos)]
+    until: Option<u64>,
+    /// From this bookmark on, as `etg show` prints it
+    #[arg(long, value_name = "BOOKMARK")]
+    from: Option<Bookmark>,
+    /// Resume from the bookmark in this file, if there is one, and keep it up to date
+    #[arg(long, value_name = "FILE", visible_alias = "cursor")]
+    bookmark: Option<PathBuf>,
+}
+
+pub fn trace_id(text: &str) -> Result<TraceId, &'static str> {
+    TraceId::parse(text.to_ascii_lowercase().as_bytes()).ok_or("an ID is 1 to 32 hex digits")
+}
+
+fn tag(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(key, value)| (key.into(), value.into())).ok_or("write KEY=VALUE")
+}
+
+fn time_nanos(text: &str) -> Result<u64, &'static str> {
+    let ago = humantime::parse_duration(text).ok();
+    let time = ago.and_then(|ago| SystemTime::now().checked_sub(ago));
+    let time = time.or(humantime::parse_rfc3339_weak(text).ok());
+    let nanos =
+        time.and_then(|time| time.duration_since(UNIX_EPOCH).ok()?.as_nanos().try_into().ok());
+    nanos.ok_or("write a time in UTC, such as 2026-06-01T10:00:00Z, or an age such as 15m")
+}
+
+/// What `--bookmark` keeps.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Place {
+    store: u64,
+    bookmark: Bookmark,
+}
+
+impl Place {
+    fn load(path: &Path, store: u64) -> Result<Option<Bookmark>> {
+        let place: Self = match std::fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            bytes => serde_json::from_slice(&bytes?)?,
+        };
+        ensure!(place.store == store, "it is of another store; delete it to start afresh");
+        Ok(Some(place.bookmark))
+    }
+
+    fn save(self, path: &Path) -> Result<()> {
+        let draft = path.with_added_extension("new");
+        let mut file = std::fs::File::create(&draft)?;
+        writeln!(file, "{}", serde_json::to_string(&self)?)?;
+        file.sync_data()?;
+        Ok(std::fs::rename(&draft, path)?)
+    }
+}
+
+impl Selection {
+    fn filter(&self) -> Filter {
+        Filter {
+            id: self.id,
+            service: self.service.clone(),
+            operation: self.operation.clone(),
+            origin: self.origin.clone(),
+            tags: self.tags.clone(),
+            duration_min_nanos: self.min_duration,
+            duration_max_nanos: self.max_duration,
+            since_nanos: self.since,
+            until_nanos: self.until,
+        }
+    }
+
+    pub fn is_everything(&self) -> bool {
+        self.filter() == Filter::default() && self.from.is_none() && self.bookmark.is_none()
+    }
+
+    /// Writes the chosen traces to `out` as items. The bookmark moves only past what was flushed.
+    pub async fn copy(
+        &self,
+        (store, manifest): (Store, Manifest),
+        records: Records,
+        follow: bool,
+        out: &mut impl Write,
+    ) -> Result<()> {
+        let mut at = self.start(&store, &manifest).await?;
+        let open = |from| Traces::new(store.clone(), manifest.input, from).with_records(records);
+        let (mut traces, mut sieve) = (open(at), Sieve::new(self.filter(), &manifest));
+        let (mut saved, mut has_warned) = ((None, Instant::now()), false);
+        let (mut last_news, mut last_check) = (Instant::now(), Instant::now());
+        loop {
+            let mut next = traces.next().await;
+            let is_check_due = !follow || last_news.max(last_check).elapsed() > LOSS_CHECK_INTERVAL;
+            if matches!(next, Ok(NextTrace::Pending)) && is_check_due {
+                next = traces.check_not_lost().await.map(|()| NextTrace::Pending);
+                last_check = Instant::now();
+            }
+            let (is_idle, is_over) = match next {
+                Ok(NextTrace::Trace(piece)) => {
+                    at = if piece.is_last { piece.end } else { at };
+                    sieve.take(piece, out)?;
+                    (last_news, has_warned) = (Instant::now(), false);
+                    (false, false)
+                }
+                Ok(next) => {
+                    at = traces.awaited();
+                    (true, !follow || matches!(next, NextTrace::End))
+                }
+                Err(error @ StoreError::Expired { floor, .. }) => {
+                    warn!("traces are skipped: {error} before they were read");
+                    traces = open(Bookmark { window: floor, ..Bookmark::default() });
+                    continue;
+                }
+                Err(error @ StoreError::Unavailable(_)) if follow => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        warn!("waiting: {error}");
+                    }
+                    (true, false)
+                }
+                Err(error) => return Err(error.into()),
+            };
+            if is_idle || saved.1.elapsed() >= SAVE_INTERVAL {
+                out.flush()?;
+                if let Some(path) = self.bookmark.as_ref().filter(|_| saved.0 != Some(at)) {
+                    let save = Place { store: manifest.id, bookmark: at }.save(path);
+                    save.with_context(|| format!("cannot write {}", path.display()))?;
+                }
+                saved = (Some(at), Instant::now());
+            }
+            if is_over {
+                return Ok(());
+            } else if is_idle {
+                tokio::time::sleep(store.poll_interval(last_news.elapsed())).await;
+            }
+        }
+    }
+
+    async fn start(&self, store: &Store, manifest: &Manifest) -> Result<Bookmark> {
+        let load = |path: &PathBuf| {
+            let place = Place::load(path, manifest.id);
+            place.with_context(|| format!("cannot resume from {}", path.display()))
+        };
+        match self.bookmark.as_ref().map(load).transpose()?.flatten().or(self.from) {
+            Some(bookmark) => Ok(bookmark),
+            None => Ok(Bookmark { window: store.floor().await?.window, ..Bookmark::default() }),
+        }
+    }
+}
+
+/// Lets the pieces of those traces through that pass a filter.
+struct Sieve {
+    filter: Filter,
+    decoder: Decoder,
+    /// Of the current trace, until it is judged.
+    held: Vec<u8>,
+    passes: Option<bool>,
+}
+
+impl Sieve {
+    fn new(filter: Filter, manifest: &Manifest) -> Self {
+        let decoder = Decoder::new(manifest.input, Rules::new(&manifest.error_rules));
+        Self { filter, decoder, held: Vec::new(), passes: None }
+    }
+
+    fn take(&mut self, piece: Trace, out: &mut impl Write) -> std::io::Result<()> {
+        self.held.extend(&piece.framed);
+        if self.passes.is_none() {
+            self.passes = self.judge(&piece);
+            if self.passes == Some(true) && piece.is_unproven {
+                super::name_unproven(piece.format, &piece.framed);
+            }
+        }
+        if piece.is_last {
+            piece.format.frame(&[], |bytes| self.held.extend(bytes));
+        }
+        if let Some(passes) = self.passes {
+            out.write_all(if passes { &self.held } else { &[] })?;
+            self.held.clear();
+        }
+        self.passes.take_if(|_| piece.is_last);
+        Ok(())
+    }
+
+    /// `None` until enough of the trace is held.
+    fn judge(&self, piece: &Trace) -> Option<bool> {
+        if self.filter.id.is_some_and(|id| id.to_otlp() != piece.id.to_otlp()) {
+            return Some(false);
+        }
+        if self.filter == (Filter { id: self.filter.id, ..Filter::default() }) {
+            return Some(true);
+        }
+        let trace = || self.decoder.trace(piece.format.items(&self.held));
+        (piece.is_last || self.held.len() >= JUDGED_BYTES_MAX)
+            .then(|| trace().is_some_and(|trace| self.filter.matches(&trace)))
+    }
+}

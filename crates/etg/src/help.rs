@@ -1,0 +1,127 @@
+//! The examples at the end of each command's help. A test runs them all through the parser.
+
+use clap::Command;
+
+/// A command, what an example does, and the example without `etg` and the command.
+const EXAMPLES: &[(&str, &str, &str)] = &[
+    ("up", "Work through some files, and exit", "--streams streams --store store --run-dir run"),
+    (
+        "up",
+        "Follow a Kafka topic of OTLP batches",
+        "--streams kafka://broker:9092/otlp_spans --input otlp-proto --store store --run-dir run",
+    ),
+    ("cat", "Watch error traces come out", "--store store --follow"),
+    ("cat", "Slow failures of one service", "--store store --origin payments --min-duration 1s"),
+    ("cat", "One user's, of the last hour", "--store store --tag user.id=42 --since 1h"),
+    ("cat", "Only what is new since the last run", "--store store --format lines --bookmark mark"),
+    ("show", "A waterfall, or why there is none", "1d37a8b17db8568b --store store"),
+    ("show", "Also tell healthy from unknown", "1d37a8b17db8568b --store store --streams streams"),
+    ("status", "Is anything holding output up?", "--store store"),
+    ("status", "The same for a script, over TLS", "--store s3://bucket/etg --tls tls --json"),
+    ("top", "Watch the cluster", "--store store"),
+    ("query", "Serve the page at http://127.0.0.1:16686", "--store store"),
+    ("export kafka", "Send each trace to a topic", "--store store --to kafka://broker:9092/errors"),
+    (
+        "export otlp",
+        "Send traces to Jaeger or a Collector",
+        "--store store --to http://jaeger:4317",
+    ),
+    ("verify", "Hold the store against the naive answer", "--streams streams --store store"),
+    ("repair", "Rebuild what is damaged", "--streams streams --store store"),
+    (
+        "accept-gap",
+        "See what would be given up",
+        "--streams kafka://broker:9092/otlp_spans --store store --dry-run",
+    ),
+    ("positions", "See what may be deleted from the streams", "--store store"),
+    (
+        "init",
+        "Make a store",
+        "--streams streams --store store --error-rule 'http.status_code>=500'",
+    ),
+    ("certs", "Make them, then give every node --tls tls", "tls"),
+    (
+        "collector",
+        "Serve the assemblers and Prometheus",
+        "--streams streams --store store --follow --listen 0.0.0.0:7400 --tls tls --metrics 0.0.0.0:7480",
+    ),
+    (
+        "assembler",
+        "One of two, for 64 collectors",
+        "--store store --listen 0.0.0.0:7400 --tls tls --collectors 'c{0..63}:7400' --assemblers a0:7400,a1:7400",
+    ),
+    ("generate", "A million spans on four streams", "streams --streams 4 --spans 1000000"),
+    ("bench", "Measure the sale for ten seconds", "sale --seconds 10"),
+    ("demo", "Run for half a minute", "--seconds 30"),
+    ("completions", "For this bash, with `source <(...)` around it", "bash"),
+    ("completions", "For fish, into ~/.config/fish/completions/etg.fish", "fish"),
+];
+const LINE_COLUMNS: usize = 76;
+
+/// `cli` with the examples added. `path` names it, and is empty at the top.
+pub fn with_examples(cli: Command, path: &str) -> Command {
+    let examples = EXAMPLES.iter().filter(|(command, ..)| *command == path);
+    let examples: Vec<_> = examples
+        .map(|(_, what, words)| {
+            format!("  # {what}\n{}", continued(&format!("  etg {path} {words}")))
+        })
+        .collect();
+    let cli = cli.mut_subcommands(|sub| {
+        let path = format!("{path} {}", sub.get_name());
+        with_examples(sub, path.trim_start())
+    });
+    if examples.is_empty() {
+        return cli;
+    }
+    let (header, notes) = (*cli.get_styles().get_header(), cli.get_after_help());
+    let notes = notes.map_or(String::new(), |notes| format!("{notes}\n\n"));
+    cli.after_help(format!("{notes}{header}Examples:{header:#}\n{}", examples.join("\n")))
+}
+
+/// Breaks a command line before flags, so that it can still be pasted.
+fn continued(line: &str) -> String {
+    let mut text = String::new();
+    for (number, piece) in line.split(" --").enumerate() {
+        let used = text.rsplit('\n').next().map_or(0, str::len);
+        let is_full = used + piece.len() + 3 > LINE_COLUMNS;
+        text.extend([
+            if number == 0 {
+                ""
+            } else if is_full {
+                " \\\n      --"
+            } else {
+                " --"
+            },
+            piece,
+        ]);
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{CommandFactory, Parser};
+
+    use super::*;
+    use crate::Cli;
+
+    #[test]
+    fn every_example_parses() {
+        for (command, _, words) in EXAMPLES {
+            let line = format!("etg {command} {words}").replace('\'', "");
+            if let Err(error) = Cli::try_parse_from(line.split(' ')) {
+                panic!("{line}: {error}");
+            }
+        }
+    }
+
+    #[test]
+    fn every_command_has_an_example() {
+        let mut commands = vec![with_examples(Cli::command(), "")];
+        while let Some(command) = commands.pop() {
+            commands.extend(command.get_subcommands().filter(|sub| !sub.is_hide_set()).cloned());
+            let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+            assert!(command.has_subcommands() || help.contains("Example"), "{command} has none");
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Why a trace is not in the store.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use etg_core::{StreamId, TraceId};
+use etg_status::words::{count, defuse, several};
+use etg_status::{ClusterStatus, Saved, Verdict};
+use etg_store::{Manifest, Store};
+use serde::Serialize;
+
+use super::in_streams::{self, Traceable};
+use super::{Args, NAME_CHARS_MAX};
+use crate::source::{KafkaConfigFlag, Source, StreamsFlags};
+use crate::terminal::{BOLD, DIM, GREEN, RED, YELLOW, wrap};
+
+const STREAMS_LISTED_MAX: usize = 4;
+
+#[derive(Serialize)]
+pub struct Absence {
+    id: String,
+    state: State,
+    sentence: String,
+    /// How the cluster is doing.
+    cluster: Verdict,
+    /// Each stream, with the position before which every error is output.
+    output_positions: Vec<StreamPosition>,
+}
+
+#[derive(Serialize)]
+struct StreamPosition {
+    stream: String,
+    position: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum State {
+    /// It has an error span, and will be output.
+    Waiting,
+    /// All its spans are in the streams, and none is an error.
+    Healthy,
+    /// So are those that have come, but more may.
+    HealthySoFar,
+    /// It was output, and retention has deleted it.
+    Deleted,
+    /// The streams have no span of it.
+    NotInStreams,
+    /// The streams were not searched. It has no error in what is output and retained.
+    NoErrorSeen,
+    /// The streams say that it should be there.
+    Missing,
+}
+
+pub async fn explain(
+    args: &Args,
+    store: &Store,
+    manifest: &Manifest,
+    ids: &BTreeSet<TraceId>,
+    saved: &Saved,
+) -> Result<Absence> {
+    let observer = args.cluster.observer(store.clone(), manifest.clone())?;
+    let status = observer.status().await;
+    let sighting = observer.look_for(args.id).await;
+    let name = |stream| defuse(&manifest.stream_name(stream), NAME_CHARS_MAX);
+    let search = async |source| {
+        let config = KafkaConfigFlag { kafka_config: args.kafka.kafka_config.clone() };
+        in_streams::find(&StreamsFlags { source, config }, (store, manifest), ids, saved).await
+    };
+    let own_folder = sighting.folders.iter().map(PathBuf::from).find(|folder| folder.is_dir());
+    let found = match (args.streams.clone(), own_folder) {
+        _ if sighting.waiting_in.is_some() => None,
+        (Some(source), _) => Some(search(source).await.context("cannot search the streams")?),
+        // This machine's folder of that name may hold only some of the streams, or others.
+        (None, Some(folder)) => search(Source::Folder(folder)).await.ok(),
+        (None, None) => None,
+    };
+    let floor = store.floor().await?.window;
+    let kept_from = match floor.0 {
+        0 => Vec::new(),
+        _ => store.existing_plan(floor).await?.streams.iter().map(|s| s.own.start.0).collect(),
+    };
+    let (state, sentence) = match (sighting.waiting_in, found) {
+        (Some(stream), _) => waiting(&format!("in stream {}", name(stream)), &status),
+        (None, Some(found)) if found.errors.is_empty() => without_error(&found, manifest, saved),
+        (None, Some(found)) => with_error(&found, &kept_from, saved, &status, name),
+        (None, None) => unsearched(floor.0, saved),
+    };
+    let output_positions = (0..).map(StreamId).zip(&saved.output);
+    let output_positions = output_positions
+        .map(|(id, position)| StreamPosition { stream: name(id), position: position.0 })
+        .collect();
+    Ok(Absence {
+        id: args.id.to_string(),
+        state,
+        sentence,
+        cluster: status.verdict,
+        output_positions,
+    })
+}
+
+fn waiting(place: &str, status: &ClusterStatus) -> (State, String) {
+    let why = match status.verdict.condition.is_well() {
+        true => &format!("It is output once all streams are {} past that.", status.reach),
+        false => &status.verdict.sentence,
+    };
+    (State::Waiting, format!("It has an error span {place}. {why}"))
+}
+
+fn with_error(
+    found: &Traceable,
+    kept_from: &[u64],
+    saved: &Saved,
+    status: &ClusterStatus,
+    name: impl Fn(StreamId) -> String,
+) -> (State, String) {
+    let place = |&(stream, position): &(StreamId, u64)| {
+        format!("in stream {} at position {}", name(stream), count(position))
+    };
+    let before = |front: &[u64]| {
+        let is_before = |(id, at): &&(StreamId, u64)| front.get(id.index()).is_some_and(|f| at < f);
+        found.errors.iter().find(is_before).map(place)
+    };
+    let output: Vec<_> = saved.output.iter().map(|position| position.0).collect();
+    match (before(kept_from), before(&output)) {
+        (Some(place), _) => {
+            let how = "It was output, and retention has since deleted its window";
+            (State::Deleted, format!("It has an error span {place}. {how}."))
+        }
+        (None, Some(place)) => {
+            let how = "so it should be in the store. Run `etg verify`";
+            (State::Missing, format!("It has an error span {place}, {how}."))
+        }
+        (None, None) => waiting(&place(&found.errors[0]), status),
+    }
+}
+
+fn without_error(found: &Traceable, manifest: &Manifest, saved: &Saved) -> (State, String) {
+    let Some(lowest) = found.lowest else {
+        let positions = several(found.ends.iter().sum(), "position");
+        return (
+            State::NotInStreams,
+            format!("None of the streams' {positions} has a span of it."),
+        );
+    };
+    let is_out_of_reach = manifest.bounds.reach.lines.is_some_and(|reach| {
+        let mut streams = found.ends.iter().zip(&saved.scanned);
+        streams.all(|(&end, scanned)| scanned.has_ended() || end > lowest.saturating_add(reach))
+    });
+    let spans = format!("The streams have {} of it, and no error", several(found.spans, "span"));
+    if found.is_passed || is_out_of_reach {
+        return (State::Healthy, format!("{spans}. Only error traces are kept."));
+    }
+    (State::HealthySoFar, format!("{spans}. More may come within the reach."))
+}
+
+fn unsearched(floor: u64, saved: &Saved) -> (State, String) {
+    let mut sentence = match floor {
+        0 => "No error span of it".to_owned(),
+        _ => format!(
+            "Retention has deleted the first {}, and it may have been in one. Else no error span of it",
+            several(floor, "window")
+        ),
+    };
+    sentence += match saved.has_ended {
+        true => " is in the streams, which have ended. It is healthy, or the ID is wrong",
+        false => " lies before the positions below. It is healthy or newer, or the ID is wrong",
+    };
+    (State::NoErrorSeen, sentence + "; give --streams to find out which.")
+}
+
+impl Absence {
+    pub fn describe(&self, width: usize, verbose: bool) -> String {
+        let (style, mark, headline) = match self.state {
+            State::Waiting => (YELLOW, '▲', "is still waiting"),
+            State::Healthy => (GREEN, '✓', "is healthy"),
+            State::HealthySoFar => (GREEN, '✓', "is healthy so far"),
+            State::Deleted => (YELLOW, '▲', "was deleted by retention"),
+            State::NotInStreams => (BOLD, '?', "is not in the streams"),
+            State::NoErrorSeen => (BOLD, '?', "is not in the store"),
+            State::Missing => (RED, '✗', "is missing"),
+        };
+        let (style, paragraph) =
+            (style.bold(), |text| wrap(&format!("  {text}"), width, "  ") + "\n");
+        let mut text = format!("{style}{mark} Trace {} {headline}.{style:#}\n", self.id);
+        text += &paragraph(&self.sentence);
+        if self.state == State::NoErrorSeen {
+            let listed = if verbose { usize::MAX } else { STREAMS_LISTED_MAX };
+            for StreamPosition { stream, position } in self.output_positions.iter().take(listed) {
+                text += &format!("{DIM}    {stream}  {}{DIM:#}\n", count(*position));
+            }
+            if let Some(rest @ 1..) = self.output_positions.len().checked_sub(listed) {
+                text += &format!("{DIM}    … and {rest} more; --verbose lists them{DIM:#}\n");
+            }
+            text.extend(
+                (!self.cluster.condition.is_well()).then(|| paragraph(&self.cluster.sentence)),
+            );
+        }
+        text
+    }
+}

@@ -1,0 +1,99 @@
+//! Finding one trace without an index: newest window first, and in each only the part that would
+//! hold it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use etg_core::{TraceId, WindowId};
+use etg_store::{Bookmark, Manifest, NextTrace, Records, Store, StoreError, StoredPlan, Traces};
+
+/// Of a giant trace, about this much is held.
+const HELD_BYTES_MAX: usize = 32 << 20;
+
+pub struct Stored {
+    /// Its spans, as framed items.
+    pub framed: Vec<u8>,
+    /// Those of its late records, likewise.
+    pub late: Vec<u8>,
+    pub spans_left_out: u64,
+    pub plan: Arc<StoredPlan>,
+    pub bookmark: Bookmark,
+    pub is_unproven: bool,
+}
+
+#[derive(Default)]
+struct Search {
+    framed: Vec<u8>,
+    late: Vec<u8>,
+    spans_left_out: u64,
+    found: Option<etg_store::Trace>,
+}
+
+/// The trace with one of `ids`, if it is in window `oldest` or a later one.
+pub async fn find(
+    store: &Store,
+    manifest: &Manifest,
+    ids: &BTreeSet<TraceId>,
+    oldest: u64,
+) -> Result<Option<Stored>, StoreError> {
+    let Some(latest) = store.latest_plan().await? else { return Ok(None) };
+    let windows = oldest.max(store.floor().await?.window.0)..latest.window.0 + 1;
+    let bar = super::progress_bar("Looking in the store", windows.clone().count() as u64);
+    let mut search = Search::default();
+    for window in windows.rev().map(WindowId) {
+        match search.read_window(store, manifest, ids, window).await {
+            Err(_) if window < store.floor().await?.window => break,
+            read => read?,
+        }
+        if let Some(etg_store::Trace { plan, start: bookmark, is_unproven, .. }) = search.found {
+            let Search { framed, late, spans_left_out, .. } = search;
+            return Ok(Some(Stored { framed, late, spans_left_out, plan, bookmark, is_unproven }));
+        }
+        bar.inc(1);
+    }
+    Ok(None)
+}
+
+impl Search {
+    async fn read_window(
+        &mut self,
+        store: &Store,
+        manifest: &Manifest,
+        ids: &BTreeSet<TraceId>,
+        window: WindowId,
+    ) -> Result<(), StoreError> {
+        let plan = store.existing_plan(window).await?;
+        for shard in
+            plan.shards().filter(|shard| ids.iter().any(|id| shard.holds(id.fingerprint())))
+        {
+            let from = Bookmark { window, shard: shard.index(), spans: 0 };
+            let traces = Traces::of_part(store.clone(), manifest.input, from);
+            let mut traces = traces.with_records(Records::All);
+            while let NextTrace::Trace(piece) = traces.next().await? {
+                if ids.contains(&piece.id) && self.take(piece) {
+                    return Ok(());
+                }
+            }
+            // A part that a later plan knew to be finished is not late, but lost.
+            if !store.has_part(window, shard).await? {
+                traces.check_not_lost().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether that was the end of the trace.
+    fn take(&mut self, piece: etg_store::Trace) -> bool {
+        let is_end = piece.is_last && !piece.is_late;
+        let held = if piece.is_late { &mut self.late } else { &mut self.framed };
+        if held.len() < HELD_BYTES_MAX {
+            held.extend(&piece.framed);
+        } else {
+            self.spans_left_out += piece.items().count() as u64;
+        }
+        if !piece.is_late {
+            self.found.get_or_insert(piece);
+        }
+        is_end
+    }
+}

@@ -1,0 +1,183 @@
+//! `etg show`: one trace as a waterfall, or why it is not there.
+
+mod absence;
+mod in_store;
+mod in_streams;
+mod waterfall;
+
+use std::collections::BTreeSet;
+use std::fmt::Write;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use etg_core::{Format, Rules, StreamId, TraceId};
+use etg_status::Saved;
+use etg_status::words::{count, defuse, several};
+use etg_store::Manifest;
+use etg_trace::{Decoder, Span, Trace};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde_json::{Value, json};
+
+use self::in_store::Stored;
+use self::waterfall::Waterfall;
+use crate::source::{KafkaConfigFlag, Source};
+use crate::status::ClusterFlags;
+use crate::terminal::{self, DIM, GREEN, YELLOW, wrap};
+
+/// As `etg verify` has it: nothing is wrong, but not all is there.
+const EXIT_NOT_THERE: u8 = 4;
+const NAME_CHARS_MAX: usize = 80;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The trace's ID
+    #[arg(value_name = "ID", value_parser = crate::cat::trace_id)]
+    id: TraceId,
+    #[command(flatten)]
+    cluster: ClusterFlags,
+    /// Where to look for a trace that is not in the store [default: the folder that the running
+    /// cluster reads, if it is on this machine]
+    #[arg(long, value_name = "DIR|TOPIC")]
+    streams: Option<Source>,
+    #[command(flatten)]
+    kafka: KafkaConfigFlag,
+    /// Also print every span's tags, and the positions that were gathered in each stream
+    #[arg(long, short)]
+    verbose: bool,
+    /// Print it as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let (store, manifest) = args.cluster.store.open().await?;
+    let ids = spellings(args.id, manifest.input);
+    // In this order: what the store is then said to lack, it lacked at these positions.
+    let saved = Saved::read(&store, &manifest).await?;
+    let mut stored = in_store::find(&store, &manifest, &ids, 0).await?;
+    if stored.is_none() {
+        let absence = absence::explain(&args, &store, &manifest, &ids, &saved).await?;
+        // It may have come out while we looked.
+        stored =
+            in_store::find(&store, &manifest, &ids, saved.windows - saved.windows_open).await?;
+        if stored.is_none() {
+            match args.json {
+                true => terminal::print_json(&absence)?,
+                false => terminal::print(&absence.describe(terminal::columns(), args.verbose))?,
+            }
+        }
+    }
+    let Some(stored) = stored else { return Ok(ExitCode::from(EXIT_NOT_THERE)) };
+    let decoder = Decoder::new(manifest.input, Rules::new(&manifest.error_rules));
+    let items = |framed| manifest.input.items(framed);
+    let on_time = items(&stored.framed).filter_map(|item| decoder.span(item)).count();
+    let trace = decoder.trace(items(&stored.framed).chain(items(&stored.late)));
+    let trace = trace.context("the trace is stored, but none of its spans can be read")?;
+    if args.json {
+        terminal::print_json(&to_json(&trace, on_time, &stored, &manifest))?;
+    } else {
+        let width = terminal::columns();
+        let waterfall = Waterfall { trace: &trace, on_time, shows_tags: args.verbose, width };
+        terminal::print(
+            &(waterfall.draw()? + &evidence(&stored, &manifest, args.verbose, width)?),
+        )?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Lines' IDs are text. OTLP and Jaeger add and drop zeros in front, so there any spelling counts.
+fn spellings(id: TraceId, input: Format) -> BTreeSet<TraceId> {
+    let text = id.to_string();
+    if input == Format::Lines && text.len() < 32 {
+        return [id].into();
+    }
+    let padded = (1..=32).map(|digits| format!("{:0>digits$}", text.trim_start_matches('0')));
+    padded.filter_map(|text| TraceId::parse(text.as_bytes())).collect()
+}
+
+/// Shown only on a terminal, and wiped when it is dropped.
+fn progress_bar(what: &'static str, length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {bar:20.cyan/dim} {percent}%");
+    let style = style.expect("the template is right").progress_chars("━╸─");
+    let bar = ProgressBar::new(length).with_style(style).with_message(what);
+    bar.with_finish(ProgressFinish::AndClear)
+}
+
+/// Why the trace is whole, or why it may not be.
+fn evidence(stored: &Stored, manifest: &Manifest, verbose: bool, width: usize) -> Result<String> {
+    let Stored { plan, bookmark, .. } = stored;
+    let (reach, streams) = (manifest.bounds.reach, several(plan.streams.len() as u64, "stream"));
+    let from = plan.streams.iter().map(|stream| stream.gather.start.0).min().unwrap_or(0);
+    let to = plan.streams.iter().map(|stream| stream.gather.end.0).max().unwrap_or(0);
+    let gathered = format!(
+        "window {} gathered positions {} to {} of {streams}, once each had ended or was the reach of \
+         {reach} past the error",
+        plan.window,
+        count(from),
+        count(to),
+    );
+    let late = manifest.input.items(&stored.late).count() as u64;
+    let (style, sentence) = match late {
+        _ if stored.is_unproven => {
+            (YELLOW, "▲ Unproven: it lies near a gap in the topic, and may lack spans.".into())
+        }
+        0 => (GREEN, format!("✓ Whole: {gathered}.")),
+        _ => {
+            let late = several(late, "late span");
+            (YELLOW, format!("▲ Producers broke the reach: {late} came after {gathered}."))
+        }
+    };
+    let mut text = format!("\n{style}{}{style:#}\n", wrap(&sentence, width, "  "));
+    for (id, stream) in (0..).map(StreamId).zip(&plan.streams).filter(|_| verbose) {
+        let name = defuse(&manifest.stream_name(id), NAME_CHARS_MAX);
+        let (from, to) = (count(stream.gather.start.0), count(stream.gather.end.0));
+        let end = if stream.scanned().has_ended() { ", ended" } else { "" };
+        writeln!(text, "{DIM}  {name}  {from} to {to}{end}{DIM:#}")?;
+    }
+    if stored.spans_left_out > 0 {
+        let rest = several(stored.spans_left_out, "more span");
+        writeln!(text, "  It has {rest}; `etg cat --id ID --format lines` prints them all.")?;
+    }
+    writeln!(text, "{DIM}  It is at bookmark {bookmark}.{DIM:#}")?;
+    Ok(text)
+}
+
+fn to_json(trace: &Trace, on_time: usize, stored: &Stored, manifest: &Manifest) -> Value {
+    let tags = |span: &Span| -> Value {
+        span.all_tags().map(|tag| json!({"key": tag.key, "value": tag.value.text()})).collect()
+    };
+    let spans = trace.call_order().iter().map(|place| {
+        let span = &trace.spans()[place.span];
+        json!({
+            "id": format!("{:016x}", span.id),
+            "parent_id": span.parent_id.map(|id| format!("{id:016x}")),
+            "depth": place.depth,
+            "service": span.service,
+            "operation": span.operation,
+            "start_nanos": span.start_nanos,
+            "duration_nanos": span.duration_nanos,
+            "is_error": span.is_error,
+            "is_origin": place.span == trace.origin_index(),
+            "is_late": place.span >= on_time,
+            "message": span.message,
+            "tags": tags(span),
+        })
+    });
+    let streams = (0..).map(StreamId).zip(&stored.plan.streams).map(|(id, stream)| {
+        let (name, has_ended) = (manifest.stream_name(id), stream.scanned().has_ended());
+        json!({"name": name, "gather": [stream.gather.start, stream.gather.end], "has_ended": has_ended})
+    });
+    json!({
+        "id": trace.id.to_string(),
+        "state": "output",
+        "bookmark": stored.bookmark,
+        "spans": spans.collect::<Value>(),
+        "spans_left_out": stored.spans_left_out,
+        "evidence": {
+            "window": stored.plan.window,
+            "reach": manifest.bounds.reach.to_string(),
+            "is_unproven": stored.is_unproven,
+            "streams": streams.collect::<Value>(),
+        },
+    })
+}

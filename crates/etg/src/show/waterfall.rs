@@ -1,0 +1,154 @@
+//! A trace as a call tree beside a time axis.
+
+use std::fmt::{self, Write};
+
+use anstyle::{AnsiColor, Style};
+use etg_status::words::{defuse, several};
+use etg_trace::{Place, Span, Trace};
+use unicode_width::UnicodeWidthStr;
+
+use crate::terminal::{BOLD, DIM, RED, YELLOW, fit, time, wrap};
+
+const TEXT_CHARS_MAX: usize = 400;
+const DURATION_COLUMNS: usize = 9;
+const BLUE: Style = AnsiColor::Blue.on_default();
+
+pub struct Waterfall<'a> {
+    pub trace: &'a Trace<'a>,
+    /// Spans from this index on are late.
+    pub on_time: usize,
+    /// Of every span. Those of the origin are always shown.
+    pub shows_tags: bool,
+    pub width: usize,
+}
+
+impl Waterfall<'_> {
+    pub fn draw(&self) -> Result<String, fmt::Error> {
+        let (mut text, trace) = (self.headline()?, self.trace);
+        let (branches, places) = (self.branches(), trace.call_order());
+        let labels = places
+            .iter()
+            .zip(&branches)
+            .map(|(at, branch)| branch.width() + self.label(at).width());
+        let label_columns = labels.max().unwrap_or(0).clamp(12, self.width * 11 / 20);
+        let bar_columns = self.width - label_columns - DURATION_COLUMNS - 2;
+        let (start, length) = (trace.start_nanos(), trace.duration_nanos().max(1));
+        let axis =
+            fit("0", bar_columns.saturating_sub(duration(length).width())) + &duration(length);
+        writeln!(text, "\n{DIM}{} {axis}{DIM:#}", fit("", label_columns + DURATION_COLUMNS + 1))?;
+        for (place, branch) in places.iter().zip(&branches) {
+            let span = &trace.spans()[place.span];
+            let (label_style, bar_style) = match span.is_error {
+                true => (RED, RED),
+                false if place.span >= self.on_time => (YELLOW, YELLOW),
+                false => (Style::new(), BLUE),
+            };
+            let label = fit(&self.label(place), label_columns - branch.width());
+            let half = |nanos: u64| {
+                (u128::from(nanos - start) * 2 * bar_columns as u128 / u128::from(length)) as usize
+            };
+            let bar = bar(half(span.start_nanos).min(2 * bar_columns - 1), half(span.end_nanos()));
+            let took = fit(
+                &format!("{:>DURATION_COLUMNS$}", duration(span.duration_nanos)),
+                DURATION_COLUMNS,
+            );
+            write!(text, "{DIM}{branch}{DIM:#}{label_style}{label}{label_style:#} {took} ")?;
+            writeln!(text, "{bar_style}{bar}{bar_style:#}")?;
+            if self.shows_tags {
+                let indent = " ".repeat(branch.width() + 2);
+                writeln!(text, "{DIM}{}{DIM:#}", self.paragraph(&tags(span), &indent))?;
+            }
+        }
+        Ok(text)
+    }
+
+    fn headline(&self) -> Result<String, fmt::Error> {
+        let (mut text, trace, origin) = (String::new(), self.trace, self.trace.origin());
+        writeln!(text, "{BOLD}Trace {}{BOLD:#}  {}", trace.id, time(trace.start_nanos() / 1000))?;
+        let (spans, errors) = (trace.spans().len() as u64, trace.errors() as u64);
+        let (spans, errors) = (several(spans, "span"), several(errors, "error"));
+        let summary = format!(
+            "{}: {spans}, {errors}, {}",
+            name(trace.entry()),
+            duration(trace.duration_nanos())
+        );
+        writeln!(text, "{}\n", self.paragraph(&summary, ""))?;
+        let colon = if origin.message.is_empty() { "" } else { ": " };
+        let message = defuse(&origin.message, TEXT_CHARS_MAX);
+        let began = format!("✗ Began in {}{colon}{message}", name(origin));
+        writeln!(text, "{0}{1}{0:#}", RED.bold(), wrap(&began, self.width, "  "))?;
+        writeln!(text, "{DIM}{}{DIM:#}", self.paragraph(&tags(origin), "  "))?;
+        Ok(text)
+    }
+
+    fn paragraph(&self, text: &str, indent: &str) -> String {
+        wrap(&format!("{indent}{text}"), self.width, indent)
+    }
+
+    /// Marks come first, as the end may be cut off.
+    fn label(&self, place: &Place) -> String {
+        let span = &self.trace.spans()[place.span];
+        let marks = [
+            (span.is_error, "✗ "),
+            (place.span >= self.on_time, "(late) "),
+            (place.is_orphan, "(no parent) "),
+        ];
+        marks.iter().filter(|(holds, _)| *holds).map(|(_, mark)| *mark).collect::<String>()
+            + &name(span)
+    }
+
+    /// The lines of the tree in front of each span. A deep one shows only its last levels.
+    fn branches(&self) -> Vec<String> {
+        let (places, levels_max) = (self.trace.call_order(), self.width / 8 - 1);
+        // Going backwards: for each depth, whether a span of it follows under the same caller.
+        let mut follows: Vec<bool> = Vec::new();
+        let branch = |place: &Place| {
+            follows.resize(place.depth + 1, false);
+            let first = place.depth.saturating_sub(levels_max) + 1;
+            let level = |depth: usize| match (depth == place.depth, follows[depth]) {
+                _ if depth == first && first > 1 => "… ",
+                (true, true) => "├ ",
+                (true, false) => "└ ",
+                (false, true) => "│ ",
+                (false, false) => "  ",
+            };
+            let branch: String = (first..=place.depth).map(level).collect();
+            follows[place.depth] = true;
+            branch
+        };
+        let mut branches: Vec<_> = places.iter().rev().map(branch).collect();
+        branches.reverse();
+        branches
+    }
+}
+
+/// A bar between two places that are counted in half columns. It is never empty.
+fn bar(from: usize, to: usize) -> String {
+    let covered = from..to.max(from + 1);
+    let cell = |column| match (covered.contains(&(2 * column)), covered.contains(&(2 * column + 1)))
+    {
+        (true, true) => '━',
+        (true, false) => '╸',
+        (false, true) => '╺',
+        (false, false) => ' ',
+    };
+    (0..covered.end.div_ceil(2)).map(cell).collect()
+}
+
+fn name(span: &Span) -> String {
+    defuse(&format!("{} {}", span.service, span.operation), TEXT_CHARS_MAX)
+}
+
+fn tags(span: &Span) -> String {
+    let tags = span.all_tags().map(|tag| format!("{}={}", tag.key, tag.value.text()));
+    let events = span.events.iter().map(|event| format!("event:{}", event.name));
+    tags.chain(events).map(|tag| defuse(&tag, TEXT_CHARS_MAX)).collect::<Vec<_>>().join("  ")
+}
+
+fn duration(nanos: u64) -> String {
+    match nanos {
+        0..1_000_000 => format!("{} µs", nanos / 1000),
+        1_000_000..1_000_000_000 => format!("{:.1} ms", nanos as f64 / 1e6),
+        _ => format!("{:.2} s", nanos as f64 / 1e9),
+    }
+}

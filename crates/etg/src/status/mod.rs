@@ -1,0 +1,106 @@
+//! `etg status` and `etg top`: how the cluster of a store is doing, once or live.
+
+mod tables;
+pub mod top;
+
+use std::fmt::Write;
+
+use anyhow::Result;
+use etg_status::words::{seconds, several};
+use etg_status::{ClusterStatus, Observer};
+use etg_store::{Manifest, Store};
+use unicode_width::UnicodeWidthStr;
+
+use self::tables::Table;
+use crate::flags::StoreFlag;
+use crate::terminal::{self, BOLD, DIM, fit, wrap};
+use crate::tls::TlsFlags;
+
+/// More rows than this would push the verdict off a screen.
+const ROWS_MAX: usize = 16;
+const BARS: [char; 8] = ['▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
+
+/// How to find a cluster.
+#[derive(clap::Args)]
+pub struct ClusterFlags {
+    #[command(flatten)]
+    pub store: StoreFlag,
+    /// The cluster's folder of certificates, if its nodes use TLS
+    #[arg(long, value_name = "DIR")]
+    tls: Option<std::path::PathBuf>,
+}
+
+impl ClusterFlags {
+    pub fn observer(&self, store: Store, manifest: Manifest) -> Result<Observer> {
+        Ok(Observer::new(store, manifest, self.tls.as_deref().map(TlsFlags::read).transpose()?))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFlags,
+    /// List every stream and every collector
+    #[arg(long)]
+    all: bool,
+    /// Print all of it as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (store, manifest) = args.cluster.store.open().await?;
+    let status = args.cluster.observer(store, manifest)?.status().await;
+    if args.json {
+        return terminal::print_json(&status);
+    }
+    terminal::print(&describe(&status, args.all, terminal::columns())?)
+}
+
+fn describe(status: &ClusterStatus, all: bool, width: usize) -> Result<String, std::fmt::Error> {
+    let mut text = String::new();
+    let (mark, tone) = tables::mark(status.verdict.condition);
+    let (style, verdict) = (tone.style().bold(), format!("{mark} {}", status.verdict.sentence));
+    writeln!(text, "{style}{}{style:#}\n", wrap(&verdict, width, "  "))?;
+    let mut figures = tables::figures(status);
+    figures.extend(wait_plot(status, width).map(|plot| ("Wait", plot)));
+    for (name, value) in figures {
+        let indent = " ".repeat(tables::FIGURE_NAME_COLUMNS);
+        let value = wrap(&format!("{indent}{value}"), width, &indent);
+        writeln!(text, "{DIM}{}{DIM:#}{}", fit(name, indent.len()), &value[indent.len()..])?;
+    }
+    let rows_max = if all { usize::MAX } else { ROWS_MAX };
+    for table in [tables::streams(status), tables::nodes(status, !all)] {
+        draw_table(&mut text, &table, rows_max, width)?;
+    }
+    Ok(text)
+}
+
+/// The greatest wait in each stretch of the history, as a row of bars.
+fn wait_plot(status: &ClusterStatus, width: usize) -> Option<String> {
+    let waits: Vec<_> = status.history.iter().map(|sample| sample.oldest_error_seconds).collect();
+    let peak = waits.iter().copied().reduce(f64::max)?;
+    let stretches = waits.chunks(waits.len().div_ceil(width.saturating_sub(52).clamp(1, 60)));
+    let height = |waits: &[f64]| waits.iter().copied().fold(0.0, f64::max) / peak.max(2.0);
+    let bars: String =
+        stretches.map(|waits| BARS[(height(waits) * 7.0).round() as usize]).collect();
+    let span = seconds(waits.len() as f64).replace(".0 ", " ").replace(" 0 s", "");
+    Some(format!("{bars} at most {} in the last {span}", seconds(peak)))
+}
+
+fn draw_table(text: &mut String, table: &Table, rows_max: usize, width: usize) -> std::fmt::Result {
+    if table.rows.is_empty() {
+        return Ok(());
+    }
+    let mut lines = table.lines(width);
+    let (heading, _) = lines.next().expect("a table has a heading");
+    debug_assert!(heading.width() <= width);
+    writeln!(text, "\n{BOLD}{heading}{BOLD:#}")?;
+    for (line, tone) in lines.take(rows_max) {
+        writeln!(text, "{0}{line}{0:#}", tone.style())?;
+    }
+    if let Some(rest @ 1..) = table.rows.len().checked_sub(rows_max) {
+        writeln!(text, "{DIM}… and {}; --all lists them{DIM:#}", several(rest as u64, "more row"))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,189 @@
+//! A snapshot as lines of text, the same for `etg status` and `etg top`. Trouble comes first.
+
+use anstyle::Style;
+use etg_status::words::{amount, bytes, count, seconds, several};
+use etg_status::{
+    ClusterStatus, Condition, NodeState, NodeStatus, Role, StreamState, StreamStatus,
+};
+use unicode_width::UnicodeWidthStr;
+
+use crate::terminal::{DIM, GREEN, RED, YELLOW, fit};
+
+pub const FIGURE_NAME_COLUMNS: usize = 14;
+/// Rates are averaged over so many samples, as windows come out in steps.
+const RATE_SAMPLES: usize = 5;
+const CELL_COLUMNS_MAX: usize = 32;
+const GAP: &str = "  ";
+
+/// How much something should stand out, most first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tone {
+    Bad,
+    Warning,
+    Good,
+    Plain,
+    Faint,
+}
+
+impl Tone {
+    pub fn style(self) -> Style {
+        match self {
+            Self::Bad => RED,
+            Self::Warning => YELLOW,
+            Self::Good => GREEN,
+            Self::Plain => Style::new(),
+            Self::Faint => DIM,
+        }
+    }
+}
+
+/// A sign that also tells those apart who see no colours.
+pub fn mark(condition: Condition) -> (char, Tone) {
+    match condition {
+        _ if condition.is_well() => ('✓', Tone::Good),
+        _ if condition.is_delay() => ('▲', Tone::Warning),
+        _ => ('✗', Tone::Bad),
+    }
+}
+
+/// The first two columns are words, and the rest figures. Where room is short, the last ones go.
+pub struct Table {
+    heading: &'static [&'static str],
+    pub rows: Vec<(Vec<String>, Tone)>,
+}
+
+impl Table {
+    /// The heading and then the rows, none wider than `width`.
+    pub fn lines(&self, width: usize) -> impl Iterator<Item = (String, Tone)> {
+        let mut used = 0;
+        let widths = self.heading.iter().enumerate().map_while(|(column, name)| {
+            let cells = self.rows.iter().map(|(cells, _)| cells[column].width());
+            let widest = cells.fold(name.len(), usize::max).min(CELL_COLUMNS_MAX);
+            used += widest + GAP.len();
+            (used <= width + GAP.len()).then_some(widest)
+        });
+        let widths: Vec<_> = widths.collect();
+        let heading = (self.heading.iter().map(ToString::to_string).collect(), Tone::Plain);
+        std::iter::once(heading).chain(self.rows.clone()).map(move |(cells, tone)| {
+            let cells = cells.iter().zip(&widths).enumerate().map(|(column, (cell, &width))| {
+                fit(&if column < 2 { cell.clone() } else { format!("{cell:>width$}") }, width)
+            });
+            (cells.collect::<Vec<_>>().join(GAP).trim_end().to_owned(), tone)
+        })
+    }
+}
+
+/// The headline and the totals, each with its name.
+pub fn figures(status: &ClusterStatus) -> Vec<(&'static str, String)> {
+    let counts = status.counts;
+    let recent = &status.history[status.history.len().saturating_sub(RATE_SAMPLES)..];
+    let rate = |of: fn(&etg_status::Sample) -> f64| match recent.len() {
+        0 => String::new(),
+        n => format!(" ({}/s)", count((recent.iter().map(of).sum::<f64>() / n as f64) as u64)),
+    };
+    let unless_none = |number, what: String| if number == 0 { String::new() } else { what };
+    let oldest = match status.oldest_error_seconds {
+        _ if status.verdict.condition == Condition::Done => "none is waiting".into(),
+        Some(age) => format!("at most {} old, with a reach of {}", seconds(age), status.reach),
+        None => "unknown".into(),
+    };
+    let read = format!(
+        "{}{}, {}{}",
+        several(counts.spans, "span"),
+        rate(|sample| sample.spans_per_second),
+        several(counts.errors, "error"),
+        unless_none(counts.malformed, format!(", {} malformed", count(counts.malformed))),
+    );
+    let output = format!(
+        "{}{} in {}{}{}",
+        several(counts.traces, "trace"),
+        rate(|sample| sample.traces_per_second),
+        several(counts.windows.saturating_sub(counts.windows_open), "window"),
+        unless_none(counts.windows_open, format!(", {} open", counts.windows_open)),
+        unless_none(counts.late_spans, format!(", {}", several(counts.late_spans, "late span"))),
+    );
+    vec![("Oldest error", oldest), ("Read", read), ("Output", output)]
+}
+
+pub fn streams(status: &ClusterStatus) -> Table {
+    let row = |stream: &StreamStatus| {
+        let is_awaited = stream.ahead_of_slowest == 0
+            && matches!(
+                status.verdict.condition,
+                Condition::SilentStream | Condition::LaggingStream
+            );
+        let blame = if is_awaited { Tone::Bad } else { Tone::Plain };
+        let (state, tone) = match stream.state {
+            StreamState::Live => (if is_awaited { "slowest" } else { "live" }.into(), blame),
+            StreamState::Silent => (format!("silent {}", seconds(stream.silent_seconds)), blame),
+            StreamState::Behind => {
+                (format!("behind {}", seconds(stream.lag_seconds)), Tone::Warning)
+            }
+            StreamState::HeldBack => ("held back".into(), Tone::Bad),
+            StreamState::Unreadable => ("unreadable".into(), Tone::Bad),
+            StreamState::Ended => ("ended".into(), Tone::Faint),
+            StreamState::Unknown => ("saved".into(), Tone::Plain),
+        };
+        let cells = vec![
+            stream.name.clone(),
+            state,
+            stream.unread.map_or("?".into(), |unread| amount(unread, &status.unread_unit)),
+            count(stream.position),
+            format!("+{}", count(stream.ahead_of_slowest)),
+            count(stream.errors),
+            count(stream.output_position),
+            count(stream.malformed),
+        ];
+        (cells, tone)
+    };
+    let mut rows: Vec<_> = status.streams.iter().map(row).collect();
+    rows.sort_by_key(|&(_, tone)| tone);
+    let heading =
+        &["STREAM", "STATE", "UNREAD", "POSITION", "AHEAD", "ERRORS", "OUTPUT TO", "MALFORMED"];
+    Table { heading, rows }
+}
+
+/// If `sums_up`, the collectors that are well share a row, which has the figures of the fullest.
+pub fn nodes(status: &ClusterStatus, sums_up: bool) -> Table {
+    let is_plain = |node: &&NodeStatus| {
+        sums_up && node.role == Role::Collector && node.state == NodeState::Serving
+    };
+    let (mut plain, mut listed): (Vec<_>, Vec<_>) = status.nodes.iter().partition(is_plain);
+    if plain.len() == 1 {
+        listed.append(&mut plain);
+    }
+    let mut rows: Vec<_> = listed.into_iter().map(node_row).collect();
+    if let Some(fullest) = plain.iter().max_by_key(|node| node.memory_bytes) {
+        let (mut cells, tone) = node_row(fullest);
+        cells[0] = several(plain.len() as u64, "collector");
+        cells[2].insert_str(0, "≤ ");
+        cells.truncate(4);
+        cells.resize(7, String::new());
+        rows.push((cells, tone));
+    }
+    rows.sort_by_key(|&(_, tone)| tone);
+    Table { heading: &["NODE", "STATE", "MEMORY", "OF BUDGET", "ADDRESS", "PEAK", "UP"], rows }
+}
+
+fn node_row(node: &NodeStatus) -> (Vec<String>, Tone) {
+    let (state, tone) = match node.state {
+        NodeState::Planning => ("planning", Tone::Good),
+        NodeState::StandingBy => ("standing by", Tone::Plain),
+        NodeState::Serving => ("serving", Tone::Plain),
+        NodeState::Avoided => ("avoided", Tone::Warning),
+        NodeState::Leaving => ("leaving", Tone::Warning),
+        NodeState::Unreachable => ("unreachable", Tone::Bad),
+    };
+    let known = |figure: String| if node.problem.is_some() { String::new() } else { figure };
+    let percent = node.memory_bytes.saturating_mul(100) / node.memory_budget_bytes.max(1);
+    let cells = vec![
+        format!("{} {}", node.role.name(), node.id),
+        state.into(),
+        known(bytes(node.memory_bytes)),
+        known(format!("{percent}% of {}", bytes(node.memory_budget_bytes).replace(".0 ", " "))),
+        node.address.clone(),
+        known(bytes(node.memory_peak_bytes)),
+        known(seconds(node.uptime_seconds)),
+    ];
+    (cells, tone)
+}

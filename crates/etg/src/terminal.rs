@@ -1,0 +1,90 @@
+//! What the commands that people read have in common: colours, columns, and keeping strangers' bytes
+//! from the terminal.
+
+use std::io::{self, IsTerminal, Write};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anstyle::{AnsiColor, Style};
+use anyhow::Result;
+use etg_status::words::defuse;
+use unicode_width::{UnicodeWidthChar, UnicodeWidthStr};
+
+pub const BOLD: Style = Style::new().bold();
+pub const DIM: Style = Style::new().dimmed();
+pub const RED: Style = AnsiColor::Red.on_default();
+pub const YELLOW: Style = AnsiColor::Yellow.on_default();
+pub const GREEN: Style = AnsiColor::Green.on_default();
+
+/// The terminal's width, or a fair one for a file.
+pub fn columns() -> usize {
+    let told = std::env::var("COLUMNS").ok().and_then(|text| text.parse().ok());
+    let size = rustix::termios::tcgetwinsize(io::stdout()).ok().filter(|size| size.ws_col > 0);
+    size.map(|size| size.ws_col.into()).or(told).unwrap_or(100).clamp(40, 400)
+}
+
+/// `text`, cut or filled to `width` columns.
+pub fn fit(text: &str, width: usize) -> String {
+    let room = if text.width() > width { width.saturating_sub(1) } else { width };
+    let mut used = 0;
+    let fits = |character: &char| {
+        used += character.width().unwrap_or(0);
+        used <= room
+    };
+    let mut cut: String = text.chars().take_while(fits).collect();
+    cut.extend((room < width).then_some('…'));
+    let blanks = " ".repeat(width.saturating_sub(cut.width()));
+    cut + &blanks
+}
+
+/// `text` in lines that fit `width`, of which all but the first start with `indent`.
+pub fn wrap(text: &str, width: usize, indent: &str) -> String {
+    let options = textwrap::Options::new(width).subsequent_indent(indent);
+    textwrap::fill(text, options.word_splitter(textwrap::WordSplitter::NoHyphenation))
+}
+
+/// A time since 1970, in UTC.
+pub fn time(micros: u64) -> String {
+    const YEAR_10000_MICROS: u64 = 253_402_300_800_000_000;
+    if micros >= YEAR_10000_MICROS {
+        return format!("{micros} µs");
+    }
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(micros)).to_string()
+}
+
+/// Prints text that was defused before it was coloured. The colours are dropped for a pipe.
+pub fn print(text: &str) -> Result<()> {
+    ignore_closed(anstream::stdout().write_all(text.as_bytes()).map_err(Into::into))
+}
+
+pub fn print_json(value: &impl serde::Serialize) -> Result<()> {
+    let json = serde_json::to_string_pretty(value)? + "\n";
+    ignore_closed(raw_stdout().write_all(json.as_bytes()).map_err(Into::into))
+}
+
+/// As with `etg cat | head`: the reader has all that it wants.
+pub fn ignore_closed(result: Result<()>) -> Result<()> {
+    let is_closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    result.or_else(
+        |error| if error.downcast_ref().is_some_and(is_closed) { Ok(()) } else { Err(error) },
+    )
+}
+
+/// Standard output for bytes as they are. Only a terminal gets them defused.
+pub fn raw_stdout() -> Box<dyn Write> {
+    let out = io::stdout().lock();
+    if out.is_terminal() { Box::new(Defused(out)) } else { Box::new(out) }
+}
+
+struct Defused<W>(W);
+
+impl<W: Write> Write for Defused<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let text = String::from_utf8_lossy(bytes);
+        let lines: Vec<_> = text.split('\n').map(|line| defuse(line, usize::MAX)).collect();
+        self.0.write_all(lines.join("\n").as_bytes()).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
