@@ -41,8 +41,3 @@ fn data_bytes(memory_bytes: u64) -> usize {
     assert!(memory_bytes >= MEMORY_BYTES_MIN, "the budget is too small to keep");
     ((memory_bytes - (32 << 20)) / 4 * 3) as usize
 }
-
-/// For comparing designs: the number in the variable `ETG_TRY_<name>`.
-pub fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(format!("ETG_TRY_{name}")).map_or(default, |text| text.parse().unwrap())
-}

@@ -10,7 +10,7 @@ use std::time::Duration;
 use etg_core::StreamId;
 
 /// What it adds to the wait.
-const SPREAD_MS: u64 = 40;
+const SPREAD: Duration = Duration::from_millis(40);
 /// A smaller scan is over before it can get in another's way.
 const BUSY_BYTES_MIN: u64 = 64 << 10;
 
@@ -27,11 +27,10 @@ impl Stagger {
 
     /// Returns when `stream` may be scanned.
     pub async fn wait(&self, stream: StreamId) {
-        let spread = Duration::from_millis(crate::knob("SPREAD_MS", SPREAD_MS));
         let slot = stream.0 % self.slots;
         let is_delayed = self.delayed.lock().unwrap().remove(&stream);
         if is_delayed && slot > 0 {
-            tokio::time::sleep(spread * slot / self.slots).await;
+            tokio::time::sleep(SPREAD * slot / self.slots).await;
         }
     }
 

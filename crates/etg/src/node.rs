@@ -211,6 +211,6 @@ impl NodeArgs {
 /// Keeps the allocator from handing each message's buffers back to the kernel, only to fault them in
 /// again for the next. glibc keeps up to twice the largest block that was freed: see `mallopt(3)`.
 fn keep_freed_memory(budget_bytes: u64) {
-    let block_bytes = (budget_bytes / 32).min(etg_cluster::knob("KEEP_MB", 16) << 20);
+    let block_bytes = (budget_bytes / 32).min(16 << 20);
     drop(std::hint::black_box(Vec::<u8>::with_capacity(block_bytes as usize)));
 }

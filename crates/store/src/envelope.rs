@@ -41,8 +41,7 @@ pub struct Content {
 
 impl Default for Content {
     fn default() -> Self {
-        let level = std::env::var("ETG_TRY_ZSTD").map_or(ZSTD_LEVEL, |text| text.parse().unwrap());
-        let compressor = zstd::bulk::Compressor::new(level).expect(IN_MEMORY);
+        let compressor = zstd::bulk::Compressor::new(ZSTD_LEVEL).expect(IN_MEMORY);
         Self { compressor, frames: Vec::new(), pending: Vec::with_capacity(FRAME_BYTES), bytes: 0 }
     }
 }

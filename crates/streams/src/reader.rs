@@ -19,8 +19,6 @@ pub(crate) const BLOCK_INDEX_BYTES_MAX: usize = 1 << 20;
 pub const BLOCK_BYTES_POSSIBLE: usize = Buffer::BYTES + RECORD_BYTES_MAX;
 /// Bytes are indexed in steps that stay in the processor's cache.
 pub(crate) const STEP_BYTES: usize = 128 << 10;
-/// Steps are this small, to fit the fastest cache, unless a long line would take many.
-const SHORT_STEP_BYTES: usize = 32 << 10;
 /// Spans closer than this are read again in one call, which costs as much as copying the gap.
 const GAP_BYTES_MAX: usize = 2 << 10;
 /// The most that a scan of lines holds unindexed: the longest, and a step. Records may need more.
@@ -143,10 +141,9 @@ impl LoadedBlock {
             return Ok(());
         }
         let (mut rest, mut room) = (spans, Vec::new());
-        let gap_max = knob("GAP", GAP_BYTES_MAX);
         while let Some((_, Range { start, .. })) = rest.first() {
             let is_near = |[(_, before), (_, next)]: &[(Position, Range<usize>); 2]| {
-                next.start - before.end < gap_max && next.end - start <= STEP_BYTES
+                next.start - before.end < GAP_BYTES_MAX && next.end - start <= STEP_BYTES
             };
             let near;
             (near, rest) =
@@ -164,10 +161,6 @@ impl LoadedBlock {
         }
         Ok(())
     }
-}
-
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(format!("ETG_TRY_{name}")).map_or(default, |text| text.parse().unwrap())
 }
 
 fn push_span(span: &[u8], out: &mut Vec<u8>) {
@@ -262,7 +255,6 @@ impl BlockReader {
             ),
         };
         let is_kept = buffer.is_some();
-        let short_step = knob("STEP_KB", SHORT_STEP_BYTES >> 10) << 10;
         // What was read but is not indexed yet: the beginning of a line.
         let mut rest = if is_kept { block_bytes(index)..block_bytes(index) } else { 0..0 };
         let got_there = loop {
@@ -277,8 +269,7 @@ impl BlockReader {
             {
                 break false;
             }
-            let step = rest.len().clamp(short_step, STEP_BYTES).min(bytes_max);
-            let step = (stop.offset - offset).min(step as u64) as usize;
+            let step = (stop.offset - offset).min(STEP_BYTES.min(bytes_max) as u64) as usize;
             let room = room_for(step, &mut rest, buffer, &mut self.scratch);
             stream.read_at(offset, &mut room[rest.end..rest.end + step])?;
             rest.end += step;

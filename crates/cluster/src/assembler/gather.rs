@@ -100,12 +100,7 @@ impl Gathering<'_> {
     /// fewer spans than there are traces wanted, and gets a filter of only those that it has.
     async fn pull_slice(&self, mut slice: Slice, pulling: &Pulling<'_>) -> Result<(), CallError> {
         let held = slice.spans() / u64::from(self.shard.count());
-        let forward = match crate::knob("EXCHANGE", 2) {
-            0 => true,
-            1 => false,
-            _ => pulling.wanted.fingerprints().len() as u64 <= held,
-        };
-        if forward && pulling.message.len() <= FILTER_BYTES_MAX {
+        if pulling.wanted.fingerprints().len() as u64 <= held {
             return self.pull(slice, &pulling.message, pulling).await;
         }
         while !slice.positions.is_empty() {

@@ -39,10 +39,16 @@ impl CollectorLimits {
     pub fn within(memory_bytes: u64) -> Self {
         let data_bytes = crate::data_bytes(memory_bytes);
         Self {
-            buffers: (data_bytes / 2 / Buffer::BYTES).min(crate::knob("BUFFERS", 0) as usize),
+            buffers: 0,
             index_bytes: data_bytes / 2,
             reply_bytes: (data_bytes / 128).min(REPLY_BYTES_MAX),
         }
+    }
+
+    /// The same for streams that are dear to read again. For files it would only cost more.
+    pub fn keeping_bytes_within(memory_bytes: u64) -> Self {
+        let buffers = crate::data_bytes(memory_bytes) / 2 / Buffer::BYTES;
+        Self { buffers, ..Self::within(memory_bytes) }
     }
 
     /// What those limits leave a topic for its newest bytes, after a fetch and its unpacking.

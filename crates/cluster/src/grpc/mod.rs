@@ -24,6 +24,8 @@ use crate::protocol::{Answer, Call, CallError, Node, wire};
 
 /// A reply full of spans, or the IDs of a block full of errors, with room to spare.
 const MESSAGE_BYTES_MAX: usize = 4 << 20;
+/// Each frame of a reply is a system call, and those of HTTP/2 have 16 kB by default.
+const FRAME_BYTES_MAX: u32 = 256 << 10;
 /// These only clear away dead connections. Takeover does not wait for them.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -89,12 +91,9 @@ impl Remote {
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
-            .max_frame_size(crate::knob("FRAME_KB", 256) as u32 * 1024)
+            .max_frame_size(FRAME_BYTES_MAX)
             .connect_lazy();
-        let mut client = NodeClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
-        if crate::knob("WIRE_ZSTD", 0) == 1 {
-            client = client.accept_compressed(tonic::codec::CompressionEncoding::Zstd);
-        }
+        let client = NodeClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
         let calls = Semaphore::new(intake.calls_per_caller);
         Ok(Self { client, store_id: membership.store_id, calls })
     }
@@ -164,8 +163,7 @@ pub async fn serve(
 ) -> Result<(), TransportError> {
     let store_id = membership.store_id;
     let strangers = Arc::new(Strangers::default());
-    let service = NodeServer::new(Service { node, store_id, strangers: strangers.clone() })
-        .send_compressed(tonic::codec::CompressionEncoding::Zstd);
+    let service = NodeServer::new(Service { node, store_id, strangers: strangers.clone() });
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
     let incoming =
         incoming.try_filter(|socket| std::future::ready(strangers.admit(socket).is_ok()));

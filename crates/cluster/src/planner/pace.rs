@@ -37,13 +37,13 @@ pub struct Pace {
 impl Default for Pace {
     fn default() -> Self {
         Self {
-            round_interval: Duration::from_millis(crate::knob("ROUND_MS", 200)),
+            round_interval: Duration::from_millis(200),
             short_window_interval: Duration::from_secs(1),
             window_lines_max: 4 << 20,
             unfinished_max: 4,
             listed_max: 16,
             block_bytes: etg_streams::BLOCK_BYTES_MAX,
-            turn_bytes: crate::knob("TURN_MB", 32) << 20,
+            turn_bytes: 32 << 20,
             shard_errors: 128 << 10,
             shard_bytes: 40 << 20,
         }
