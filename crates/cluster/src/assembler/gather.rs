@@ -100,7 +100,8 @@ impl Gathering<'_> {
     /// fewer spans than there are traces wanted, and gets a filter of only those that it has.
     async fn pull_slice(&self, mut slice: Slice, pulling: &Pulling<'_>) -> Result<(), CallError> {
         let held = slice.spans() / u64::from(self.shard.count());
-        if pulling.wanted.fingerprints().len() as u64 <= held {
+        let is_smaller = pulling.wanted.fingerprints().len() as u64 <= held;
+        if is_smaller && pulling.message.len() <= FILTER_BYTES_MAX {
             return self.pull(slice, &pulling.message, pulling).await;
         }
         while !slice.positions.is_empty() {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_core::{Block, Filter, Format, Position, Positions, Rules, Slice, StreamId};
-use etg_streams::{BlockReader, Buffer, LoadedBlock, Opened, ReadError, ScanEnd, Streams};
+use etg_streams::{BlockReader, LoadedBlock, Opened, ReadError, ScanEnd, Streams};
 
 use self::cache::Cache;
 use crate::protocol::{
@@ -43,12 +43,6 @@ impl CollectorLimits {
             index_bytes: data_bytes / 2,
             reply_bytes: (data_bytes / 128).min(REPLY_BYTES_MAX),
         }
-    }
-
-    /// The same for streams that are dear to read again. For files it would only cost more.
-    pub fn keeping_bytes_within(memory_bytes: u64) -> Self {
-        let buffers = crate::data_bytes(memory_bytes) / 2 / Buffer::BYTES;
-        Self { buffers, ..Self::within(memory_bytes) }
     }
 
     /// What those limits leave a topic for its newest bytes, after a fetch and its unpacking.
