@@ -11,6 +11,7 @@ use bytesize::ByteSize;
 use clap::ValueEnum;
 use clap::builder::PossibleValue;
 
+use crate::bucket::Choice;
 use crate::faults::{FAULTS, NotPermitted, SOAK};
 use crate::scenario::{Load, SCENARIOS, Scenario, Setup};
 use crate::{interrupt, report, trial};
@@ -58,6 +59,12 @@ pub struct Args {
     /// Where to keep files during a run [default: /dev/shm if it has room, else the temp folder]
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
+    /// Keep the store in this bucket, under a new prefix that is left there [default: a folder]
+    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
+    store: Option<String>,
+    /// Keep it in an S3 server on this machine (built with Go), add this much to each request, and count them
+    #[arg(long, conflicts_with = "store", value_name = "DELAY", value_parser = humantime::parse_duration)]
+    local_bucket: Option<Duration>,
     /// Measure another build of etg [default: this one]
     #[arg(long, value_name = "PATH")]
     program: Option<PathBuf>,
@@ -126,6 +133,8 @@ impl Args {
         let to_suit_streams = self.streams.map(|streams| 4 * streams as u32);
         setup.collectors = self.collectors.or(to_suit_streams).unwrap_or(setup.collectors);
         setup.memory_bytes = self.memory.map_or(setup.memory_bytes, |size| size.as_u64());
+        setup.bucket =
+            self.store.clone().map(Choice::Given).or(self.local_bucket.map(Choice::Local));
         setup.up_args.extend_from_slice(&self.up_args);
         Setup { scratch_parent: self.dir.clone(), show_log: self.show_log, ..setup }
     }

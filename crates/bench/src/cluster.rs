@@ -59,17 +59,21 @@ pub struct Cluster {
     pub started: Instant,
     loopback_bytes_at_start: Option<u64>,
     log: Option<PathBuf>,
+    variables: Vec<(&'static str, String)>,
 }
 
 impl Cluster {
     pub fn start(setup: &Setup, scratch: &Scratch) -> Result<Self> {
-        let network = if scratch.broker.is_some() { Network::Shared } else { Network::isolate() };
+        // A namespace has no way to a server.
+        let has_server = scratch.broker.is_some() || scratch.bucket.is_some();
+        let network = if has_server { Network::Shared } else { Network::isolate() };
         let roster = Roster { run_dir: scratch.run_dir(), own: Arc::default() };
         let mut cluster = Self {
             processes: Vec::new(),
             meter: Meter::start(roster.clone()),
             roster,
             lan: None,
+            variables: scratch.bucket.iter().flat_map(|bucket| bucket.variables.clone()).collect(),
             started: Instant::now(),
             loopback_bytes_at_start: network.loopback_bytes(),
             network,
@@ -86,7 +90,7 @@ impl Cluster {
     /// Runs `etg up`.
     pub fn up(&mut self, setup: &Setup, scratch: &Scratch, collectors: u32) -> Result<()> {
         let mut up = self.network.command(&setup.program);
-        up.arg("up").arg("--store").arg(scratch.store());
+        scratch.give_store(up.arg("up"));
         up.arg("--run-dir").arg(scratch.run_dir());
         up.args(["--collectors", &collectors.to_string()]);
         up.args(["--memory", &setup.memory_bytes.to_string()]);
@@ -106,7 +110,7 @@ impl Cluster {
     pub fn run_by_hand(&mut self, node: &Node) -> Result<()> {
         let (program, arguments) = node.argv.split_first().context("the node has no argv")?;
         let mut command = self.network.command(Path::new(program));
-        command.args(arguments);
+        command.args(arguments).envs(self.variables.clone());
         self.spawn(&node.role, node.id, command)
     }
 

@@ -77,7 +77,7 @@ pub fn run(args: Args) -> Result<()> {
 fn show_traces(running: &mut Running) -> Result<()> {
     let (setup, progress) = (running.setup, running.progress);
     let say = |text: String| progress.suspend(|| writeln!(io::stdout(), "{text}"));
-    let mut command = follower::cat(&setup.program, &running.scratch.store(), &["--follow"]);
+    let mut command = follower::cat(&setup.program, running.scratch, &["--follow"]);
     // It writes to our pipe, and cannot see the terminal behind it.
     command.envs(console::colors_enabled().then_some(("CLICOLOR_FORCE", "1")));
     let mut cat = Process::spawn("etg cat", &mut command)?;

@@ -54,6 +54,8 @@ pub struct Figures {
     /// If not, `network_bytes` holds the loopback traffic of the whole machine.
     pub own_network: bool,
     pub store: Folder,
+    /// Only with a local bucket.
+    pub store_requests: Option<crate::bucket::Requests>,
     pub checks: Vec<Check>,
 }
 

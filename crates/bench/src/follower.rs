@@ -15,20 +15,16 @@ use etg_reference::{Expected, Input, Report};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::process::Process;
+use crate::scratch::Scratch;
 
 const READ_BYTES: usize = 1 << 20;
 /// For `etg cat` to end once the store is complete.
 const PATIENCE: Duration = Duration::from_secs(300);
 
 /// The command `etg cat` with `flags`, with its output piped.
-pub fn cat(program: &Path, store: &Path, flags: &[&str]) -> Command {
+pub fn cat(program: &Path, scratch: &Scratch, flags: &[&str]) -> Command {
     let mut cat = Command::new(program);
-    cat.arg("cat")
-        .arg("--store")
-        .arg(store)
-        .args(flags)
-        .stdin(Stdio::null())
-        .stdout(Stdio::piped());
+    scratch.give_store(cat.arg("cat")).args(flags).stdin(Stdio::null()).stdout(Stdio::piped());
     cat
 }
 
@@ -49,8 +45,8 @@ pub struct Followed {
 }
 
 impl Follower {
-    pub fn start(program: &Path, store: &Path) -> Result<Self> {
-        let mut command = cat(program, store, &["--format", "lines", "--follow"]);
+    pub fn start(program: &Path, scratch: &Scratch) -> Result<Self> {
+        let mut command = cat(program, scratch, &["--format", "lines", "--follow"]);
         let mut process = Process::spawn("etg cat", &mut command)?;
         let output = process.take_stdout();
         // A wider pipe saves context switches, but the usual one works too.
@@ -93,23 +89,27 @@ impl Followed {
 }
 
 /// Holds the whole store against `expected`. Returns the verdict and the digest of the output.
-pub fn check_store(program: &Path, store: &Path, expected: &Expected) -> Result<(Report, u128)> {
-    let (report, digest) = read_store(program, store, "items", |output| expected.check(output))?;
+pub fn check_store(
+    program: &Path,
+    scratch: &Scratch,
+    expected: &Expected,
+) -> Result<(Report, u128)> {
+    let (report, digest) = read_store(program, scratch, "items", |output| expected.check(output))?;
     if expected.input() == Input::Lines {
         return Ok((report, digest));
     }
     // The follower saw OTLP spans as lines.
     let drain = |output: &mut dyn BufRead| Ok(io::copy(output, &mut io::sink())?);
-    Ok((report, read_store(program, store, "lines", drain)?.1))
+    Ok((report, read_store(program, scratch, "lines", drain)?.1))
 }
 
 fn read_store<T>(
     program: &Path,
-    store: &Path,
+    scratch: &Scratch,
     format: &str,
     read: impl FnOnce(&mut dyn BufRead) -> Result<T>,
 ) -> Result<(T, u128)> {
-    let mut process = Process::spawn("etg cat", &mut cat(program, store, &["--format", format]))?;
+    let mut process = Process::spawn("etg cat", &mut cat(program, scratch, &["--format", format]))?;
     let mut output = Digesting::buffered(process.take_stdout());
     let result = read(&mut output)?;
     process.wait(PATIENCE)?;

@@ -18,6 +18,7 @@
 
 pub mod bench;
 mod broker;
+mod bucket;
 mod cluster;
 pub mod demo;
 mod faults;

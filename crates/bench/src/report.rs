@@ -120,6 +120,7 @@ fn byte_rows(figures: &Figures) -> Vec<(&'static str, String)> {
         DecimalBytes(figures.output_bytes),
     );
     rows.push(("store", text));
+    rows.extend(figures.store_requests.map(|count| ("requests", count.describe(figures.seconds))));
     rows
 }
 

@@ -164,6 +164,8 @@ pub struct Setup {
     pub up_args: Vec<String>,
     pub scratch_parent: Option<PathBuf>,
     pub show_log: bool,
+    /// In place of a folder.
+    pub bucket: Option<crate::bucket::Choice>,
 }
 
 impl Setup {
@@ -185,6 +187,7 @@ impl Setup {
             up_args: Vec::new(),
             scratch_parent: None,
             show_log: false,
+            bucket: None,
         }
     }
 

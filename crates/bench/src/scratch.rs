@@ -10,6 +10,7 @@ use nix::sys::statvfs::statvfs;
 use tempfile::TempDir;
 
 use crate::broker::Broker;
+use crate::bucket::Bucket;
 use crate::faults::NotPermitted;
 use crate::meter::number_after;
 
@@ -19,6 +20,8 @@ const MEMORY_DIR: &str = "/dev/shm";
 pub struct Scratch {
     /// Holds the streams, if they are a topic. It must be killed before its files go.
     pub broker: Option<Broker>,
+    /// Holds the store, if that is no folder. Its server too must go first.
+    pub bucket: Option<Bucket>,
     dir: TempDir,
     has_volume: bool,
 }
@@ -43,7 +46,7 @@ impl Scratch {
             DecimalBytes(free_bytes),
         );
         let dir = TempDir::with_prefix_in("etg-", &parent).with_context(context)?;
-        Ok(Self { broker: None, dir, has_volume: false })
+        Ok(Self { broker: None, bucket: None, dir, has_volume: false })
     }
 
     /// Gives the store a file system of its own.
@@ -66,6 +69,14 @@ impl Scratch {
 
     pub fn store(&self) -> PathBuf {
         self.path().join("store")
+    }
+
+    /// Tells a command of `etg` where the store is.
+    pub fn give_store<'a>(&self, etg: &'a mut Command) -> &'a mut Command {
+        match &self.bucket {
+            Some(bucket) => etg.args(["--store", &bucket.url]).envs(bucket.variables.clone()),
+            None => etg.arg("--store").arg(self.store()),
+        }
     }
 
     pub fn run_dir(&self) -> PathBuf {

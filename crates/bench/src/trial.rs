@@ -11,6 +11,7 @@ use etg_traffic::{Feed, Streams, Timeline};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::broker::Broker;
+use crate::bucket::{Bucket, Requests};
 use crate::cluster::Cluster;
 use crate::faults::{Findings, NotPermitted};
 use crate::figures::{Figures, Folder, Role, Waits};
@@ -45,6 +46,13 @@ pub fn run(setup: &Setup) -> Result<Figures> {
     setup.traffic.validate()?;
     let rules = Rules::parse(&setup.up_values("--error-rule"))?;
     let mut scratch = Scratch::create(setup.scratch_parent.as_deref(), setup.scratch_bytes())?;
+    if let Some(choice) = &setup.bucket {
+        let needs_folder = setup.fault.needs_lan || setup.name.starts_with("store-");
+        anyhow::ensure!(!needs_folder, NotPermitted("it needs a folder as the store".into()));
+        scratch.bucket = Some(Bucket::open(choice, scratch.path())?);
+        // It stays empty unless the bucket is a local one.
+        std::fs::create_dir_all(scratch.store())?;
+    }
     if setup.fault.needs_volume {
         scratch.mount_store(setup.scratch_bytes() - setup.traffic.bytes_estimate())?;
     }
@@ -77,7 +85,7 @@ pub fn run(setup: &Setup) -> Result<Figures> {
         None => Expected::from_streams_of(input, &scratch.streams(), &rules)?,
     };
     interrupt::check()?;
-    let (report, digest) = check_store(&setup.program, &scratch.store(), &expected)?;
+    let (report, digest) = check_store(&setup.program, &scratch, &expected)?;
     figures.add_answer(&expected, &report, digest == followed.digest);
     figures.wait = timeline.and_then(|timeline| waits(&followed, &expected, &timeline, outage));
     show_step(&progress, "cleaning up");
@@ -104,7 +112,7 @@ impl<'a> Running<'a> {
 
         show_step(progress, "starting the cluster");
         let cluster = Cluster::start(setup, scratch)?;
-        let follower = Follower::start(&setup.program, &scratch.store())?;
+        let follower = Follower::start(&setup.program, scratch)?;
         let began = cluster.started;
         let mut running = Self {
             setup,
@@ -118,6 +126,8 @@ impl<'a> Running<'a> {
         };
         if let Some(streams) = unwritten {
             running.start_feed(streams)?;
+            // Those of the start are not made again and again.
+            running.take_requests();
         }
         Ok(running)
     }
@@ -171,6 +181,10 @@ impl<'a> Running<'a> {
         Ok((!after.is_empty()).then(|| cpu.div_duration_f64(elapsed)))
     }
 
+    fn take_requests(&self) -> Option<Requests> {
+        self.scratch.bucket.as_ref()?.take_requests()
+    }
+
     fn finish(mut self) -> Result<(Figures, Followed, Option<Timeline>)> {
         let idle_cores = if self.setup.load == Load::Idle { self.measure_idling()? } else { None };
         while self.is_feeding() {
@@ -184,6 +198,7 @@ impl<'a> Running<'a> {
 
         show_step(self.progress, "waiting for the cluster to finish");
         let exit = self.cluster.wait(PATIENCE)?;
+        let store_requests = self.take_requests();
         let (network_bytes, own_network) =
             (self.cluster.network_bytes(), self.cluster.network.is_own());
         let roles = Role::all(&self.cluster.meter.finish(), self.setup)?;
@@ -197,6 +212,7 @@ impl<'a> Running<'a> {
             stream_bytes: Folder::measure(&self.scratch.streams())?.bytes,
             output_bytes: followed.bytes,
             store: Folder::measure(&self.scratch.store())?,
+            store_requests,
             idle_cores,
             roles,
             network_bytes,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use etg_core::WindowId;
-use etg_store::{Bookmark, NextTrace, Records, Traces};
+use etg_store::{Bookmark, NextTrace, Records, StoreError, Traces};
 use serde::Serialize;
 use tracing::{info, warn};
 
@@ -147,7 +147,8 @@ impl Follower<'_> {
             return Ok(());
         }
         let plan = self.app.runtime.block_on(store.plan(window))?;
-        if plan.is_none_or(|plan| Mark::hash_of(&plan) != mark.plan_hash) {
+        let differs = plan.is_none_or(|plan| Mark::hash_of(&plan) != mark.plan_hash);
+        if differs && window >= self.store_floor()? {
             self.source.index.discard();
             bail!("the store is not the one that was indexed, so the index is rebuilt");
         }
@@ -155,7 +156,7 @@ impl Follower<'_> {
     }
 
     fn store_floor(&self) -> Result<WindowId> {
-        Ok(WindowId(0))
+        Ok(self.app.runtime.block_on(self.source.store.floor())?.window)
     }
 
     fn traces_from(&self, from: Bookmark) -> Traces {
@@ -166,14 +167,22 @@ impl Follower<'_> {
     fn read(&mut self, mut at: Bookmark) -> Result<()> {
         let mut traces = self.traces_from(at);
         let (mut surveyed, mut committed) = (None::<Instant>, Instant::now());
-        let mut is_idle = false;
+        let (mut is_idle, mut news) = (false, Instant::now());
+        let store = &self.source.store;
+        let survey_interval = SURVEY_INTERVAL * if store.is_billed() { 10 } else { 1 };
         loop {
-            if surveyed.is_none_or(|at| at.elapsed() > SURVEY_INTERVAL) {
+            if surveyed.is_none_or(|at| at.elapsed() > survey_interval) {
                 surveyed = Some(Instant::now());
                 if !self.survey(at.window, is_idle)? {
                     return Ok(());
                 }
                 if at.window < self.floor {
+                    if at != Bookmark::default() && !is_idle {
+                        warn!(
+                            "retention deleted windows before {} that were not indexed",
+                            self.floor
+                        );
+                    }
                     at = Bookmark { window: self.floor, ..Bookmark::default() };
                     traces = self.traces_from(at);
                     self.batcher.forget_pieces();
@@ -185,7 +194,7 @@ impl Follower<'_> {
             let next = self.app.runtime.block_on(traces.next());
             is_idle = matches!(next, Ok(NextTrace::Pending));
             if let Ok(NextTrace::Trace(piece)) = next {
-                at = piece.end;
+                (at, news) = (piece.end, Instant::now());
                 self.batcher.push(piece, &self.source.decoder)?;
                 let is_due = committed.elapsed() > COMMIT_INTERVAL;
                 if is_due || self.batcher.bytes() > self.app.limits.batch_bytes {
@@ -195,9 +204,13 @@ impl Follower<'_> {
                 continue;
             }
             self.commit()?;
+            if let Err(StoreError::Expired { .. }) = next {
+                surveyed = None;
+                continue;
+            }
             let has_ended = matches!(next?, NextTrace::End);
             self.sender.send(Work::Complete { at: asked, has_ended })?;
-            thread::sleep(POLL_INTERVAL);
+            thread::sleep(POLL_INTERVAL.max(store.poll_interval(news.elapsed())));
             (committed, is_idle) = (Instant::now(), true);
         }
     }

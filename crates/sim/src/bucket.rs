@@ -6,27 +6,36 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_store::Store;
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    Result,
 };
 use tokio::time::sleep;
 
 use crate::sim::Sim;
-use crate::{Fault, Host, Operation, Step, millis, pick};
+use crate::{Fault, Host, Operation, Step, millis, pick, retention};
 
 /// The store, for the use of `host`.
 pub fn store(sim: &Arc<Sim>, host: Host) -> Store {
-    Store::new(Arc::new(Bucket { sim: sim.clone(), host }))
+    Store::new(Arc::new(Bucket { sim: sim.clone(), host, reads: sim.objects.clone() }))
+}
+
+/// The store as it would be if nothing were ever deleted, for the follower.
+pub fn archive(sim: &Arc<Sim>) -> Store {
+    let reads = sim.archive.clone();
+    Store::new(Arc::new(Bucket { sim: sim.clone(), host: Host::Follower, reads }))
 }
 
 #[derive(Clone)]
 struct Bucket {
     sim: Arc<Sim>,
     host: Host,
+    reads: InMemory,
 }
 
 impl Bucket {
@@ -61,10 +70,21 @@ impl Bucket {
         self.sim.reach(self.host, Step::Learns(operation, name.as_ref())).await;
     }
 
-    async fn apply(self, name: Path, payload: PutPayload, how: PutOptions) -> Result<PutResult> {
+    /// Also says whether it has created an object that was deleted before.
+    async fn apply(
+        self,
+        name: Path,
+        payload: PutPayload,
+        how: PutOptions,
+    ) -> Result<(PutResult, bool)> {
         let existed = self.sim.objects.head(&name).await.is_ok();
-        let result = self.sim.objects.put_opts(&name, payload, how).await;
-        let (now, mut state) = (self.sim.now(), self.sim.state());
+        let result = self.sim.objects.put_opts(&name, payload.clone(), how).await;
+        let now = self.sim.now();
+        let is_again = !existed && self.sim.state().record.deletions.note_creation(&name, now);
+        if self.sim.scenario.layout.retains() && !name.as_ref().starts_with("floors") {
+            _ = self.sim.archive.put_opts(&name, payload, PutMode::Create.into()).await;
+        }
+        let mut state = self.sim.state();
         match (existed, &result) {
             (true, Ok(_)) => state.record.changed_objects.push(name.to_string()),
             (true, Err(_)) => state.record.lost_races.push(name.to_string()),
@@ -73,7 +93,18 @@ impl Bucket {
                 self.sim.object_created.notify_one();
             }
         }
-        result
+        Ok((result?, is_again))
+    }
+
+    async fn delete_one(self, name: Path) -> Result<Path> {
+        if !self.sim.scenario.layout.retains() {
+            self.sim.state().record.changed_objects.push(name.to_string());
+        }
+        self.start(Operation::Write, &name).await?;
+        retention::note_deletion(&self.sim, &name).await;
+        self.sim.objects.delete(&name).await?;
+        self.learn(Operation::Write, &name).await;
+        Ok(name)
     }
 }
 
@@ -81,6 +112,7 @@ impl Bucket {
 impl ObjectStore for Bucket {
     async fn put_opts(&self, name: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
         self.start(Operation::Write, name).await?;
+        self.sim.state().record.deletions.note_write(self.host, name);
         data.iter().for_each(|bytes| self.sim.note(bytes));
         // If the writer is to be left in doubt: after how long the write takes effect, if ever.
         let doubt = self.sim.find(|fault, rng| match fault {
@@ -106,12 +138,16 @@ impl ObjectStore for Bucket {
         self.sim.reach(self.host, Step::Awaits(Operation::Write, name.as_ref())).await;
         let result = write.await.expect("nothing cancels a write");
         self.learn(Operation::Write, name).await;
-        result
+        let (result, is_again) = result?;
+        if is_again {
+            self.sim.state().record.deletions.note_deceived(self.host, name);
+        }
+        Ok(result)
     }
 
     async fn get_opts(&self, name: &Path, options: GetOptions) -> Result<GetResult> {
         self.start(Operation::Read, name).await?;
-        let result = self.sim.objects.get_opts(name, options).await;
+        let result = self.reads.get_opts(name, options).await;
         self.learn(Operation::Read, name).await;
         result
     }
@@ -120,11 +156,8 @@ impl ObjectStore for Bucket {
         &self,
         names: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        let sim = self.sim.clone();
-        let note = move |name: &Result<Path>| {
-            sim.state().record.changed_objects.extend(name.iter().map(Path::to_string));
-        };
-        self.sim.objects.delete_stream(names).inspect(note).boxed()
+        let bucket = self.clone();
+        names.and_then(move |name| bucket.clone().delete_one(name)).boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
@@ -132,7 +165,11 @@ impl ObjectStore for Bucket {
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.sim.objects.list_with_delimiter(prefix).await
+        let name = prefix.cloned().unwrap_or_default();
+        self.start(Operation::Read, &name).await?;
+        let result = self.reads.list_with_delimiter(prefix).await;
+        self.learn(Operation::Read, &name).await;
+        result
     }
 
     async fn put_multipart_opts(

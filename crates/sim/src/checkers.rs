@@ -6,7 +6,7 @@ use std::time::Duration;
 use etg_reference::{Expected, Flaw, Report, Rules};
 
 use crate::run::STANDSTILL_MAX;
-use crate::{Fault, Record, Scenario, run, timed};
+use crate::{Fault, Record, Scenario, retention, run, timed};
 
 type Checker = fn(&Evidence) -> Result<(), String>;
 
@@ -64,6 +64,9 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     let expected = Expected::from_memory(&streams, &Rules::default());
     let report = expected.check(&record.output[..]).expect("memory can always be read");
     let evidence = Evidence { scenario, record, report };
+    if scenario.layout.retains() {
+        retention::check(record)?;
+    }
     let timing = scenario.world.timing.as_ref();
     let mut suited = CHECKERS.iter().filter(|it| timing.is_none() || OF_ANY_WORLD.contains(&it.0));
     suited.try_for_each(|&(checker, check)| {

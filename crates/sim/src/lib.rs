@@ -6,6 +6,7 @@
 //! - [`run`] plays it, while a follower reads the output, and returns a [`Record`].
 //! - [`check`] holds the record against each promise.
 //! - Seeds from [`TIMED_SEEDS`] on have a reach in time or a horizon, and checkers of their own.
+//!   From [`RETAINED_SEEDS`] on there is retention too.
 //!
 //! ```
 //! let scenario = etg_sim::Scenario::draw(7);
@@ -24,6 +25,7 @@ mod fault;
 pub mod fuzz;
 mod network;
 mod process;
+mod retention;
 mod run;
 mod scenario;
 mod sim;
@@ -32,6 +34,7 @@ mod world;
 
 pub use checkers::{Violation, check, check_seed, longest_wait};
 pub use fault::{Episode, Fault, Host, Moment, Operation, Step, Trap};
+pub use retention::{Deletions, RETAINED_SEEDS};
 pub use run::{Record, run};
 pub use scenario::{Layout, Scenario, Weather};
 pub use timed::TIMED_SEEDS;

@@ -20,7 +20,8 @@ struct Args {
     /// With --seed: also show every message and store operation
     #[arg(long, requires = "seed")]
     verbose: bool,
-    /// The first seed. From 1000000000 on, there is a reach in time or a horizon
+    /// The first seed. From 1000000000 on, there is a reach in time or a horizon, and from
+    /// 2000000000 on retention
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// How many seeds to try
@@ -42,6 +43,9 @@ struct Tally {
     calls: u64,
     lost_races: usize,
     halts: usize,
+    deleted: usize,
+    recreated: usize,
+    skips: usize,
     /// The longest wait of each run, and its seed.
     waits: Vec<(Duration, u64)>,
 }
@@ -81,6 +85,9 @@ fn try_seeds(args: &Args, next: &AtomicU64, tally: &Mutex<Tally>) {
                 tally.simulated += record.took;
                 tally.calls += record.calls;
                 tally.lost_races += record.lost_races.len();
+                tally.deleted += record.deletions.objects;
+                tally.recreated += record.deletions.plans_recreated;
+                tally.skips += record.deletions.skips;
                 tally.halts += record.halts.len();
                 tally.waits.push((longest_wait(&scenario, &record), seed));
             }
@@ -96,6 +103,9 @@ fn report(mut tally: Tally) -> ExitCode {
     let (failed, hours) = (tally.failures.len(), tally.simulated.as_secs_f64() / 3600.0);
     println!("{passed} seeds passed and {failed} failed");
     println!("{hours:.1} hours, {calls} calls, {lost_races} lost races to write, {halts} halts");
+    if let Tally { deleted: deleted @ 1.., recreated, skips, .. } = tally {
+        println!("{deleted} objects deleted, {recreated} plans created again, {skips} skips");
+    }
     tally.waits.sort();
     for weather in [Weather::Calm, Weather::OneFault] {
         let waits: Vec<_> =

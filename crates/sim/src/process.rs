@@ -50,7 +50,8 @@ impl Process {
                 let (store, limits) = (bucket::store(sim, host), layout.assemblers[id]);
                 let assembler = Arc::new(Assembler::new(store, manifest, collectors, limits));
                 let assemblers = links(Host::Assembler, layout.assemblers.len());
-                (assembler.clone(), Some(Planner::new(assembler, id, assemblers, layout.pace)))
+                let planner = Planner::new(assembler.clone(), id, assemblers, layout.pace);
+                (assembler, Some(planner.with_retention(layout.retention)))
             }
             Host::Follower => unreachable!("the follower is no node"),
         };

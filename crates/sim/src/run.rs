@@ -9,7 +9,7 @@ use etg_store::{Next, Output, Records, Store, StoreError};
 use tokio::time::sleep;
 
 use crate::sim::Sim;
-use crate::{Host, Scenario, bucket};
+use crate::{Deletions, Host, Scenario, bucket, retention};
 
 /// With no fault left and the streams ended, the store must gain an object this often.
 pub const STANDSTILL_MAX: Duration = Duration::from_secs(30);
@@ -42,6 +42,8 @@ pub struct Record {
     pub changed_objects: Vec<String>,
     /// The objects that someone tried to create when they existed.
     pub lost_races: Vec<String>,
+    /// What retention did.
+    pub deletions: Deletions,
     /// Why planners gave up.
     pub halts: Vec<String>,
     /// How many tasks of nodes panicked.
@@ -73,8 +75,10 @@ pub fn on_simulated_time<T>(work: impl Future<Output = T>) -> T {
 async fn play(scenario: Scenario) -> Record {
     let sim = Sim::new(scenario);
     tracing::info!("{:?}, {:?}", sim.manifest().bounds, sim.scenario.layout);
-    let faultless = Store::new(Arc::new(sim.objects.clone()));
-    faultless.initialise(&sim.manifest()).await.expect("memory does not fail");
+    let [real, faultless] = [&sim.objects, &sim.archive].map(|it| Store::new(Arc::new(it.clone())));
+    for store in [real, faultless.clone()] {
+        store.initialise(&sim.manifest()).await.expect("memory does not fail");
+    }
     sim.settle_processes();
     for episode in sim.scenario.episodes.clone() {
         let sim = sim.clone();
@@ -84,12 +88,15 @@ async fn play(scenario: Scenario) -> Record {
         });
     }
     let follower = tokio::spawn(follow(sim.clone()));
+    let slow =
+        sim.scenario.layout.retains().then(|| tokio::spawn(retention::read_slowly(sim.clone())));
     let store_has_ended = loop {
         sleep(Duration::from_secs(1)).await;
         let has_ended = faultless.has_ended().await.expect("memory does not fail");
         // Faults are seen out, as a node that wakes or a write that lands late could still do harm.
         let quiet_for = sim.now().saturating_sub(sim.state().excused_until);
-        let is_done = has_ended && follower.is_finished() && quiet_for > Duration::from_secs(1);
+        let is_read = follower.is_finished() && slow.iter().all(|slow| slow.is_finished());
+        let is_done = has_ended && is_read && quiet_for > Duration::from_secs(1);
         if is_done || quiet_for > STANDSTILL_MAX {
             break has_ended;
         }
@@ -107,7 +114,7 @@ async fn play(scenario: Scenario) -> Record {
 
 /// Reads the output as `etg cat --follow` does.
 async fn follow(sim: Arc<Sim>) {
-    let mut output = Output::new(bucket::store(&sim, Host::Follower)).with_records(Records::All);
+    let mut output = Output::new(bucket::archive(&sim)).with_records(Records::All);
     loop {
         let step = match output.next().await {
             Ok(Next::Page(page)) if output.is_late() => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_cluster::{AssemblerLimits, CollectorLimits, Pace};
+use etg_cluster::{AssemblerLimits, CollectorLimits, Pace, Retention};
 use fastrand::Rng;
 
 use crate::world::Shape;
@@ -47,6 +47,8 @@ pub struct Layout {
     pub assemblers: Vec<AssemblerLimits>,
     /// That of every planner.
     pub pace: Pace,
+    /// That of every planner.
+    pub retention: Retention,
 }
 
 impl Weather {
@@ -63,6 +65,9 @@ impl Weather {
 impl Scenario {
     /// The scenario that a seed stands for.
     pub fn draw(seed: u64) -> Self {
+        if seed >= crate::RETAINED_SEEDS {
+            return crate::retention::draw(Weather::of(seed), seed);
+        }
         let draw = if seed < crate::TIMED_SEEDS { Self::draw_in } else { crate::timed::draw };
         draw(Weather::of(seed), seed)
     }
@@ -94,6 +99,7 @@ pub(crate) fn roomy(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
     let (streams, collectors) = if chance(rng, 2) { (16, 64) } else { (streams, rng.usize(2..=8)) };
     let layout = Layout {
         streams,
+        retention: Retention::default(),
         collectors: vec![collector; collectors],
         assemblers: vec![AssemblerLimits::within(512_000_000); rng.usize(2..=4)],
         pace: Pace { block_bytes: 512, shard_errors: pick(rng, &[8, 1_000]), ..Pace::default() },
@@ -146,10 +152,14 @@ pub(crate) fn cramped(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
         is_erratic: true,
         has_overlong_line,
     };
-    (Layout { streams, collectors, assemblers, pace }, shape)
+    (Layout { streams, collectors, assemblers, pace, retention: Retention::default() }, shape)
 }
 
 impl Layout {
+    pub(crate) fn retains(&self) -> bool {
+        self.retention.age.is_some() || self.retention.bytes.is_some()
+    }
+
     /// The collectors, then the assemblers.
     pub fn hosts(&self) -> Vec<Host> {
         let collectors = (0..self.collectors.len()).map(Host::Collector);

@@ -22,6 +22,8 @@ const OPERATOR_DELAY: Duration = Duration::from_secs(5);
 pub struct Sim {
     pub scenario: Scenario,
     pub objects: InMemory,
+    /// The first version of every object but the floors. Without retention, `objects` itself.
+    pub archive: InMemory,
     /// Spares the follower from polling a store in which nothing is new.
     pub object_created: Notify,
     started: Instant,
@@ -52,8 +54,16 @@ impl Sim {
             excused_until: ends.fold(scenario.world.ends_at(), Duration::max),
             trap_moments: 0,
         });
-        let (objects, object_created) = Default::default();
-        Arc::new(Self { scenario, objects, object_created, started: Instant::now(), state })
+        let (objects, object_created): (InMemory, _) = Default::default();
+        let archive = if scenario.layout.retains() { InMemory::new() } else { objects.clone() };
+        Arc::new(Self {
+            scenario,
+            objects,
+            archive,
+            object_created,
+            started: Instant::now(),
+            state,
+        })
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {

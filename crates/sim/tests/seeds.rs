@@ -58,3 +58,14 @@ fn a_reach_in_lines_does_not_delay_what_time_has_proven() {
 fn time_that_passed_in_silence_survives_a_change_of_planner() {
     check_seed(TIMED_SEEDS + 4_722).unwrap();
 }
+
+#[test]
+fn promises_hold_with_retention() {
+    let (mut recreated, mut skips) = (0, 0);
+    for seed in (etg_sim::RETAINED_SEEDS..).take(300) {
+        let (_, record) = check_seed(seed).unwrap_or_else(|failure| panic!("{failure}"));
+        recreated += record.deletions.plans_recreated;
+        skips += record.deletions.skips;
+    }
+    assert!(recreated > 0 && skips > 0, "retention overtook no one");
+}

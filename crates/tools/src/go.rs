@@ -29,6 +29,8 @@ pub const OTELCOL: GoProgram = go_program!("otelcol", ".", "go.mod", "go.sum", "
 pub const SHOP: GoProgram = go_program!("shop", ".", "go.mod", "go.sum", "main.go");
 pub const JAEGER: GoProgram =
     go_program!("jaeger", "github.com/jaegertracing/jaeger/cmd/jaeger", "go.mod", "go.sum");
+pub const VERSITYGW: GoProgram =
+    go_program!("versitygw", "github.com/versity/versitygw/cmd/versitygw", "go.mod", "go.sum");
 
 impl GoProgram {
     /// A command that runs the program, which is built first if it has not been.

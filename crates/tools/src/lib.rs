@@ -2,13 +2,16 @@
 //!
 //! [`cached`] fetches a pinned program once for each machine, a [`Daemon`] is a process that cannot
 //! outlive us, and [`Kafka`] is a cluster of Apache Kafka brokers made with the two.
-//! [`start_otelcol`], [`Jaeger`] and [`Shop`] are built with Go, from the modules pinned in `go/`.
+//! [`start_otelcol`], [`Jaeger`], [`Shop`] and [`S3`] are built with Go, from the modules pinned in
+//! `go/`. A [`Proxy`] makes a server slow or deceitful.
 
 mod daemon;
 mod go;
 mod kafka;
 mod kubernetes;
 mod otel;
+mod proxy;
+mod s3;
 
 use std::fs::{self, File};
 use std::net::TcpListener;
@@ -20,6 +23,8 @@ pub use daemon::Daemon;
 pub use kafka::{Kafka, KafkaOptions};
 pub use kubernetes::{helm, validate_manifests};
 pub use otel::{Jaeger, Shop, start_otelcol, start_otelcol_with};
+pub use proxy::{Fate, Proxy};
+pub use s3::S3;
 
 /// The folder that holds the tool `name`, which should include its version. If there is none yet,
 /// `install` fills an empty one, while other processes wait.

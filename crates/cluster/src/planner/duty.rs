@@ -16,6 +16,8 @@ use super::{Halt, Outcome, Planner};
 use crate::protocol::{Call, wire};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A senior that is half cut off looks fit between its bad moments, so it must pass so many in a row.
+const HAND_BACK_CHECKS: u32 = 4;
 /// A planner under load makes more than one plan in this time.
 const YIELD_INTERVAL: Duration = Duration::from_millis(500);
 /// A planner that has been at one window for this long looks whether another has planned it.
@@ -154,10 +156,13 @@ impl Planner {
     }
 
     async fn await_fit_senior(&self) -> usize {
+        let mut passed = 0;
         loop {
             sleep(CHECK_INTERVAL).await;
-            if let Some(senior) = self.fit_senior_besides(None).await {
-                return senior;
+            match self.fit_senior_besides(None).await {
+                Some(senior) if passed + 1 == HAND_BACK_CHECKS => return senior,
+                Some(_) => passed += 1,
+                None => passed = 0,
             }
         }
     }

@@ -9,6 +9,7 @@
 mod harness;
 
 mod export;
+mod bucket;
 mod hostile;
 mod kafka;
 mod lines;
@@ -19,6 +20,7 @@ mod nodes;
 mod otlp;
 mod refusals;
 mod resume;
+mod retention;
 mod storage;
 mod time;
 mod verify;

@@ -214,3 +214,37 @@ fn output_waits_while_the_store_is_full() {
     ballast.iter().for_each(|file| fs::remove_file(file).unwrap());
     assert!(world.assert_completes(&mut up).starts_with(&earlier));
 }
+
+#[test]
+fn repair_deletes_what_writers_left_behind() {
+    let world = World::new(1);
+    (0..40).for_each(|n| world.append(0, long_span("a", 1_000_000, &format!("n={n}&error=1"))));
+    let output = world.run(&format!("{FLAGS} --assembler-memory 64MiB"));
+    let (old_pages, part) = (world.stored("page"), world.stored("part").remove(0));
+    let staged = [part.with_extension("part#1"), old_pages[0].with_extension("page#2")];
+    staged.iter().for_each(|file| fs::write(file, "half").unwrap());
+    fs::remove_file(part).unwrap();
+    world.etg(REPAIR).succeeds();
+    assert!(world.cat() == output);
+    // Repair has more memory, so its pages are others.
+    assert!(old_pages.iter().chain(&staged).all(|file| !file.exists()));
+}
+
+#[test]
+fn a_part_without_a_receipt_is_rebuilt_only_on_the_operators_word() {
+    let world = World::new(1);
+    let mut up = world.up_live(FLAGS);
+    world.append(0, long_span("a", 2000, "error=1") + &"\n".repeat(200));
+    let output = world.await_all_traces(&mut up);
+    world.kill_everything();
+    let part = &world.stored("part")[0];
+
+    // Its own header still tells what it was.
+    edit(part, |bytes| bytes[10] ^= 1);
+    world.etg(REPAIR).succeeds();
+    assert!(world.cat() == output);
+    edit(part, Vec::clear);
+    assert!(world.etg(REPAIR).fails().contains("--trust-streams"));
+    world.etg(&format!("{REPAIR} --trust-streams")).succeeds();
+    assert!(world.cat() == output);
+}

@@ -25,17 +25,24 @@ pub struct World {
     pub stream_count: u64,
     root: TempDir,
     started: Cell<u32>,
+    /// What `--store store` stands for, and the variables that go with it.
+    store: (String, Vec<(&'static str, String)>),
 }
 
 impl World {
     /// A world with empty streams and no store.
     pub fn new(stream_count: u64) -> Self {
         let root = tempfile::Builder::new().prefix("etg-test-").tempdir().unwrap();
-        let world = Self { stream_count, root, started: Cell::new(0) };
+        let store = ("store".into(), Vec::new());
+        let world = Self { stream_count, root, store, started: Cell::new(0) };
         fs::create_dir(world.path("streams")).unwrap();
         fs::create_dir(world.path("logs")).unwrap();
         (0..stream_count).for_each(|stream| fs::write(world.stream(stream), "").unwrap());
         world
+    }
+
+    pub fn use_store(&mut self, location: &str, variables: Vec<(&'static str, String)>) {
+        self.store = (location.into(), variables);
     }
 
     pub fn path(&self, relative: impl AsRef<Path>) -> PathBuf {
@@ -83,6 +90,7 @@ impl World {
 
     fn spawn(&self, command: &mut Command) -> Process {
         let number = self.started.replace(self.started.get() + 1);
+        command.envs(self.store.1.clone());
         Process::spawn(command, &self.path(format!("logs/{number:04}")))
     }
 
@@ -95,6 +103,7 @@ impl World {
     pub fn etg_with(&self, arguments: &str, variables: &[(&str, &str)]) -> Process {
         let mut command = Command::new(env!("CARGO_BIN_EXE_etg"));
         command.envs(variables.iter().copied());
+        let arguments = arguments.replace("--store store", &format!("--store {}", self.store.0));
         self.spawn(
             command
                 .args(arguments.split_whitespace())
