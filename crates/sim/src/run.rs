@@ -9,7 +9,7 @@ use etg_store::{Next, Output, Records, Store, StoreError};
 use tokio::time::sleep;
 
 use crate::sim::Sim;
-use crate::{Deletions, Host, Scenario, bucket, retention};
+use crate::{Deletions, Scenario, bucket, retention};
 
 /// With no fault left and the streams ended, the store must gain an object this often.
 pub const STANDSTILL_MAX: Duration = Duration::from_secs(30);
