@@ -7,7 +7,7 @@ use etg_core::{Format, Rules};
 use etg_otlp::Encoder;
 use etg_store::{Bookmark, Manifest, NextTrace, Records, Store, StoreError, Trace, Traces};
 use tokio::time::sleep;
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 
 /// A batch is closed once it has this much, as stored, or has been filling for this long.
 const BATCH_BYTES: usize = 2 << 20;
@@ -65,6 +65,8 @@ impl Batch {
 pub struct Follower {
     traces: Traces,
     encoder: Encoder,
+    store: Store,
+    last_news: Instant,
     has_caught_up: bool,
     last_loss_check: Instant,
 }
@@ -77,6 +79,8 @@ impl Follower {
                 .with_records(Records::All)
                 .with_piece_bytes(piece_bytes),
             encoder: Encoder::new(manifest.input, Rules::new(&manifest.error_rules)),
+            store: store.clone(),
+            last_news: Instant::now(),
             has_caught_up: false,
             last_loss_check: Instant::now(),
         }
@@ -85,12 +89,16 @@ impl Follower {
     /// What there is now. If the last batch took all there was, it first lets a moment pass.
     pub async fn next_batch(&mut self) -> Result<Batch, StoreError> {
         if std::mem::take(&mut self.has_caught_up) {
-            self.rest().await?;
+            let rested = self.rest().await;
+            self.skip_if_expired(rested)?;
         }
         let (mut traces, mut bytes, started) = (Vec::new(), 0, Instant::now());
         loop {
-            let is_last = match patiently(async || self.traces.next().await).await? {
+            let next = patiently(async || self.traces.next().await).await;
+            let Some(next) = self.skip_if_expired(next)? else { continue };
+            let is_last = match next {
                 NextTrace::Trace(trace) => {
+                    self.last_news = Instant::now();
                     bytes += trace.framed.len();
                     let (id, bookmark) = (trace.id.to_string(), trace.end);
                     let (encoder, span_count) = (self.encoder.clone(), trace.items().count());
@@ -108,12 +116,24 @@ impl Follower {
         }
     }
 
+    /// Stopping would bring nothing back, and would let retention take more.
+    fn skip_if_expired<T>(&mut self, read: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+        let Err(expired @ StoreError::Expired { floor, .. }) = &read else { return read.map(Some) };
+        if self.traces.awaited() == Bookmark::default() {
+            warn!("the export starts at window {floor}, as {expired}");
+        } else {
+            error!("traces are lost to this export: {expired} before they were sent; retain more");
+        }
+        self.traces.skip_to(*floor);
+        Ok(None)
+    }
+
     async fn rest(&mut self) -> Result<(), StoreError> {
         if self.last_loss_check.elapsed() > LOSS_CHECK_INTERVAL {
             patiently(async || self.traces.check_not_lost().await).await?;
             self.last_loss_check = Instant::now();
         }
-        sleep(POLL_INTERVAL).await;
+        sleep(POLL_INTERVAL.max(self.store.poll_interval(self.last_news.elapsed()))).await;
         Ok(())
     }
 }

@@ -127,6 +127,7 @@ pub struct Traces {
 
 impl Traces {
     /// Reads `store`, whose manifest names `format`, from a bookmark. The default one is the start.
+    /// If the bookmark is below the floor, or comes to be, reading fails with [`StoreError::Expired`].
     pub fn new(store: Store, format: Format, from: Bookmark) -> Self {
         Self::of_output(Output::from_part(store, from.window, from.shard), format, from)
     }
@@ -178,6 +179,11 @@ impl Traces {
     pub fn awaited(&self) -> Bookmark {
         let (window, shard) = self.output.awaited();
         self.from.max(Bookmark { window, shard, ..Bookmark::default() })
+    }
+
+    /// After [`StoreError::Expired`]: goes on at the floor.
+    pub fn skip_to(&mut self, floor: WindowId) {
+        self.output.skip_to(floor);
     }
 
     /// After [`NextTrace::Pending`]: fails if what is awaited is not late but lost.

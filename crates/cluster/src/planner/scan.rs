@@ -99,6 +99,9 @@ impl<'a> Scanner<'a> {
         let found = self.rounds.run(frontier, limit, needed_from).await?;
         if bounds.needs_time() {
             self.note_time(frontier, asked, found);
+        } else {
+            // Retention goes by it.
+            frontier.note_time(self.clock.ceiling());
         }
         self.is_crowded = found.is_crowded;
         let is_behind = match bounds.lines_alone() {

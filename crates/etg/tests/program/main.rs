@@ -8,8 +8,8 @@
 
 mod harness;
 
-mod export;
 mod bucket;
+mod export;
 mod hostile;
 mod kafka;
 mod lines;

@@ -15,7 +15,7 @@ const FLAGS: &str = "--collectors 2 --reach 100";
 const ROUND_LINES: u64 = 10_000;
 
 /// Adds a round of traffic, and waits until `follower` has printed the last of it.
-fn add_round(world: &World, up: &mut Process, follower: &Process, round: u64) {
+pub fn add_round(world: &World, up: &mut Process, follower: &Process, round: u64) {
     Traffic::SMALL.append(world, round * ROUND_LINES..(round + 1) * ROUND_LINES - 400);
     world.pad_streams(199);
     let last = long_span(&format!("{round:032x}"), 100, "error=1");
@@ -26,7 +26,7 @@ fn add_round(world: &World, up: &mut Process, follower: &Process, round: u64) {
 }
 
 /// Adds rounds until no plan is left of those that there are now, nor of the two after them.
-fn outlive_all_windows(world: &World, up: &mut Process, follower: &Process, round: &mut u64) {
+pub fn outlive_all_windows(world: &World, up: &mut Process, follower: &Process, round: &mut u64) {
     let number = |plan: &std::path::PathBuf| -> u64 {
         plan.file_stem().unwrap().to_str().unwrap().parse().unwrap()
     };

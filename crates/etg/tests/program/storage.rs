@@ -223,7 +223,7 @@ fn repair_deletes_what_writers_left_behind() {
     let (old_pages, part) = (world.stored("page"), world.stored("part").remove(0));
     let staged = [part.with_extension("part#1"), old_pages[0].with_extension("page#2")];
     staged.iter().for_each(|file| fs::write(file, "half").unwrap());
-    fs::remove_file(part).unwrap();
+    world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
     world.etg(REPAIR).succeeds();
     assert!(world.cat() == output);
     // Repair has more memory, so its pages are others.

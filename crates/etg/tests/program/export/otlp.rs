@@ -160,3 +160,27 @@ fn at_least_once_through_kills_and_a_store_that_is_away() {
     let kept = fs::read_dir(world.path("store/exports/grpc")).unwrap().flatten();
     assert!(kept.filter(|file| file.path().extension() == Some("place".as_ref())).count() <= 2);
 }
+
+#[test]
+fn a_place_that_retention_has_passed_is_reported_and_the_export_goes_on() {
+    use crate::retention::{add_round, outlive_all_windows};
+    let (world, receiver) = (World::new(2), Receiver::start(|_, _| Answer::Accept));
+    let (follower, mut up) =
+        (world.follow(), world.up_live("--collectors 2 --reach 100 --retain 3s"));
+    let (exporter, mut round) = (export(&world, &receiver, "http", ""), 0);
+    wait_for("a saved place", || {
+        add_round(&world, &mut up, &follower, round);
+        round += 1;
+        let mut files = fs::read_dir(world.path("store/exports/http")).ok()?.flatten();
+        let is_saved = files.any(|file| file.path().extension() == Some("place".as_ref()));
+        is_saved.then_some(())
+    });
+    drop(exporter);
+    outlive_all_windows(&world, &mut up, &follower, &mut round);
+    world.end_streams();
+    up.succeeds();
+    let log = export(&world, &receiver, "http", "").succeeds().stderr();
+    assert!(log.contains("retention has deleted windows"), "{log}");
+    let taken = receiver.taken();
+    assert!(stored_span_ids(&world).keys().all(|id| taken.contains_key(id)));
+}
