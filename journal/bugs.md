@@ -39,3 +39,12 @@ None gave a wrong answer. Figures are in [takeover.md](takeover.md).
 - **Records of 280,000 failing spans broke a collector's 64 MiB**, with 70 MB. Their indexes grew by doubling, and the last
   one stayed while the next was built. A test with real processes; see [otlp-in-place.md](otlp-in-place.md).
 - **The sorter could swap an empty item with the next**, once it kept the order of equal keys. Its property test.
+
+## Found while adding buckets and retention
+
+- **`etg repair` could change an emitted trace** if a stream had a byte changed in place. Parts now have
+  [receipts](bucket.md#receipts). `storage::a_part_is_not_rebuilt_from_a_stream_with_one_changed_byte`.
+- **Repair left the old part's pages behind for ever.** `storage::repair_deletes_what_writers_left_behind`.
+- **`--retain` deleted nothing with a reach in lines**, where the store's clock stood still. `retention::old_windows_*`.
+- **A stand-in handed planning back at the first good probe** of a senior that was still cut off from most collectors,
+  and a trace waited 3.1 s. It now takes four in a row. Seed 24421, once new store requests had shifted its timing.
