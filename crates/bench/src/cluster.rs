@@ -66,7 +66,8 @@ impl Cluster {
     pub fn start(setup: &Setup, scratch: &Scratch) -> Result<Self> {
         // A namespace has no way to a server.
         let has_server = scratch.broker.is_some() || scratch.bucket.is_some();
-        let network = if has_server { Network::Shared } else { Network::isolate() };
+        let is_shared = setup.shares_network || has_server;
+        let network = if is_shared { Network::Shared } else { Network::isolate() };
         let roster = Roster { run_dir: scratch.run_dir(), own: Arc::default() };
         let mut cluster = Self {
             processes: Vec::new(),

@@ -1,12 +1,13 @@
 //! `etg demo`: a small sale with an incident in it, on a real cluster.
 
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
 use std::path::PathBuf;
+use std::process::{Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
-use std::time::{Duration, Instant};
-use std::{env, mem, thread};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::{env, fs, mem, thread};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use console::{Term, style, truncate_str};
 use etg_traffic::{Burst, Settings};
 use indicatif::{DecimalBytes, HumanCount};
@@ -14,9 +15,11 @@ use indicatif::{DecimalBytes, HumanCount};
 use crate::figures::Figures;
 use crate::process::Process;
 use crate::scenario::Setup;
+use crate::scratch::Scratch;
 use crate::trial::{self, Running};
 use crate::{follower, interrupt};
 
+const PAGE_ADDRESS: &str = "127.0.0.1:16686";
 const RATE: u64 = 100_000;
 /// Traces come by the hundred. One is shown this often, and the rest are counted.
 const READING_TIME: Duration = Duration::from_millis(2_500);
@@ -43,6 +46,7 @@ pub fn run(args: Args) -> Result<()> {
         rate: RATE,
         spans: RATE * args.seconds,
         reach: 5_000,
+        opening: UNIX_EPOCH.elapsed()?.as_secs().try_into()?,
         burst: Some(Burst { start: length * 2 / 5, length: length * 3 / 10, share: 0.2 }),
         ..sale.traffic
     };
@@ -52,26 +56,52 @@ pub fn run(args: Args) -> Result<()> {
         script: show_traces,
         collectors: 8,
         memory_bytes: 128_000_000,
-        scratch_parent: args.dir,
+        shares_network: true,
         ..sale
     };
 
-    let mut out = io::stdout();
+    let scratch = interrupt::guard(|| Scratch::create(args.dir.as_deref(), setup.scratch_bytes()))?;
+    let (_query, url) = serve_page(&setup, &scratch)?;
+    let (mut out, url) = (io::stdout(), style(url).cyan().bold().underlined());
     writeln!(
         out,
         "{}\n400 services write {} spans a second to {} streams. 1 trace in 200 fails.\n\
          {} collector processes find those traces, and the cluster outputs them whole.\n\
-         A few are shown as they come. This takes {} s; Ctrl-C stops it and cleans up.\n",
+         A few are shown as they come. This takes {} s; Ctrl-C stops it and cleans up.\n\n\
+         Open {url} now, to see the incident begin.\n",
         style("A ticket sale opens.").bold(),
         HumanCount(RATE),
         setup.traffic.streams,
         setup.collectors,
         setup.seconds,
     )?;
-    let figures = interrupt::guard(|| trial::run(&setup))?;
+    let figures = interrupt::guard(|| trial::run_in(&setup, &scratch))?;
     let failures = figures.failures().join(", ");
     ensure!(failures.is_empty(), "{failures}, with seed {}\n{}", figures.seed, figures.verdict);
-    Ok(write!(out, "{}", closing_words(&figures, &setup))?)
+    write!(out, "{}", closing_words(&figures, &setup))?;
+    if out.is_terminal() && io::stdin().is_terminal() {
+        fs::remove_dir_all(scratch.streams())?;
+        writeln!(out, "\nThe page stays at {url} until you press Ctrl-C.")?;
+        while interrupt::check().is_ok() {
+            thread::sleep(Duration::from_millis(50));
+        }
+    }
+    Ok(())
+}
+
+/// Starts `etg query`, on its usual port if that is free, and returns its address.
+fn serve_page(setup: &Setup, scratch: &Scratch) -> Result<(Process, String)> {
+    for address in [PAGE_ADDRESS, "127.0.0.1:0"] {
+        let mut command = Command::new(&setup.program);
+        command.args(["query", "--listen", address, "--store"]).arg(scratch.store());
+        command.arg("--index").arg(scratch.path().join("index"));
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null());
+        let mut query = Process::spawn("etg query", &mut command)?;
+        if let Some(url) = BufReader::new(query.take_stdout()).lines().next() {
+            return Ok((query, url?));
+        }
+    }
+    bail!("`etg query` did not start")
 }
 
 fn show_traces(running: &mut Running) -> Result<()> {
@@ -158,7 +188,7 @@ fn closing_words(figures: &Figures, setup: &Setup) -> String {
     text + &format!(
         "{}\n  {etg} generate streams\n  \
          {etg} up --streams streams --store store --run-dir run\n  \
-         {etg} cat --store store | less\n\
+         {etg} query --store store\n\
          {}\n  {etg} bench sale --seconds 10\n",
         style("Next, take the same steps by hand:").bold(),
         style("Or measure a sale of 2 million spans a second (6 GB of scratch space):").bold(),

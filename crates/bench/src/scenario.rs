@@ -166,6 +166,8 @@ pub struct Setup {
     pub show_log: bool,
     /// In place of a folder.
     pub bucket: Option<crate::bucket::Choice>,
+    /// Whether other programs have to reach the nodes, whose bytes then cannot be counted.
+    pub shares_network: bool,
 }
 
 impl Setup {
@@ -188,6 +190,7 @@ impl Setup {
             scratch_parent: None,
             show_log: false,
             bucket: None,
+            shares_network: false,
         }
     }
 

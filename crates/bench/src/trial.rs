@@ -44,7 +44,6 @@ pub struct Running<'a> {
 /// there is no answer.
 pub fn run(setup: &Setup) -> Result<Figures> {
     setup.traffic.validate()?;
-    let rules = Rules::parse(&setup.up_values("--error-rule"))?;
     let mut scratch = Scratch::create(setup.scratch_parent.as_deref(), setup.scratch_bytes())?;
     if let Some(choice) = &setup.bucket {
         let needs_folder = setup.fault.needs_lan || setup.name.starts_with("store-");
@@ -59,17 +58,23 @@ pub fn run(setup: &Setup) -> Result<Figures> {
     if setup.is_on_kafka {
         scratch.broker = Some(Broker::start(&scratch.streams(), setup.traffic.streams)?);
     }
+    run_in(setup, &scratch)
+}
+
+/// The same, in a folder that the caller keeps.
+pub fn run_in(setup: &Setup, scratch: &Scratch) -> Result<Figures> {
+    let rules = Rules::parse(&setup.up_values("--error-rule"))?;
     let progress = ProgressBar::new(setup.traffic.spans).with_finish(ProgressFinish::AndClear);
     progress.set_prefix(setup.name);
     progress.enable_steady_tick(Duration::from_millis(200));
 
-    let ran = Running::start(setup, &scratch, &progress).and_then(|mut running| {
+    let ran = Running::start(setup, scratch, &progress).and_then(|mut running| {
         (setup.script)(&mut running)?;
         let findings = std::mem::take(&mut running.findings);
         Ok((running.finish()?, findings))
     });
     let ((mut figures, followed, timeline), Findings { checks, outage }) =
-        ran.map_err(|error| with_log(error, &scratch))?;
+        ran.map_err(|error| with_log(error, scratch))?;
     figures.checks = checks;
     scratch.broker.iter().try_for_each(|broker| broker.measure(&mut figures))?;
     if let Some(times_max) = setup.fault.reads_max {
@@ -77,7 +82,7 @@ pub fn run(setup: &Setup) -> Result<Figures> {
     }
 
     show_step(&progress, "timing `wc -l` on the same files");
-    figures.floor_cpu_s = floor(&scratch)?.as_secs_f64();
+    figures.floor_cpu_s = floor(scratch)?.as_secs_f64();
     show_step(&progress, "checking every trace against the streams");
     let input = setup.traffic.format.to_string().parse()?;
     let expected = match &scratch.broker {
@@ -88,8 +93,6 @@ pub fn run(setup: &Setup) -> Result<Figures> {
     let (report, digest) = check_store(&setup.program, &scratch, &expected)?;
     figures.add_answer(&expected, &report, digest == followed.digest);
     figures.wait = timeline.and_then(|timeline| waits(&followed, &expected, &timeline, outage));
-    show_step(&progress, "cleaning up");
-    drop(scratch);
     Ok(figures)
 }
 

@@ -79,8 +79,7 @@ impl StoreFlag {
         }
     }
 
-    /// The store, if it exists.
-    pub async fn try_open(&self) -> Result<Option<(Store, Manifest)>> {
+    async fn try_open(&self) -> Result<Option<(Store, Manifest)>> {
         let Some(store) = self.location.open()? else { return Ok(None) };
         let Some(manifest) = store.manifest().await? else { return Ok(None) };
         check_format(&manifest, &self.location)?;

@@ -1,7 +1,9 @@
 //! `etg query`: serves the web page and Jaeger's HTTP API.
 
 use std::env;
+use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -43,17 +45,9 @@ pub async fn run(args: Args) -> Result<()> {
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let listener = Listener::bind(args.listen, &access).await?;
     // The one line on standard output, so that a script can ask for port 0.
-    _ = std::io::Write::write_all(
-        &mut std::io::stdout(),
-        format!("{}\n", listener.url()?).as_bytes(),
-    );
+    _ = writeln!(io::stdout(), "{}", listener.url()?);
 
-    let store = std::sync::Arc::new(args.store);
-    let open_store: etg_query::OpenStore = Box::new(move || {
-        let store = store.clone();
-        Box::pin(async move { store.try_open().await })
-    });
-    let options = Options { open_store, index_folder, memory_bytes: args.memory };
+    let options = Options { store: args.store.location, index_folder, memory_bytes: args.memory };
     // There is nothing to save: the index is sound after every commit.
     tokio::select! {
         result = etg_query::serve(listener, options) => result,
@@ -64,7 +58,6 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// The user's cache, or the temp folder for a user who has none to write to.
 fn default_index_folder() -> Result<PathBuf> {
-    use std::os::unix::fs::MetadataExt;
     let user = rustix::process::geteuid().as_raw();
     let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
     let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache")));

@@ -124,9 +124,10 @@ export function createFailures() {
   async function loadExamples() {
     const found = await getExamples('/etg/traces', { group: group.id, limit: EXAMPLES, ...timeOf(overview) });
     if (!found) return;
-    examples = found.traces;
+    examples = found.traces.sort((a, b) => b.start_ms - a.start_ms);
+    const usual = examples.map((it) => it.duration_us).sort((a, b) => a - b)[examples.length >> 1];
     // The first should show the failure's way through some services, and fit on the screen.
-    await showExample(Math.max(0, examples.findIndex((it) => it.errors > 2 && it.spans >= 8 && it.spans <= 24)));
+    await showExample(Math.max(0, examples.findIndex((it) => it.errors > 2 && it.spans >= 8 && it.spans <= 16 && it.duration_us <= 10 * usual)));
   }
 
   async function showExample(number) {

@@ -37,9 +37,9 @@ export function describeSpan(span, isOrigin) {
   ];
 }
 
-export function describeEvidence({ evidence, spans }) {
+export function describeEvidence({ evidence, spans, is_unproven: isUnproven }) {
   if (evidence.trouble) return [h('h2', 'The evidence cannot be read'), h('p.callout.warn', evidence.trouble)];
-  const { window, reach, streams, is_unproven: isUnproven } = evidence;
+  const { window, reach, streams } = evidence;
   const isLate = spans.some((span) => span.is_late);
   const stretch = ([start, end]) => (start < end ? `${count(start)} – ${count(end - 1)}` : '—');
   return [

@@ -4,6 +4,7 @@ import { fill, h, svg } from './dom.js';
 import { clock, compact, day } from './format.js';
 
 const SLOTS_MIN = 40;
+const SPARK_BARS = 26;
 const TICKS = 5;
 
 function bars(selector, values, top, slots, gap) {
@@ -18,8 +19,12 @@ function bars(selector, values, top, slots, gap) {
 const canvas = (slots, ...paths) => svg('svg', { viewBox: `0 0 ${slots} 100`, preserveAspectRatio: 'none', 'aria-hidden': true }, paths);
 
 export function sparkline(values) {
-  const slots = Math.max(values.length, SLOTS_MIN);
-  return h('.spark', canvas(slots, bars('path', values, Math.max(...values, 4), slots, 0)));
+  const step = Math.ceil(values.length / SPARK_BARS);
+  const sums = Array(Math.ceil(values.length / step)).fill(0);
+  // From the right, so that the newest bar is as wide as the others.
+  values.forEach((value, slot) => { sums[sums.length - 1 - Math.floor((values.length - 1 - slot) / step)] += value; });
+  const slots = Math.max(sums.length, SLOTS_MIN / step);
+  return h('.spark', canvas(slots, bars('path', sums, Math.max(...sums, 4), slots, 0.25)));
 }
 
 function roundUp(number) {

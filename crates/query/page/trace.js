@@ -9,7 +9,7 @@ import { createWaterfall } from './waterfall.js';
 function wholeness(trace, onclick) {
   const late = trace.spans.filter((span) => span.is_late).length;
   const orphans = trace.spans.filter((span) => span.missing_parent).length;
-  const { trouble, is_unproven: isUnproven } = trace.evidence;
+  const { evidence: { trouble }, is_unproven: isUnproven } = trace;
   const [tone, words] = late ? ['warn', plural(late, 'late span')] : isUnproven ? ['warn', 'Not proven whole'] : trouble ? ['warn', 'No evidence at hand'] : ['good', '✓ Whole'];
   return [
     h(`button.badge.${tone}`, { onclick, title: 'Show the evidence (w)' }, words),
@@ -78,6 +78,7 @@ export function createTrace({ extras, onSpan } = {}) {
     e: () => waterfall.next((span) => span.is_error),
     o: () => waterfall.jumpTo(trace.origin),
     z: () => waterfall.zoom(),
+    c: () => waterfall.lineUp(),
     f: () => finder.focus(),
     w: toggleEvidence,
     d: () => download.click(),

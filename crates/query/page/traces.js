@@ -50,9 +50,10 @@ export function createTraces() {
       found = await getList('/etg/traces', { ...asked, before });
     } catch (error) {
       if (error.status !== 400) throw error;
-      return refill(list, empty('That search cannot be read', `Please ${error.message.replace(/^an ID/, 'note that an ID')}. Press ? for examples.`));
+      return refill(list, empty('That search cannot be read', error.message, h('br'), 'Press ? for examples.'));
     }
     if (!found) return;
+    found.traces.sort((a, b) => b.start_ms - a.start_ms);
     [traces, next] = [before ? [...traces, ...found.traces] : found.traces, found.next];
     if (!traces.length && !next) {
       return refill(list, empty('No trace matches', asked.start && h('a', { href: link('/traces', { q, group, any: 1 }) }, 'Search all that is stored')));

@@ -8,6 +8,9 @@ const SPARE_ROWS = 10;
 const INDENT_MAX = 20;
 const EVENTS_MAX = 50;
 
+/** Whether spans are drawn within their callers rather than as their clocks say. It outlasts a trace. */
+let linesUp = false;
+
 /** For each span, the index after the last of its calls. */
 function subtreeEnds(spans) {
   const [ends, open] = [spans.map(() => spans.length), []];
@@ -18,6 +21,22 @@ function subtreeEnds(spans) {
   return ends;
 }
 
+/** How far each span would have to move to lie within its caller, as it does if clocks agree. */
+function clockShifts(spans) {
+  const callers = [];
+  return spans.map((span) => {
+    const caller = callers[span.depth - 1];
+    let start = span.offset_us;
+    if (caller && (start < caller.start || start > caller.start + caller.length)) {
+      const along = start + caller.shift;
+      const fitsAlong = along >= caller.start && along <= caller.start + caller.length;
+      start = fitsAlong ? along : caller.start + Math.max(0, caller.length - span.duration_us) / 2;
+    }
+    callers[span.depth] = { start, length: span.duration_us, shift: start - span.offset_us };
+    return start - span.offset_us;
+  });
+}
+
 function textOf(span) {
   const tags = [...span.tags, ...span.context, ...span.events.flatMap((event) => event.tags)];
   return [span.id, span.service, span.operation, span.message, ...tags.map((tag) => tag.join('='))].join(' ').toLowerCase();
@@ -26,19 +45,27 @@ function textOf(span) {
 export function createWaterfall(trace, onChoose) {
   const { spans } = trace;
   const [ends, folded] = [subtreeEnds(spans), new Set()];
-  const whole = { start: 0, length: Math.max(trace.duration_us, 1) };
+  const shifts = clockShifts(spans);
+  const startOf = (index) => spans[index].offset_us + (linesUp ? shifts[index] : 0);
+  const extent = (first, last) => {
+    let [start, end] = [Infinity, -Infinity];
+    for (let index = first; index < last; index++) {
+      [start, end] = [Math.min(start, startOf(index)), Math.max(end, startOf(index) + spans[index].duration_us)];
+    }
+    return { start, length: Math.max(end - start, 1) };
+  };
   const [ruler, rows] = [h('.ruler'), h('.rows', { role: 'tree', 'aria-label': 'Spans' })];
   const scroller = h('.scroller', { onscroll: draw }, rows);
-  let [shown, chosen, scale] = [[], 0, whole];
+  let shown = [], chosen = 0, zoomed = null, scale;
 
   const at = (us) => Math.max(0, Math.min(100, (100 * (us - scale.start)) / scale.length));
 
-  function bar(span) {
-    const [left, right] = [at(span.offset_us), at(span.offset_us + span.duration_us)];
+  function bar(span, start) {
+    const [left, right] = [at(start), at(start + span.duration_us)];
     const place = right < 84 ? { left: `${right}%` } : left > 16 ? { right: `${100 - left}%` } : { right: `${100 - right}%` };
     return h('.track',
       h('.bar', { style: { left: `${left}%`, width: `${right - left}%` } }),
-      span.events.slice(0, EVENTS_MAX).map((event) => h('i.event', { style: { left: `${at(event.offset_us)}%` } })),
+      span.events.slice(0, EVENTS_MAX).map((event) => h('i.event', { style: { left: `${at(event.offset_us - span.offset_us + start)}%` } })),
       h(`span.took.${right >= 84 && left <= 16 ? 'inside' : ''}`, { style: place }, duration(span.duration_us)));
   }
 
@@ -55,7 +82,7 @@ export function createWaterfall(trace, onChoose) {
         span.missing_parent && h('span.badge.warn', 'no parent'),
         span.is_late && h('span.badge.warn', 'late'),
         index === trace.origin && h('span.badge.bad', 'origin')),
-      bar(span));
+      bar(span, startOf(index)));
   }
 
   function draw() {
@@ -68,8 +95,26 @@ export function createWaterfall(trace, onChoose) {
     shown = [];
     for (let index = 0; index < spans.length; index = folded.has(index) ? ends[index] : index + 1) shown.push(index);
     rows.style.height = `${shown.length * ROW_PX}px`;
-    fill(ruler, h('span', scale === whole ? 'Service and operation' : 'Zoomed in (z)'),
-      h('.track', [0, 1, 2, 3].map((quarter) => h('span', duration(scale.start + (scale.length * quarter) / 4)))));
+    const whole = extent(0, spans.length);
+    scale = zoomed == null ? whole : extent(zoomed, zoomed + 1);
+    const switches = [
+      zoomed != null && h('button.badge.info', { onclick: () => zoom(zoomed), title: 'Zoom out (z)' }, 'Zoomed in'),
+      shifts.some(Boolean) && h(`button.badge.${linesUp ? 'info' : ''}`,
+        { onclick: lineUp, title: 'Some spans start outside their callers: clocks disagree, or calls are queued (c)' },
+        linesUp ? 'Clocks lined up' : 'Line up clocks'),
+    ];
+    fill(ruler, h('span.line', h('span.cut', 'Service and operation'), switches),
+      h('.track', [0, 1, 2, 3].map((quarter) => h('span', duration(scale.start - whole.start + (scale.length * quarter) / 4)))));
+  }
+
+  function zoom(index) {
+    zoomed = zoomed === index ? null : index;
+    jumpTo(chosen);
+  }
+
+  function lineUp() {
+    linesUp = !linesUp;
+    jumpTo(chosen);
   }
 
   function choose(index, centre) {
@@ -121,10 +166,7 @@ export function createWaterfall(trace, onChoose) {
       const caller = spans.findLastIndex((span, index) => index < chosen && span.depth < spans[chosen].depth);
       if (caller >= 0) choose(caller);
     },
-    zoom() {
-      const span = { start: spans[chosen].offset_us, length: Math.max(spans[chosen].duration_us, 1) };
-      scale = scale.start === span.start && scale.length === span.length ? whole : span;
-      jumpTo(chosen);
-    },
+    zoom: () => zoom(chosen),
+    lineUp,
   };
 }

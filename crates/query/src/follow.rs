@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use etg_core::WindowId;
-use etg_store::{Bookmark, NextTrace, Records, StoreError, Traces};
+use etg_store::{Bookmark, Manifest, NextTrace, Records, Store, StoreError, Traces};
 use serde::Serialize;
 use tracing::{info, warn};
 
@@ -60,11 +60,8 @@ pub fn run(app: &App) {
     #[cfg(target_os = "linux")]
     rustix::process::setpriority_process(None, NICENESS).ok();
     loop {
-        let Err(error) = open(app).and_then(|source| source.map_or(Ok(()), |it| follow(app, &it)))
-        else {
-            thread::sleep(POLL_INTERVAL);
-            continue;
-        };
+        let followed = wait_for_store(app).and_then(|(store, manifest)| open(app, store, manifest));
+        let Err(error) = followed.and_then(|source| follow(app, &source)) else { continue };
         if let Some(source) = app.source() {
             source.index.note_failure(&error);
         }
@@ -77,25 +74,41 @@ pub fn run(app: &App) {
     }
 }
 
-/// The source to follow: the one from before, as long as it is of the same store and intact.
-fn open(app: &App) -> Result<Option<Arc<Source>>> {
-    let Some((store, manifest)) = app.runtime.block_on((app.options.open_store)())? else {
-        ensure!(app.source().is_none(), "the store is gone, or is not mounted");
-        return Ok(None);
-    };
-    match app.source() {
-        Some(old) if old.manifest.id == manifest.id && !old.index.is_unfit() => {
-            return Ok(Some(old));
+fn wait_for_store(app: &App) -> Result<(Store, Manifest)> {
+    let (started, mut store) = (Instant::now(), None);
+    loop {
+        store = store.map_or_else(|| app.options.store.open(), |store| Ok(Some(store)))?;
+        if let Some(store) = &store
+            && let Some(manifest) = app.runtime.block_on(store.manifest())?
+        {
+            let format = manifest.format;
+            ensure!(
+                format == Manifest::FORMAT,
+                "the store has format {format}; use the etg that made it"
+            );
+            return Ok((store.clone(), manifest));
         }
-        old => *app.source.lock().unwrap() = old.and(None),
+        ensure!(app.source().is_none(), "the store is gone, or is not mounted");
+        app.progress.lock().unwrap().trouble = None;
+        thread::sleep((started.elapsed() / 8).clamp(POLL_INTERVAL, SURVEY_INTERVAL));
     }
+}
+
+/// The source to follow: the one from before, as long as it is of the same store and intact.
+fn open(app: &App, store: Store, manifest: Manifest) -> Result<Arc<Source>> {
+    let is_fit = |old: &Arc<Source>| old.manifest.id == manifest.id && !old.index.is_unfit();
+    if let Some(old) = app.source().filter(is_fit) {
+        return Ok(old);
+    }
+    let old = app.source.lock().unwrap().take();
+    drop(old);
     let index = Index::open(&app.options.index_folder, manifest.id)?;
     info!("the index is in {}", index.path().display());
     let source = Arc::new(Source::new(store, manifest, index));
     *app.progress.lock().unwrap() =
         Progress { complete_at: Some(Instant::now()), ..<_>::default() };
     *app.source.lock().unwrap() = Some(Arc::clone(&source));
-    Ok(Some(source))
+    Ok(source)
 }
 
 /// Returns when the store was replaced.
@@ -167,51 +180,49 @@ impl Follower<'_> {
     fn read(&mut self, mut at: Bookmark) -> Result<()> {
         let mut traces = self.traces_from(at);
         let (mut surveyed, mut committed) = (None::<Instant>, Instant::now());
-        let (mut is_idle, mut news) = (false, Instant::now());
-        let store = &self.source.store;
-        let survey_interval = SURVEY_INTERVAL * if store.is_billed() { 10 } else { 1 };
+        let (mut is_idle, mut last_news) = (false, Instant::now());
+        let survey_interval = SURVEY_INTERVAL * if self.source.store.is_billed() { 10 } else { 1 };
         loop {
-            if surveyed.is_none_or(|at| at.elapsed() > survey_interval) {
-                surveyed = Some(Instant::now());
+            let asked = Instant::now();
+            let is_survey_due = surveyed.is_none_or(|at| asked - at > survey_interval);
+            if is_survey_due {
+                surveyed = Some(asked);
                 if !self.survey(at.window, is_idle)? {
                     return Ok(());
                 }
-                if at.window < self.floor {
-                    if at != Bookmark::default() && !is_idle {
-                        warn!(
-                            "retention deleted windows before {} that were not indexed",
-                            self.floor
-                        );
-                    }
-                    at = Bookmark { window: self.floor, ..Bookmark::default() };
-                    traces = self.traces_from(at);
-                    self.batcher.forget_pieces();
-                } else if is_idle {
-                    self.app.runtime.block_on(traces.check_not_lost())?;
-                }
             }
-            let asked = Instant::now();
-            let next = self.app.runtime.block_on(traces.next());
-            is_idle = matches!(next, Ok(NextTrace::Pending));
-            if let Ok(NextTrace::Trace(piece)) = next {
-                (at, news) = (piece.end, Instant::now());
-                self.batcher.push(piece, &self.source.decoder)?;
-                let is_due = committed.elapsed() > COMMIT_INTERVAL;
-                if is_due || self.batcher.bytes() > self.app.limits.batch_bytes {
+            let next = self.app.runtime.block_on(async {
+                let next = traces.next().await?;
+                if is_survey_due && matches!(next, NextTrace::Pending) {
+                    traces.check_not_lost().await?;
+                }
+                Ok(next)
+            });
+            is_idle = matches!(next, Ok(NextTrace::Pending | NextTrace::End));
+            match next {
+                Ok(NextTrace::Trace(piece)) => {
+                    (at, last_news) = (piece.end, asked);
+                    self.batcher.push(piece, &self.source.decoder)?;
+                    let is_full = self.batcher.bytes() > self.app.limits.batch_bytes;
+                    if is_full || asked - committed > COMMIT_INTERVAL {
+                        self.commit()?;
+                        committed = Instant::now();
+                    }
+                }
+                Err(StoreError::Expired { floor, .. }) => {
+                    at = Bookmark { window: floor, ..Bookmark::default() };
+                    traces = self.traces_from(at);
+                }
+                next => {
                     self.commit()?;
+                    let has_ended = matches!(next?, NextTrace::End);
+                    self.sender.send(Work::Complete { at: asked, has_ended })?;
+                    thread::sleep(
+                        POLL_INTERVAL.max(self.source.store.poll_interval(asked - last_news)),
+                    );
                     committed = Instant::now();
                 }
-                continue;
             }
-            self.commit()?;
-            if let Err(StoreError::Expired { .. }) = next {
-                surveyed = None;
-                continue;
-            }
-            let has_ended = matches!(next?, NextTrace::End);
-            self.sender.send(Work::Complete { at: asked, has_ended })?;
-            thread::sleep(POLL_INTERVAL.max(store.poll_interval(news.elapsed())));
-            (committed, is_idle) = (Instant::now(), true);
         }
     }
 
@@ -224,13 +235,14 @@ impl Follower<'_> {
 
     /// Returns whether this is still the store to follow.
     fn survey(&mut self, reading: WindowId, is_idle: bool) -> Result<bool> {
-        let opened = self.app.runtime.block_on((self.app.options.open_store)())?;
-        let is_same = opened.is_some_and(|(_, manifest)| manifest.id == self.source.manifest.id);
+        let manifest = self.app.runtime.block_on(self.source.store.manifest())?;
+        let is_same = manifest.is_some_and(|manifest| manifest.id == self.source.manifest.id);
         if !is_same || self.source.index.is_unfit() {
             return Ok(false);
         }
         let floor = self.store_floor()?;
-        if floor > std::mem::replace(&mut self.floor, floor) {
+        // While it reads below the floor it still adds rows that have to go.
+        if floor > std::mem::replace(&mut self.floor, floor.min(reading)) {
             self.commit()?;
             self.sender.send(Work::DropBelow(floor))?;
             self.batcher.recount_groups(&self.source.index)?;

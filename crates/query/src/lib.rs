@@ -21,9 +21,8 @@ use std::sync::{Arc, Mutex};
 use anyhow::Result;
 use etg_core::Rules;
 use etg_otlp::Encoder;
-use etg_store::{Manifest, Store};
+use etg_store::{Location, Manifest, Store};
 use etg_trace::Decoder;
-use futures::future::LocalBoxFuture;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -34,14 +33,10 @@ use self::index::{Index, Reader};
 /// How many requests are worked on at once. The others wait.
 const WORKERS: usize = 4;
 
-/// Opens the store, or says that there is none yet.
-pub type OpenStore =
-    Box<dyn Fn() -> LocalBoxFuture<'static, Result<Option<(Store, Manifest)>>> + Send + Sync>;
-
 /// What to serve.
 pub struct Options {
-    /// Asked again and again, as the store may appear late or be replaced.
-    pub open_store: OpenStore,
+    /// The store, which may appear late or be replaced.
+    pub store: Location,
     /// Holds the indexes of any number of stores and processes.
     pub index_folder: PathBuf,
     /// The budget of the process.

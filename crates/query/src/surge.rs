@@ -21,11 +21,13 @@ pub struct Surge {
 impl Surge {
     /// Takes the counts to be Poisson, with one rate inside a stretch and one outside, and tries
     /// every stretch. One from the very start is left out: that is a fall, or the streams starting.
-    pub fn find(counts: &[u32]) -> Option<Self> {
+    pub fn find(counts: &[u32], slot_seconds: usize) -> Option<Self> {
         let (slots, all) = (counts.len() as f64, counts.iter().map(|&n| f64::from(n)).sum::<f64>());
         if all * slots.ln() < EVIDENCE_MIN {
             return None;
         }
+        // The newest slots are still filling, and only fast clocks have reached the last seconds.
+        let unsettled_slots = 2 + 3 / slot_seconds;
         let likelihood = |n: f64, slots: f64| if n > 0.0 { n * (n / slots).ln() } else { 0.0 };
         let (mut best, mut best_evidence) = (None, EVIDENCE_MIN + likelihood(all, slots));
         for first_slot in (0..counts.len()).filter(|&slot| counts[slot] > 0) {
@@ -39,16 +41,15 @@ impl Surge {
                 }
                 let evidence = likelihood(inside, length) + likelihood(outside, rest);
                 if evidence > best_evidence {
-                    // The newest slot is still filling, and the one before it may be.
-                    let is_ongoing = last_slot + 3 >= counts.len();
+                    let is_ongoing = last_slot + 1 + unsettled_slots >= counts.len();
                     let (traces, usual) = (inside as u64, outside / rest);
                     best = Some(Self { first_slot, last_slot, traces, usual, is_ongoing });
                     best_evidence = evidence;
                 }
             }
         }
-        // A steady group looks like a surge beside the two slots that the period cuts short.
-        let is_steady = |surge: &Self| surge.first_slot <= 1 && surge.last_slot + 2 >= counts.len();
+        // A steady group looks like a surge beside such slots at both ends.
+        let is_steady = |surge: &Self| surge.first_slot < unsettled_slots && surge.is_ongoing;
         best.filter(|surge| surge.first_slot > 0 && !is_steady(surge))
     }
 }
@@ -59,7 +60,7 @@ mod tests {
 
     fn find(runs: &[(u32, usize)]) -> Option<(usize, usize, bool)> {
         let counts: Vec<_> = runs.iter().flat_map(|&(count, slots)| vec![count; slots]).collect();
-        Surge::find(&counts).map(|surge| (surge.first_slot, surge.last_slot, surge.is_ongoing))
+        Surge::find(&counts, 10).map(|surge| (surge.first_slot, surge.last_slot, surge.is_ongoing))
     }
 
     #[test]
@@ -84,7 +85,7 @@ mod tests {
         for group in 0..5_000 {
             let mut counts = [0; 120];
             (0..group % 1_000).for_each(|_| counts[random.usize(..120)] += 1);
-            assert_eq!(Surge::find(&counts), None, "{counts:?}");
+            assert_eq!(Surge::find(&counts, 10), None, "{counts:?}");
         }
     }
 }

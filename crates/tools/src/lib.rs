@@ -5,6 +5,7 @@
 //! [`start_otelcol`], [`Jaeger`], [`Shop`] and [`S3`] are built with Go, from the modules pinned in
 //! `go/`. A [`Proxy`] makes a server slow or deceitful.
 
+mod browser;
 mod daemon;
 mod go;
 mod kafka;
@@ -19,6 +20,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+pub use browser::Browser;
 pub use daemon::Daemon;
 pub use kafka::{Kafka, KafkaOptions};
 pub use kubernetes::{helm, validate_manifests};

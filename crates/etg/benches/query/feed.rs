@@ -9,12 +9,12 @@ use anyhow::Result;
 use etg_store::Store;
 use etg_traffic::{Settings, Streams};
 
-pub const REACH: u64 = 1_000;
+pub const REACH: u64 = 10_000;
 const STREAMS: u64 = 4;
 const SPANS_PER_TRACE: u64 = 20;
 const STEP_LINES: u64 = 16_384;
 /// Writing waits while the cluster is this far behind in a stream.
-const LEAD_LINES_MAX: u64 = 1 << 20;
+const LEAD_LINES_MAX: u64 = 1 << 17;
 
 pub struct Feed {
     dir: PathBuf,
@@ -77,21 +77,22 @@ impl Feed {
         Ok(())
     }
 
-    /// Returns the position up to which the cluster has finished.
+    /// Returns the position up to which the cluster has planned.
     fn free_finished(&self) -> Result<u64> {
         let Ok(store) = Store::in_folder(&self.dir.join("store")) else { return Ok(0) };
-        let plan = tokio::runtime::Builder::new_current_thread().build()?.block_on(async {
-            store.plan(store.latest_plan().await.ok()??.finished_below).await.ok()?
+        let plans = tokio::runtime::Builder::new_current_thread().build()?.block_on(async {
+            let latest = store.latest_plan().await.ok()??;
+            Some((store.plan(latest.finished_below).await.ok()??, latest))
         });
-        let Some(plan) = plan else { return Ok(0) };
+        let Some((plan, latest)) = plans else { return Ok(0) };
         let mut files: Vec<_> =
             fs::read_dir(self.dir.join("streams"))?.flatten().map(|file| file.path()).collect();
         files.sort();
         for (file, stream) in files.iter().zip(&plan.streams) {
-            let bytes = stream.blocks[0].start.offset.saturating_sub(64 << 20).max(1);
+            let bytes = stream.blocks[0].start.offset.saturating_sub(64 << 20);
             punch_hole(&File::options().write(true).open(file)?, bytes)?;
         }
-        Ok(plan.streams[0].own.end.0)
+        Ok(latest.streams[0].own.end.0)
     }
 }
 
@@ -99,9 +100,10 @@ impl Feed {
 fn punch_hole(file: &File, bytes: u64) -> Result<()> {
     use rustix::fs::{FallocateFlags, fallocate};
     let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    Ok(if bytes > 1 {
-        fallocate(file, flags, 0, bytes)?
-    })
+    if bytes > 0 {
+        fallocate(file, flags, 0, bytes)?;
+    }
+    Ok(())
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -53,15 +53,17 @@ fn main() -> Result<()> {
 
     for (name, rate) in [("sale ", SALE_TRACES_PER_SECOND), ("burst", BURST_TRACES_PER_SECOND)] {
         let (cpu_before, mut behind_max) = (cpu_seconds(&query)?, 0f64);
+        let traces_before = client.status()?.0;
         feed.play(rate, |elapsed| {
             behind_max = behind_max.max(client.status()?.1);
             Ok(elapsed < PHASE)
         })?;
         let cores = (cpu_seconds(&query)? - cpu_before) / PHASE.as_secs_f64();
+        let indexed = (client.status()?.0 - traces_before) / PHASE.as_secs();
         let after = catch_up(&client, &mut feed)?;
         println!(
-            "{name}  {rate} traces/s for {PHASE:?}: {cores:.2} cores, at most {behind_max:.1} s \
-             behind, level {after:.1?} after its end"
+            "{name}  {rate} traces/s for {PHASE:?}: {indexed}/s indexed on {cores:.2} cores, at most \
+             {behind_max:.1} s behind, level {after:.1?} after its end"
         );
     }
 

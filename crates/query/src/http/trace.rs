@@ -49,6 +49,7 @@ fn members(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
         "start_ms": start_nanos as f64 / 1e6,
         "duration_us": trace.duration_nanos() as f64 / 1e3,
         "origin": trace.call_order().iter().position(|place| place.span == trace.origin_index()),
+        "is_unproven": loaded.is_unproven,
         "spans_left_out": loaded.spans_left_out(format),
     }))?;
     json.pop();

@@ -28,6 +28,7 @@ pub struct Row {
     pub number: i64,
     pub id: TraceId,
     pub bookmark: Bookmark,
+    pub is_unproven: bool,
     pub copy_offset: usize,
     pub copy_bytes: usize,
     pub start_nanos: i64,
@@ -100,11 +101,6 @@ impl Batcher {
         Ok(())
     }
 
-    /// The next piece starts a trace, whatever came before.
-    pub fn forget_pieces(&mut self) {
-        self.held = Held::default();
-    }
-
     pub fn push(&mut self, mut piece: etg_store::Trace, decoder: &Decoder) -> Result<()> {
         let bookmark = *self.held.bookmark.get_or_insert(piece.start);
         if piece.is_whole() && piece.framed.len() <= self.trace_bytes {
@@ -126,7 +122,7 @@ impl Batcher {
         }
         let Held { framed, left_out, .. } = mem::take(&mut self.held);
         if let Some(trace) = decoder.trace(piece.format.items(&framed)) {
-            let mut row = self.row(&trace, bookmark, piece.is_late);
+            let mut row = self.row(&trace, bookmark, &piece);
             (row.spans, row.errors) = (row.spans + left_out.0, row.errors + left_out.1);
             (row.copy_offset, row.copy_bytes) = (self.copy.len(), framed.len());
             self.copy.extend(&framed);
@@ -156,13 +152,13 @@ impl Batcher {
         Ok(())
     }
 
-    fn row(&mut self, trace: &Trace, bookmark: Bookmark, is_late: bool) -> Row {
-        let group = (!is_late).then(|| self.group(trace.origin()));
+    fn row(&mut self, trace: &Trace, bookmark: Bookmark, piece: &etg_store::Trace) -> Row {
+        let group = (!piece.is_late).then(|| self.group(trace.origin()));
         let terms = match group {
             Some(group) => self.terms.of_trace(trace, group),
             None => self.terms.text([Fact::Id(trace.id)]),
         };
-        if !is_late {
+        if !piece.is_late {
             self.note_names(trace);
         }
         self.mark.rows += 1;
@@ -170,6 +166,7 @@ impl Batcher {
             number: self.mark.rows,
             id: trace.id,
             bookmark,
+            is_unproven: piece.is_unproven,
             copy_offset: 0,
             copy_bytes: 0,
             start_nanos: signed(trace.start_nanos()),

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::ops::ControlFlow;
+use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use etg_trace::{Filter, without_ids};
@@ -16,8 +17,8 @@ const SLOTS_MAX: i64 = 180;
 const GROUPS_SHOWN: usize = 100;
 /// "Now" is read off this many of the newest traces.
 const CLOCK_TRACES: usize = 200;
-/// A trace that starts this much later than most of them comes from a clock that is wrong.
-const CLOCK_LEAD_NANOS_MAX: i64 = 60 * NANOS_PER_SECOND;
+/// A trace that starts this much later than most of them, and than our own clock says, is wrong.
+const CLOCK_ERROR_SECONDS_MAX: i64 = 60;
 /// A group's entry points and messages are counted among this many of its newest traces.
 const DETAIL_TRACES: usize = 2_000;
 const DETAIL_LINES: usize = 5;
@@ -76,28 +77,33 @@ impl Reader {
         Ok(self.rows::<(u64,)>("SELECT coalesce(sum(traces), 0) FROM groups", [])?[0].0)
     }
 
-    /// The starts of the first or last traces, without those whose clocks are far off.
-    fn edge_starts(&self, order: &str) -> Result<Vec<i64>> {
-        let query =
-            format!("SELECT start FROM traces WHERE grp NOTNULL ORDER BY row {order} LIMIT ?");
-        let mut starts: Vec<i64> =
-            self.rows(&query, [CLOCK_TRACES])?.into_iter().map(|(start,)| start).collect();
-        // Where traces are rare, they are far apart and right all the same.
-        starts.sort_unstable();
-        let at = |quarters: usize| starts.get(starts.len() * quarters / 4).copied().unwrap_or(0);
-        let (median, spread) = (at(2), (at(3) - at(1)).saturating_mul(10));
-        let now = std::time::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_nanos() as i64);
-        let is_recent =
-            |start: i64| (now - start).abs() <= 60 * CLOCK_LEAD_NANOS_MAX && start <= now;
-        let slack = spread.max(CLOCK_LEAD_NANOS_MAX);
-        starts.retain(|&start| (start - median).abs() <= slack || is_recent(start));
-        Ok(starts)
+    /// The first and the last second in which traces started around one end of the output. Those
+    /// whose clocks are far off do not count.
+    fn seconds_at(&self, order: &str) -> Result<Option<(i64, i64)>> {
+        let query = format!("SELECT start FROM traces WHERE grp NOTNULL ORDER BY row {order} LIMIT ?");
+        let starts = self.rows::<(i64,)>(&query, [CLOCK_TRACES])?;
+        let mut seconds: Vec<_> = starts.iter().map(|start| start.0 / NANOS_PER_SECOND).collect();
+        seconds.sort_unstable();
+        let quartile = |number: usize| seconds.get(seconds.len() * number / 4);
+        let (Some(low), Some(median), Some(high)) = (quartile(1), quartile(2), quartile(3)) else {
+            return Ok(None);
+        };
+        // Where traces are rare, they are far apart and right all the same. So is one of just now.
+        let slack = CLOCK_ERROR_SECONDS_MAX.max(10 * (high - low));
+        let now = UNIX_EPOCH.elapsed().map_or(0, |now| now.as_secs() as i64);
+        let query = "SELECT (SELECT min(slot) FROM counts WHERE width = 1 AND slot >= ?),
+                            (SELECT max(slot) FROM counts WHERE width = 1 AND slot <= ?)";
+        let latest = (median + slack).max(now + CLOCK_ERROR_SECONDS_MAX);
+        Ok(self.rows(query, [median - slack, latest])?.pop())
     }
 
     pub fn overview(&self, period: Period) -> Result<Overview> {
-        let Some(newest) = self.edge_starts("DESC")?.pop() else { return Ok(Overview::default()) };
-        let oldest_second = self.edge_starts("ASC")?[0] / NANOS_PER_SECOND;
-        let end = period.end_second.map_or(newest / NANOS_PER_SECOND + 1, i64::from);
+        let (Some((oldest_second, _)), Some((_, newest_second))) =
+            (self.seconds_at("ASC")?, self.seconds_at("DESC")?)
+        else {
+            return Ok(Overview::default());
+        };
+        let end = period.end_second.map_or(newest_second + 1, i64::from);
         let wanted = end - i64::from(period.seconds.max(1));
         // The time before the first trace would only squeeze the plot, and fake a calm.
         let query = "SELECT coalesce(min(slot), ?1) FROM counts WHERE width = 1 AND slot >= ?1";
@@ -119,7 +125,7 @@ impl Reader {
         Ok(Overview {
             start_second: first_slot * width,
             slot_seconds: width,
-            newest_ms: Some(newest / 1_000_000),
+            newest_ms: Some(newest_second * 1000),
             counts,
             group_count: by_group.len(),
             groups: self.most_urgent(by_group, first_slot * width, width, new_from)?,
@@ -158,7 +164,7 @@ impl Reader {
             let (id, service, operation, message, first, last) = row;
             let Some(counts) = by_group.remove(&id) else { continue };
             let (first_ms, last_ms) = (first / 1_000_000, last / 1_000_000);
-            let surge = Surge::find(&counts);
+            let surge = Surge::find(&counts, width as usize);
             let surge_ms =
                 surge.map(|surge| (start_second + surge.first_slot as i64 * width) * 1000);
             let is_new = [new_from_ms, surge_ms].into_iter().flatten().any(|from| first_ms >= from);

@@ -17,6 +17,8 @@ const RECORDS_MAX: usize = 1_000;
 pub struct Loaded {
     /// In the order of the output.
     pub records: Vec<Record>,
+    /// Whether records near it were lost from a stream.
+    pub is_unproven: bool,
 }
 
 #[derive(Debug)]
@@ -57,9 +59,10 @@ impl Reader {
     /// The trace with this ID, or else with other zeros in front of it, as Jaeger's clients add and
     /// drop them. Records are left empty once there are `bytes_max`.
     pub fn load(&self, id: TraceId, bytes_max: usize) -> Result<Option<Loaded>> {
-        type Row = (String, i64, u64, u32, u64, bool, usize, usize, usize);
+        type Row = (String, i64, u64, u32, u64, bool, bool, usize, usize, usize);
         let rows: Vec<Row> = self.rows(
-            "SELECT id, row, window, shard, spans_before, grp IS NULL, spans, copy_offset, copy_bytes
+            "SELECT id, row, window, shard, spans_before, grp IS NULL, is_unproven, spans,
+                    copy_offset, copy_bytes
              FROM terms CROSS JOIN traces ON row = terms.rowid
              WHERE terms MATCH ? ORDER BY terms.rowid LIMIT ?",
             (self.terms.text([Fact::Id(id)]), RECORDS_MAX),
@@ -70,10 +73,12 @@ impl Reader {
 
         let (id, mut loaded) = (id.to_string(), Loaded::default());
         for row in rows.iter().filter(|row| row.0 == id) {
-            let &(_, row, window, shard, spans_before, is_late, spans, offset, bytes) = row;
+            let &(_, row, window, shard, spans_before, is_late, is_unproven, spans, offset, bytes) =
+                row;
             let bookmark = Bookmark { window: WindowId(window), shard, spans: spans_before };
             let has_room = loaded.bytes() < bytes_max;
             let framed = if has_room { self.copy(row, offset, bytes)? } else { Vec::new() };
+            loaded.is_unproven |= is_unproven;
             loaded.records.push(Record { bookmark, is_late, spans, framed });
         }
         Ok(Some(loaded))

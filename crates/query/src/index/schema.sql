@@ -11,6 +11,7 @@ CREATE TABLE traces (
     window INTEGER NOT NULL,
     shard INTEGER NOT NULL,
     spans_before INTEGER NOT NULL,
+    is_unproven INTEGER NOT NULL,
     copy_offset INTEGER NOT NULL,
     copy_bytes INTEGER NOT NULL,
     start INTEGER NOT NULL,

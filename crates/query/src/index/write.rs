@@ -78,7 +78,7 @@ impl Writer {
 
 fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
     let mut insert = sql.prepare_cached(
-        "INSERT INTO traces VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+        "INSERT INTO traces VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
     )?;
     let mut spells = BTreeMap::new();
     for row in &batch.rows {
@@ -88,6 +88,7 @@ fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
             row.bookmark.window.0,
             row.bookmark.shard,
             row.bookmark.spans,
+            row.is_unproven,
             row.copy_offset,
             row.copy_bytes,
             row.start_nanos,

@@ -1,0 +1,121 @@
+//! A real Chromium without a window, driven through WebDriver.
+
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+
+use crate::{Daemon, free_port};
+
+/// Only a page that never gets there should take this long.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// One tab. Dropping it ends the browser.
+#[derive(Debug)]
+pub struct Browser {
+    agent: ureq::Agent,
+    url: String,
+    _driver: Daemon,
+}
+
+impl Browser {
+    /// WebDriver's code for the key.
+    pub const ENTER: &str = "\u{e007}";
+    /// Likewise.
+    pub const ESCAPE: &str = "\u{e00c}";
+    /// Likewise.
+    pub const END: &str = "\u{e010}";
+
+    /// Starts the `chromedriver` on the path, with its files in `folder`. No name can be resolved,
+    /// so a page that needs the internet fails.
+    pub fn start(folder: &Path) -> Result<Self> {
+        let port = free_port()?;
+        let mut command = Command::new("chromedriver");
+        command.arg(format!("--port={port}")).env("TMPDIR", folder);
+        let mut driver = Daemon::start(&command, &folder.join("chromedriver.log"))?;
+        driver.wait_for_port(port).context("apt-get install chromium chromium-driver")?;
+        let agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build();
+        let url = format!("http://127.0.0.1:{port}/session");
+        let mut browser = Self { agent: agent.into(), url, _driver: driver };
+        let flags = [
+            "--headless",
+            "--no-sandbox",
+            "--no-proxy-server",
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+            // Chromium then ends with its driver, however that ends.
+            "--remote-debugging-pipe",
+            "--window-size=1440,900",
+        ];
+        let wishes = json!({"acceptInsecureCerts": true, "goog:chromeOptions": {"args": flags}});
+        let started = browser.post("", json!({"capabilities": {"alwaysMatch": wishes}}))?;
+        browser.url += &format!("/{}", started["sessionId"].as_str().context("no browser")?);
+        Ok(browser)
+    }
+
+    fn post(&self, path: &str, body: Value) -> Result<Value> {
+        let mut reply = self.agent.post(format!("{}{path}", self.url)).send_json(body)?;
+        let mut json: Value = reply.body_mut().read_json()?;
+        ensure!(reply.status().is_success(), "{path}: {}", json["value"]["message"]);
+        Ok(json["value"].take())
+    }
+
+    /// Loads a page.
+    pub fn open(&self, url: &str) -> Result<()> {
+        self.post("/url", json!({"url": url})).map(drop)
+    }
+
+    /// The value of a JavaScript expression.
+    pub fn eval(&self, expression: &str) -> Result<Value> {
+        self.post("/execute/sync", json!({"script": format!("return {expression}"), "args": []}))
+    }
+
+    /// The texts of the elements that `selector` picks, a line each.
+    pub fn text(&self, selector: &str) -> Result<String> {
+        let all = format!("[...document.querySelectorAll({})]", json!(selector));
+        let text = self.eval(&format!("{all}.map((it) => it.textContent).join('\\n')"))?;
+        Ok(text.as_str().unwrap_or_default().into())
+    }
+
+    /// Waits until those texts contain `wanted`.
+    pub fn wait_for(&self, selector: &str, wanted: &str) -> Result<()> {
+        let started = Instant::now();
+        while !self.text(selector)?.contains(wanted) {
+            let is_early = started.elapsed() < PATIENCE;
+            ensure!(is_early, "no {wanted:?} in {selector}: {:.2000}", self.text("body")?);
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Ok(())
+    }
+
+    /// Presses a key for each character.
+    pub fn press(&self, keys: &str) -> Result<()> {
+        let stroke = |key| ["keyDown", "keyUp"].map(|kind| json!({"type": kind, "value": key}));
+        let strokes: Vec<_> = keys.chars().flat_map(stroke).collect();
+        let actions = json!({"actions": [{"type": "key", "id": "keyboard", "actions": strokes}]});
+        self.post("/actions", actions).map(drop)
+    }
+
+    /// The errors in the console since the last call, refusals by a security policy among them.
+    pub fn errors(&self) -> Result<Vec<String>> {
+        let lines = self.post("/se/log", json!({"type": "browser"}))?;
+        let errors = lines.as_array().into_iter().flatten().filter(|line| line["level"] == "SEVERE");
+        Ok(errors.map(|line| line["message"].to_string()).collect())
+    }
+
+    /// Saves what is in sight as a PNG.
+    pub fn screenshot(&self, file: &Path) -> Result<()> {
+        let mut reply = self.agent.get(format!("{}/screenshot", self.url)).call()?;
+        let json: Value = reply.body_mut().read_json()?;
+        Ok(std::fs::write(file, BASE64_STANDARD.decode(json["value"].as_str().context("no image")?)?)?)
+    }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        // If this fails, the driver's end takes the browser along.
+        _ = self.agent.delete(&self.url).call();
+    }
+}
