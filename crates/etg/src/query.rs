@@ -12,6 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::flags::{MEMORY_DEFAULT, StoreFlag, memory_bytes};
 use crate::log;
+use crate::tls::TlsFlags;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,11 +36,15 @@ pub struct Args {
     /// Holds the token that clients must give, as a bearer token or as a password
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// For the view of the cluster: the folder of certificates that its nodes use, if they do
+    #[arg(long, value_name = "DIR")]
+    tls: Option<PathBuf>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     log::start("query".into());
     let index_folder = args.index.map_or_else(default_index_folder, Ok)?;
+    let cluster_tls = args.tls.as_deref().map(TlsFlags::read).transpose()?;
     let access = Access { tls: args.tls_cert.zip(args.tls_key), token_file: args.token_file };
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -47,7 +52,12 @@ pub async fn run(args: Args) -> Result<()> {
     // The one line on standard output, so that a script can ask for port 0.
     _ = writeln!(io::stdout(), "{}", listener.url()?);
 
-    let options = Options { store: args.store.location, index_folder, memory_bytes: args.memory };
+    let options = Options {
+        store: args.store.location,
+        index_folder,
+        memory_bytes: args.memory,
+        cluster_tls,
+    };
     // There is nothing to save: the index is sound after every commit.
     tokio::select! {
         result = etg_query::serve(listener, options) => result,

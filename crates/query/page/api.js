@@ -42,11 +42,11 @@ export function link(path, changes = {}) {
 
 /** Notes a choice within the view. */
 export function remember(changes) {
-  history.replaceState(history.state, '', location.origin + withParameters(location.pathname, { ...parameters(), ...changes }));
+  history.replaceState(history.state, '', withParameters(location.pathname, { ...parameters(), ...changes }));
 }
 
 export function go(address) {
-  history.pushState({ canGoBack: true }, '', location.origin + address);
+  history.pushState({ canGoBack: true }, '', address);
   dispatchEvent(new PopStateEvent('popstate'));
 }
 

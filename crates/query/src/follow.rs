@@ -104,7 +104,7 @@ fn open(app: &App, store: Store, manifest: Manifest) -> Result<Arc<Source>> {
     drop(old);
     let index = Index::open(&app.options.index_folder, manifest.id)?;
     info!("the index is in {}", index.path().display());
-    let source = Arc::new(Source::new(store, manifest, index));
+    let source = Arc::new(Source::new(store, manifest, index, app.options.cluster_tls.as_ref()));
     *app.progress.lock().unwrap() =
         Progress { complete_at: Some(Instant::now()), ..<_>::default() };
     *app.source.lock().unwrap() = Some(Arc::clone(&source));

@@ -19,8 +19,10 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
+use etg_cluster::grpc::Tls;
 use etg_core::Rules;
 use etg_otlp::Encoder;
+use etg_status::Observer;
 use etg_store::{Location, Manifest, Store};
 use etg_trace::Decoder;
 use tokio::runtime::Handle;
@@ -41,6 +43,8 @@ pub struct Options {
     pub index_folder: PathBuf,
     /// The budget of the process.
     pub memory_bytes: u64,
+    /// For asking the nodes how they are doing, if they use TLS.
+    pub cluster_tls: Option<Tls>,
 }
 
 /// Follows the store and answers requests, for ever.
@@ -62,7 +66,7 @@ pub async fn serve(listener: Listener, options: Options) -> Result<()> {
 /// The shares of the memory budget.
 #[derive(Clone, Copy, Debug)]
 struct Limits {
-    /// A trace is held up to this size, and its error spans up to twice that. So is a reply's list.
+    /// A trace is held up to this weight, and its error spans a little beyond. So is a reply's list.
     trace_bytes: usize,
     /// A batch of traces is committed at this size. Three are under way.
     batch_bytes: usize,
@@ -73,8 +77,9 @@ struct Limits {
 impl Limits {
     fn within(memory_bytes: u64) -> Self {
         let bytes = memory_bytes.min(2 << 30) as usize;
-        // A span that is decoded and written as JSON takes some ten times its stored size.
-        Self { trace_bytes: bytes / 24 / WORKERS, batch_bytes: bytes / 32, cache_bytes: bytes / 16 }
+        // A span that is decoded and written as JSON takes up to nine times its weight. One trace of
+        // this weight is indexed at a time, and one request works on that much.
+        Self { trace_bytes: bytes / 25, batch_bytes: bytes / 40, cache_bytes: bytes / 24 }
     }
 }
 
@@ -95,13 +100,25 @@ struct Source {
     decoder: Decoder,
     encoder: Encoder,
     index: Index,
+    /// Asks every node, for those who look at the cluster.
+    observer: Observer,
+    /// Asks only the assemblers, for the one sentence that every view shows.
+    brief_observer: Observer,
 }
 
 impl Source {
-    fn new(store: Store, manifest: Manifest, index: Index) -> Self {
+    fn new(store: Store, manifest: Manifest, index: Index, tls: Option<&Tls>) -> Self {
         let rules = Rules::new(&manifest.error_rules);
-        let decoder = Decoder::new(manifest.input, rules.clone());
-        Self { encoder: Encoder::new(manifest.input, rules), decoder, store, manifest, index }
+        let observer = || Observer::new(store.clone(), manifest.clone(), tls.cloned());
+        Self {
+            decoder: Decoder::new(manifest.input, rules.clone()),
+            encoder: Encoder::new(manifest.input, rules),
+            observer: observer(),
+            brief_observer: observer().without_collectors(),
+            store,
+            manifest,
+            index,
+        }
     }
 }
 

@@ -101,7 +101,8 @@ impl Browser {
     /// The errors in the console since the last call, refusals by a security policy among them.
     pub fn errors(&self) -> Result<Vec<String>> {
         let lines = self.post("/se/log", json!({"type": "browser"}))?;
-        let errors = lines.as_array().into_iter().flatten().filter(|line| line["level"] == "SEVERE");
+        let errors =
+            lines.as_array().into_iter().flatten().filter(|line| line["level"] == "SEVERE");
         Ok(errors.map(|line| line["message"].to_string()).collect())
     }
 
@@ -109,7 +110,10 @@ impl Browser {
     pub fn screenshot(&self, file: &Path) -> Result<()> {
         let mut reply = self.agent.get(format!("{}/screenshot", self.url)).call()?;
         let json: Value = reply.body_mut().read_json()?;
-        Ok(std::fs::write(file, BASE64_STANDARD.decode(json["value"].as_str().context("no image")?)?)?)
+        Ok(std::fs::write(
+            file,
+            BASE64_STANDARD.decode(json["value"].as_str().context("no image")?)?,
+        )?)
     }
 }
 

@@ -52,7 +52,7 @@ impl Decoder {
     fn of_line<'a>(&self, item: &'a [u8]) -> Option<Span<'a>> {
         let line = line::Span::parse(item).ok()?;
         let tag = |key, value| Tag { key: text(key), value: Value::Text(text(value)) };
-        let mut tags = Vec::with_capacity(12);
+        let mut tags = Vec::with_capacity(1 + memchr::memchr_iter(b'&', line.tags).count());
         for pair in line.tags.split(|&byte| byte == b'&').filter(|pair| !pair.is_empty()) {
             let equals = memchr::memchr(b'=', pair);
             tags.push(

@@ -18,6 +18,7 @@ mod machines;
 mod memory;
 mod nodes;
 mod otlp;
+mod query;
 mod refusals;
 mod resume;
 mod retention;

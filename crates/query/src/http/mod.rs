@@ -57,6 +57,7 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
     }
     router
         .route("/api/etg/status", get(page::status))
+        .route("/api/etg/cluster", get(page::cluster))
         .route("/api/etg/groups", get(page::groups))
         .route("/api/etg/groups/{id}", get(page::group))
         .route("/api/etg/traces", get(page::traces))

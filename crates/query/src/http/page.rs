@@ -1,4 +1,4 @@
-//! The page's lists: the state of the index, groups and traces.
+//! The page's lists: the state of the index and the cluster, groups and traces.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
+use etg_status::{ClusterStatus, Condition};
 use etg_trace::Filter;
 use serde_json::{Value, json};
 
@@ -24,6 +25,24 @@ pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, Refusal>
     Ok(Json(
         json!({"has_store": traces.is_some(), "traces": traces.unwrap_or(0), "index": progress}),
     ))
+}
+
+/// With `nodes`, all that `etg status` knows. Without, little more than its verdict.
+pub async fn cluster(State(app): State<Arc<App>>, asked: Parameters) -> Json<Value> {
+    let Some(source) = app.source() else { return Json(json!({})) };
+    let cluster = match asked.text("nodes") {
+        Some(_) => source.observer.status().await,
+        None => {
+            let verdict = source.brief_observer.status().await.verdict;
+            ClusterStatus { verdict, ..ClusterStatus::default() }
+        }
+    };
+    let tone = match cluster.verdict.condition {
+        condition if condition.is_well() => "good",
+        condition if condition.is_delay() || condition == Condition::Stopped => "warn",
+        _ => "bad",
+    };
+    Json(json!({"cluster": cluster, "tone": tone}))
 }
 
 pub async fn groups(

@@ -12,7 +12,7 @@ use foldhash::{HashMap, HashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::terms::{Fact, Terms};
-use super::{CALLS_SLOT_NANOS, Index, Mark, signed};
+use super::{CALLS_SLOT_NANOS, Index, Mark, signed, weight};
 
 /// Traces are compressed together up to this size: larger packs better, smaller reads faster.
 const COPY_BYTES: usize = 64 << 10;
@@ -62,6 +62,7 @@ pub struct Batch {
 struct Held {
     bookmark: Option<Bookmark>,
     framed: Vec<u8>,
+    spans: usize,
     /// The spans for which there was no room, and the errors among them.
     left_out: (usize, usize),
 }
@@ -101,17 +102,15 @@ impl Batcher {
         Ok(())
     }
 
-    pub fn push(&mut self, mut piece: etg_store::Trace, decoder: &Decoder) -> Result<()> {
+    pub fn push(&mut self, piece: etg_store::Trace, decoder: &Decoder) -> Result<()> {
         let bookmark = *self.held.bookmark.get_or_insert(piece.start);
-        if piece.is_whole() && piece.framed.len() <= self.trace_bytes {
-            self.held.framed = mem::take(&mut piece.framed);
-        }
         for item in piece.items() {
-            let bytes = self.held.framed.len() + item.len();
+            let bytes = weight(self.held.framed.len() + item.len(), self.held.spans + 1);
             let is_error = || decoder.span(item).is_some_and(|span| span.is_error);
             let has_room = self.held.framed.is_empty() || bytes <= self.trace_bytes;
-            if has_room || (bytes <= 2 * self.trace_bytes && is_error()) {
+            if has_room || (bytes <= self.trace_bytes / 8 * 9 && is_error()) {
                 piece.format.frame(item, |bytes| self.held.framed.extend(bytes));
+                self.held.spans += 1;
             } else {
                 self.held.left_out.0 += 1;
                 self.held.left_out.1 += usize::from(is_error());
@@ -148,6 +147,7 @@ impl Batcher {
             self.batch.bytes += compressed.len();
             self.batch.copies.push((self.mark.rows, self.copy.len(), compressed));
             self.copy.clear();
+            self.copy.shrink_to(2 * COPY_BYTES);
         }
         Ok(())
     }

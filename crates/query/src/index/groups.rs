@@ -80,7 +80,8 @@ impl Reader {
     /// The first and the last second in which traces started around one end of the output. Those
     /// whose clocks are far off do not count.
     fn seconds_at(&self, order: &str) -> Result<Option<(i64, i64)>> {
-        let query = format!("SELECT start FROM traces WHERE grp NOTNULL ORDER BY row {order} LIMIT ?");
+        let query =
+            format!("SELECT start FROM traces WHERE grp NOTNULL ORDER BY row {order} LIMIT ?");
         let starts = self.rows::<(i64,)>(&query, [CLOCK_TRACES])?;
         let mut seconds: Vec<_> = starts.iter().map(|start| start.0 / NANOS_PER_SECOND).collect();
         seconds.sort_unstable();

@@ -1,16 +1,37 @@
 //! A trace's spans, from the index's copy of them.
 
+use std::cell::{Cell, OnceCell};
 use std::fmt;
+use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
 use etg_core::{Format, TraceId, WindowId};
 use etg_store::Bookmark;
 
-use super::Reader;
 use super::terms::Fact;
+use super::{Reader, weight};
 
 /// No more records of one ID are looked at.
 const RECORDS_MAX: usize = 1_000;
+
+/// Held by the one reader that has loaded more than an eighth of its limit.
+static HEAVY: Mutex<()> = Mutex::new(());
+
+/// What a reader has loaded. Light ones work side by side, and heavy ones take turns.
+#[derive(Default)]
+pub(super) struct Burden {
+    bytes: Cell<usize>,
+    turn: OnceCell<MutexGuard<'static, ()>>,
+}
+
+impl Burden {
+    fn add(&self, bytes: usize, bytes_max: usize) {
+        self.bytes.set(self.bytes.get().saturating_add(bytes));
+        if self.bytes.get() > bytes_max / 8 {
+            self.turn.get_or_init(|| HEAVY.lock().unwrap());
+        }
+    }
+}
 
 /// All that was output under one ID: the trace, and any late records.
 #[derive(Debug, Default)]
@@ -35,8 +56,9 @@ impl Loaded {
         self.records.iter().flat_map(move |record| format.items(&record.framed))
     }
 
+    /// Its weight.
     pub fn bytes(&self) -> usize {
-        self.records.iter().map(|record| record.framed.len()).sum()
+        self.records.iter().map(|record| weight(record.framed.len(), record.spans)).sum()
     }
 
     /// The spans that the store has, and this does not.
@@ -76,8 +98,11 @@ impl Reader {
             let &(_, row, window, shard, spans_before, is_late, is_unproven, spans, offset, bytes) =
                 row;
             let bookmark = Bookmark { window: WindowId(window), shard, spans: spans_before };
-            let has_room = loaded.bytes() < bytes_max;
-            let framed = if has_room { self.copy(row, offset, bytes)? } else { Vec::new() };
+            let mut framed = Vec::new();
+            if loaded.bytes() < bytes_max {
+                self.burden.add(weight(bytes, spans), bytes_max);
+                framed = self.copy(row, offset, bytes)?;
+            }
             loaded.is_unproven |= is_unproven;
             loaded.records.push(Record { bookmark, is_late, spans, framed });
         }

@@ -23,13 +23,14 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use self::batch::{Batch, Batcher};
 pub use self::folder::create_folder;
 pub use self::groups::Period;
+use self::load::Burden;
 pub use self::load::Loaded;
 pub use self::search::{Scope, Search};
 use self::terms::Terms;
 pub use self::write::Writer;
 
 /// Raised with each change of the schema, the terms or the grouping. Another version is rebuilt.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 pub const NANOS_PER_SECOND: i64 = 1_000_000_000;
 /// The widths in seconds of the slots in which groups are counted, finest first.
 const COUNT_WIDTHS: [i64; 6] = [1, 10, 60, 600, 3_600, 86_400];
@@ -103,7 +104,7 @@ impl Index {
     pub fn reader(&self) -> Result<Reader> {
         let sql = self.connect()?;
         sql.execute_batch("PRAGMA query_only = ON; BEGIN")?;
-        Ok(Reader { sql, terms: self.terms })
+        Ok(Reader { sql, terms: self.terms, burden: Burden::default() })
     }
 
     fn connect(&self) -> rusqlite::Result<Connection> {
@@ -142,6 +143,7 @@ impl Drop for Index {
 pub struct Reader {
     sql: Connection,
     terms: Terms,
+    burden: Burden,
 }
 
 impl Reader {
@@ -160,6 +162,11 @@ impl Reader {
         let rows = statement.query_map(parameters, |row| row.try_into())?;
         Ok(rows.collect::<Result<_, _>>()?)
     }
+}
+
+/// What spans count for against a limit. A short one takes much more room decoded than stored.
+fn weight(bytes: usize, spans: usize) -> usize {
+    bytes + 128 * spans
 }
 
 /// SQLite's integers are signed. The times that do not fit lie beyond the year 2262.

@@ -74,7 +74,7 @@ impl Reader {
             return Ok(None);
         }
 
-        let terms = self.terms_of(search, shortest as u64, longest as u64);
+        let terms = self.terms_of(search);
         let mut statement = self.sql.prepare_cached(&statement(*scope, !terms.is_empty()))?;
         while high >= first_row {
             let low = first_row.max(high - STEP_ROWS);
@@ -106,7 +106,7 @@ impl Reader {
     }
 
     /// A query for FTS5, or nothing if every row is to be looked at.
-    fn terms_of(&self, search: &Search, shortest: u64, longest: u64) -> String {
+    fn terms_of(&self, search: &Search) -> String {
         let Search { filter, scope, group, .. } = search;
         let (service, operation) = (filter.service.as_deref(), filter.operation.as_deref());
         let names = match (service, operation) {
@@ -124,10 +124,17 @@ impl Reader {
         let facts = [filter.id.map(Fact::Id), group.map(Fact::Group), origin, names];
         let all = self.terms.text(facts.into_iter().flatten().chain(tags));
         let mut clauses: Vec<String> = all.split_whitespace().map(Into::into).collect();
-        if (shortest, longest) != (0, i64::MAX as u64) {
-            let highest = if longest == i64::MAX as u64 { u64::MAX } else { longest };
-            let classes = duration_class(shortest)..=duration_class(highest);
-            let any = self.terms.text(classes.map(Fact::DurationClass));
+        let service = service.filter(|_| *scope == Scope::Span);
+        // A short span may be in a trace of any length.
+        let longest =
+            filter.duration_max_nanos.filter(|_| *scope == Scope::Trace || service.is_some());
+        if filter.duration_min_nanos.or(longest).is_some() {
+            let ends = [filter.duration_min_nanos.unwrap_or(0), longest.unwrap_or(u64::MAX)];
+            let [lowest, highest] = ends.map(duration_class);
+            let any = self.terms.text((lowest..=highest).map(|class| match service {
+                Some(service) => Fact::ServiceDurationClass(service, class),
+                None => Fact::DurationClass(class),
+            }));
             clauses.push(format!("({})", any.trim_end().replace(' ', " OR ")));
         }
         clauses.join(" AND ")

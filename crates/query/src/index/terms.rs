@@ -1,14 +1,17 @@
 //! Search terms. Each fact about a trace is hashed to a short word, so no span's text is ever parsed
 //! as a query, and a stack trace takes no more room than a status code.
 
+use std::ops::RangeInclusive;
+
 use etg_core::TraceId;
 use etg_trace::Trace;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// 55 bits. Among a billion terms, one search in 36 million meets a stranger.
 const TERM_LETTERS: u32 = 11;
-/// Durations within a factor of 2 fall into 2 to the power of this many classes.
-const DURATION_CLASS_BITS: u32 = 2;
+/// Shorter durations share one class, and so do longer ones. A search looks up every class that it
+/// allows, so there must be few.
+const DURATION_MICROS: RangeInclusive<u64> = 1 << 7..=1 << 26;
 
 /// Something that can be searched for.
 #[derive(Clone, Copy, Debug)]
@@ -23,6 +26,8 @@ pub enum Fact<'a> {
     ServiceOperation(&'a str, &'a str),
     Tag(&'a str, &'a str),
     DurationClass(u64),
+    /// A span of this service has a duration of this class.
+    ServiceDurationClass(&'a str, u64),
 }
 
 /// The hash function of one index. Its seed is unknown to whoever writes spans.
@@ -49,6 +54,7 @@ impl Terms {
             Fact::ServiceOperation(service, operation) => two(6, service, operation),
             Fact::Tag(key, value) => two(7, key, value),
             Fact::DurationClass(class) => one(8, &class.to_le_bytes()),
+            Fact::ServiceDurationClass(service, class) => one(9 + class, service.as_bytes()),
         }
     }
 
@@ -69,6 +75,7 @@ impl Terms {
             add(Fact::Service(&span.service));
             add(Fact::Operation(&span.operation));
             add(Fact::ServiceOperation(&span.service, &span.operation));
+            add(Fact::ServiceDurationClass(&span.service, duration_class(span.duration_nanos)));
             if span.is_error {
                 add(Fact::FailingService(&span.service));
             }
@@ -90,11 +97,11 @@ fn spell(mut hashes: Vec<u64>) -> String {
     String::from_utf8(text).expect("the letters are ASCII")
 }
 
-/// Grows with the duration, by four for each doubling.
+/// Grows with the duration, by two for each doubling.
 pub fn duration_class(nanos: u64) -> u64 {
-    let micros = nanos / 1000;
-    let shift = micros.max(1).ilog2().saturating_sub(DURATION_CLASS_BITS);
-    (u64::from(shift) << DURATION_CLASS_BITS) + (micros >> shift)
+    let micros = (nanos / 1000).clamp(*DURATION_MICROS.start(), *DURATION_MICROS.end());
+    let shift = micros.ilog2() - 1;
+    2 * u64::from(shift) + (micros >> shift)
 }
 
 #[cfg(test)]
@@ -107,6 +114,6 @@ mod tests {
             let step = duration_class((micros + 1) * 1000) - duration_class(micros * 1000);
             assert!(step <= 1, "{micros}");
         }
-        assert!(duration_class(u64::MAX) < 256);
+        assert!(duration_class(u64::MAX) - duration_class(0) < 40);
     }
 }
