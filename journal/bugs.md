@@ -22,6 +22,12 @@
   change of planner in a silence the wait began nearly anew. While a trace can be waiting, a plan now saves it every
   0.6 s, or 1.2 s if lines are coming. Simulation, seed 1,000,004,722.
 
+## Found by measuring the horizon
+
+- **A horizon a little too long for a collector's memory was read again in full, twice a second**, and nothing said so:
+  113 times the streams, at 64MiB with the default minute. The cache dropped the block used longest ago, which is the next
+  to be needed. It now drops the earliest, and warns. See [late-spans.md](late-spans.md).
+
 ## Found by fault runs (`etg bench faults`)
 
 None gave a wrong answer. Figures are in [takeover.md](takeover.md).

@@ -1,11 +1,16 @@
 //! The blocks that a collector holds, within its limits.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use etg_core::{Block, BlockIndex, Format, StreamId};
 use etg_streams::{Buffer, LoadedBlock};
+use tracing::warn;
 
 use super::CollectorLimits;
+use crate::throttle::Throttle;
+
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A block's stream and the offset of its start.
 type Key = (StreamId, u64);
@@ -13,24 +18,24 @@ type Key = (StreamId, u64);
 pub struct Cache {
     format: Format,
     limits: CollectorLimits,
-    /// Each with the count of uses at which it was last used.
-    blocks: BTreeMap<Key, (LoadedBlock, u64)>,
-    uses: u64,
+    blocks: BTreeMap<Key, LoadedBlock>,
     index_bytes: usize,
     spare_buffers: Vec<Buffer>,
+    warnings: Throttle,
 }
 
 impl Cache {
     pub fn new(format: Format, limits: CollectorLimits) -> Self {
         let (blocks, spare_buffers) = Default::default();
-        Self { format, limits, blocks, uses: 0, index_bytes: 0, spare_buffers }
+        let warnings = Throttle::new(1, WARNING_INTERVAL);
+        Self { format, limits, blocks, index_bytes: 0, spare_buffers, warnings }
     }
 
     /// Frees what finished windows held. Also forgets `block` if it was scanned further than the
     /// planner knows, as when a reply was lost: the planner must hear of all that is new to it.
     pub fn prepare_scan(&mut self, stream: StreamId, block: &Block, needed_from: &[u64]) {
         let scanned = (stream, block.start.offset);
-        let stale = self.blocks.iter().filter(|&(key, (loaded, _))| {
+        let stale = self.blocks.iter().filter(|&(key, loaded)| {
             let end = loaded.index.end();
             let is_passed =
                 needed_from.get(key.0.index()).is_some_and(|&from| end.position.0 < from);
@@ -58,7 +63,7 @@ impl Cache {
         LoadedBlock::new(BlockIndex::of_format(self.format, block.start), self.buffer())
     }
 
-    /// Keeps a block, and makes room by dropping those that were used longest ago.
+    /// Keeps a block, and makes room by dropping others.
     pub fn put(&mut self, stream: StreamId, loaded: LoadedBlock) {
         let offset = loaded.index.start().offset;
         if loaded.index.end().offset == offset {
@@ -66,8 +71,27 @@ impl Cache {
         }
         self.index_bytes += Self::cost_bytes(&loaded);
         self.shrink_to_limit();
-        self.uses += 1;
-        self.blocks.insert((stream, offset), (loaded, self.uses));
+        self.blocks.insert((stream, offset), loaded);
+    }
+
+    fn shrink_to_limit(&mut self) {
+        while self.index_bytes > self.limits.index_bytes {
+            let Some(key) = self.first_to_go() else { break };
+            self.evict(key);
+            if self.warnings.allows() {
+                warn!(
+                    "what windows look back on does not fit this collector's memory, so blocks are \
+                     read again; if this goes on, give more --memory, or a shorter horizon or reach"
+                );
+            }
+        }
+    }
+
+    /// The earliest block of the stream that has the most. Every window goes through the horizon from
+    /// its start, so the block that was used longest ago is the very one to be needed next.
+    fn first_to_go(&self) -> Option<Key> {
+        let keys: Vec<Key> = self.blocks.keys().copied().collect();
+        keys.chunk_by(|a, b| a.0 == b.0).max_by_key(|stream| stream.len()).map(|stream| stream[0])
     }
 
     pub fn discard(&mut self, loaded: LoadedBlock) {
@@ -79,21 +103,13 @@ impl Cache {
         self.index_bytes > self.limits.index_bytes / 2
     }
 
-    fn shrink_to_limit(&mut self) {
-        while self.index_bytes > self.limits.index_bytes {
-            let oldest = self.blocks.iter().min_by_key(|(_, (_, used))| used);
-            let Some((&key, _)) = oldest else { break };
-            self.evict(key);
-        }
-    }
-
     fn cost_bytes(loaded: &LoadedBlock) -> usize {
         loaded.index.heap_bytes() + loaded.marks.heap_bytes() + 2 * size_of::<LoadedBlock>()
     }
 
     fn buffer(&mut self) -> Option<Buffer> {
         // They are counted anew, as a block that outgrows its buffer drops it.
-        let in_use = self.blocks.values().filter(|(loaded, _)| loaded.buffer.is_some());
+        let in_use = self.blocks.values().filter(|loaded| loaded.buffer.is_some());
         let allowed = self.limits.buffers;
         self.spare_buffers
             .pop()
@@ -101,7 +117,7 @@ impl Cache {
     }
 
     fn remove(&mut self, key: Key) -> Option<LoadedBlock> {
-        let (loaded, _) = self.blocks.remove(&key)?;
+        let loaded = self.blocks.remove(&key)?;
         self.index_bytes -= Self::cost_bytes(&loaded);
         Some(loaded)
     }
@@ -110,5 +126,33 @@ impl Cache {
         if let Some(loaded) = self.remove(key) {
             self.discard(loaded);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::{Cursor, Rules};
+
+    use super::*;
+
+    #[test]
+    fn a_horizon_a_little_too_long_is_read_again_only_in_part() {
+        let load = |offset| {
+            let mut index = BlockIndex::new(Cursor { offset, ..Cursor::default() });
+            index.feed(b"\n", &Rules::new(&[]));
+            LoadedBlock::new(index, None)
+        };
+        let index_bytes = 18 * Cache::cost_bytes(&load(0));
+        let mut cache =
+            Cache::new(Format::Lines, CollectorLimits { buffers: 0, index_bytes, reply_bytes: 1 });
+        let mut pass = || {
+            let missed = (0..20).filter(|&offset| {
+                let is_missed = cache.remove((StreamId(0), offset)).is_none();
+                cache.put(StreamId(0), load(offset));
+                is_missed
+            });
+            missed.count()
+        };
+        assert_eq!([pass(), pass(), pass()], [20, 3, 3]);
     }
 }
