@@ -53,6 +53,9 @@ pub struct Args {
     /// The reach, for the traffic and the cluster alike [default: 20000]
     #[arg(long, value_name = "LINES")]
     reach: Option<u64>,
+    /// Give the cluster a reach in time instead. A wait then runs from a trace's last span
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    reach_time: Option<Duration>,
     /// Seed of the traffic [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
@@ -135,6 +138,8 @@ impl Args {
         setup.memory_bytes = self.memory.map_or(setup.memory_bytes, |size| size.as_u64());
         setup.bucket =
             self.store.clone().map(Choice::Given).or(self.local_bucket.map(Choice::Local));
+        setup.reach_time = self.reach_time.or(setup.reach_time);
+        setup.allow_for_reach_time();
         setup.up_args.extend_from_slice(&self.up_args);
         Setup { scratch_parent: self.dir.clone(), show_log: self.show_log, ..setup }
     }

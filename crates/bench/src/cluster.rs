@@ -97,9 +97,10 @@ impl Cluster {
         up.args(["--memory", &setup.memory_bytes.to_string()]);
         if let Some(broker) = &scratch.broker {
             up.args(["--streams", &broker.address(), "--stop-file"]).arg(scratch.stop_file());
+            up.args(setup.reach_time.map(|_| setup.reach_argument()));
         } else {
             up.arg("--streams").arg(scratch.streams());
-            up.args(["--reach", &setup.traffic.reach_in_positions().to_string()]);
+            up.arg(setup.reach_argument());
             up.args((setup.load != Load::Backlog).then_some("--follow"));
         }
         up.args(["--input", &setup.traffic.format.to_string()]);

@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use etg_reference::{Expected, Input, Report};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -101,6 +101,14 @@ pub fn check_store(
     // The follower saw OTLP spans as lines.
     let drain = |output: &mut dyn BufRead| Ok(io::copy(output, &mut io::sink())?);
     Ok((report, read_store(program, scratch, "lines", drain)?.1))
+}
+
+/// The store's late records, as items.
+pub fn late_records(program: &Path, store: &Path) -> Result<Vec<u8>> {
+    let flags = ["--format", "items", "--late"];
+    let output = cat(program, store, &flags).stderr(Stdio::null()).output()?;
+    ensure!(output.status.success(), "`etg cat --late` ended with {}", output.status);
+    Ok(output.stdout)
 }
 
 fn read_store<T>(

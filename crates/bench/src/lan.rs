@@ -42,7 +42,8 @@ impl Lan {
         let mut init = Command::new(&setup.program);
         init.arg("init").arg("--streams").arg(scratch.streams());
         init.arg("--store").arg(scratch.store());
-        init.arg(format!("--reach={}", setup.traffic.reach));
+        init.arg(setup.reach_argument());
+        init.args(setup.up_values("--horizon").iter().map(|time| format!("--horizon={time}")));
         init.args(setup.up_values("--error-rule").iter().map(|r| format!("--error-rule={r}")));
         ensure!(init.status()?.success(), "`etg init` failed");
 

@@ -91,6 +91,19 @@ pub const SCENARIOS: &[Scenario] = &[
         },
     },
     Scenario {
+        name: "by-time",
+        about: "The sale with a reach of 5 s and the default horizon, for 30 s",
+        adjust: by_time,
+    },
+    Scenario {
+        name: "late-spans",
+        about: "The same, while the producers of one stream fall 10 s behind",
+        adjust: |setup| {
+            by_time(setup);
+            (setup.script, setup.has_late_spans) = (delay_stream, true);
+        },
+    },
+    Scenario {
         name: "otlp",
         about: "The sale as files of OTLP protobuf, 500 spans a record, for 20 s",
         adjust: |setup| (setup.traffic.format, setup.seconds) = (Encoding::OtlpProto, 20),
@@ -126,6 +139,17 @@ pub const SCENARIOS: &[Scenario] = &[
     },
 ];
 
+fn by_time(setup: &mut Setup) {
+    (setup.reach_time, setup.seconds) = (Some(Duration::from_secs(5)), 30);
+    setup.wait_limit = Duration::from_secs(2);
+}
+
+fn delay_stream(running: &mut Running) -> Result<()> {
+    running.pass(Duration::from_secs(2))?;
+    running.feed.iter().for_each(|feed| feed.stall(0, Duration::from_secs(10)));
+    Ok(())
+}
+
 fn burst(setup: &mut Setup) {
     setup.traffic.burst = Some(Burst { start: Duration::ZERO, length: Duration::MAX, share: 0.2 });
 }
@@ -154,6 +178,10 @@ pub struct Setup {
     /// Acts while the cluster runs. When it returns, the trial waits for the end by itself.
     pub script: fn(&mut Running) -> Result<()>,
     pub fault: Fault,
+    /// In place of the reach in lines. The traffic keeps it only if its own reach passes sooner.
+    pub reach_time: Option<Duration>,
+    /// Whether the script makes producers break the reach.
+    pub has_late_spans: bool,
     pub wait_limit: Duration,
     /// A tighter limit, for all but 1 trace in 100.
     pub wait_p99_limit: Option<Duration>,
@@ -181,6 +209,8 @@ impl Setup {
             traffic: Settings { seed, ..Settings::default() },
             script: |_| Ok(()),
             fault: Fault::default(),
+            reach_time: None,
+            has_late_spans: false,
             wait_limit: Duration::from_secs(10),
             wait_p99_limit: None,
             program,
@@ -197,6 +227,23 @@ impl Setup {
     fn limit_waits(&mut self, p99_ms: u64, max_ms: u64) {
         self.wait_p99_limit = Some(Duration::from_millis(p99_ms));
         self.wait_limit = Duration::from_millis(max_ms);
+    }
+
+    /// The argument that gives a store its reach.
+    pub fn reach_argument(&self) -> String {
+        match self.reach_time {
+            Some(time) => format!("--reach-time={}ms", time.as_millis()),
+            None => format!("--reach={}", self.traffic.reach_in_positions()),
+        }
+    }
+
+    /// Adds a reach in time to the limit of the wait. What comes on top is 2 s, or up to 5 s where
+    /// the scenario allows for more, so that the default reach keeps the promise of 10 s.
+    pub fn allow_for_reach_time(&mut self) {
+        let Some(reach) = self.reach_time else { return };
+        let on_top_seconds = if self.wait_limit <= Duration::from_secs(2) { 2 } else { 5 };
+        self.wait_limit = reach + Duration::from_secs(on_top_seconds);
+        self.wait_p99_limit = None;
     }
 
     /// Room for the streams, and for a store that holds the failing traces uncompressed.

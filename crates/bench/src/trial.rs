@@ -14,8 +14,8 @@ use crate::broker::Broker;
 use crate::bucket::{Bucket, Requests};
 use crate::cluster::Cluster;
 use crate::faults::{Findings, NotPermitted};
-use crate::figures::{Figures, Folder, Role, Waits};
-use crate::follower::{Followed, Follower, check_store};
+use crate::figures::{Check, Figures, Folder, Role, Waits};
+use crate::follower::{Followed, Follower, check_store, late_records};
 use crate::interrupt;
 use crate::process::Process;
 use crate::scenario::{Load, Setup};
@@ -85,14 +85,24 @@ pub fn run_in(setup: &Setup, scratch: &Scratch) -> Result<Figures> {
     figures.floor_cpu_s = floor(scratch)?.as_secs_f64();
     show_step(&progress, "checking every trace against the streams");
     let input = setup.traffic.format.to_string().parse()?;
-    let expected = match &scratch.broker {
+    let mut expected = match &scratch.broker {
         Some(broker) => broker.expected(input, &rules)?,
         None => Expected::from_streams_of(input, &scratch.streams(), &rules)?,
     };
+    // Elsewhere a span in a late record counts as missing from its trace.
+    if setup.has_late_spans {
+        expected =
+            expected.with_late_records(&late_records(&setup.program, &scratch.store())?[..])?;
+    }
     interrupt::check()?;
     let (report, digest) = check_store(&setup.program, &scratch, &expected)?;
     figures.add_answer(&expected, &report, digest == followed.digest);
-    figures.wait = timeline.and_then(|timeline| waits(&followed, &expected, &timeline, outage));
+    figures.wait =
+        timeline.and_then(|timeline| waits(setup, &followed, &expected, &timeline, outage));
+    if setup.has_late_spans {
+        let text = format!("{} spans are in late records", report.late_spans());
+        figures.checks.push(Check { name: "lateness", holds: report.late_spans() > 0, text });
+    }
     Ok(figures)
 }
 
@@ -238,13 +248,19 @@ fn floor(scratch: &Scratch) -> Result<Duration> {
 }
 
 fn waits(
+    setup: &Setup,
     followed: &Followed,
     expected: &Expected,
     timeline: &Timeline,
     outage: Option<Range<Instant>>,
 ) -> Option<Waits> {
     let waits = followed.traces().filter_map(|(id, arrival)| {
-        let passed = timeline.all_reached(expected.highest_position(id)?);
+        let entered = |(stream, position)| timeline.stream_reached(stream, position);
+        let passed = match setup.reach_time {
+            // Spans that enter later still are late, and the trace did not wait for them.
+            Some(_) => expected.places(id).filter_map(entered).filter(|&at| at < arrival).max()?,
+            None => timeline.all_reached(expected.highest_position(id)?),
+        };
         let spanned = outage.as_ref().filter(|outage| outage.start < arrival);
         let due = spanned.map_or(passed, |outage| outage.end.max(passed));
         Some(arrival.saturating_duration_since(due))

@@ -164,6 +164,13 @@ impl Expected {
         self.positions(*self.indexes.get(&TraceId::parse(trace_id)?)?).max()
     }
 
+    /// The stream and position of each span of a failing trace. Any other ID has none.
+    pub fn places(&self, trace_id: &[u8]) -> impl Iterator<Item = (usize, u64)> {
+        let trace = TraceId::parse(trace_id).and_then(|id| self.indexes.get(&id));
+        let records = trace.map_or(&[][..], |&trace| self.records(trace));
+        records.iter().map(|record| (record.stream as usize, record.position))
+    }
+
     pub(crate) fn positions(&self, trace: u32) -> impl Iterator<Item = u64> {
         self.records(trace).iter().map(|record| record.position)
     }
