@@ -54,3 +54,15 @@ None gave a wrong answer. Figures are in [takeover.md](takeover.md).
 - **`--retain` deleted nothing with a reach in lines**, where the store's clock stood still. `retention::old_windows_*`.
 - **A stand-in handed planning back at the first good probe** of a senior that was still cut off from most collectors,
   and a trace waited 3.1 s. It now takes four in a row. Seed 24421, once new store requests had shifted its timing.
+
+## Tests that were wrong
+
+Each was checked by a second reader, who had written neither the test nor its change.
+
+- **beb8d60, two tests in `live`.** They counted their own follower as a process left behind. Stricter now: the follower
+  must exit by itself, with the bytes of a later read, and the check for leftovers stays.
+- **beb8d60, `no_piece_of_a_large_trace...`.** At the default budget its trace made one page, not the two that it
+  asserts. A smaller budget restores that premise, and no assertion changed. As strict.
+- **333b84c, the same test.** It damaged a page that a repair had left unused, so it was wrong. But the replacement no
+  longer damaged a rebuilt part, so it was weaker in that. Tightened: every page in turn, of the first part and of a
+  rebuilt one, and not a byte may be shown.

@@ -75,17 +75,27 @@ fn a_damaged_part_is_never_shown_and_is_rebuilt_the_same() {
 
 #[test]
 fn no_piece_of_a_large_trace_is_shown_if_another_is_damaged() {
-    // A new store each time, because a rebuilt part may be cut into other pages.
-    for damaged in 0..2 {
-        let world = World::new(1);
-        (0..40).for_each(|n| world.append(0, long_span("a", 1_000_000, &format!("n={n}&error=1"))));
-        let output = world.run(&format!("{FLAGS} --assembler-memory 64MiB"));
+    let world = World::new(1);
+    (0..40).for_each(|n| world.append(0, long_span("a", 1_000_000, &format!("n={n}&error=1"))));
+    let output = world.run(&format!("{FLAGS} --assembler-memory 64MiB"));
+    assert!(world.stored("page").len() > 1, "some page should not be the first");
+    // First the part as the cluster wrote it, then as a repair does.
+    for _ in 0..2 {
         let pages = world.stored("page");
-        assert!(pages.len() > 1, "the trace should not fit in one object");
-        edit(&pages[damaged], |bytes| flip_middle_bit(bytes));
-        assert_never_shown(&world, &output, "etg repair");
+        assert!(!pages.is_empty(), "the trace should not fit in one object");
+        for page in &pages {
+            edit(page, |bytes| flip_middle_bit(bytes));
+            assert_never_shown(&world, b"", "etg repair");
+            edit(page, |bytes| flip_middle_bit(bytes));
+        }
+        edit(&pages[0], |bytes| flip_middle_bit(bytes));
         world.etg(REPAIR).succeeds();
         assert!(world.cat() == output);
+
+        // A repair may cut other pages and leave the old ones, whose damage would mean nothing.
+        let objects = [world.stored("page"), world.stored("part")].concat();
+        objects.iter().for_each(|object| fs::remove_file(object).unwrap());
+        world.etg(REPAIR).succeeds();
     }
 }
 

@@ -42,6 +42,29 @@ fn time_in_which_no_collector_looked_proves_nothing() {
 }
 
 #[test]
+fn wall_clocks_that_jump_neither_hurry_nor_hold_up_a_trace() {
+    let world = World::new(2);
+    let mut up = world.etg_with_jumping_clock(
+        "up --streams streams --store store --run-dir run --follow --collectors 2 --assemblers 2 \
+         --reach-time 4s --horizon 0",
+    );
+    up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
+    let planner = world.nodes().into_iter().find(|node| !node.is_collector()).unwrap();
+    let maps = std::fs::read_to_string(format!("/proc/{}/maps", planner.pid)).unwrap();
+    assert!(maps.contains("jumping_clock"));
+
+    let (error, other) = (span("a", 2, "pay", "error=1"), span("a", 1, "web", ""));
+    let written = Instant::now();
+    world.append(0, &error);
+    linger(2);
+    world.append(1, &other);
+    planner.kill();
+    assert_eq!(world.await_traces(&mut up, 1), (other + &error + "\n").as_bytes());
+    assert!(written.elapsed() >= Duration::from_secs(4));
+    world.finish(&mut up);
+}
+
+#[test]
 fn with_both_reaches_either_proves_a_trace_whole() {
     let world = World::new(2);
     let mut up = world.up_live("--collectors 2 --reach 10 --reach-time 1h");
