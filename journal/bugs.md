@@ -27,6 +27,9 @@
 - **A horizon a little too long for a collector's memory was read again in full, twice a second**, and nothing said so:
   113 times the streams, at 64MiB with the default minute. The cache dropped the block used longest ago, which is the next
   to be needed. It now drops the earliest, and warns. See [late-spans.md](late-spans.md).
+- **A reach of 5 minutes did not fit the default budget**, and the streams were read 206 times. Indexes had only half of
+  the memory for data, and nearly a quarter of theirs was room to grow. They now give that back when crowded, and take
+  what a topic's newest bytes cannot use.
 
 ## Found by fault runs (`etg bench faults`)
 

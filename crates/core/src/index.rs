@@ -90,6 +90,14 @@ impl BlockIndex {
             + self.records.heap_bytes()
     }
 
+    /// Gives back the room that it has kept for growing.
+    pub fn shrink_to_fit(&mut self) {
+        self.fingerprints.shrink_to_fit();
+        self.line_ends.shrink_to_fit();
+        self.errors.shrink_to_fit();
+        self.records.spans.shrink_to_fit();
+    }
+
     /// Indexes the whole lines in `bytes`, which follow [`Self::end`], and returns how many bytes
     /// that took. The rest is the beginning of a line, to be fed again once there is more.
     pub fn feed(&mut self, bytes: &[u8], rules: &Rules) -> usize {

@@ -89,7 +89,7 @@ pub async fn run_collector(args: CollectorArgs) -> Result<()> {
     }
     let OpenStreams { streams, topic } =
         args.streams.open(&store, &manifest, &args.end, args.node.memory).await?;
-    let limits = CollectorLimits::within(args.node.memory);
+    let limits = CollectorLimits::for_store(args.node.memory, &manifest);
     let collector =
         Collector::new(streams, manifest.input, Rules::new(&manifest.error_rules), limits);
     let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);

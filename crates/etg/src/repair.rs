@@ -34,7 +34,7 @@ pub async fn run(args: Args) -> Result<()> {
         .open(&store, &manifest, &EndFlags::default(), MEMORY_BYTES_PER_ROLE)
         .await?
         .streams;
-    let limits = CollectorLimits::within(MEMORY_BYTES_PER_ROLE);
+    let limits = CollectorLimits::for_store(MEMORY_BYTES_PER_ROLE, &manifest);
     let collector = Arc::new(Collector::new(
         streams,
         manifest.input,

@@ -150,7 +150,7 @@ impl StreamsFlags {
             manifest.origin.clone().unwrap_or_default(),
             if is_proto { Delimiter::Length } else { Delimiter::Newline },
             ending,
-            CollectorLimits::recent_bytes(memory_bytes),
+            CollectorLimits::recent_bytes(memory_bytes, manifest),
         );
         topic.accept(store.gaps().await?);
         Ok(OpenStreams { streams: Box::new(topic.clone()), topic: Some(topic) })

@@ -64,10 +64,13 @@ impl Cache {
     }
 
     /// Keeps a block, and makes room by dropping others.
-    pub fn put(&mut self, stream: StreamId, loaded: LoadedBlock) {
+    pub fn put(&mut self, stream: StreamId, mut loaded: LoadedBlock) {
         let offset = loaded.index.start().offset;
         if loaded.index.end().offset == offset {
             return self.discard(loaded);
+        }
+        if self.is_crowded() {
+            loaded.index.shrink_to_fit();
         }
         self.index_bytes += Self::cost_bytes(&loaded);
         self.shrink_to_limit();

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_core::{Block, Filter, Format, Position, Positions, Rules, Slice, StreamId};
+use etg_store::Manifest;
 use etg_streams::{BlockReader, LoadedBlock, Opened, ReadError, ScanEnd, Streams};
 
 use self::cache::Cache;
@@ -19,6 +20,11 @@ use crate::protocol::{
 
 /// A call is answered in part once it has made the collector read this much.
 const CALL_READ_BYTES_MAX: u64 = 32 << 20;
+
+/// Room to read the longest record, and to index it.
+const READING_BYTES: usize = 40 << 20;
+/// With a longer reach, a topic's bytes are no longer in memory when their spans are pulled.
+const RECENT_MILLIS_MAX: u64 = 60_000;
 
 /// Longer than the time between two windows.
 const UNASKED_FOR: Duration = Duration::from_millis(1500);
@@ -45,9 +51,22 @@ impl CollectorLimits {
         }
     }
 
+    /// The same, with more room for indexes where a store looks far back and nothing else needs it.
+    pub fn for_store(memory_bytes: u64, manifest: &Manifest) -> Self {
+        let (limits, data_bytes) = (Self::within(memory_bytes), crate::data_bytes(memory_bytes));
+        let is_room_unused = match manifest.topic {
+            Some(_) => manifest.bounds.reach.millis >= Some(RECENT_MILLIS_MAX),
+            None => manifest.bounds.needs_time(),
+        };
+        let spare_bytes = (data_bytes / 2).saturating_sub(READING_BYTES);
+        let more_bytes = if is_room_unused { spare_bytes } else { 0 };
+        Self { index_bytes: limits.index_bytes + more_bytes, ..limits }
+    }
+
     /// What those limits leave a topic for its newest bytes, after a fetch and its unpacking.
-    pub fn recent_bytes(memory_bytes: u64) -> usize {
-        crate::data_bytes(memory_bytes) / 2 - (6 << 20)
+    pub fn recent_bytes(memory_bytes: u64, manifest: &Manifest) -> usize {
+        let index_bytes = Self::for_store(memory_bytes, manifest).index_bytes;
+        crate::data_bytes(memory_bytes) - index_bytes - (6 << 20)
     }
 }
 
@@ -258,6 +277,23 @@ impl From<ReadError> for CallError {
         match error {
             ReadError::Io(_) | ReadError::NoSuchBlock => Self::Unable(error.to_string()),
             _ => Self::StreamChanged(error.with_remedy()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::{Bounds, Spread};
+
+    use super::*;
+
+    #[test]
+    fn the_default_budget_holds_five_minutes_each_way_of_a_sale_for_two_collectors() {
+        let bounds = Bounds { reach: Spread::millis(300_000), horizon: None };
+        for topic in [None, Some("spans".to_owned())] {
+            let manifest = Manifest { topic, ..Manifest::new(1, Vec::new(), bounds, Vec::new()) };
+            let limits = CollectorLimits::for_store(512_000_000, &manifest);
+            assert!(limits.index_bytes > 2 * 605 * 31_250 * 8);
         }
     }
 }
