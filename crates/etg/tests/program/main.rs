@@ -9,6 +9,7 @@
 mod harness;
 
 mod bucket;
+mod capture;
 mod export;
 mod hostile;
 mod kafka;
