@@ -23,7 +23,11 @@ planner goes on from the saved value. What passes between two planners is lost, 
 Both uses need only that: "at least T has passed" before closing, and "at least this long ago" before forgetting.
 
 A scan that takes five times our patience, or an open Kafka transaction that holds a partition back, counts as an
-outage. Its time is not counted and T starts again, since producers could not write either and are retrying.
+outage. Its time is not counted and T starts again, since producers could not write either and are retrying. What enters
+within that T looks back from before the outage. An outage under about 2 s, or one that only a lost planner saw, earns
+producers no more time: what they retry too late becomes a late record.
+
+While a trace may be waiting, a plan saves the clock every 0.6 to 1.2 s, so that a change of planner loses little of it.
 
 ## A long look back made plans too long
 

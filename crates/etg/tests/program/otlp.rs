@@ -1,13 +1,12 @@
 //! Streams of OTLP records, in protobuf and in JSON.
 
-use std::path::PathBuf;
-
 use etg_core::Format;
 use etg_otlp::ExportTraceServiceRequest;
 use etg_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
 use prost::Message;
 use serde_json::{Value, json};
 
+use crate::capture::capture;
 use crate::harness::{Process, SMALL_BUDGET_BYTES, World, noise, wait_for};
 
 const BOTH: [Format; 2] = [Format::OtlpProto, Format::OtlpJson];
@@ -225,14 +224,6 @@ fn generated_traffic_with_a_killed_collector_a_rule_and_a_repair() {
         world.etg("repair --streams streams --store store").succeeds();
         assert!(verified(&world) == traces);
     }
-}
-
-/// `astronomy-oteltraces.zst` of the project `splunk/stef`: a capture of the OpenTelemetry demo.
-fn capture() -> Option<PathBuf> {
-    let beside =
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/data/astronomy-oteltraces.zst");
-    let named = std::env::var_os("ETG_OTLP_CAPTURE").map(PathBuf::from);
-    named.or_else(|| Some(PathBuf::from(beside)).filter(|path| path.exists()))
 }
 
 #[test]
