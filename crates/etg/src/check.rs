@@ -165,7 +165,8 @@ fn judge_memory(
 ) -> Result<String> {
     // With the spare room of growing lists.
     let span_bytes = if manifest.input == Format::Lines { 12 } else { 24 };
-    let index_bytes = CollectorLimits::within(roles.collector.node.memory).index_bytes as u64;
+    let index_bytes =
+        CollectorLimits::for_store(roles.collector.node.memory, manifest).index_bytes as u64;
     let room_spans = index_bytes * collectors as u64 / span_bytes;
     let (reach, behind) = (manifest.bounds.reach, manifest.bounds.horizon.unwrap_or_default());
     let behind = behind.max(reach);
