@@ -104,9 +104,9 @@ pub fn check_store(
 }
 
 /// The store's late records, as items.
-pub fn late_records(program: &Path, store: &Path) -> Result<Vec<u8>> {
+pub fn late_records(program: &Path, scratch: &Scratch) -> Result<Vec<u8>> {
     let flags = ["--format", "items", "--late"];
-    let output = cat(program, store, &flags).stderr(Stdio::null()).output()?;
+    let output = cat(program, scratch, &flags).stderr(Stdio::null()).output()?;
     ensure!(output.status.success(), "`etg cat --late` ended with {}", output.status);
     Ok(output.stdout)
 }

@@ -91,8 +91,7 @@ pub fn run_in(setup: &Setup, scratch: &Scratch) -> Result<Figures> {
     };
     // Elsewhere a span in a late record counts as missing from its trace.
     if setup.has_late_spans {
-        expected =
-            expected.with_late_records(&late_records(&setup.program, &scratch.store())?[..])?;
+        expected = expected.with_late_records(&late_records(&setup.program, scratch)?[..])?;
     }
     interrupt::check()?;
     let (report, digest) = check_store(&setup.program, &scratch, &expected)?;
