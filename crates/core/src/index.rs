@@ -95,7 +95,7 @@ impl BlockIndex {
         self.fingerprints.shrink_to_fit();
         self.line_ends.shrink_to_fit();
         self.errors.shrink_to_fit();
-        self.records.spans.shrink_to_fit();
+        self.records.shrink_to_fit();
     }
 
     /// Indexes the whole lines in `bytes`, which follow [`Self::end`], and returns how many bytes

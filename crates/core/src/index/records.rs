@@ -28,6 +28,14 @@ pub(super) struct Messages {
 }
 
 impl Records {
+    pub fn shrink_to_fit(&mut self) {
+        self.spans.shrink_to_fit();
+        for level in &mut self.levels {
+            level.messages.shrink_to_fit();
+            level.fields.shrink_to_fit();
+        }
+    }
+
     pub fn heap_bytes(&self) -> usize {
         let levels = self.levels.iter().map(|level| held(&level.messages) + held(&level.fields));
         held(&self.span_ends) + held(&self.spans) + levels.sum::<usize>()
