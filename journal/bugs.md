@@ -69,3 +69,9 @@ Each was checked by a second reader, who had written neither the test nor its ch
 - **333b84c, the same test.** It damaged a page that a repair had left unused, so it was wrong. But the replacement no
   longer damaged a rebuilt part, so it was weaker in that. Tightened: every page in turn, of the first part and of a
   rebuilt one, and not a byte may be shown.
+## Found by the tests and benchmarks of Kafka
+
+- **The offsets still needed stayed at the start of the last window's gather** after that window was finished, so after a
+  backlog they stayed at 0. `all_before_the_published_offsets_may_be_deleted`.
+- **A pull that fetched old spans again had no bound in time**, as only scans counted towards a call's share. The collector
+  then seemed silent. `etg bench kafka-long-reach`, by its log.

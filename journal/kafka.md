@@ -1,0 +1,50 @@
+# Reading Kafka
+
+**Problem.** A partition's collectors take turns by blocks, within 64 MiB each, and may fetch 1.3 times its bytes in all.
+A scan must also prove that it reached an end which the broker had after the scan was asked for.
+
+## The client
+
+| Option | Verdict |
+|---|---|
+| librdkafka | Not built, so this is reasoning. It reads ahead by itself and unpacks a whole fetch at once. Its fetch size is fixed, though the right one depends on the producers' batches. An earlier trial cost 1.1 CPU-s a million one-line records |
+| rskafka | In an earlier trial it could not read a partition with transactions |
+| **Our own requests**, encoded by `kafka-protocol`, with OpenSSL and `rsasl` | Chosen. No threads and no reading ahead. Each reply tells the end, the topic's ID and whether the log has diverged. The price is about 1,000 lines, and no Kerberos or OAuth |
+
+librdkafka stays in the generator and the reference, so our reading is checked against another's.
+
+A broker cuts a reply in the middle of a batch, but always sends the first whole. So large batches are fetched one at a time.
+Four collectors on one partition, counted at the broker: **1.004** times its bytes with batches of 16 KB, **1.000** with
+600 KB, **1.029** with zstd.
+
+## Other choices
+
+- **Bytes are kept in one ring**, not in a buffer for each block: many small blocks would use up the buffers.
+- **A block that a collector does not hold is closed**, not fetched again to be lengthened. So is one whose start is no longer
+  needed, or a quiet partition would depend on a record of any age.
+- **Collectors apply an accepted gap**, by leaving its blocks out. So planning, gathering and late records know nothing of it.
+
+## Measured
+
+All on 32 cores with a load of 90 to 150 from other programs, so waits and CPU are upper bounds. Every answer was right.
+
+| Run | Longest wait | CPU-s a million | Fetched | Largest collector |
+|---|---|---|---|---|
+| OTLP, 2M spans/s asked for; the generator made 0.68M | 45 s: **failed** | 0.89 | 1.47 | 268 MB |
+| Lines, 2M spans/s asked for; it made 1.03M | 30 s: **failed** | 0.56 | 1.15 | 207 MB |
+| OTLP, 500,000 spans/s, 16 collectors | 11.1 s: **failed**; median 6.4 s | 0.74 | 1.001 | 229 MB |
+| OTLP, reach 5 min, 512 MB, before indexes got the ring's memory | 363 s: **failed** | 1.68 | 4.07 | 390 MB |
+| OTLP, reach 1 min, 128 MB, before that | 70 s | 3.26 | 9.2 | 90 MB |
+| The same, after | 66 s | 4.09 | 13.5 | 104 MB |
+| The same with 256 MB | 63 s | 0.82 | 2.02 | 134 MB |
+| The same with lines, 128 MB | 62 s | 0.69 | 2.03 | 45 MB |
+
+The long reaches ran at 31,250 spans/s a collector. One minute in 128 MB is five in 512 MB, to scale.
+
+## Open
+
+- **The sale's 10 s is not shown.** It needs a quiet machine. A suspicion from the overloaded runs: a slow scan counts as an
+  outage and starts the reach anew, windows then outgrow the ring, and fetching again slows the scans further.
+- **Five minutes of the generator's OTLP do not fit 512 MB.** The wrong guess was 12 bytes of index a span. With a resource
+  for every few spans it is over 30, and once indexes are dropped, each window scans all of its gather again.
+- A reach longer than the ring costs a second fetch of nearly everything, as most batches hold a wanted span.
