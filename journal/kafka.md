@@ -33,11 +33,11 @@ All on 32 cores with a load of 90 to 150 from other programs, so waits and CPU a
 | OTLP, 2M spans/s asked for; the generator made 0.68M | 45 s: **failed** | 0.89 | 1.47 | 268 MB |
 | Lines, 2M spans/s asked for; it made 1.03M | 30 s: **failed** | 0.56 | 1.15 | 207 MB |
 | OTLP, 500,000 spans/s, 16 collectors | 11.1 s: **failed**; median 6.4 s | 0.74 | 1.001 | 229 MB |
-| OTLP, reach 5 min, 512 MB, before indexes got the ring's memory | 363 s: **failed** | 1.68 | 4.07 | 390 MB |
-| OTLP, reach 1 min, 128 MB, before that | 70 s | 3.26 | 9.2 | 90 MB |
-| The same, after | 66 s | 4.09 | 13.5 | 104 MB |
-| The same with 256 MB | 63 s | 0.82 | 2.02 | 134 MB |
-| The same with lines, 128 MB | 62 s | 0.69 | 2.03 | 45 MB |
+| OTLP, reach 5 min, 512 MB, half of the memory for indexes | 363 s: **failed** | 1.68 | 4.07 | 390 MB |
+| OTLP, reach 1 min, 128 MB, the same split | 70 s | 3.26 | 9.2 | 90 MB |
+| The same, with a trial split of nine tenths for indexes | 66 s | 4.09 | 13.5 | 104 MB |
+| That with 256 MB | 63 s | 0.82 | 2.02 | 134 MB |
+| That with lines, 128 MB | 62 s | 0.69 | 2.03 | 45 MB |
 
 The long reaches ran at 31,250 spans/s a collector. One minute in 128 MB is five in 512 MB, to scale.
 
