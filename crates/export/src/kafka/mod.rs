@@ -152,11 +152,12 @@ impl Exporter<'_> {
     }
 
     fn halve_records(&mut self) -> Result<(), ExportError> {
-        let Settings { topic, record_bytes_max, .. } = &mut self.settings;
+        let Settings { topic, record_bytes_max, takeover, .. } = &mut self.settings;
         if *record_bytes_max <= RECORD_BYTES_MIN {
             let remedy = "raise its max.message.bytes";
             return Err(ExportError::Refused(format!("{topic} takes no record of use; {remedy}")));
         }
+        self.patience = *takeover;
         *record_bytes_max = (*record_bytes_max / 2).max(RECORD_BYTES_MIN);
         warn!(
             "{topic} refused a record as too large; going on with at most {record_bytes_max} bytes"

@@ -17,21 +17,29 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// It never aborts a transaction, and is dropped after any error. The next term's fencing settles
 /// what is open, and makes the broker ignore whatever of ours is still on its way.
 pub struct Term {
-    producer: BaseProducer<FirstFailure>,
+    producer: BaseProducer<Failures>,
     timeout: Duration,
 }
 
+/// Why a delivery failed. One failure makes the client purge other records, and it may report
+/// those first.
 #[derive(Default)]
-struct FirstFailure(OnceLock<KafkaError>);
+struct Failures {
+    cause: OnceLock<KafkaError>,
+    purge: OnceLock<KafkaError>,
+}
 
-impl ClientContext for FirstFailure {}
+impl ClientContext for Failures {}
 
-impl ProducerContext for FirstFailure {
+impl ProducerContext for Failures {
     type DeliveryOpaque = ();
 
     fn delivery(&self, result: &DeliveryResult<'_>, (): ()) {
+        use RDKafkaErrorCode::{PurgeInflight, PurgeQueue};
         if let Err((error, _)) = result {
-            self.0.get_or_init(|| error.clone());
+            let is_purge = matches!(error.rdkafka_error_code(), Some(PurgeQueue | PurgeInflight));
+            let slot = if is_purge { &self.purge } else { &self.cause };
+            slot.get_or_init(|| error.clone());
         }
     }
 }
@@ -53,7 +61,7 @@ impl Term {
             .set("linger.ms", "2")
             .set("message.max.bytes", settings.record_bytes_max.to_string())
             .set("queue.buffering.max.kbytes", (queue_bytes >> 10).to_string())
-            .create_with_context(FirstFailure::default())?;
+            .create_with_context(Failures::default())?;
         producer.init_transactions(settings.timeout)?;
         Ok(Self { producer, timeout: settings.timeout })
     }
@@ -80,10 +88,10 @@ impl Term {
 
     /// Waits until the brokers have all that was sent. The client's own flush would take 100 ms.
     pub fn flush(&self) -> KafkaResult<()> {
-        let started = Instant::now();
+        let (started, Failures { cause, purge }) = (Instant::now(), &**self.producer.context());
         loop {
             let is_flushed = self.producer.in_flight_count() == 0;
-            if let Some(failure) = self.producer.context().0.get() {
+            if let Some(failure) = cause.get().or(purge.get().filter(|_| is_flushed)) {
                 return Err(failure.clone());
             } else if is_flushed {
                 return Ok(());

@@ -47,7 +47,8 @@ fn a_trace_is_a_record_in_each_format_unless_it_or_a_span_is_too_large() {
     let formats =
         [("proto", "", from_protobuf as fn(&[u8]) -> _), ("json", "--format otlp-json", from_json)];
     for (topic, flags, decode) in formats {
-        assert!(export(&world, &brokers, topic, flags).succeeds().stderr().contains("too large"));
+        let log = export(&world, &brokers, topic, flags).succeeds().stderr();
+        assert!(log.contains("going on with at most") && !log.contains("Purge"), "{log}");
         // Run again, it finds nothing left to send.
         export(&world, &brokers, topic, flags).succeeds();
         let records = topic::read_committed(&brokers, topic);
