@@ -75,3 +75,10 @@ Each was checked by a second reader, who had written neither the test nor its ch
   backlog they stayed at 0. `all_before_the_published_offsets_may_be_deleted`.
 - **A pull that fetched old spans again had no bound in time**, as only scans counted towards a call's share. The collector
   then seemed silent. `etg bench kafka-long-reach`, by its log.
+
+## Found by the tests of exporters
+
+- **A record that was too large could go unnoticed**, and the exporter stood by for minutes before it tried again.
+  librdkafka reported the records that it purged before the one that failed. A test that passed, but took 225 s.
+- **An exporter took 155 MB for one giant trace.** The store's pages were twice as large as they need be. The test of a
+  giant trace, once readers kept a copy of a part's pages.

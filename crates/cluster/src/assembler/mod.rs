@@ -51,7 +51,8 @@ impl AssemblerLimits {
             parts,
             calls: part_bytes / 3 / CALL_BYTES,
             sort_bytes: part_bytes / 3,
-            page_bytes: (part_bytes / 8).min(32 << 20),
+            // Every reader of the store holds a page, whatever its own budget.
+            page_bytes: (part_bytes / 8).min(16 << 20),
         }
     }
 }

@@ -140,6 +140,7 @@ impl Exporter<'_> {
                 if !batch.ends_within_a_trace() {
                     break;
                 }
+                batch.traces.clear();
                 batch = follower.next_batch().await?;
             }
             self.bookmarks.send(&term, &batch.bookmark)?;

@@ -91,4 +91,9 @@ fn sasl_over_tls_and_no_secret_is_written_anywhere() {
         let nodes = fs::read_to_string(site.world.path("run/nodes.json")).unwrap();
         assert!(![refusal, up.stderr(), nodes].concat().contains(PASSWORD));
     }
+    // The exporter has another client, which must understand the same file.
+    site.kafka.create_topic("errors", 1, &[]).unwrap();
+    let to = format!("kafka://{}/errors", site.kafka.secure_bootstrap());
+    let export = format!("export kafka --store store --to {to} --kafka-config kafka.properties");
+    assert!(!site.world.etg(&export).succeeds().stderr().contains(PASSWORD));
 }
