@@ -136,8 +136,8 @@ impl Args {
         let to_suit_streams = self.streams.map(|streams| 4 * streams as u32);
         setup.collectors = self.collectors.or(to_suit_streams).unwrap_or(setup.collectors);
         setup.memory_bytes = self.memory.map_or(setup.memory_bytes, |size| size.as_u64());
-        setup.bucket =
-            self.store.clone().map(Choice::Given).or(self.local_bucket.map(Choice::Local));
+        let chosen = self.store.clone().map(Choice::Given).or(self.local_bucket.map(Choice::Local));
+        setup.bucket = chosen.or(setup.bucket);
         setup.reach_time = self.reach_time.or(setup.reach_time);
         setup.allow_for_reach_time();
         setup.up_args.extend_from_slice(&self.up_args);

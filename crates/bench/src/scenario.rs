@@ -34,6 +34,14 @@ pub const SCENARIOS: &[Scenario] = &[
         adjust: |setup| setup.limit_waits(500, 1500),
     },
     Scenario {
+        name: "slow-bucket",
+        about: "The sale on a local S3 server, with 100 ms added to each request",
+        adjust: |setup| {
+            setup.bucket = Some(crate::bucket::Choice::Local(Duration::from_millis(100)));
+            setup.limit_waits(1500, 10_000);
+        },
+    },
+    Scenario {
         name: "burst",
         about: "The sale with 1 trace in 5 failing",
         adjust: |setup| {

@@ -13,6 +13,8 @@ use crate::{Deletions, Scenario, bucket, retention};
 
 /// With no fault left and the streams ended, the store must gain an object this often.
 pub const STANDSTILL_MAX: Duration = Duration::from_secs(30);
+/// Each halt excuses a standstill, so one that keeps coming back would never end the run.
+const HALTS_MAX: usize = 100;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What happened in a run.
@@ -97,7 +99,8 @@ async fn play(scenario: Scenario) -> Record {
         let quiet_for = sim.now().saturating_sub(sim.state().excused_until);
         let is_read = follower.is_finished() && slow.iter().all(|slow| slow.is_finished());
         let is_done = has_ended && is_read && quiet_for > Duration::from_secs(1);
-        if is_done || quiet_for > STANDSTILL_MAX {
+        let is_hopeless = quiet_for > STANDSTILL_MAX || sim.state().record.halts.len() > HALTS_MAX;
+        if is_done || is_hopeless {
             break has_ended;
         }
     };
