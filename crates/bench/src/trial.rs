@@ -94,7 +94,7 @@ pub fn run_in(setup: &Setup, scratch: &Scratch) -> Result<Figures> {
         expected = expected.with_late_records(&late_records(&setup.program, scratch)?[..])?;
     }
     interrupt::check()?;
-    let (report, digest) = check_store(&setup.program, &scratch, &expected)?;
+    let (report, digest) = check_store(&setup.program, scratch, &expected)?;
     figures.add_answer(&expected, &report, digest == followed.digest);
     figures.wait =
         timeline.and_then(|timeline| waits(setup, &followed, &expected, &timeline, outage));
