@@ -21,6 +21,8 @@
 - **One fault of the planner made a trace wait over 10 s.** The store's clock was saved only with new lines, so after a
   change of planner in a silence the wait began nearly anew. While a trace can be waiting, a plan now saves it every
   0.6 s, or 1.2 s if lines are coming. Simulation, seed 1,000,004,722.
+- **A planner cut off for 1.9 s made a trace wait 11.2 s.** It took its slow scan for an outage of the stream, and began
+  the reach anew. A stand-in now makes its first plan at once, which overtakes it. Simulation, seed 1,000,009,182.
 
 ## Found by measuring the horizon
 

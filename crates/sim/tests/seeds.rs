@@ -69,3 +69,9 @@ fn promises_hold_with_retention() {
     }
     assert!(recreated > 0 && skips > 0, "retention overtook no one");
 }
+
+/// The planner took its own silence for an outage, and its stand-in had saved nothing to the contrary.
+#[test]
+fn a_planner_that_was_briefly_cut_off_does_not_start_the_reach_anew() {
+    check_seed(TIMED_SEEDS + 9_182).unwrap();
+}

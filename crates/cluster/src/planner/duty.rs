@@ -131,6 +131,7 @@ impl Planner {
     /// Plans, except while the store shows that a planner whom we cannot hear is at work. Two at
     /// once would have every block read more than twice.
     async fn stand_in(&self) -> Result<(), Halt> {
+        self.is_taking_over.store(true, std::sync::atomic::Ordering::Relaxed);
         while let Outcome::Overtaken = self.plan_from_latest().await? {
             let mut seen = None;
             while let Ok(Some(latest)) = self.assembler.store.latest_plan().await

@@ -14,6 +14,7 @@ mod strays;
 mod unfinished;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use etg_core::{Frontier, Plan, Receipt, Shard, WindowId};
@@ -57,6 +58,8 @@ pub struct Planner {
     assemblers: Peers,
     pace: Pace,
     retainer: Retainer,
+    /// It has just stood in for another, and made no plan since.
+    is_taking_over: AtomicBool,
     complaints: Throttle,
     reminders: Throttle,
     malformed_reports: Throttle,
@@ -98,6 +101,7 @@ impl Planner {
             assemblers: Peers::new("assembler", assemblers, ASSEMBLER_PATIENCE_MIN),
             pace,
             retainer: Retainer::default(),
+            is_taking_over: AtomicBool::new(false),
             complaints: Throttle::new(16, Duration::from_secs(1)),
             reminders: Throttle::new(1, Duration::from_secs(10)),
             malformed_reports: Throttle::new(100, Duration::from_secs(1)),

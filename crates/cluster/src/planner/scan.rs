@@ -3,6 +3,7 @@
 //! Collectors read only when told to, so this is also where reading slows down: no stream is
 //! scanned past what the next window could need, and none while too many windows are unfinished.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use etg_core::{Front, Frontier, Moment, Position, StreamId};
@@ -60,6 +61,7 @@ impl<'a> Scanner<'a> {
             let is_due = frontier.is_due_by_time() || bounds.reach.lines.is_some_and(is_ripe);
             let is_unsaved = self.is_worth_saving(frontier, &saved, started.elapsed());
             if is_due || is_unsaved || frontier.has_ended() {
+                self.planner.is_taking_over.store(false, Relaxed);
                 return Ok(end);
             }
             if let Some(reach) = bounds.lines_alone().filter(|_| started.elapsed() >= notice_after)
@@ -76,6 +78,9 @@ impl<'a> Scanner<'a> {
         let Planner { pace, assembler, .. } = self.planner;
         let scanned = scanned_by(frontier);
         let age_max = match scanned == *saved {
+            // A planner that was cut off takes that for an outage of the streams, and would start the
+            // reach anew. Our plan makes it go on from what we saw instead.
+            _ if self.planner.is_taking_over.load(Relaxed) => Duration::ZERO,
             // With no new line, it has no parts and costs next to nothing.
             true => pace.short_window_interval / 2,
             // Just later than the next cut would bring a window anyway.
