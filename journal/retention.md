@@ -38,3 +38,26 @@ Seeds from 2,000,000,000 keep windows for 1 ms to 2 s, or 1 to 5,000 bytes, and 
 An archive holds the first version of every object. The usual checkers judge that, and a napping reader of the real
 store must agree with it or be told that it skips.
 
+Seeds 2,000,000,000 to 2,000,009,999 pass; the first 1,000 created 90 plans a second time and made the reader skip 3,635
+times. The aim of 20,000 was not reached.
+
+| Planted bug | Caught by |
+|---|---|
+| A plan below the floor counts for its writer | `history_never_forks`, seed 41 of the range |
+| An unfinished window is deleted | `no_needless_halt`, seed 9. At first that run never ended, as each halt excused the next |
+| An inherited plan is deleted | `no_needless_halt`, seed 4 |
+| A reader ignores the floor | No seed in six minutes on two threads. `crates/store/tests/floor.rs` sets that race up by hand, and catches it |
+
+## A restart on a million windows
+
+From starting `etg up` to its first new part, with the store made by the example `many_windows` (plans without parts), in
+memory, on a busy machine, one run each. The bucket is versitygw with no delay.
+
+| Store | Folder | Bucket |
+|---|---|---|
+| 1 window | 0.04 s | 0.31 s |
+| 1,000,000 | 0.13 s | 0.19 s |
+| The same, with the floor at 100,000 | 0.09 s | 0.20 s |
+
+The newest plan is found in about 30 requests in a row, by `up` and again by the planner: some 6 s at 100 ms each, by
+arithmetic. Deleting 100,000 plans from the folder took 4 s.
