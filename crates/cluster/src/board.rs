@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
-use etg_core::{Block, Cursor, Front, Plan, Position, Shard, Slice, StreamId, TraceId, WindowId};
+use etg_core::{
+    Block, Cursor, Front, Plan, Position, Receipt, Shard, Slice, StreamId, Tally, TraceId, WindowId,
+};
 use tokio::time::Instant;
 
 use crate::Assembler;
@@ -24,10 +26,8 @@ pub struct Progress {
     pub unfinished: VecDeque<OpenWindow>,
     /// The last step that failed and is being tried again.
     pub failure: Option<Failure>,
-    /// In the parts that this planner saw written.
-    pub traces: u64,
-    /// Likewise.
-    pub late_spans: u64,
+    /// All output so far.
+    pub tally: Tally,
 }
 
 /// How far one stream has got.
@@ -153,16 +153,14 @@ impl Board {
         progress.windows_planned = window.0.saturating_add(1);
     }
 
-    pub fn note_part(&self, part: &wire::Assembled) {
-        let mut progress = self.progress();
-        let late_spans = part.strays.map_or(0, |strays| strays.late_spans);
-        progress.traces = progress.traces.saturating_add(part.traces);
-        progress.late_spans = progress.late_spans.saturating_add(late_spans);
+    pub fn note_tally(&self, tally: Tally) {
+        self.progress().tally = tally;
     }
 
     /// Readers take windows in order, so one is output only once all before it are.
-    pub fn note_finished(&self, window: WindowId) {
-        let Progress { streams, unfinished, .. } = &mut *self.progress();
+    pub fn note_finished(&self, window: WindowId, receipts: &[Receipt]) {
+        let Progress { streams, unfinished, tally, .. } = &mut *self.progress();
+        *tally = tally.plus(receipts);
         unfinished.iter_mut().for_each(|open| open.has_all_parts |= open.window == window);
         while let Some(output) = unfinished.pop_front_if(|open| open.has_all_parts) {
             streams.iter_mut().zip(output.end).for_each(|(stream, end)| stream.output = end);

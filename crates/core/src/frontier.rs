@@ -254,6 +254,7 @@ impl Frontier {
             finished_below: WindowId(0),
             receipts: Vec::new(),
             stored_bytes: 0,
+            tally: Default::default(),
             shards: 0,
             inherits: self.inherited.iter().map(|plan| plan.window).collect(),
             timeline: self.timeline.clone(),

@@ -35,6 +35,9 @@ pub struct Plan {
     pub receipts: Vec<Receipt>,
     /// The size of all earlier plans, and of the parts of all receipts up to these.
     pub stored_bytes: u64,
+    /// The output of all windows before `finished_below`.
+    #[serde(default)]
+    pub tally: Tally,
     /// How many parts the window has. None if it can have no output.
     pub shards: u32,
     /// Earlier plans that list its older blocks and cuts, so that a long look back does not make
@@ -57,6 +60,28 @@ pub struct Receipt {
     pub digest: u64,
     /// Its size in the store, pages included.
     pub bytes: u64,
+    /// What it holds.
+    #[serde(default)]
+    pub tally: Tally,
+}
+
+/// A count of output. It is only ever shown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Traces, late records aside.
+    pub traces: u64,
+    /// The spans in late records.
+    pub late_spans: u64,
+}
+
+impl Tally {
+    /// This, and what the parts with these `receipts` hold.
+    pub fn plus(self, receipts: &[Receipt]) -> Self {
+        receipts.iter().fold(self, |sum, Receipt { tally, .. }| Self {
+            traces: sum.traces.saturating_add(tally.traces),
+            late_spans: sum.late_spans.saturating_add(tally.late_spans),
+        })
+    }
 }
 
 /// A window's share of one stream.

@@ -1,6 +1,6 @@
 //! `etg positions`: tells the streams' owner what may be deleted.
 
-use std::io::{self, Write};
+use std::io::Write;
 
 use anyhow::Result;
 use etg_core::{Cursor, StreamId, WindowId};
@@ -46,7 +46,7 @@ pub async fn run(args: Args) -> Result<()> {
             rows => break rows?,
         }
     };
-    let mut out = io::stdout().lock();
+    let mut out = crate::terminal::raw_stdout();
     if args.json {
         return rows
             .iter()
@@ -59,7 +59,10 @@ pub async fn run(args: Args) -> Result<()> {
     line("STREAM", ["NEEDED FROM", "OFFSET", "REPAIR FROM", "OFFSET"].map(String::from))?;
     for Row { stream, needed_from: needed, repair_from: repair } in &rows {
         let numbers = [needed.position, needed.offset, repair.position, repair.offset];
-        line(stream, numbers.map(|number| number.to_string()))?;
+        line(
+            &etg_status::words::defuse(stream, usize::MAX),
+            numbers.map(|number| number.to_string()),
+        )?;
     }
     Ok(())
 }

@@ -70,7 +70,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
     let (due, is_right) = (report.count(Flaw::Missing), report.is_right());
     let units = if input == Input::Lines { "lines" } else { "records or spans" };
-    let mut out = io::stdout().lock();
+    let mut out = crate::terminal::raw_stdout();
     writeln!(out, "the streams hold {spans} spans and {malformed} malformed {units}")?;
     let floor = store.floor().await?.window;
     if floor.0 > 0 {

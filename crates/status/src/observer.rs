@@ -7,7 +7,7 @@ use std::time::Duration;
 use etg_cluster::Node;
 use etg_cluster::grpc::{Intake, Membership, Remote, Tls};
 use etg_cluster::protocol::wire;
-use etg_core::{StreamId, TraceId};
+use etg_core::{StreamId, Tally, TraceId};
 use etg_store::{Manifest, Store};
 use futures::future::join_all;
 use tokio::sync::Mutex;
@@ -146,13 +146,13 @@ impl Observer {
         if let Some(note) = note.filter(|_| status.oldest_error_seconds.is_none()) {
             let age_millis = status.time_millis.saturating_sub(note.output_until_millis);
             status.oldest_error_seconds = Some(age_millis as f64 / 1e3);
-            (status.counts.traces, status.counts.late_spans) = (note.traces, note.late_spans);
         }
         if let Ok(saved) = saved {
-            let Saved { windows, windows_open, has_ended, .. } = saved;
+            let Saved { windows, windows_open, has_ended, tally, .. } = saved;
+            let Tally { traces, late_spans } = tally;
             status.streams = saved.streams(&self.manifest);
-            status.counts =
-                Counts { windows, windows_open, ..status.counts }.having_read(&status.streams);
+            status.counts = Counts { traces, late_spans, windows, windows_open, ..status.counts }
+                .having_read(&status.streams);
             status.oldest_error_seconds = has_ended.then_some(0.0).or(status.oldest_error_seconds);
         }
         if !is_running {

@@ -72,8 +72,6 @@ pub struct Note {
     pub addresses: Addresses,
     /// Every error that entered a stream before this is output.
     pub output_until_millis: u64,
-    pub traces: u64,
-    pub late_spans: u64,
     /// Why the planner stopped for good, if it did.
     pub halt: Option<String>,
 }

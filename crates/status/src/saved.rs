@@ -1,7 +1,7 @@
 //! What the store alone says.
 
-use etg_core::{Cursor, Format, Position, StreamId, WindowId};
-use etg_store::{Manifest, Store, StoreError};
+use etg_core::{Cursor, Format, Position, StreamId, Tally, WindowId};
+use etg_store::{Claim, Manifest, Store, StoreError};
 
 use crate::{Counts, StreamState, StreamStatus};
 
@@ -16,6 +16,8 @@ pub struct Saved {
     pub windows: u64,
     /// Those that are not yet output.
     pub windows_open: u64,
+    /// What the windows before those hold.
+    pub tally: Tally,
     /// Whether all the work is done.
     pub has_ended: bool,
 }
@@ -34,18 +36,25 @@ impl Saved {
             scanned: latest.streams.iter().map(|stream| stream.scanned()).collect(),
             windows: latest.window.0.saturating_add(1),
             windows_open: 0,
+            tally: latest.tally,
             has_ended,
         };
         for window in (latest.finished_below.0..saved.windows).map(WindowId) {
             let plan = store.existing_plan(window).await?;
+            let mut receipts = Vec::new();
             for shard in plan.shards() {
-                if !store.has_part(window, shard).await? {
-                    saved.output = plan.streams.iter().map(|stream| stream.own.start).collect();
-                    saved.output.resize(saved.scanned.len(), Position(0));
-                    saved.windows_open = saved.windows - window.0;
-                    return Ok(saved);
+                match store.claim(window, shard).await? {
+                    Claim::Written(receipt) => receipts.push(receipt),
+                    Claim::Illegible => {}
+                    Claim::Absent => {
+                        saved.output = plan.streams.iter().map(|stream| stream.own.start).collect();
+                        saved.output.resize(saved.scanned.len(), Position(0));
+                        saved.windows_open = saved.windows - window.0;
+                        return Ok(saved);
+                    }
                 }
             }
+            saved.tally = saved.tally.plus(&receipts);
         }
         Ok(saved)
     }

@@ -108,9 +108,9 @@ pub struct Counts {
     pub errors: u64,
     /// Lines or records that are no span.
     pub malformed: u64,
-    /// Traces output. It can be off by a few windows for each planner that died.
+    /// Traces output, also those that retention has deleted since.
     pub traces: u64,
-    /// Spans that came after their trace was output. Likewise.
+    /// Spans that came after their trace was output.
     pub late_spans: u64,
     /// Windows with a plan.
     pub windows: u64,

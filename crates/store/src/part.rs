@@ -7,7 +7,7 @@
 
 use std::io::{Read, Seek, SeekFrom, Write};
 
-use etg_core::{Format, Receipt, Shard, Strays, WindowId};
+use etg_core::{Format, Receipt, Shard, Strays, Tally, WindowId};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tempfile::SpooledTempFile;
@@ -38,13 +38,16 @@ pub(crate) struct Header {
     digest: u64,
     /// The size of the pages before the last.
     pages_bytes: u64,
+    #[serde(default)]
+    traces: u64,
 }
 
 impl Header {
     /// `bytes` is the size of the part's own object.
     pub fn receipt(&self, window: WindowId, bytes: u64) -> Receipt {
         let bytes = bytes.saturating_add(self.pages_bytes);
-        Receipt { window, shard: self.shard, digest: self.digest, bytes }
+        let tally = Tally { traces: self.traces, late_spans: self.strays.late_spans };
+        Receipt { window, shard: self.shard, digest: self.digest, bytes, tally }
     }
 }
 
@@ -67,7 +70,6 @@ pub struct PartWriter<'a> {
     header: Header,
     text: Content,
     digest: Box<Xxh3Default>,
-    traces: u64,
     page_bytes: usize,
 }
 
@@ -90,7 +92,6 @@ impl<'a> PartWriter<'a> {
             header,
             text: Content::default(),
             digest: Box::default(),
-            traces: 0,
             page_bytes,
         }
     }
@@ -110,12 +111,7 @@ impl<'a> PartWriter<'a> {
     /// Ends the current trace.
     pub fn end_trace(&mut self) {
         self.push(&[]);
-        self.traces += 1;
-    }
-
-    /// How many traces were added, late records aside.
-    pub fn traces(&self) -> u64 {
-        self.traces
+        self.header.traces += 1;
     }
 
     fn push(&mut self, item: &[u8]) {
@@ -144,7 +140,7 @@ impl<'a> PartWriter<'a> {
         if self.text.bytes() > 0 {
             self.flush_page().await?;
         }
-        (self.header.late_pages, self.traces) = (self.header.pages.len(), 0);
+        (self.header.late_pages, self.header.traces) = (self.header.pages.len(), 0);
         Ok(())
     }
 

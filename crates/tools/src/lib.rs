@@ -11,6 +11,7 @@ mod go;
 mod kafka;
 mod kubernetes;
 mod otel;
+mod prometheus;
 mod proxy;
 mod s3;
 
@@ -25,6 +26,7 @@ pub use daemon::Daemon;
 pub use kafka::{Kafka, KafkaOptions};
 pub use kubernetes::{helm, validate_manifests};
 pub use otel::{Jaeger, Shop, start_otelcol, start_otelcol_with};
+pub use prometheus::{Prometheus, promtool};
 pub use proxy::{Fate, Proxy};
 pub use s3::S3;
 

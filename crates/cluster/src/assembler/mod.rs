@@ -116,9 +116,8 @@ impl Assembler {
         let plan = self.store.existing_plan(window).await?;
         let shard = Shard::new(shard, plan.shards).ok_or(Garbled("shard"))?;
         let (part, strays) = self.prepare(&plan, shard).await?;
-        let traces = part.traces();
-        let Receipt { digest, bytes, .. } = part.finish(strays).await?;
-        Ok(wire::Assembled { strays: Some(strays.into()), digest, bytes, traces })
+        let Receipt { digest, bytes, tally, .. } = part.finish(strays).await?;
+        Ok(wire::Assembled { strays: Some(strays.into()), digest, bytes, traces: tally.traces })
     }
 
     /// All of a part's making but the last step, so that a repair can look at it first.

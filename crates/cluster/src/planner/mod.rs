@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use etg_core::{Frontier, Plan, Receipt, Shard, WindowId};
+use etg_core::{Frontier, Plan, Receipt, Shard, Tally, WindowId};
 use etg_store::{Claim, StoreError, StoredPlan};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
@@ -147,6 +147,8 @@ impl Planner {
     ) -> Result<Outcome, Halt> {
         let Assembler { store, manifest, pulse, board, .. } = &*self.assembler;
         let mut stored_bytes = latest.as_ref().map_or(0, StoredPlan::stored_bytes_after);
+        let mut tally = latest.as_ref().map(|latest| latest.tally).unwrap_or_default();
+        board.note_tally(tally);
         let (mut frontier, mut unfinished) = match &latest {
             Some(latest) => self.resume_after(latest).await?,
             None => (Frontier::new(manifest.streams.len(), manifest.bounds), Unfinished::default()),
@@ -170,6 +172,8 @@ impl Planner {
             plan.receipts = unfinished.take_receipts();
             let sizes = plan.receipts.iter().map(|receipt| receipt.bytes);
             plan.stored_bytes = sizes.fold(stored_bytes, u64::saturating_add);
+            tally = tally.plus(&plan.receipts);
+            plan.tally = tally;
             let create = pulse.during(self.persist(|| store.create_plan(plan.clone())));
             let Some(plan) = unfinished.meanwhile(create).await? else {
                 return Ok(Outcome::Overtaken);
@@ -213,9 +217,10 @@ impl Planner {
         let parts = plan.shards().map(|shard| self.finish_part(plan.window, shard, origin));
         let parts = stream::iter(parts).buffer_unordered(self.assemblers.count()).boxed();
         let receipts: Vec<_> = parts.try_collect().await?;
-        self.assembler.board.note_finished(plan.window);
+        let receipts: Vec<_> = receipts.into_iter().flatten().collect();
+        self.assembler.board.note_finished(plan.window, &receipts);
         debug!(window = plan.window.0, "window {} has all its parts", plan.window);
-        Ok(receipts.into_iter().flatten().collect())
+        Ok(receipts)
     }
 
     /// A part that is found damaged has no receipt. It holds up readers, but not later windows.
@@ -232,11 +237,12 @@ impl Planner {
                 Claim::Absent => {}
             }
         }
-        let part = self.persist(|| self.have_assembled(window, shard)).await?;
-        self.assembler.board.note_part(&part);
-        let wire::Assembled { strays, digest, bytes, .. } = part;
-        self.strays.add(&strays.unwrap_or_default().into(), self.assembler.manifest.bounds.reach);
-        Ok(Some(Receipt { window, shard: shard.index(), digest, bytes }))
+        let wire::Assembled { strays, digest, bytes, traces } =
+            self.persist(|| self.have_assembled(window, shard)).await?;
+        let strays = strays.unwrap_or_default();
+        self.strays.add(&strays.into(), self.assembler.manifest.bounds.reach);
+        let tally = Tally { traces, late_spans: strays.late_spans };
+        Ok(Some(Receipt { window, shard: shard.index(), digest, bytes, tally }))
     }
 
     async fn have_assembled(

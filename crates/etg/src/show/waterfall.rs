@@ -32,7 +32,11 @@ impl Waterfall<'_> {
             .map(|(at, branch)| branch.width() + self.label(at).width());
         let label_columns = labels.max().unwrap_or(0).clamp(12, self.width * 11 / 20);
         let bar_columns = self.width - label_columns - DURATION_COLUMNS - 2;
-        let (start, length) = (trace.start_nanos(), trace.duration_nanos().max(1));
+        let starts = aligned_starts(trace);
+        let ends =
+            starts.iter().zip(trace.spans()).map(|(at, span)| at + i128::from(span.duration_nanos));
+        let start = starts.iter().copied().min().unwrap_or(0);
+        let length = u64::try_from(ends.max().unwrap_or(0) - start).unwrap_or(u64::MAX).max(1);
         let axis =
             fit("0", bar_columns.saturating_sub(duration(length).width())) + &duration(length);
         writeln!(text, "\n{DIM}{} {axis}{DIM:#}", fit("", label_columns + DURATION_COLUMNS + 1))?;
@@ -44,10 +48,12 @@ impl Waterfall<'_> {
                 false => (Style::new(), BLUE),
             };
             let label = fit(&self.label(place), label_columns - branch.width());
-            let half = |nanos: u64| {
-                (u128::from(nanos - start) * 2 * bar_columns as u128 / u128::from(length)) as usize
+            let half = |nanos: i128| {
+                let halves = (nanos - start) * 2 * bar_columns as i128 / i128::from(length);
+                halves.min(2 * bar_columns as i128) as usize
             };
-            let bar = bar(half(span.start_nanos).min(2 * bar_columns - 1), half(span.end_nanos()));
+            let (from, nanos) = (starts[place.span], i128::from(span.duration_nanos));
+            let bar = bar(half(from).min(2 * bar_columns - 1), half(from + nanos));
             let took = fit(
                 &format!("{:>DURATION_COLUMNS$}", duration(span.duration_nanos)),
                 DURATION_COLUMNS,
@@ -59,6 +65,14 @@ impl Waterfall<'_> {
                 writeln!(text, "{DIM}{}{DIM:#}", self.paragraph(&tags(span), &indent))?;
             }
         }
+        let is_moved = |(at, span): &(&i128, &Span)| **at != i128::from(span.start_nanos);
+        if let moved @ 1.. = starts.iter().zip(trace.spans()).filter(is_moved).count() {
+            let note = format!(
+                "Hosts' clocks disagree: {} drawn within their callers.",
+                several(moved as u64, "span")
+            );
+            writeln!(text, "{DIM}{}{DIM:#}", self.paragraph(&note, ""))?;
+        }
         Ok(text)
     }
 
@@ -67,11 +81,7 @@ impl Waterfall<'_> {
         writeln!(text, "{BOLD}Trace {}{BOLD:#}  {}", trace.id, time(trace.start_nanos() / 1000))?;
         let (spans, errors) = (trace.spans().len() as u64, trace.errors() as u64);
         let (spans, errors) = (several(spans, "span"), several(errors, "error"));
-        let summary = format!(
-            "{}: {spans}, {errors}, {}",
-            name(trace.entry()),
-            duration(trace.duration_nanos())
-        );
+        let summary = format!("{}: {spans}, {errors}", name(trace.entry()));
         writeln!(text, "{}\n", self.paragraph(&summary, ""))?;
         let colon = if origin.message.is_empty() { "" } else { ": " };
         let message = defuse(&origin.message, TEXT_CHARS_MAX);
@@ -120,6 +130,28 @@ impl Waterfall<'_> {
         branches.reverse();
         branches
     }
+}
+
+/// When each span began by the entry's clock. A call to another host that seems to begin before its
+/// caller, or a synchronous one after it, is moved to the middle of its caller, with all below it.
+fn aligned_starts(trace: &Trace) -> Vec<i128> {
+    let host = |span: &Span| {
+        span.context
+            .iter()
+            .find(|tag| tag.key == "host.name")
+            .map(|tag| tag.value.text().into_owned())
+    };
+    let (spans, mut shifts) = (trace.spans(), vec![0; trace.spans().len()]);
+    for (place, parent) in trace.call_order().iter().filter_map(|at| Some((at, at.parent?))) {
+        let (span, caller) = (&spans[place.span], &spans[parent]);
+        let room = i128::from(caller.duration_nanos) - i128::from(span.duration_nanos);
+        let offset = i128::from(span.start_nanos) - i128::from(caller.start_nanos);
+        let is_server = span.kind == "server" || span.has_tag("span.kind", "server");
+        let is_impossible = offset < 0 || is_server && offset > caller.duration_nanos.into();
+        let is_skewed = is_impossible && host(span).is_none_or(|own| Some(own) != host(caller));
+        shifts[place.span] = shifts[parent] + if is_skewed { room.max(0) / 2 - offset } else { 0 };
+    }
+    spans.iter().zip(shifts).map(|(span, shift)| i128::from(span.start_nanos) + shift).collect()
 }
 
 /// A bar between two places that are counted in half columns. It is never empty.

@@ -54,11 +54,10 @@ impl Books {
     /// Goes on from `note`. In a store that never had a planner, errors wait from now on.
     pub fn open(note: Option<&Note>) -> Self {
         let age_millis = note.map_or(0, |n| now_millis().saturating_sub(n.output_until_millis));
-        let (traces, late_spans) = note.map_or((0, 0), |note| (note.traces, note.late_spans));
         Self {
             opened: Instant::now(),
             output_until: -(age_millis as f64) / 1e3,
-            counts: Counts { traces, late_spans, ..Counts::default() },
+            counts: Counts::default(),
             history: VecDeque::new(),
             progress: Progress::default(),
             is_stuck: false,
@@ -81,6 +80,11 @@ impl Books {
         self.progress.is_planning
     }
 
+    /// The planner's term, while it is on duty.
+    pub fn term(&self) -> Option<u64> {
+        self.is_planning().then_some(self.progress.term)
+    }
+
     pub fn oldest_error_seconds(&self) -> f64 {
         (self.now() - self.output_until).max(0.0)
     }
@@ -91,7 +95,7 @@ impl Books {
         self.output_until = self.output_until.max(asked - overview.oldest_error_seconds.max(0.0));
         let traces = self.counts.traces.max(theirs.traces);
         let late_spans = self.counts.late_spans.max(theirs.late_spans);
-        let newer = if theirs.windows >= self.counts.windows { theirs } else { self.counts };
+        let newer = if theirs.spans >= self.counts.spans { theirs } else { self.counts };
         self.counts = Counts { traces, late_spans, ..newer };
         if overview.detail.history.len() > self.history.len() {
             self.history = overview.detail.history.into_iter().take(HISTORY_SAMPLES).collect();
@@ -127,13 +131,16 @@ impl Books {
             account.ledger.note_read(stream.scanned, extent, caught_up_at);
             account.ledger.note_output(stream.output);
         }
-        self.counts.traces += progress.traces.saturating_sub(self.progress.traces);
-        self.counts.late_spans += progress.late_spans.saturating_sub(self.progress.late_spans);
+        // A new term counts the unfinished windows again.
+        self.counts.traces = self.counts.traces.max(progress.tally.traces);
+        self.counts.late_spans = self.counts.late_spans.max(progress.tally.late_spans);
         (self.progress, self.is_stuck) = (progress, is_stuck);
         let until = self.accounts.iter().map(|account| account.ledger.output_until());
         if let Some(until) = until.reduce(f64::min) {
             self.output_until = self.output_until.max(until.min(now));
-            self.counts = self.counts.having_read(&self.streams(manifest));
+            // It also reads again from the saved positions, which is no news.
+            let read = self.counts.having_read(&self.streams(manifest));
+            self.counts = if read.spans >= self.counts.spans { read } else { self.counts };
             self.counts.windows = self.progress.windows_planned;
             self.counts.windows_open = self.progress.unfinished.len() as u64;
         }
@@ -143,8 +150,8 @@ impl Books {
     pub fn sample(&mut self) {
         let (now, counts, age) = (self.now(), self.counts, self.oldest_error_seconds());
         let (start, before, peak) = std::mem::replace(&mut self.sampling, (now, counts, 0.0));
-        // What was read before this node first looked was not read in this second.
-        let rate = |now_count: u64, then: u64| match before.spans {
+        // What was read before this node first knew of a window was not read in this second.
+        let rate = |now_count: u64, then: u64| match before.windows {
             0 => 0.0,
             _ => (now_count.saturating_sub(then) as f64 / (now - start).max(0.1)).round(),
         };

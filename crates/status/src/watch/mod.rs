@@ -23,7 +23,7 @@ use crate::report::{self, Addresses, Detail, Note, Overview, now_millis};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-const ASK_INTERVAL: Duration = Duration::from_millis(500);
+const ASK_INTERVAL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The note is written this often while there is news, and when there is none.
 const NOTE_INTERVALS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(300)];
@@ -108,18 +108,24 @@ impl Watch {
                 sampled = Instant::now();
                 self.with_books(Books::sample);
             }
-            sleep(LOOK_INTERVAL).await;
+            let is_planning = self.with_books(|books| books.is_planning()) == Some(true);
+            sleep(if is_planning { LOOK_INTERVAL } else { SAMPLE_INTERVAL }).await;
         }
     }
 
     /// A planner asks collectors what its scans do not tell. The others ask the planner.
     async fn keep_asking(&self) -> Infallible {
-        let mut planner = None;
+        let (mut planner, mut last_term) = (None, None);
         loop {
             sleep(ASK_INTERVAL).await;
-            if self.with_books(|books| books.is_planning()) == Some(true) {
+            let term = self.with_books(|books| books.term()).flatten();
+            if term.is_some() {
                 self.ask_collectors().await;
-                continue;
+                // One that was paused or cut off must hear what its stand-in has output meanwhile.
+                if std::mem::replace(&mut last_term, term) == term {
+                    continue;
+                }
+                planner = None;
             }
             let asked = Instant::now();
             for (colleague, overview) in self.ask_colleagues(planner.take(), true).await {
@@ -193,8 +199,6 @@ impl Watch {
         let note = Note {
             addresses: self.addresses(),
             output_until_millis: now_millis().saturating_sub(age_millis),
-            traces: overview.counts.traces,
-            late_spans: overview.counts.late_spans,
             halt,
         };
         let written = self.store.write_note(&note).await;

@@ -1,6 +1,7 @@
 //! What the tests share: a [`World`] to run in, the [`Process`]es started there, and [`Traffic`].
 
 mod process;
+mod status;
 mod traffic;
 mod world;
 
@@ -8,6 +9,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 pub use process::{Node, Process, send};
+pub use status::http_get;
 pub use traffic::{Traffic, noise};
 pub use world::World;
 

@@ -98,6 +98,7 @@ pub struct Node {
     pub id: u32,
     pub pid: u32,
     pub addr: String,
+    pub metrics: String,
     pub argv: Vec<String>,
 }
 

@@ -1,0 +1,190 @@
+//! `etg status`, and the headline: the age of the oldest error not yet output.
+
+use std::fs;
+use std::time::Instant;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{Node, Traffic, World, count_traces, linger, padding, span, wait_for};
+
+const FLAGS: &str = "--collectors 3 --assemblers 2 --reach 100";
+const AGE: &str = "etg_oldest_error_age_seconds";
+
+fn age(status: &Value) -> f64 {
+    status["oldest_error_seconds"].as_f64().unwrap_or(f64::NAN)
+}
+
+fn sentence(status: &Value) -> &str {
+    status["verdict"]["sentence"].as_str().unwrap()
+}
+
+fn states(status: &Value) -> Vec<&str> {
+    status["nodes"].as_array().unwrap().iter().flat_map(|node| node["state"].as_str()).collect()
+}
+
+#[test]
+fn counts_are_exact_through_kills_and_with_no_cluster_running() {
+    let world = World::new(2);
+    world.etg("init --streams streams --store store --reach 100").succeeds();
+    assert!(sentence(&world.await_condition("stopped")).contains("etg up"));
+
+    let mut up = world.up_live(FLAGS);
+    for round in 0..4 {
+        Traffic::SMALL.append(&world, round * 5000..(round + 1) * 5000);
+        world.await_traces(&mut up, round * 50 + 1);
+        world.assemblers()[0].kill();
+    }
+    world.append(0, "malformed\n");
+    world.pad_streams(200);
+    let traces = count_traces(&world.await_all_traces(&mut up));
+    let live = world.await_status("all counts", |status| {
+        states(status).contains(&"planning") && status["counts"]["traces"] == traces
+    });
+    assert_eq!(live["counts"]["malformed"], 1);
+    let planner = &live["nodes"][states(&live).iter().position(|s| *s == "planning").unwrap()];
+    assert_eq!(planner["memory_budget_bytes"], 512_000_000);
+
+    world.kill_everything();
+    let stopped = world.await_condition("stopped");
+    assert_eq!((&stopped["counts"]["traces"], states(&stopped)), (&traces.into(), vec![]));
+    world.end_streams();
+    world.run(FLAGS);
+    let done = world.await_condition("done");
+    assert_eq!((&done["counts"]["traces"], age(&done)), (&traces.into(), 0.0));
+    assert_eq!(done["streams"][1]["position"], 20_200);
+}
+
+#[test]
+fn a_silent_stream_is_named_and_errors_that_were_not_even_read_grow_old() {
+    let world = World::new(2);
+    let mut up = world.up_live(FLAGS);
+    world.await_condition("flowing");
+    // Nothing is read this far ahead of the other stream.
+    world.append(1, padding(5_000_000) + &span("a", 1, "pay", "error=1"));
+    let status = world.await_status("the silence", |status| {
+        status["verdict"]["condition"] == "silent_stream" && age(status) > 6.0
+    });
+    assert!(sentence(&status).contains("s00.log"), "{status}");
+    let ahead = &status["streams"][1];
+    assert_eq!((&ahead["state"], &ahead["errors"]), (&"behind".into(), &0.into()));
+    let size = ahead["read"].as_u64().unwrap() + ahead["unread"].as_u64().unwrap();
+    assert_eq!((size, &ahead["ahead_of_slowest"]), (world.streams_bytes(), &ahead["position"]));
+
+    world.append(0, padding(5_000_000));
+    world.pad_streams(200);
+    world.await_traces(&mut up, 1);
+    world.await_status("the age to fall", |now| age(now) < age(&status));
+    world.await_condition("flowing");
+}
+
+#[test]
+fn silence_is_no_wait_once_every_error_is_output() {
+    let world = World::new(2);
+    // The error shares its scan, and its block, with lines that no window can own yet.
+    world.append(0, span("a", 1, "pay", "error=1"));
+    world.pad_streams(150);
+    let mut up = world.up_live(FLAGS);
+    world.await_traces(&mut up, 1);
+    linger(7);
+    world.await_status("a young age", |status| age(status) < 5.0);
+    world.await_condition("flowing");
+}
+
+#[test]
+fn the_age_outlives_each_planner_and_then_the_whole_cluster() {
+    let world = World::new(2);
+    let _up = world.up_live(FLAGS);
+    world.await_condition("flowing");
+    world.append(0, span("a", 1, "pay", "error=1"));
+    let written = Instant::now();
+    // Whoever gives the age at all gives at least the true one. Slowness can only raise it.
+    let check = |node: &Node| {
+        let least = written.elapsed().as_secs_f64() - 0.05;
+        let age = node.metric(AGE)?;
+        assert!(age >= least, "{} {} says {age} after {least} s", node.role, node.id);
+        Some(())
+    };
+    let check_until_planning = |id: usize| {
+        wait_for("a planner", || {
+            let assemblers = world.assemblers();
+            assemblers.iter().for_each(|node| _ = check(node));
+            check(&assemblers[id])?;
+            (assemblers[id].metric("etg_planning") == Some(1.0)).then_some(())
+        });
+    };
+    world.await_condition("silent_stream");
+    for victim in [0, 1, 0] {
+        world.assemblers()[victim].kill();
+        check_until_planning(0);
+    }
+    world.kill_everything();
+    assert!(age(&world.await_condition("stopped")) >= 5.0);
+
+    let _up = world.up_live(&format!("{FLAGS} --no-restart"));
+    check_until_planning(0);
+    world.assemblers()[0].kill();
+    check_until_planning(1);
+    linger(2);
+    check_until_planning(1);
+}
+
+#[test]
+fn dead_and_paused_nodes_show_and_so_does_what_they_hold_up() {
+    let world = World::new(2);
+    let _up = world.up_live(&format!("{FLAGS} --no-restart"));
+    let await_states = |expected: [&str; 5]| {
+        world.await_status(&expected.join(" "), |status| states(status) == expected);
+    };
+    await_states(["planning", "standing_by", "serving", "serving", "serving"]);
+    let (assemblers, collectors) = (world.assemblers(), world.collectors());
+    assemblers[0].signal(Signal::STOP);
+    collectors[1].kill();
+    await_states(["unreachable", "planning", "serving", "unreachable", "serving"]);
+
+    collectors.iter().for_each(|node| node.signal(Signal::STOP));
+    let status = world.await_condition("no_collector");
+    world.await_status("the age to rise", |now| age(now) > age(&status) + 2.0);
+    collectors.iter().for_each(|node| node.signal(Signal::CONT));
+    world.await_condition("flowing");
+    assemblers.iter().for_each(Node::kill);
+    world.await_condition("no_planner");
+}
+
+#[test]
+fn a_store_that_is_away_shows_in_the_metrics_and_a_halt_is_remembered() {
+    let world = World::new(2);
+    let mut up = world.up_live(FLAGS);
+    world.await_condition("flowing");
+    fs::rename(world.path("store"), world.path("away")).unwrap();
+    Traffic::SMALL.append(&world, 0..1000);
+    let (planner, series) =
+        (&world.assemblers()[0], r#"etg_condition{condition="store_unavailable"}"#);
+    up.runs_until("the condition", || planner.metric(series) == Some(1.0));
+    assert!(!world.path("store").exists(), "the note has made a new store");
+    fs::rename(world.path("away"), world.path("store")).unwrap();
+    world.await_traces(&mut up, 1);
+
+    world.truncate(1, 10);
+    up.fails();
+    let status = world.await_condition("halted");
+    assert!(sentence(&status).contains("s01.log"), "{status}");
+}
+
+#[test]
+fn a_cluster_on_tls_answers_only_those_with_its_certificates() {
+    let world = World::new(1);
+    world.etg("certs tls").succeeds();
+    world.etg("init --streams streams --store store").succeeds();
+    let [collector, assembler] =
+        [(); 2].map(|()| format!("127.0.0.1:{}", etg_tools::free_port().unwrap()));
+    let _nodes = [
+        format!("collector --listen {collector} --streams streams --follow"),
+        format!("assembler --listen {assembler} --assemblers {assembler} --collectors {collector}"),
+    ]
+    .map(|node| world.etg(&format!("{node} --store store --tls tls")));
+    wait_for("both", || {
+        (states(&world.json("status --tls tls")) == ["planning", "serving"]).then_some(())
+    });
+    assert!(sentence(&world.await_condition("stopped")).contains("--tls"));
+}

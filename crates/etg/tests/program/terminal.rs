@@ -1,0 +1,210 @@
+//! `etg show`, the filters of `etg cat`, and what reaches a real terminal, for which tmux stands.
+
+use std::fs;
+use std::process::Command;
+
+use etg_tools::run;
+
+use crate::harness::{Traffic, World, count_traces, padding, span, wait_for};
+
+const FLAGS: &str = "--collectors 2 --reach 100";
+const SLOW: &str =
+    "a1|1000|1|0|900000|web|GET /|h|user=7\na1|2000|2|1|500|db|get|h|error=1&error.message=full\n";
+const FAST: &str = "b2|5000000|1|0|900|web|POST /|h|error=1\nb2|5000100|2|1|50|db|put|h|\n";
+
+fn printed(world: &World, arguments: &str) -> String {
+    let stdout = world.etg(&format!("{arguments} --store store")).succeeds().stdout();
+    String::from_utf8(stdout).unwrap()
+}
+
+#[test]
+fn show_draws_a_trace_or_says_why_it_is_not_there() {
+    let world = World::new(2);
+    world.append(0, SLOW.to_owned() + &span("c3", 1, "fine", ""));
+    world.pad_streams(200);
+    world.append(1, span("d4", 1, "pay", "error=1") + &span("e5", 1, "fine", ""));
+    let mut up = world.up_live(FLAGS);
+    world.await_traces(&mut up, 1);
+    let drawn = printed(&world, "show A1");
+    for piece in ["Began in db get: full", "└ ✗ db get", "━━━", "✓ Whole: window 0"] {
+        assert!(drawn.contains(piece), "{drawn}");
+    }
+    assert_eq!(world.json("show a1")["spans"][1]["is_origin"], true);
+
+    let states = |flags: &str| {
+        ["c3", "d4", "e5", "f6"]
+            .map(|id| world.json(&format!("show {id} {flags}"))["state"].clone())
+    };
+    let searched = ["healthy", "waiting", "healthy_so_far", "not_in_streams"];
+    world.await_condition("silent_stream");
+    assert_eq!(states(""), searched);
+    assert!(world.json("show d4")["sentence"].as_str().unwrap().contains("s01.log. All streams"));
+    assert_eq!(world.etg("show d4 --store store").exits().code(), Some(4));
+    world.kill_everything();
+    assert_eq!(states("--streams streams"), searched);
+    assert_eq!(states(""), ["no_error_seen"; 4]);
+    assert_eq!(world.json("show c3")["output_positions"][1]["position"], 102);
+}
+
+#[test]
+fn show_marks_late_spans_and_knows_what_retention_has_deleted() {
+    let world = World::new(1);
+    world.append(0, span("a", 2, "pay", "error=1"));
+    let mut up = world.up_live("--collectors 1 --reach-time 200ms --horizon 10m");
+    world.await_traces(&mut up, 1);
+    world.append(0, span("a", 1, "audit", ""));
+    up.runs_until("the late span", || printed(&world, "show a").contains("(late) checkout audit"));
+    assert!(!printed(&world, "show a").contains("Whole"));
+
+    let world = World::new(1);
+    world.append(0, SLOW);
+    let mut up = world.up_live("--collectors 1 --reach 100 --retain 1s");
+    up.runs_until("retention", || {
+        world.append(0, padding(200));
+        world.json("show a1")["state"] == "deleted"
+    });
+    world.kill_everything();
+    assert!(world.json("show a1")["sentence"].as_str().unwrap().contains("Retention"));
+}
+
+#[test]
+fn cat_keeps_the_traces_that_meet_every_condition() {
+    let world = World::new(1);
+    world.append(0, SLOW.to_owned() + FAST);
+    world.run(FLAGS);
+    let cases = [
+        ("--id b2", FAST),
+        ("--service db --operation get", SLOW),
+        ("--service web --operation get", ""),
+        ("--origin web", FAST),
+        ("--tag user=7 --tag error.message=full", SLOW),
+        ("--min-duration 10ms", SLOW),
+        ("--max-duration 10ms", FAST),
+        ("--since 1970-01-01T00:00:02Z", FAST),
+        ("--until 1970-01-01T00:00:02Z", SLOW),
+        ("--since 1h", ""),
+    ];
+    for (flags, expected) in cases {
+        let lines = printed(&world, &format!("cat --format lines {flags}"));
+        assert_eq!(lines.trim_end(), expected.trim_end(), "{flags}");
+    }
+}
+
+#[test]
+fn reads_from_a_bookmark_add_up_to_the_output() {
+    let world = World::new(2);
+    let mut up = world.up_live(FLAGS);
+    let mut output = Vec::new();
+    let mut read_on = || {
+        let mut cat = world.etg("cat --store store --format lines --bookmark mark");
+        output.extend(cat.succeeds().stdout());
+        count_traces(&output)
+    };
+    for round in 0..4 {
+        let before = read_on();
+        Traffic::SMALL.append(&world, round * 3000..(round + 1) * 3000);
+        up.runs_until("more traces", || read_on() > before);
+    }
+    let whole = world.finish(&mut up);
+    assert_eq!(read_on(), read_on());
+    assert!(output == whole);
+
+    fs::remove_dir_all(world.path("store")).unwrap();
+    world.run(FLAGS);
+    assert!(world.etg("cat --store store --bookmark mark").fails().contains("another store"));
+}
+
+#[test]
+fn completions_are_a_script_that_the_shell_takes() {
+    let world = World::new(0);
+    fs::write(world.path("etg.bash"), world.etg("completions bash").succeeds().stdout()).unwrap();
+    let script = "source etg.bash; COMP_WORDS=(etg cat --boo); COMP_CWORD=2; _etg etg --boo cat; \
+                  echo $COMPREPLY";
+    let offered = run(Command::new("bash").args(["-c", script]).current_dir(world.path("")));
+    assert_eq!(offered.unwrap(), "--bookmark\n");
+}
+
+/// A terminal of 80 columns that runs a shell's command line, in which `etg` is the program.
+struct Terminal<'a>(&'a World);
+
+impl<'a> Terminal<'a> {
+    fn open(world: &'a World, line: &str) -> Option<Self> {
+        if run(Command::new("tmux").arg("-V")).is_err() {
+            eprintln!("skipped: there is no tmux");
+            return None;
+        }
+        let line = line.replace("etg ", &format!("{} ", env!("CARGO_BIN_EXE_etg")));
+        let line = format!("sh -c '{line}; echo finished; sleep 600'");
+        let terminal = Self(world);
+        terminal.tmux(&["-u", "-f", "/dev/null", "new", "-d", "-x", "80", "-y", "100", &line]);
+        Some(terminal)
+    }
+
+    fn tmux(&self, words: &[&str]) -> String {
+        let mut tmux = Command::new("tmux");
+        run(tmux.args(["-S", "tmux"]).args(words).current_dir(self.0.path(""))).unwrap()
+    }
+
+    #[track_caller]
+    fn await_text(&self, text: &str) -> String {
+        wait_for(text, || {
+            Some(self.tmux(&["capture-pane", "-pJ"])).filter(|all| all.contains(text))
+        })
+    }
+}
+
+impl Drop for Terminal<'_> {
+    fn drop(&mut self) {
+        self.tmux(&["kill-server"]);
+    }
+}
+
+#[test]
+fn no_escape_sequence_of_a_span_or_a_stream_is_obeyed() {
+    const TITLE: &str = "\x1b]2;owned\x07\u{9b}2J";
+    let world = World::new(0);
+    let lines =
+        format!("a|1|1|0|9|{TITLE}|{TITLE}|{TITLE}|error=1&error.message={TITLE}\nmalformed\n");
+    fs::write(world.path(format!("streams/{TITLE}.log")), lines).unwrap();
+    let commands = [
+        "up --streams streams --run-dir run --collectors 1",
+        "cat",
+        "cat --format lines",
+        "cat --format otlp-json",
+        "show a --verbose",
+        "show b --verbose",
+        "status",
+        "positions",
+    ];
+    let line = commands.map(|command| format!("etg {command} --store store")).join("; ");
+    let Some(terminal) = Terminal::open(&world, &line) else { return };
+    let screen = terminal.await_text("finished");
+    assert!(screen.contains(r"a|1|1|0|9|\u{1b}]2;owned\u{7}\u{9b}2J|"), "{screen}");
+    assert!(!terminal.tmux(&["display", "-p", "#{pane_title}"]).contains("owned"));
+    for command in &commands[1..] {
+        let mut output = world.etg(&format!("{command} --store store"));
+        output.exits();
+        assert!(command.contains("--format") || !output.stdout().contains(&0x1b), "{command}");
+    }
+}
+
+#[test]
+fn top_follows_a_cluster_through_a_restart_and_a_new_store() {
+    let world = World::new(2);
+    let _up = world.up_live(FLAGS);
+    let Some(terminal) = Terminal::open(&world, "etg top --store store") else { return };
+    terminal.await_text("Nothing is holding output up");
+    terminal.tmux(&["send", "Tab"]);
+    terminal.await_text("standing by");
+    for forgets in [false, true] {
+        world.kill_everything();
+        terminal.await_text("No node answers");
+        if forgets {
+            fs::remove_dir_all(world.path("store")).unwrap();
+        }
+        let _up = world.up_live(FLAGS);
+        terminal.await_text("standing by");
+    }
+    terminal.tmux(&["send", "q"]);
+    assert!(!terminal.await_text("finished").contains("q quit"));
+}

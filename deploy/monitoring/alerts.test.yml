@@ -1,0 +1,148 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: a wait pages, and goes on doing so when the planner dies
+    interval: 10s
+    input_series:
+      - {series: 'etg_oldest_error_age_seconds{job="etg", instance="a0"}', values: 0+10x9 stale}
+      - {series: 'etg_reach_seconds{job="etg", instance="a0"}', values: 0x9 stale}
+      - {series: 'etg_oldest_error_age_seconds{job="etg", instance="a1"}', values: 0+10x30}
+      - {series: 'etg_reach_seconds{job="etg", instance="a1"}', values: 0x30}
+    alert_rule_test:
+      - {alertname: EtgErrorsWaiting, eval_time: 1m, exp_alerts: []}
+      - alertname: EtgErrorsWaiting
+        eval_time: 110s
+        exp_alerts:
+          - exp_labels: {job: etg, severity: page}
+            exp_annotations:
+              summary: An error has waited 1m 50s beyond the reach to be output
+              runbook: docs/monitoring.md#etgerrorswaiting
+
+  - name: neither a long reach nor an assembler that is cut off is a wait
+    interval: 10s
+    input_series:
+      - {series: 'etg_oldest_error_age_seconds{job="etg", instance="a0"}', values: 62x30}
+      - {series: 'etg_reach_seconds{job="etg", instance="a0"}', values: 60x30}
+      - {series: 'etg_oldest_error_age_seconds{job="etg", instance="a1"}', values: 62+10x30}
+      - {series: 'etg_reach_seconds{job="etg", instance="a1"}', values: 60x30}
+    alert_rule_test:
+      - {alertname: EtgErrorsWaiting, eval_time: 5m, exp_alerts: []}
+
+  - name: a takeover is no alert, but the loss of all assemblers is
+    interval: 10s
+    input_series:
+      - {series: 'up{job="etg", instance="c0"}', values: 1x30}
+      - {series: 'etg_planning{job="etg", instance="a0"}', values: 1x5 stale}
+      - {series: 'etg_planning{job="etg", instance="a1"}', values: 0x6 1x6 stale}
+    alert_rule_test:
+      - {alertname: EtgNoPlanner, eval_time: 90s, exp_alerts: []}
+      - {alertname: EtgNoPlanner, eval_time: 2m, exp_alerts: []}
+      - alertname: EtgNoPlanner
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: etg, severity: page}
+            exp_annotations:
+              summary: No assembler is planning
+              runbook: docs/monitoring.md#etgnoplanner
+
+  - name: the planner says what it is waiting for
+    interval: 10s
+    input_series:
+      - {series: 'etg_planning{job="etg", instance="a0"}', values: 1x30}
+      - {series: 'etg_condition{job="etg", instance="a0", condition="store_unavailable"}', values: 1x9 0x20}
+      - {series: 'etg_condition{job="etg", instance="a0", condition="no_collector"}', values: 0x9 1x20}
+      - {series: 'etg_planning{job="etg", instance="a1"}', values: 0x30}
+      - {series: 'etg_condition{job="etg", instance="a1", condition="no_collector"}', values: 1x30}
+    alert_rule_test:
+      - alertname: EtgStoreUnavailable
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: etg, severity: page}
+            exp_annotations:
+              summary: The store is away, full or not answering
+              runbook: docs/monitoring.md#etgstoreunavailable
+      - {alertname: EtgStreamUnreadable, eval_time: 1m, exp_alerts: []}
+      - {alertname: EtgStoreUnavailable, eval_time: 3m, exp_alerts: []}
+      - alertname: EtgStreamUnreadable
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: etg, severity: page}
+            exp_annotations:
+              summary: No collector can read some stream
+              runbook: docs/monitoring.md#etgstreamunreadable
+
+  - name: a stream that lags is named
+    interval: 10s
+    input_series:
+      - {series: 'etg_stream_lag_seconds{job="etg", instance="a0", stream="a.log"}', values: 0+10x30}
+      - {series: 'etg_stream_lag_seconds{job="etg", instance="a0", stream="b.log"}', values: 1x30}
+    alert_rule_test:
+      - {alertname: EtgStreamLagging, eval_time: 3m, exp_alerts: []}
+      - alertname: EtgStreamLagging
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: etg, stream: a.log, severity: ticket}
+            exp_annotations:
+              summary: Stream a.log is read 4m 0s late
+              runbook: docs/monitoring.md#etgstreamlagging
+
+  - name: nodes that are down, restarting or full
+    interval: 10s
+    input_series:
+      - {series: 'up{job="etg", instance="c0"}', values: 0x40}
+      - {series: 'up{job="etg", instance="c1"}', values: 1 0x6 1x40}
+      - {series: 'process_start_time_seconds{job="etg", instance="c1"}', values: 1x5 2x5 3x5 4x20}
+      - {series: 'process_start_time_seconds{job="etg", instance="c2"}', values: 1x5 2x40}
+      - {series: 'process_resident_memory_bytes{job="etg", instance="c2"}', values: 97x40}
+      - {series: 'etg_memory_budget_bytes{job="etg", instance="c2"}', values: 100x40}
+      - {series: 'process_resident_memory_bytes{job="etg", instance="c1"}', values: 80x40}
+      - {series: 'etg_memory_budget_bytes{job="etg", instance="c1"}', values: 100x40}
+    alert_rule_test:
+      - {alertname: EtgNodeDown, eval_time: 1m, exp_alerts: []}
+      - alertname: EtgNodeDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: etg, instance: c0, severity: ticket}
+            exp_annotations:
+              summary: Node c0 does not answer
+              runbook: docs/monitoring.md#etgnodedown
+      - alertname: EtgNodeRestarting
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: etg, instance: c1, severity: ticket}
+            exp_annotations:
+              summary: Node c1 keeps restarting
+              runbook: docs/monitoring.md#etgnoderestarting
+      - alertname: EtgMemoryNearBudget
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: etg, instance: c2, severity: ticket}
+            exp_annotations:
+              summary: Node c2 uses over 95% of its memory budget
+              runbook: docs/monitoring.md#etgmemorynearbudget
+
+  - name: old totals under a new planner are no news, but new ones are
+    interval: 10s
+    input_series:
+      - {series: 'etg_late_spans_total{job="etg", instance="a0"}', values: 7x10 stale}
+      - {series: 'etg_late_spans_total{job="etg", instance="a1"}', values: _x11 7x20 9x10}
+      - {series: 'etg_malformed_total{job="etg", instance="a0", stream="a.log"}', values: 500x10 stale}
+      - {series: 'etg_malformed_total{job="etg", instance="a1", stream="a.log"}', values: _x11 500x20 900x10}
+    alert_rule_test:
+      - {alertname: EtgLateSpans, eval_time: 5m, exp_alerts: []}
+      - {alertname: EtgMalformedInput, eval_time: 5m, exp_alerts: []}
+      - alertname: EtgLateSpans
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: etg, severity: ticket}
+            exp_annotations:
+              summary: Spans come after their traces were output
+              runbook: docs/monitoring.md#etglatespans
+      - alertname: EtgMalformedInput
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: etg, severity: ticket}
+            exp_annotations:
+              summary: Producers write lines or records that are no span
+              runbook: docs/monitoring.md#etgmalformedinput

@@ -1,0 +1,88 @@
+# Alerts for etg. Each has an entry in docs/monitoring.md, and a test in alerts.test.yml.
+groups:
+  - name: etg
+    rules:
+      # Totals run on from planner to planner, so these series are whole across a takeover.
+      - record: job:etg_late_spans:max
+        expr: max by (job) (etg_late_spans_total)
+      - record: job:etg_malformed:sum
+        expr: sum by (job) (max by (job, stream) (etg_malformed_total))
+
+      # Each assembler gives an upper bound, so the least is the best. One that is cut off pages no one.
+      - alert: EtgErrorsWaiting
+        expr: min by (job) (etg_oldest_error_age_seconds - etg_reach_seconds) > 30
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "An error has waited {{ $value | humanizeDuration }} beyond the reach to be output"
+          runbook: docs/monitoring.md#etgerrorswaiting
+
+      # Also when all assemblers are gone, and the headline with them.
+      - alert: EtgNoPlanner
+        expr: count by (job) (up{job=~"etg.*"}) unless sum by (job) (etg_planning) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No assembler is planning"
+          runbook: docs/monitoring.md#etgnoplanner
+
+      - alert: EtgStoreUnavailable
+        expr: max by (job) (etg_condition{condition="store_unavailable"} and on (job, instance) etg_planning == 1) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The store is away, full or not answering"
+          runbook: docs/monitoring.md#etgstoreunavailable
+
+      - alert: EtgStreamUnreadable
+        expr: max by (job) (etg_condition{condition="no_collector"} and on (job, instance) etg_planning == 1) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No collector can read some stream"
+          runbook: docs/monitoring.md#etgstreamunreadable
+
+      - alert: EtgStreamLagging
+        expr: max by (job, stream) (etg_stream_lag_seconds) > 60
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Stream {{ $labels.stream }} is read {{ $value | humanizeDuration }} late"
+          runbook: docs/monitoring.md#etgstreamlagging
+
+      - alert: EtgNodeDown
+        expr: up{job=~"etg.*"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.instance }} does not answer"
+          runbook: docs/monitoring.md#etgnodedown
+
+      - alert: EtgNodeRestarting
+        expr: changes(process_start_time_seconds{job=~"etg.*"}[15m]) >= 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.instance }} keeps restarting"
+          runbook: docs/monitoring.md#etgnoderestarting
+
+      - alert: EtgMemoryNearBudget
+        expr: process_resident_memory_bytes / etg_memory_budget_bytes > 0.95
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.instance }} uses over 95% of its memory budget"
+          runbook: docs/monitoring.md#etgmemorynearbudget
+
+      - alert: EtgLateSpans
+        expr: delta(job:etg_late_spans:max[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Spans come after their traces were output"
+          runbook: docs/monitoring.md#etglatespans
+
+      - alert: EtgMalformedInput
+        expr: delta(job:etg_malformed:sum[10m]) > 100
+        labels: {severity: ticket}
+        annotations:
+          summary: "Producers write lines or records that are no span"
+          runbook: docs/monitoring.md#etgmalformedinput
