@@ -84,3 +84,10 @@ Each was checked by a second reader, who had written neither the test nor its ch
   librdkafka reported the records that it purged before the one that failed. A test that passed, but took 225 s.
 - **An exporter took 155 MB for one giant trace.** The store's pages were twice as large as they need be. The test of a
   giant trace, once readers kept a copy of a part's pages.
+
+## Found while building `etg status`
+
+- **`etg positions` let a stream's name set the terminal's title.** The test that runs every command in tmux on hostile
+  spans and file names.
+- **The count of traces lost up to 10 s at each stop**, and a planner that woke from a pause showed an old age. By eye, in
+  `etg top`; see [oldest-error.md](oldest-error.md).

@@ -21,7 +21,6 @@ use crate::{Cli, Command, init};
 const PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
 
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  etg check --config etg.toml --rate 2000000")]
 pub struct Args {
     /// The spans a second that you expect at the peak, to judge the collectors' memory by
     #[arg(long, value_name = "N")]
@@ -50,7 +49,7 @@ impl Findings {
             Ok((_, text)) => (AnsiColor::Green, "ok  ", text.clone()),
             Err(error) => (AnsiColor::Red, "FAIL", format!("{error:#}")),
         };
-        let style = colour.on_default();
+        let (style, text) = (colour.on_default(), etg_status::words::defuse(&text, usize::MAX));
         anstream::println!("{style}{mark}{style:#}  {subject:<8} {text}");
         self.has_failed |= result.is_err();
         result.ok().map(|(value, _)| value)

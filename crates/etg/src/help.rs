@@ -39,6 +39,7 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
         "Make a store",
         "--streams streams --store store --error-rule 'http.status_code>=500'",
     ),
+    ("check", "Try a configuration before it goes live", "--config etg.toml --rate 2000000"),
     ("certs", "Make them, then give every node --tls tls", "tls"),
     (
         "collector",

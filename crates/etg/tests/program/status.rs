@@ -39,9 +39,9 @@ fn counts_are_exact_through_kills_and_with_no_cluster_running() {
     world.pad_streams(200);
     let traces = count_traces(&world.await_all_traces(&mut up));
     let live = world.await_status("all counts", |status| {
-        states(status).contains(&"planning") && status["counts"]["traces"] == traces
+        let counts = ["traces", "malformed", "spans"].map(|name| status["counts"][name].as_u64());
+        states(status).contains(&"planning") && counts == [traces, 1, 40_400].map(Some)
     });
-    assert_eq!(live["counts"]["malformed"], 1);
     let planner = &live["nodes"][states(&live).iter().position(|s| *s == "planning").unwrap()];
     assert_eq!(planner["memory_budget_bytes"], 512_000_000);
 
