@@ -32,9 +32,11 @@ mod line;
 mod otlp;
 mod report;
 mod rules;
+mod seen;
 mod topic;
 
 pub use expected::Expected;
 pub use input::Input;
 pub use report::{Flaw, Report};
 pub use rules::Rules;
+pub use seen::Seen;

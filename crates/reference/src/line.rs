@@ -8,7 +8,7 @@ const ID_DIGITS_MAX: usize = 32;
 
 /// A trace's ID as text, padded with zero bytes: `a` and `0a` are different traces.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TraceId([u8; ID_DIGITS_MAX]);
+pub struct TraceId(pub(crate) [u8; ID_DIGITS_MAX]);
 
 impl TraceId {
     pub fn parse(text: &[u8]) -> Option<Self> {

@@ -31,6 +31,9 @@ pub struct Args {
     /// Begin the live feed at this Unix time in seconds, the same on every machine [default: now]
     #[arg(long, requires = "live", value_name = "TIME")]
     start_at: Option<f64>,
+    /// Save when each stream reached each position, for measuring waits on another machine
+    #[arg(long, requires = "live", value_name = "FILE")]
+    timeline: Option<PathBuf>,
     #[command(flatten, next_help_heading = "Traffic")]
     settings: Settings,
 }
@@ -61,6 +64,10 @@ pub fn run(args: Args) -> Result<()> {
             thread::sleep(Duration::from_millis(50));
         }
         let timeline = feed.finish()?;
+        if let Some(path) = &args.timeline {
+            let saved = std::fs::write(path, timeline.to_text());
+            saved.with_context(|| format!("cannot write {}", path.display()))?;
+        }
         (timeline.bytes, format!(", at most {:.0?} behind schedule", timeline.lag_max))
     } else {
         let bytes = streams.write_backlog_reporting(|lines| {

@@ -1,6 +1,6 @@
 //! The record of a live feed, from which a trace's wait can be worked out.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 /// A write that left a stream with so many whole lines or records.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +33,16 @@ impl Timeline {
     pub fn all_reached(&self, position: u64) -> Instant {
         let times = self.marks.iter().map(|(_, marks)| reached(marks, position));
         times.max().expect("a feed has at least one stream")
+    }
+
+    /// A line for each write: the stream, its length after it, and the Unix time in microseconds.
+    pub(crate) fn to_text(&self) -> String {
+        let (now, unix_now) = (Instant::now(), SystemTime::now().duration_since(UNIX_EPOCH));
+        let unix_us = |at| unix_now.clone().unwrap_or_default().saturating_sub(now - at).as_micros();
+        let writes = self.marks.iter().flat_map(|(stream, marks)| {
+            marks.iter().map(move |mark| format!("{stream} {} {}\n", mark.lines, unix_us(mark.at)))
+        });
+        writes.collect()
     }
 }
 

@@ -1,0 +1,66 @@
+//! What travels between machines: arrays of plain records, as a burst has millions of traces.
+
+use std::fs;
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use bytemuck::{Pod, Zeroable};
+
+/// The text of a trace's ID, padded with zero bytes.
+pub type TraceId = [u8; 32];
+
+/// Stands in for a set of spans. Sums of parts add up to the sum of the whole, in any order.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Sum {
+    pub spans: u64,
+    pub hash: u64,
+}
+
+impl Sum {
+    pub fn of_span(digest: u128) -> Self {
+        Self { spans: 1, hash: digest as u64 }
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.spans += other.spans;
+        self.hash = self.hash.wrapping_add(other.hash);
+    }
+}
+
+/// One trace of the output.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct Shown {
+    pub id: TraceId,
+    pub sum: Sum,
+    /// When its last byte was read.
+    pub unix_us: u64,
+    pub errors: u32,
+    /// Lines that are malformed, of another trace or out of order, and a missing end.
+    pub misfits: u32,
+}
+
+/// What some streams hold of one trace.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct Held {
+    pub id: TraceId,
+    pub sum: Sum,
+    pub last_position: u64,
+}
+
+pub fn save<T: Pod>(path: &Path, records: &[T]) -> Result<()> {
+    fs::write(path, bytemuck::cast_slice(records)).with_context(|| format!("cannot write {path:?}"))
+}
+
+pub fn load<T: Pod>(path: &Path) -> Result<Vec<T>> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+    ensure!(bytes.len() % size_of::<T>() == 0, "{path:?} is cut off");
+    Ok(bytemuck::pod_collect_to_vec(&bytes))
+}
+
+pub fn unix_now_us() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
