@@ -42,6 +42,7 @@ impl Contender {
         up.arg("--store").arg(folder.join("store")).arg("--run-dir").arg(folder);
         up.args(["--collectors", &trial.args.collectors.to_string()]);
         up.args(["--reach-time", &format!("{}ms", trial.args.reach.as_millis())]);
+        up.args(&trial.args.up_args);
         let mut export = Command::new(trial.program);
         export.args(["export", "kafka", "--to", &url(trial.output())]);
         export.arg("--store").arg(folder.join("store"));

@@ -30,7 +30,7 @@ struct Args {
     #[arg(long, default_value_t = 200_000)]
     rate: u64,
     /// Length of the traffic, which is kept in memory
-    #[arg(long, default_value_t = 30)]
+    #[arg(long, default_value_t = 20)]
     seconds: u64,
     /// Give every trace this many spans [default: a heavy tail with a mean near 20]
     #[arg(long)]
@@ -74,6 +74,9 @@ struct Args {
     /// The etg to measure [default: build this one]
     #[arg(long)]
     program: Option<PathBuf>,
+    /// Further arguments for `etg up`
+    #[arg(last = true)]
+    up_args: Vec<String>,
 }
 
 fn main() -> Result<()> {
