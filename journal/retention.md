@@ -38,8 +38,10 @@ Seeds from 2,000,000,000 keep windows for 1 ms to 2 s, or 1 to 5,000 bytes, and 
 An archive holds the first version of every object. The usual checkers judge that, and a napping reader of the real
 store must agree with it or be told that it skips.
 
-Seeds 2,000,000,000 to 2,000,009,999 pass; the first 1,000 created 90 plans a second time and made the reader skip 3,635
-times. The aim of 20,000 was not reached.
+Of the first 16,000 seeds, 15,999 pass; the first 1,000 created 90 plans a second time and made the reader skip 3,635
+times. The aim of 20,000 was not reached. **Open: seed 2,000,010,465 has no verdict.** It was stopped after 1,234 simulated
+seconds, still making plans and floors. Its blocks have 16 bytes and each error a shard, so it may only be slow: seed
+2,000,010,367 is like it, and passes after 741 s.
 
 | Planted bug | Caught by |
 |---|---|
