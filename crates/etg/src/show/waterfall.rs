@@ -68,7 +68,7 @@ impl Waterfall<'_> {
         let is_moved = |(at, span): &(&i128, &Span)| **at != i128::from(span.start_nanos);
         if let moved @ 1.. = starts.iter().zip(trace.spans()).filter(is_moved).count() {
             let note = format!(
-                "Hosts' clocks disagree: {} drawn within their callers.",
+                "Hosts' clocks disagree, so the drawing moves {}.",
                 several(moved as u64, "span")
             );
             writeln!(text, "{DIM}{}{DIM:#}", self.paragraph(&note, ""))?;
@@ -146,8 +146,8 @@ fn aligned_starts(trace: &Trace) -> Vec<i128> {
         let (span, caller) = (&spans[place.span], &spans[parent]);
         let room = i128::from(caller.duration_nanos) - i128::from(span.duration_nanos);
         let offset = i128::from(span.start_nanos) - i128::from(caller.start_nanos);
-        let is_server = span.kind == "server" || span.has_tag("span.kind", "server");
-        let is_impossible = offset < 0 || is_server && offset > caller.duration_nanos.into();
+        let is_queued = span.kind == "consumer" || span.has_tag("span.kind", "consumer");
+        let is_impossible = offset < 0 || !is_queued && offset > caller.duration_nanos.into();
         let is_skewed = is_impossible && host(span).is_none_or(|own| Some(own) != host(caller));
         shifts[place.span] = shifts[parent] + if is_skewed { room.max(0) / 2 - offset } else { 0 };
     }
