@@ -23,6 +23,8 @@
   0.6 s, or 1.2 s if lines are coming. Simulation, seed 1,000,004,722.
 - **A planner cut off for 1.9 s made a trace wait 11.2 s.** It took its slow scan for an outage of the stream, and began
   the reach anew. A stand-in now makes its first plan at once, which overtakes it. Simulation, seed 1,000,009,182.
+- **That fix made stand-ins overtake each other after a real outage**, and a trace waited the reach and 2.2 s. Now only
+  one whose senior is silent hurries. Simulation, seed 1,000,010,390.
 
 ## Found by measuring the horizon
 

@@ -75,3 +75,10 @@ fn promises_hold_with_retention() {
 fn a_planner_that_was_briefly_cut_off_does_not_start_the_reach_anew() {
     check_seed(TIMED_SEEDS + 9_182).unwrap();
 }
+
+/// Every assembler had stood in, and each one's hurried first plan set the others back.
+#[test]
+fn stand_ins_do_not_overtake_each_other_after_a_real_outage() {
+    check_seed(TIMED_SEEDS + 10_390).unwrap();
+    check_seed(TIMED_SEEDS + 12_180).unwrap();
+}

@@ -131,7 +131,8 @@ impl Planner {
     /// Plans, except while the store shows that a planner whom we cannot hear is at work. Two at
     /// once would have every block read more than twice.
     async fn stand_in(&self) -> Result<(), Halt> {
-        self.is_taking_over.store(true, std::sync::atomic::Ordering::Relaxed);
+        // One that answers, but is stuck, may well have seen a real outage.
+        self.is_taking_over.store(self.was_senior_silent.load(Relaxed), Relaxed);
         while let Outcome::Overtaken = self.plan_from_latest().await? {
             let mut seen = None;
             while let Ok(Some(latest)) = self.assembler.store.latest_plan().await
@@ -181,8 +182,10 @@ impl Planner {
     }
 
     async fn is_fit(&self, senior: usize) -> bool {
-        let is_fit = self.assemblers.probe(senior).await.is_some_and(|health| !health.is_stuck);
+        let health = self.assemblers.probe(senior).await;
+        let is_fit = health.as_ref().is_some_and(|health| !health.is_stuck);
         if !is_fit {
+            self.was_senior_silent.store(health.is_none(), Relaxed);
             self.assemblers.suspect(senior, "it is silent, stuck or leaving");
         }
         is_fit

@@ -58,7 +58,9 @@ pub struct Planner {
     assemblers: Peers,
     pace: Pace,
     retainer: Retainer,
-    /// It has just stood in for another, and made no plan since.
+    /// The last assembler that it found unfit did not even answer.
+    was_senior_silent: AtomicBool,
+    /// It has just stood in for a silent one, and made no plan since.
     is_taking_over: AtomicBool,
     complaints: Throttle,
     reminders: Throttle,
@@ -101,6 +103,7 @@ impl Planner {
             assemblers: Peers::new("assembler", assemblers, ASSEMBLER_PATIENCE_MIN),
             pace,
             retainer: Retainer::default(),
+            was_senior_silent: AtomicBool::new(false),
             is_taking_over: AtomicBool::new(false),
             complaints: Throttle::new(16, Duration::from_secs(1)),
             reminders: Throttle::new(1, Duration::from_secs(10)),
