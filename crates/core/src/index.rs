@@ -1,9 +1,11 @@
 //! What a collector remembers of a block: eight bytes a line, and the IDs of its errors.
 //!
-//! A block of OTLP records takes twelve bytes a span, and a few for each resource and scope.
+//! A block of OTLP records takes twelve bytes a span, and 24 for each resource and scope, until it is
+//! packed.
 
 mod census;
 mod item;
+mod layout;
 mod records;
 
 use std::ops::Range;
@@ -12,6 +14,7 @@ use fearless_simd::{Level, Simd, dispatch};
 
 pub use self::census::RECORD_INDEX_BYTES_MAX;
 pub use self::item::ItemLayout;
+pub use self::layout::Layout;
 use self::records::Records;
 use crate::line::{LINE_BYTES_MAX, Malformed, Span};
 use crate::skim;
@@ -95,7 +98,7 @@ impl BlockIndex {
         self.fingerprints.shrink_to_fit();
         self.line_ends.shrink_to_fit();
         self.errors.shrink_to_fit();
-        self.records.shrink_to_fit();
+        self.records.layout.shrink_to_fit();
     }
 
     /// Indexes the whole lines in `bytes`, which follow [`Self::end`], and returns how many bytes

@@ -32,7 +32,7 @@ pub use filter::Filter;
 pub use format::Format;
 pub use frontier::{Front, Frontier};
 pub use id::{Fingerprint, Shard, TraceId};
-pub use index::{BlockIndex, ItemLayout, MalformedLine, RECORD_INDEX_BYTES_MAX};
+pub use index::{BlockIndex, ItemLayout, Layout, MalformedLine, RECORD_INDEX_BYTES_MAX};
 pub use plan::{Plan, Receipt, StreamPlan, Tally, WindowId};
 pub use reach::{Bounds, Cut, Moment, Spread, Timeline};
 pub use rules::{Rule, RuleError, Rules};

@@ -99,7 +99,8 @@ fn network_bytes(interface: &str) -> Option<u64> {
 }
 
 fn busy_and_all_ticks() -> Result<(f64, f64)> {
-    let ticks = numbers_after(&fs::read_to_string("/proc/stat")?, "cpu ").context("no CPU times")?;
+    let ticks =
+        numbers_after(&fs::read_to_string("/proc/stat")?, "cpu ").context("no CPU times")?;
     let (all, idle): (u64, u64) = (ticks[..8].iter().sum(), ticks[3] + ticks[4]);
     Ok(((all - idle) as f64, all as f64))
 }

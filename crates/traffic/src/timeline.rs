@@ -38,7 +38,8 @@ impl Timeline {
     /// A line for each write: the stream, its length after it, and the Unix time in microseconds.
     pub(crate) fn to_text(&self) -> String {
         let (now, unix_now) = (Instant::now(), SystemTime::now().duration_since(UNIX_EPOCH));
-        let unix_us = |at| unix_now.clone().unwrap_or_default().saturating_sub(now - at).as_micros();
+        let unix_us =
+            |at| unix_now.clone().unwrap_or_default().saturating_sub(now - at).as_micros();
         let writes = self.marks.iter().flat_map(|(stream, marks)| {
             marks.iter().map(move |mark| format!("{stream} {} {}\n", mark.lines, unix_us(mark.at)))
         });

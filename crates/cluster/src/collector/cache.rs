@@ -63,7 +63,7 @@ impl Cache {
         LoadedBlock::new(BlockIndex::of_format(self.format, block.start), self.buffer())
     }
 
-    /// Keeps a block, and makes room by dropping others.
+    /// Keeps a block, and makes room by packing others, and then by dropping them.
     pub fn put(&mut self, stream: StreamId, mut loaded: LoadedBlock) {
         let offset = loaded.index.start().offset;
         if loaded.index.end().offset == offset {
@@ -79,6 +79,13 @@ impl Cache {
 
     fn shrink_to_limit(&mut self) {
         while self.index_bytes > self.limits.index_bytes {
+            if let Some(earliest) = self.blocks.values_mut().find(|loaded| loaded.index.can_pack())
+            {
+                self.index_bytes -= Self::cost_bytes(earliest);
+                earliest.index.pack();
+                self.index_bytes += Self::cost_bytes(earliest);
+                continue;
+            }
             let Some(key) = self.first_to_go() else { break };
             self.evict(key);
             if self.warnings.allows() {

@@ -3,10 +3,12 @@
 //! One position may hold more than a reply has room for, and so may one span. So a position's
 //! matching items count as one run of bytes, and a pull resumes at any byte of it.
 
+use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use etg_core::line::LINE_BYTES_MAX;
-use etg_core::{BlockIndex, Filter, ItemLayout, Position, Positions, Slice};
+use etg_core::{BlockIndex, Filter, ItemLayout, Layout, Position, Positions, Slice};
 
 use super::Collector;
 use crate::protocol::{CallError, wire};
@@ -44,7 +46,8 @@ impl Collector {
         };
         let mut framed = Vec::new();
         let resume_at = self.walk(slice, |stream, loaded, positions| {
-            let items = reply.choose(&loaded.index, &positions);
+            let layout = OnceCell::new();
+            let items = reply.choose(&loaded.index, &layout, &positions);
             framed.reserve(reply.bytes - framed.len());
             loaded.copy_items(&*stream.bytes_of(loaded), &items, &mut framed)?;
             Ok(reply.resume.map(|(position, _)| position))
@@ -55,10 +58,12 @@ impl Collector {
 }
 
 impl Reply<'_> {
-    /// The items at `positions` that there is room for, and which bytes of each to send.
-    fn choose<'a>(
+    /// The items at `positions` that there is room for, and which bytes of each to send. The
+    /// block's `layout` is unpacked only if there is one.
+    fn choose<'a, 'b>(
         &mut self,
-        index: &'a BlockIndex,
+        index: &'b BlockIndex,
+        layout: &'a OnceCell<Cow<'b, Layout>>,
         positions: &Positions,
     ) -> Vec<(ItemLayout<'a>, Range<usize>)> {
         let (mut chosen, mut current, mut run_bytes) = (Vec::new(), positions.start, 0);
@@ -66,7 +71,7 @@ impl Reply<'_> {
             if position != current {
                 (current, run_bytes) = (position, 0);
             }
-            let item = index.item(span);
+            let item = index.item(layout.get_or_init(|| index.layout()), span);
             let (before, bytes) = (run_bytes, item.framed_bytes());
             run_bytes += bytes as u64;
             let received = if position == self.received.0 { self.received.1 } else { 0 };

@@ -61,8 +61,8 @@ impl BlockIndex {
         }
         self.fingerprints.reserve_exact(spans);
         self.errors.reserve_exact(errors);
-        self.records.spans.reserve_exact(spans);
-        for (number, level) in self.records.levels.iter_mut().enumerate() {
+        self.records.layout.spans.reserve_exact(spans);
+        for (number, level) in self.records.layout.levels.iter_mut().enumerate() {
             level.messages.reserve_exact(messages[number]);
             level.fields.reserve_exact(fields[number]);
         }

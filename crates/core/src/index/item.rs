@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::BlockIndex;
+use super::{BlockIndex, Layout};
 use crate::otlp::{Level, protobuf};
 use crate::{Fingerprint, Format};
 
@@ -17,13 +17,13 @@ pub struct ItemLayout<'a> {
 }
 
 impl BlockIndex {
-    /// The item of a span that [`Self::matching_spans`] found.
-    pub fn item(&self, span: u32) -> ItemLayout<'_> {
+    /// The item of a span that [`Self::matching_spans`] found, by this index's `layout`.
+    pub fn item<'a>(&self, layout: &'a Layout, span: u32) -> ItemLayout<'a> {
         ItemLayout {
             format: self.format,
             fingerprint: self.fingerprints[span as usize],
-            context: self.records.levels.each_ref().map(|level| level.fields_around(span)),
-            span: self.records.spans[span as usize].clone(),
+            context: layout.levels.each_ref().map(|level| level.fields_around(span)),
+            span: layout.spans[span as usize].clone(),
         }
     }
 }

@@ -1,84 +1,72 @@
 //! Indexing a stream of OTLP records, where a position holds any number of spans.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
+use super::layout::{Layout, PackedLayout};
 use super::{BlockIndex, held};
 use crate::line::Malformed;
 use crate::otlp::{self, Facts, Level, RECORD_BYTES_MAX, Visitor};
 use crate::{Filter, Format, Framing, Position, Positions, Rules};
 
 const LENGTH_BYTES: usize = 4;
+const PACKED_BYTES_MAX: usize = 4 << 20;
 
-/// Where the spans of a block's records lie, and what lies around them. Bytes are counted from the
-/// block's start, and spans by their place in [`BlockIndex::fingerprints`].
+/// What an index knows of OTLP records, beyond their spans' fingerprints.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Records {
     /// For each record, how many spans the block has up to its end.
     pub span_ends: Vec<u32>,
-    pub spans: Vec<Range<u32>>,
-    pub levels: [Messages; 3],
-}
-
-/// The messages of one [`Level`] that have spans, and other fields too.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub(super) struct Messages {
-    /// The spans in each, and which of the `fields` are its own.
-    pub messages: Vec<(Range<u32>, Range<u32>)>,
-    pub fields: Vec<Range<u32>>,
+    /// Empty while it is packed.
+    pub layout: Layout,
+    packed: Option<Box<PackedLayout>>,
 }
 
 impl Records {
-    pub fn shrink_to_fit(&mut self) {
-        self.spans.shrink_to_fit();
-        for level in &mut self.levels {
-            level.messages.shrink_to_fit();
-            level.fields.shrink_to_fit();
-        }
-    }
-
     pub fn heap_bytes(&self) -> usize {
-        let levels = self.levels.iter().map(|level| held(&level.messages) + held(&level.fields));
-        held(&self.span_ends) + held(&self.spans) + levels.sum::<usize>()
-    }
-}
-
-impl Messages {
-    /// Where the other fields are of the message around `span`.
-    pub fn fields_around(&self, span: u32) -> &[Range<u32>] {
-        match self.messages.get(self.messages.partition_point(|(spans, _)| spans.end <= span)) {
-            Some((spans, fields)) if spans.contains(&span) => {
-                &self.fields[fields.start as usize..fields.end as usize]
-            }
-            _ => &[],
-        }
-    }
-
-    fn closed_fields(&self) -> u32 {
-        self.messages.last().map_or(0, |(_, fields)| fields.end)
-    }
-
-    /// Forgets the messages after the first `spans`, and the one that is open.
-    fn truncate(&mut self, spans: u32) {
-        self.messages.truncate(self.messages.partition_point(|message| message.0.end <= spans));
-        self.fields.truncate(self.closed_fields() as usize);
+        let packed_bytes = self.packed.as_ref().map_or(0, |packed| packed.heap_bytes());
+        held(&self.span_ends) + self.layout.heap_bytes() + packed_bytes
     }
 }
 
 impl BlockIndex {
-    /// About the memory that its spans take, if they come in records. Unlike the memory that it
-    /// holds, this depends only on the block's bytes.
+    /// About the memory that its spans take, if they come in records and are not packed. Unlike the
+    /// memory that it holds, this depends only on the block's bytes.
     pub fn records_bytes(&self) -> usize {
         if self.format == Format::Lines {
             return 0;
         }
-        let Records { span_ends, spans, levels } = &self.records;
-        let of_level =
-            |level: &Messages| size_of_val(&level.messages[..]) + size_of_val(&level.fields[..]);
-        size_of_val(&span_ends[..])
-            + size_of_val(&spans[..])
+        size_of_val(&self.records.span_ends[..])
             + size_of_val(&self.fingerprints[..])
             + size_of_val(&self.errors[..])
-            + levels.iter().map(of_level).sum::<usize>()
+            + self.records.layout.bytes()
+            + self.records.packed.as_ref().map_or(0, |packed| packed.unpacked_bytes)
+    }
+
+    /// Whether [`Self::pack`] is worth it. A giant record's would take too much memory to unpack.
+    pub fn can_pack(&self) -> bool {
+        (1..=PACKED_BYTES_MAX).contains(&self.records.layout.bytes())
+    }
+
+    /// Takes less memory, and from now on longer to give spans.
+    pub fn pack(&mut self) {
+        if self.can_pack() {
+            let layout = std::mem::take(&mut self.records.layout);
+            self.records.packed = Some(Box::new(layout.pack()));
+            self.shrink_to_fit();
+        }
+    }
+
+    fn unpack(&mut self) {
+        if let Some(packed) = self.records.packed.take() {
+            self.records.layout = packed.unpack();
+        }
+    }
+
+    /// For [`Self::item`].
+    pub fn layout(&self) -> Cow<'_, Layout> {
+        let packed = self.records.packed.as_ref();
+        packed.map_or(Cow::Borrowed(&self.records.layout), |packed| Cow::Owned(packed.unpack()))
     }
 
     /// The spans at `positions` that pass `filter`, in order: each one's position, and its number
@@ -181,6 +169,7 @@ impl BlockIndex {
         if record.is_empty() {
             return Ok(());
         }
+        self.unpack();
         self.make_room_for(record, rules)?;
         let (end, spans, errors, malformed) =
             (self.end, self.fingerprints.len(), self.errors.len(), self.malformed.len());
@@ -194,8 +183,8 @@ impl BlockIndex {
         self.fingerprints.truncate(spans);
         self.errors.truncate(errors);
         self.malformed.truncate(malformed);
-        self.records.spans.truncate(spans);
-        self.records.levels.iter_mut().for_each(|level| level.truncate(spans as u32));
+        self.records.layout.spans.truncate(spans);
+        self.records.layout.levels.iter_mut().for_each(|level| level.truncate(spans as u32));
         Err(Malformed::Record)
     }
 }
@@ -234,20 +223,20 @@ impl Visitor for Indexer<'_> {
         index.end.digest = (index.end.digest.rotate_left(7) ^ u64::from(fingerprint.0))
             .wrapping_add((bytes.len() as u64) << 32);
         index.fingerprints.push(fingerprint);
-        index.records.spans.push(bytes);
+        index.records.layout.spans.push(bytes);
     }
 
     #[inline(always)]
     fn fields(&mut self, level: Level, bytes: Range<usize>) {
         let bytes = self.in_block(bytes);
-        self.index.records.levels[level as usize].fields.push(bytes);
+        self.index.records.layout.levels[level as usize].fields.push(bytes);
     }
 
     #[inline(always)]
     fn close(&mut self, level: Level) {
         let end = self.index.fingerprints.len() as u32;
         let spans = std::mem::replace(&mut self.first_spans[level as usize], end)..end;
-        let level = &mut self.index.records.levels[level as usize];
+        let level = &mut self.index.records.layout.levels[level as usize];
         let fields = level.closed_fields()..level.fields.len() as u32;
         if spans.is_empty() || fields.is_empty() {
             level.fields.truncate(fields.start as usize);

@@ -18,16 +18,20 @@ pub fn records(input: &[u8]) {
     let piece_bytes = choose(input, 256) + 1;
     let stream = stream(input, format);
     let rules = Rules::new(&RULES.map(|rule| rule.parse().unwrap()));
-    let index = index_in_pieces(format, &stream, &rules, piece_bytes);
+    let mut index = index_in_pieces(format, &stream, &rules, piece_bytes);
     assert_eq!(index.end(), index_in_pieces(format, &stream, &rules, usize::MAX).end());
 
+    if piece_bytes.is_multiple_of(2) {
+        index.pack();
+    }
     let (everywhere, shard) = (Position(0)..Position(u64::MAX), Shard::new(0, 1).unwrap());
+    let layout = index.layout();
     let (mut output, encoder) = (Vec::new(), Encoder::new(format, rules));
     for id in index.error_ids(&everywhere, shard) {
         let filter = Filter::decode(&Filter::encode(32, [id.fingerprint()].into_iter())).unwrap();
         let mut framed = Vec::new();
         for (_, span) in index.matching_spans(&everywhere, &filter) {
-            let (item, start) = (index.item(span), framed.len());
+            let (item, start) = (index.item(&layout, span), framed.len());
             let copy = |range: std::ops::Range<u32>, out: &mut Vec<u8>| {
                 out.extend(&stream[range.start as usize..range.end as usize]);
                 Ok::<_, ()>(())
