@@ -93,3 +93,12 @@ Each was checked by a second reader, who had written neither the test nor its ch
   spans and file names.
 - **The count of traces lost up to 10 s at each stop**, and a planner that woke from a pause showed an old age. By eye, in
   `etg top`; see [oldest-error.md](oldest-error.md).
+
+## Found while adding `etg query`
+
+- **Giant traces took it to 330 MiB of a budget of 256.** Short spans take far more room decoded than stored, and glibc
+  kept what each thread had freed. Spans now count for more than their bytes, heavy requests take turns, and large blocks
+  go back to the system. `query::index::giants_and_endless_names_stay_within_the_memory_budget`.
+- **Jaeger's search by service and duration ran for minutes in the benchmark**, opening every long trace for a long span
+  of that service. There are now terms for that.
+- **With a password in its address, the page could not open a trace.** `query::browser::events_and_missing_parents_*`.
