@@ -10,7 +10,7 @@ at the span where the failure began. A search form, as Jaeger opens with, asks p
 | Plain ES modules and CSS, built into the program | A framework and a bundler | `cargo build` stays the whole build. It is about 1,000 lines |
 | Our own page | Jaeger's | It has no groups, evidence or cluster. Its API is served all the same |
 | Asking once a second | Events from the server | No state for each viewer, and a slow server is asked less often |
-| Only the rows in sight | All rows, or a canvas | 10,000 spans are under 100 elements, and still text |
+| Only the rows in sight | All rows, or a canvas | 10,000 spans are under 100 rows, and still text |
 | Basic authentication | A form and a cookie | Browsers and Grafana have it, and there is no cookie to steal or forge with |
 
 **Calm.** Red is for failures alone. A list does not move under the pointer, the open trace never changes by itself
@@ -26,6 +26,5 @@ policy, so Chromium refuses `innerHTML` even to us. A test checks that it does.
   lie about queued calls. So times are shown as sent, and one key lines spans up within their callers.
 - The list was in the order of the output, which within a window is by ID, and looked shuffled. Each page is now sorted.
 - A sparkline with a bar for each of 150 slots was a smear. It has 26.
-- The first example was often a trace of two spans. It is now one in which the error crosses some services.
 
 Only Chromium is tested.

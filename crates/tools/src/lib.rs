@@ -4,6 +4,7 @@
 //! outlive us, and [`Kafka`] is a cluster of Apache Kafka brokers made with the two.
 //! [`start_otelcol`], [`Jaeger`], [`Shop`] and [`S3`] are built with Go, from the modules pinned in
 //! `go/`. A [`Proxy`] makes a server slow or deceitful.
+//! A [`Browser`] is the system's Chromium.
 
 mod browser;
 mod daemon;

@@ -5,6 +5,7 @@ use std::fs;
 use std::process::Command;
 
 use etg_core::{Format, Rules};
+use etg_tools::Fate;
 use etg_trace::{Decoder, Filter, Trace};
 use rustix::process::Signal;
 
@@ -186,9 +187,19 @@ fn a_store_that_is_replaced_or_put_back_is_not_mixed_with_the_old_one() {
 }
 
 #[test]
-fn it_follows_retention() {
-    let world = World::new(1);
-    let query = Query::start(&world, "");
+fn it_follows_retention_in_a_folder() {
+    follows_retention(&World::new(1));
+}
+
+#[test]
+fn it_follows_retention_in_a_bucket() {
+    let mut world = World::new(1);
+    let _bucket = crate::bucket::serve(&mut world, |_, _| Fate::Pass);
+    follows_retention(&world);
+}
+
+fn follows_retention(world: &World) {
+    let query = Query::start(world, "");
     let mut up = world.up_live("--collectors 1 --reach 5 --retain 3s");
     world.append(0, "1|1000|1|0|5|expiring|old|host|error=1\n");
     world.pad_streams(10);
@@ -208,7 +219,7 @@ fn it_follows_retention() {
     assert!(query.search("expiring").is_empty());
     // One that starts from nothing starts at the floor.
     assert_eq!(
-        Query::of_ended(&world, "").get("/api/etg/groups")["counts"],
+        Query::of_ended(world, "").get("/api/etg/groups")["counts"],
         query.get("/api/etg/groups")["counts"]
     );
 }
