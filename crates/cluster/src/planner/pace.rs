@@ -45,7 +45,7 @@ impl Default for Pace {
             block_bytes: etg_streams::BLOCK_BYTES_MAX,
             turn_bytes: 32 << 20,
             shard_errors: 128 << 10,
-            shard_bytes: 40 << 20,
+            shard_bytes: 32 << 20,
         }
     }
 }
