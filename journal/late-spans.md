@@ -32,7 +32,41 @@ that late starts a second trace, which may repeat spans of the first.
 
 Each part counts its late records, and its traces that stretch beyond the reach. For a late record the assembler pulls
 the trace once more, only to see where it began. The log and `etg cat` then name a reach that would have covered them
-all. In lines it is exact; in time it is up to two cuts, about 2 s, too generous.
+all. In lines it is exact; in time it is up to two cuts, about 2 s, too generous. It can be too short in two cases: a chain
+of errors longer than the horizon, whose beginning is out of sight, and time that a fault took from the store's clock.
 
 `crates/core/tests/time_and_horizon.rs` checks, in 3,000 worlds whose traces spread over ten times the reach, that each
 span of a failing trace is in its one trace or in one late record.
+
+## What a horizon costs
+
+Every window probes all fingerprints within the horizon. Measured on one live file of lines, with two collectors at 31,250
+spans/s each, two assemblers and a reach of 5 s, over 30 s once the horizon was full. Then one collector was killed, and
+the other read its share again. A healthy pause in the output is 1.0 s. One run each, on a machine loaded to three times
+its cores and more. The first figure is for the sale, the second for a burst.
+
+| Horizon | Budget | CPU-s a million spans, all nodes | Collector's peak, MiB | After the kill | Longest pause then, s |
+|---|---|---|---|---|---|
+| 0 | 512MB | 0.28, 0.64 | 21, 28 | 23, 32 | 1.2, 1.1 |
+| 30 s | 512MB | 0.37, 0.78 | 28, 35 | 37, 50 | 1.5, 1.3 |
+| **1 min** | 512MB | 0.44, 0.98 | 35, 47 | 51, 68 | 1.6, 1.7 |
+| 5 min | 512MB | 1.08, 4.99 | 96, 127 | 174, 217 | 2.5, 3.9 |
+| 30 s | 64MiB | 0.38 | 29 | 33 | 1.2 |
+| 1 min | 64MiB | 4.69, 6.17 | 33, 36 | 34, 36 | 1.7, 2.5 |
+| 1 min | 96MiB | 0.45 | 37 | 47 | 2.3 |
+| 0, with a reach of 5 min | 512MB | 3.53 | 318 | 336 | 15.2 |
+
+The last row is of the test profile's build. Its index needs 150 MB, but the load made the collectors stand in for each
+other 16 times, so each held most of both shares. Its takeover reads ten minutes of the stream again.
+
+**The default stays at a minute.** It costs about half as much again as none, and a takeover keeps within the 10 s. Five
+minutes costs four to eight times as much, and in an earlier run its takeover paused the output for 10 s.
+
+**What does not fit is read again in every window.** At 64MiB a minute at this rate is right and within the budget, but the
+streams are read 36 times, and the collector says so. Give 96MiB, or 30 s. Before the cache dropped its earliest block
+rather than the least recently used, it was 113 times. OTLP needs a larger index, and is not measured here.
+
+`etg bench by-time late-spans --streams 2 --rate 250000 --seconds 20` waited at most 6.2 s. In the second, one stream's
+producers fall 10 s behind: 1,769 spans came in 151 late records, none was lost, and the reach named was 11.2 s. The
+capture, played into six Kafka partitions at ten times its speed with a reach of 0.5 s (`program`: `capture`), gave its
+1,258 traces once each, with 163 of their 8,072 spans in 53 late records.

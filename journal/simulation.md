@@ -20,7 +20,7 @@ Twelve named checkers judge the record, with `etg-reference` as the oracle.
     cargo run -p etg-sim -- --seed 24421       # its faults and logs; --verbose adds every message
 
 **Not simulated:** gRPC (size limits, flow control, a node's limit on concurrent calls), the local folder's syncing and
-loss of power, real memory, the time that an assembler computes, clocks that jump, `etg up`, `etg repair`, and nodes
+loss of power, real memory, the time that an assembler computes, monotonic clocks that run at the wrong speed, `etg up`, `etg repair`, and nodes
 leaving at the end. A collector's time is a guess: 1 ms a call and 1 ms a block. Simulated waits therefore measure the
 timeouts, not the machine. A seed's meaning changes whenever the code or the drawing does.
 
@@ -62,6 +62,30 @@ the code.
 
 The 500 seeds of `./test` miss the sixth, and on earlier code the twelfth took 5,687. Run 20,000 after a change to the
 protocol.
+
+## The reach in time and the horizon
+
+Seeds from 1,000,000,000 on (`src/timed`) draw either reach or both, a horizon in time or lines, producers that keep the
+reach or stray, uneven and idle streams, silences, backlogs, added streams, and outages after which producers retry.
+Eleven more checkers judge each trace by when and where its spans entered. No node reads a wall clock, so a test with
+real processes jumps those. Copies that lag are left out: they break a reach in time by its definition.
+
+A seed takes about 0.1 s. 8,000 pass on the present code, after some 20,000 runs that found five bugs. With a
+reach of 5 s, the worst wait was 6.3 s with no fault and about 9 s with one. **Run more:** the rarest bug took 9,182 seeds.
+
+| Planted bug | Caught by | At seed, less 10^9 |
+|---|---|---|
+| The reach runs from when a cut opened | `never_cut_short` | 1 |
+| The look back runs from when a cut closed | `no_second_trace` | 3 |
+| An outage does not start the reach anew | `strays_are_counted` | 150 |
+| An open transaction is no outage | `never_cut_short` | 70 |
+| A cut is made in the middle of a backlog | `never_cut_short` | 5 |
+| Late spans are sought in all that is owned | `each_span_once_within_the_horizon` | 3 |
+| A window with no error of its own has no part | `each_span_once_within_the_horizon` | 9 |
+| The reach that is named is the least possible | `named_reach_covers` | 190 |
+
+Seed 4,722's wait of 2.73 s is no stall. The planner's store fills, and the takeover takes 1.3 s. Then the one assembler
+that can write makes about 90 parts, two at a time, as that seed cuts a shard for every 8 errors of 16 streams.
 
 ## Fuzzing
 
