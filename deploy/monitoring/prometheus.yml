@@ -1,7 +1,7 @@
 # Scrapes the nodes of `etg up --run-dir run`. Paths are relative to this file.
 global:
-  scrape_interval: 5s
-  evaluation_interval: 5s
+  scrape_interval: 15s
+  evaluation_interval: 15s
 rule_files:
   - alerts.yml
 scrape_configs:

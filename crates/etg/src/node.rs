@@ -203,7 +203,8 @@ impl NodeArgs {
         let node = Arc::new(Watched::new(node));
         tokio::select! {
             served = grpc::serve(listener, node.clone(), &membership, intake) => served.context("cannot serve"),
-            () = node.ended(store) => Ok(()),
+            // Each look wakes two threads, which in many idle nodes adds up.
+            () = node.ended(store), if !up::is_supervised() => Ok(()),
         }
     }
 }

@@ -15,8 +15,8 @@ use etg_store::{Location, Store};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::info;
 
-pub use self::process::die_with_supervisor;
 use self::process::{Port, Process, Role};
+pub use self::process::{die_with_supervisor, is_supervised};
 use self::supervisor::{Ending, Supervisor};
 use crate::flags::{MEMORY_DEFAULT, memory_after_connections, memory_bytes};
 use crate::log::{self, LogFlags};

@@ -17,6 +17,11 @@ const SUPERVISOR_PID: &str = "ETG_SUPERVISOR_PID";
 const RESTART_DELAY_MIN: Duration = Duration::from_millis(50);
 const RESTART_DELAY_MAX: Duration = Duration::from_secs(2);
 
+/// Whether an `etg up` has started this node, and will stop it when all work is done.
+pub fn is_supervised() -> bool {
+    std::env::var_os(SUPERVISOR_PID).is_some()
+}
+
 /// Has the kernel kill this node when the `etg up` that started it dies, however that happens.
 pub fn die_with_supervisor() -> Result<()> {
     let Ok(supervisor) = std::env::var(SUPERVISOR_PID) else { return Ok(()) };

@@ -43,7 +43,7 @@ fn prometheus_scrapes_a_cluster_fills_the_dashboard_and_alerts_on_a_silent_strea
         ["prometheus.yml", "alerts.yml", "dashboard.json", "../../docs/monitoring.md"]
             .map(|name| fs::read_to_string(shipped(name)).unwrap());
     fs::write(world.path("alerts.yml"), &rules).unwrap();
-    let prometheus = Prometheus::start(&config.replace("5s", "1s"), &world.path("")).unwrap();
+    let prometheus = Prometheus::start(&config.replace("15s", "1s"), &world.path("")).unwrap();
     let query = |query: &str| {
         let url = format!("http://127.0.0.1:{}/api/v1/query", prometheus.port);
         let request = ureq::get(url).query("query", query).config().proxy(None).build();
