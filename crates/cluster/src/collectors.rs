@@ -162,8 +162,10 @@ impl Collectors {
         slice: &Slice,
         filter: Bytes,
         skip_bytes: u64,
+        is_brief: bool,
     ) -> Result<wire::Spans, CallError> {
-        let call = Call::Pull(wire::Pull { slice: Some(slice.into()), filter, skip_bytes });
+        let call =
+            Call::Pull(wire::Pull { slice: Some(slice.into()), filter, skip_bytes, is_brief });
         match self.ask(slice.stream, &slice.blocks[0], 0, call).await? {
             Answer::Spans(spans) => Ok(spans),
             _ => Err(WRONG_ANSWER.into()),

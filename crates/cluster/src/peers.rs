@@ -27,6 +27,8 @@ const AVOID_MIN: Duration = Duration::from_secs(1);
 const AVOID_MAX: Duration = Duration::from_secs(8);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const GREETINGS_AT_ONCE: usize = 16;
+const GREETING_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The nodes of one role, as one caller sees them.
 pub struct Peers {
@@ -158,6 +160,23 @@ impl Peers {
     /// Calls this node and no other, and does not wait long.
     pub async fn tell(&self, node: usize, call: Call) -> Option<Answer> {
         timeout(self.patience(), self.nodes[node].call(call)).await.ok()?.ok()
+    }
+
+    /// Returns once each node has answered a probe. Those that do not are tried ever more seldom.
+    pub async fn greet(&self, id: usize) {
+        let mut unmet = Vec::from_iter(0..self.count());
+        unmet.rotate_left(id * GREETINGS_AT_ONCE % self.count());
+        let mut rest = PROBE_INTERVAL;
+        while !unmet.is_empty() {
+            let greetings = futures::stream::iter(unmet).map(|node| async move {
+                let probe = self.nodes[node].call(Call::Probe(wire::Probe::default()));
+                (!matches!(timeout(GREETING_PATIENCE, probe).await, Ok(Ok(_)))).then_some(node)
+            });
+            let greetings = greetings.buffer_unordered(GREETINGS_AT_ONCE);
+            unmet = greetings.filter_map(std::future::ready).collect().await;
+            sleep(rest).await;
+            rest = (rest * 2).min(AVOID_MAX);
+        }
     }
 
     /// Avoids `node` until it has served its time and answers a probe.

@@ -15,6 +15,8 @@ pub mod wire {
 
 /// A reply has no more bytes of spans than this, and that is room for the longest line.
 pub(crate) const REPLY_BYTES_MAX: usize = 2 << 20;
+/// The same for a brief pull, of which more can be under way in the same memory.
+pub(crate) const BRIEF_REPLY_BYTES_MAX: usize = REPLY_BYTES_MAX / 8;
 
 /// A collector or an assembler, here or far away.
 #[async_trait]

@@ -133,6 +133,7 @@ pub async fn run_assembler(args: AssemblerArgs) -> Result<()> {
                 biased;
                 () = &mut terminated => {}
                 () = roll.changed(&manifest, args.node.memory) => continue,
+                never = assembler.greet_collectors(id) => match never {},
                 planned = watch.over(&planner, members) => return Ok(planned?),
             }
             _ = timeout(args.node.drain, planner.leave()).await;

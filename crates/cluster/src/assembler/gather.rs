@@ -8,13 +8,16 @@ use etg_core::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::fan::Fan;
 use super::receiver::Receiver;
 use super::sorter::SortKey;
 use crate::collectors::Collectors;
-use crate::protocol::CallError;
+use crate::protocol::{CallError, wire};
 
 /// A collector refuses a much larger request.
 const FILTER_BYTES_MAX: usize = 512 << 10;
+/// Lists of errors need no room of their own, as all of them are kept anyway.
+const ERROR_LISTS_PER_CALL: usize = 8;
 
 /// The work on one shard of one window.
 pub struct Gathering<'a> {
@@ -38,6 +41,7 @@ struct Pulling<'a> {
     message: Bytes,
     sink: Mutex<&'a mut Sink<'a>>,
     room_for_giant: tokio::sync::Mutex<()>,
+    fan: Fan,
 }
 
 impl Gathering<'_> {
@@ -48,7 +52,8 @@ impl Gathering<'_> {
             self.collectors.split(slice)
         });
         let lists = Mutex::default();
-        self.run(slices.map(|slice| self.list_errors_of(slice, &lists))).await?;
+        let calls = slices.map(|slice| self.list_errors_of(slice, &lists));
+        run(calls, self.calls * ERROR_LISTS_PER_CALL).await?;
         Ok(lists.into_inner().unwrap())
     }
 
@@ -92,8 +97,10 @@ impl Gathering<'_> {
             message,
             sink: Mutex::new(sink),
             room_for_giant: Default::default(),
+            fan: Fan::new(self.calls, slices.len(), prints.len(), span_bytes),
         };
-        self.run(slices.into_iter().map(|slice| self.pull_slice(slice, &pulling))).await
+        run(slices.into_iter().map(|slice| self.pull_slice(slice, &pulling)), pulling.fan.width)
+            .await
     }
 
     /// The smaller side's fingerprints travel. In a burst on a large cluster a collector holds far
@@ -124,8 +131,17 @@ impl Gathering<'_> {
         pulling: &Pulling<'_>,
     ) -> Result<(), CallError> {
         let mut receiver = Receiver::new(self.format, &pulling.room_for_giant);
+        let (mut is_first, mut room) = (true, None);
         while slice.pieces().next().is_some() {
-            let spans = self.collectors.pull(&slice, filter.clone(), receiver.skip_bytes).await?;
+            let is_brief = std::mem::take(&mut is_first) && pulling.fan.starts_brief;
+            if !is_brief && room.is_none() {
+                room = Some(pulling.fan.room_for_full_replies().await);
+            }
+            let spans =
+                self.collectors.pull(&slice, filter.clone(), receiver.skip_bytes, is_brief).await?;
+            if is_brief && had_no_room(&slice, &spans) {
+                continue;
+            }
             let framed = receiver.receive(&mut slice, &spans).await?;
             let mut sink = pulling.sink.lock().unwrap();
             let mut position = Position(0);
@@ -141,13 +157,17 @@ impl Gathering<'_> {
         }
         Ok(())
     }
+}
 
-    async fn run(
-        &self,
-        calls: impl Iterator<Item: Future<Output = Result<(), CallError>> + Send> + Send,
-    ) -> Result<(), CallError> {
-        stream::iter(calls).buffer_unordered(self.calls).boxed().try_collect().await
-    }
+async fn run(
+    calls: impl Iterator<Item: Future<Output = Result<(), CallError>> + Send> + Send,
+    at_once: usize,
+) -> Result<(), CallError> {
+    stream::iter(calls).buffer_unordered(at_once).boxed().try_collect().await
+}
+
+fn had_no_room(slice: &Slice, spans: &wire::Spans) -> bool {
+    spans.lines.is_empty() && spans.resume_at == Some(slice.positions.start.0)
 }
 
 /// Where an answer about `slice` stopped. It must have got somewhere.

@@ -1,5 +1,6 @@
 //! The assembler: from a plan to one of its parts.
 
+mod fan;
 mod gather;
 mod offsets;
 mod part;
@@ -103,6 +104,13 @@ impl Assembler {
     /// Goes on with these collectors. A planner that is running must be started again.
     pub fn set_collectors(&self, collectors: Vec<(Arc<dyn Node>, Reachable)>) {
         self.collectors.replace(collectors);
+    }
+
+    /// Connects to every collector ahead of need, or the first part would wait for hundreds of
+    /// handshakes. Each assembler starts elsewhere in the list, by its `id`.
+    pub async fn greet_collectors(&self, id: usize) -> std::convert::Infallible {
+        self.collectors.roster().peers.greet(id).await;
+        std::future::pending().await
     }
 
     /// Returns once the parts that it was asked for so far are written or given up.

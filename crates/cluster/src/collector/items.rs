@@ -10,7 +10,7 @@ use std::ops::Range;
 use etg_core::line::LINE_BYTES_MAX;
 use etg_core::{BlockIndex, Filter, ItemLayout, Layout, Position, Positions, Slice};
 
-use super::Collector;
+use super::{Collector, Room};
 use crate::protocol::{CallError, wire};
 
 /// An item is cut only if it is larger than this, and than a reply. A line may be as large.
@@ -22,7 +22,7 @@ struct Reply<'a> {
     /// The position that the caller has some bytes of, and how many.
     received: (Position, u64),
     bytes: usize,
-    bytes_max: usize,
+    room: Room,
     steps: Vec<u64>,
     previous: Position,
     resume: Option<(Position, u64)>,
@@ -34,12 +34,13 @@ impl Collector {
         slice: &Slice,
         filter: &Filter,
         skip_bytes: u64,
+        room: Room,
     ) -> Result<wire::Spans, CallError> {
         let mut reply = Reply {
             filter,
             received: (slice.positions.start, skip_bytes),
             bytes: 0,
-            bytes_max: self.reply_bytes,
+            room,
             steps: Vec::new(),
             previous: Position(0),
             resume: None,
@@ -79,11 +80,11 @@ impl Reply<'_> {
                 continue;
             }
             let start = received.saturating_sub(before) as usize;
-            if self.bytes > 0 && self.bytes + bytes - start > self.bytes_max {
+            if !self.room.takes(self.bytes, bytes - start) {
                 self.resume = Some((position, before));
                 break;
             }
-            let end = bytes.min(start + FRAGMENT_BYTES.max(self.bytes_max));
+            let end = bytes.min(start + FRAGMENT_BYTES.max(self.room.bytes));
             self.bytes += end - start;
             chosen.push((item, start..end));
             if end < bytes {

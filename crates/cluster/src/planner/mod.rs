@@ -37,6 +37,8 @@ use crate::throttle::Throttle;
 
 /// Long enough for an assembler to get past a silent collector by itself.
 const ASSEMBLER_PATIENCE_MIN: Duration = Duration::from_millis(600);
+/// Among so many assemblers, the planner's own is asked last: a part would hold up its rounds.
+const SPARED_AMONG: usize = 8;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Work cannot go on until an operator has acted. Restarting will not help.
@@ -254,9 +256,13 @@ impl Planner {
         shard: Shard,
     ) -> Result<wire::Assembled, Setback> {
         let count = self.assemblers.count();
-        let first = (window.0 + u64::from(shard.index())) as usize % count;
+        let turn = window.0.wrapping_mul(shard.count().into()).wrapping_add(shard.index().into());
+        let first = turn as usize % count;
+        let is_spared = |&node: &usize| node == self.id && count >= SPARED_AMONG;
+        let order = (first..count).chain(0..first);
+        let order = order.clone().filter(|node| !is_spared(node)).chain(order.filter(is_spared));
         let call = Call::Assemble(wire::Assemble { window: window.0, shard: shard.index() });
-        match self.assemblers.ask((first..count).chain(0..first), call).await {
+        match self.assemblers.ask(order, call).await {
             Ok(Answer::Assembled(assembled)) => Ok(assembled),
             Ok(_) => Err(Setback::Passing("an assembler's answer is garbled".into())),
             Err(error) => match self.assembler.store.check_retained(window).await {

@@ -96,7 +96,8 @@ impl Search<'_> {
         while let Some(from_position) = resume_at {
             let (blocks, to_position) = (blocks.clone(), end.position);
             let slice = Some(wire::Slice { stream, blocks, from_position, to_position });
-            let pull = wire::Pull { slice, filter: filter.clone().into(), skip_bytes };
+            let pull =
+                wire::Pull { slice, filter: filter.clone().into(), skip_bytes, is_brief: false };
             let Answer::Spans(spans) = self.collector.call(Call::Pull(pull)).await? else {
                 bail!("a pull has no spans");
             };
