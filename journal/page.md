@@ -7,7 +7,7 @@ at the span where the failure began. A search form, as Jaeger opens with, asks p
 
 | Choice | Instead of | Why |
 |---|---|---|
-| Plain ES modules and CSS, built into the program | A framework and a bundler | `cargo build` stays the whole build. It is about 1,000 lines |
+| Plain ES modules and CSS, built into the program | A framework and a bundler | `cargo build` stays the whole build. No file has 350 lines |
 | Our own page | Jaeger's | It has no groups, evidence or cluster. Its API is served all the same |
 | Asking once a second | Events from the server | No state for each viewer, and a slow server is asked less often |
 | Only the rows in sight | All rows, or a canvas | 10,000 spans are under 100 rows, and still text |

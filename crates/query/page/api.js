@@ -21,7 +21,9 @@ export function newestOnly() {
   let newest = 0;
   return async (...request) => {
     const number = ++newest;
-    const reply = await get(...request).catch((error) => { if (number === newest) throw error; });
+    const reply = await get(...request).catch((error) => {
+      if (number === newest) throw error;
+    });
     return number === newest ? reply : undefined;
   };
 }
@@ -50,5 +52,6 @@ export function go(address) {
   dispatchEvent(new PopStateEvent('popstate'));
 }
 
-export const change = (changes) => go(withParameters(location.pathname, { ...parameters(), trace: null, ...changes }));
+export const change = (changes) =>
+  go(withParameters(location.pathname, { ...parameters(), trace: null, ...changes }));
 export const back = () => (history.state?.canGoBack ? history.back() : go('/'));

@@ -14,21 +14,40 @@ const name = (group) => [h('b', group.service), ' ', h('span', group.operation)]
 export function createCountPlot() {
   let overview, chosen;
   const plot = createPlot({
-    describe: (slot) => [plural(overview.counts[slot], 'trace'), chosen && `, ${count(chosen.counts[slot])} of this group`],
+    describe: (slot) => [
+      plural(overview.counts[slot], 'trace'),
+      chosen && `, ${count(chosen.counts[slot])} of this group`,
+    ],
     onDrag: (start, end) => change({ seconds: end - start, end }),
   });
   function show(...shown) {
     [overview, chosen] = shown;
     const { counts, start_second: startSecond, slot_seconds: slotSeconds } = overview;
-    const legend = chosen && [h(`i.key.${chosen.surge ? 'bad' : 'part'}`), chosen.service, h('i.key'), 'all others'];
+    const legend = chosen && [
+      h(`i.key.${chosen.surge ? 'bad' : 'part'}`),
+      chosen.service,
+      h('i.key'),
+      'all others',
+    ];
     const title = `Error traces ${slotSeconds === 1 ? 'a second' : `in each ${age(slotSeconds)}`}`;
-    plot.show({ title, legend, startSecond, slotSeconds, all: counts, part: chosen?.counts, tone: chosen?.surge && 'bad' });
+    plot.show({
+      title,
+      legend,
+      startSecond,
+      slotSeconds,
+      all: counts,
+      part: chosen?.counts,
+      tone: chosen?.surge && 'bad',
+    });
   }
   return { element: plot.element, show };
 }
 
 export function timeOf(overview) {
-  return { start: overview.start_second, end: overview.start_second + overview.counts.length * overview.slot_seconds };
+  return {
+    start: overview.start_second,
+    end: overview.start_second + overview.counts.length * overview.slot_seconds,
+  };
 }
 
 function headline(overview) {
@@ -40,9 +59,25 @@ function headline(overview) {
   if (!top.surge) {
     return [
       h('p.verdict', h('i.dot'), 'No group is surging'),
-      h('h1', plural(sum(counts), 'error trace'), h('span', ` from ${plural(overview.group_count, 'origin')}`)),
-      h('p.because', top.is_new ? 'New: ' : 'The most: ', top.service, ' ', top.operation, top.message && ` · ${top.message}`),
-      h('dl', figure('Since', time(0)), figure('Rate', rate(sum(counts) / (end - start))), figure('Largest group', percent(Math.max(...groups.map((it) => it.traces)) / sum(counts)))),
+      h(
+        'h1',
+        plural(sum(counts), 'error trace'),
+        h('span', ` from ${plural(overview.group_count, 'origin')}`),
+      ),
+      h(
+        'p.because',
+        top.is_new ? 'New: ' : 'The most: ',
+        top.service,
+        ' ',
+        top.operation,
+        top.message && ` · ${top.message}`,
+      ),
+      h(
+        'dl',
+        figure('Since', time(0)),
+        figure('Rate', rate(sum(counts) / (end - start))),
+        figure('Largest group', percent(Math.max(...groups.map((it) => it.traces)) / sum(counts))),
+      ),
     ];
   }
   const { first_slot: first, last_slot: last, traces, usual, is_ongoing: isOngoing } = top.surge;
@@ -50,16 +85,23 @@ function headline(overview) {
   const others = groups.filter((group) => group.surge?.is_ongoing).length - 1;
   const isNow = isOngoing && !period().end && Date.now() - nowMs < 60_000;
   return [
-    h(`p.verdict.${isOngoing ? 'bad' : 'warn'}`, h('i.dot'),
-      isOngoing ? `${isNow ? 'Failing now' : 'Failing'}, since ${time(first)}` : `Failed from ${time(first)} to ${time(last + 1)}`,
-      h('span', ` · for ${age(seconds)}`, others > 0 && ` · ${plural(others, 'more group')} surging`)),
+    h(
+      `p.verdict.${isOngoing ? 'bad' : 'warn'}`,
+      h('i.dot'),
+      isOngoing
+        ? `${isNow ? 'Failing now' : 'Failing'}, since ${time(first)}`
+        : `Failed from ${time(first)} to ${time(last + 1)}`,
+      h('span', ` · for ${age(seconds)}`, others > 0 && ` · ${plural(others, 'more group')} surging`),
+    ),
     h('h1', name(top)),
     h('p.because', top.message || 'It gives no reason.'),
-    h('dl',
+    h(
+      'dl',
       figure('Traces', count(traces)),
       figure('Rate', rate(traces / seconds)),
       figure('Usually', usual ? rate(usual / width) : 'none'),
-      figure('Of all errors', percent(traces / sum(counts.slice(first, last + 1))))),
+      figure('Of all errors', percent(traces / sum(counts.slice(first, last + 1)))),
+    ),
   ];
 }
 
@@ -68,31 +110,67 @@ function groupRow(group, nowMs) {
     group.surge && (group.surge.is_ongoing ? h('span.badge.bad', 'surging') : h('span.badge.warn', 'surged')),
     group.is_new && h('span.badge.info', 'new'),
   ];
-  return row(group.surge ? '.surge' : '', group.id,
+  return row(
+    group.surge ? '.surge' : '',
+    group.id,
     h('.what', h('.line', h('span.cut', name(group)), badges), h('.cut.quiet', group.message || '—')),
     sparkline(group.counts),
     h('b.number', count(group.traces)),
-    h('.number.quiet', h('div', moment(group.first_ms, nowMs)), h('div', moment(group.last_ms, nowMs))));
+    h('.number.quiet', h('div', moment(group.first_ms, nowMs)), h('div', moment(group.last_ms, nowMs))),
+  );
 }
 
 function facets(detail, group) {
   const among = detail.traces < group.traces ? ` of the newest ${count(detail.traces)}` : '';
-  const list = (title, lines) => h('section', h('h3', title, h('span', `share${among}`)), lines.slice(0, 4).map(([words, traces]) =>
-    h('.share', { style: { '--share': `${(100 * traces) / detail.traces}%` } }, h('span.cut', words), h('span.number', percent(traces / detail.traces)))));
+  const list = (title, lines) =>
+    h(
+      'section',
+      h('h3', title, h('span', `share${among}`)),
+      lines
+        .slice(0, 4)
+        .map(([words, traces]) =>
+          h(
+            '.share',
+            { style: { '--share': `${(100 * traces) / detail.traces}%` } },
+            h('span.cut', words),
+            h('span.number', percent(traces / detail.traces)),
+          ),
+        ),
+    );
   return [
-    list(`${plural(detail.entry_count, 'entry point')} hit`, detail.entries.map(([[service, operation], traces]) => [name({ service, operation }), traces])),
-    list('Reasons', detail.messages.map(([message, traces]) => [message || '—', traces])),
+    list(
+      `${plural(detail.entry_count, 'entry point')} hit`,
+      detail.entries.map(([[service, operation], traces]) => [name({ service, operation }), traces]),
+    ),
+    list(
+      'Reasons',
+      detail.messages.map(([message, traces]) => [message || '—', traces]),
+    ),
   ];
 }
 
 export function createFailures() {
-  const [words, list, shares, pager, total] = ['.headline', '.list.groups', '.facets', '.pager', 'span'].map((it) => h(it));
+  const [words, list, shares, pager, total] = ['.headline', '.list.groups', '.facets', '.pager', 'span'].map(
+    (it) => h(it),
+  );
   const [plot, trace] = [createCountPlot(), createTrace({ extras: pager })];
-  const heads = h('.heads.groups', h('span', 'Where it began', total), h('span'), h('span.number', 'Traces'), h('span.number', 'First, last'));
-  const body = [h('.summary', words, plot.element), h('.split', h('.pane', heads, list), h('.pane', shares, trace.element))];
+  const heads = h(
+    '.heads.groups',
+    h('span', 'Where it began', total),
+    h('span'),
+    h('span.number', 'Traces'),
+    h('span.number', 'First, last'),
+  );
+  const body = [
+    h('.summary', words, plot.element),
+    h('.split', h('.pane', heads, list), h('.pane', shares, trace.element)),
+  ];
   const element = h('.view');
   const [getOverview, getDetail, getExamples] = [newestOnly(), newestOnly(), newestOnly()];
-  let overview, group, examples = [], example = 0;
+  let overview,
+    group,
+    examples = [],
+    example = 0;
   list.setAttribute('role', 'listbox');
   list.setAttribute('aria-label', 'Groups of failures');
 
@@ -105,7 +183,11 @@ export function createFailures() {
     refill(words, headline(overview));
     fill(total, ` · ${count(overview.group_count)}`);
     // Rows must not move from under the pointer.
-    if (!list.matches(':hover') || !list.firstChild) fill(list, overview.groups.map((it) => groupRow(it, overview.newest_ms)));
+    if (!list.matches(':hover') || !list.firstChild)
+      fill(
+        list,
+        overview.groups.map((it) => groupRow(it, overview.newest_ms)),
+      );
     await choose(false);
   }
 
@@ -117,7 +199,10 @@ export function createFailures() {
     markRow(list, group.id, reveal);
     plot.show(overview, group);
     const chosen = group;
-    const [detail] = await Promise.all([getDetail(`/etg/groups/${group.id}`, timeOf(overview)), before?.id !== group.id && loadExamples()]);
+    const [detail] = await Promise.all([
+      getDetail(`/etg/groups/${group.id}`, timeOf(overview)),
+      before?.id !== group.id && loadExamples(),
+    ]);
     if (detail) refill(shares, facets(detail, chosen));
   }
 
@@ -127,19 +212,41 @@ export function createFailures() {
     examples = found.traces.sort((a, b) => b.start_ms - a.start_ms);
     const usual = examples.map((it) => it.duration_us).sort((a, b) => a - b)[examples.length >> 1];
     // The first should show the failure's way through some services, and fit on the screen.
-    await showExample(Math.max(0, examples.findIndex((it) => it.errors > 2 && it.spans >= 8 && it.spans <= 16 && it.duration_us <= 10 * usual)));
+    await showExample(
+      Math.max(
+        0,
+        examples.findIndex(
+          (it) => it.errors > 2 && it.spans >= 8 && it.spans <= 16 && it.duration_us <= 10 * usual,
+        ),
+      ),
+    );
   }
 
   async function showExample(number) {
     example = Math.max(0, Math.min(examples.length - 1, number));
-    fill(pager,
-      h('button.square', { onclick: () => showExample(example - 1), title: 'Newer (p)', 'aria-label': 'Newer trace' }, '‹'),
-      h('button.square', { onclick: () => showExample(example + 1), title: 'Older (n)', 'aria-label': 'Older trace' }, '›'),
-      h('a.button', { href: link('/traces', { group: group.id }) }, 'All of the group'));
+    fill(
+      pager,
+      h(
+        'button.square',
+        { onclick: () => showExample(example - 1), title: 'Newer (p)', 'aria-label': 'Newer trace' },
+        '‹',
+      ),
+      h(
+        'button.square',
+        { onclick: () => showExample(example + 1), title: 'Older (n)', 'aria-label': 'Older trace' },
+        '›',
+      ),
+      h('a.button', { href: link('/traces', { group: group.id }) }, 'All of the group'),
+    );
     if (examples.length) await trace.show(examples[example].id);
   }
 
-  const pick = (id) => { if (id && overview.groups.length) { remember({ group: id }); choose(true); } };
+  const pick = (id) => {
+    if (id && overview.groups.length) {
+      remember({ group: id });
+      choose(true);
+    }
+  };
   onRowPicked(list, pick);
   const keys = {
     ...trace.keys,
@@ -153,7 +260,18 @@ export function createFailures() {
 }
 
 function nothing(status) {
-  if (!status.has_store) return empty('Waiting for the store', 'It does not exist yet. This page fills by itself once ', h('code', 'etg up'), ' has made it.');
-  if (!status.traces) return empty('No error traces yet', 'They appear here within seconds. ', h('a', { href: '/cluster' }, 'How is the cluster doing?'));
+  if (!status.has_store)
+    return empty(
+      'Waiting for the store',
+      'It does not exist yet. This page fills by itself once ',
+      h('code', 'etg up'),
+      ' has made it.',
+    );
+  if (!status.traces)
+    return empty(
+      'No error traces yet',
+      'They appear here within seconds. ',
+      h('a', { href: '/cluster' }, 'How is the cluster doing?'),
+    );
   return empty('No error traces in this period', h('a', { href: '/' }, 'Go to the newest'));
 }

@@ -4,7 +4,14 @@ const integers = new Intl.NumberFormat('en');
 const CLOCK = { hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23' };
 const clocks = new Intl.DateTimeFormat('en', CLOCK);
 const days = new Intl.DateTimeFormat('en', { day: 'numeric', month: 'short' });
-const dates = new Intl.DateTimeFormat('en', { ...CLOCK, day: 'numeric', month: 'short', year: 'numeric', fractionalSecondDigits: 3, timeZoneName: 'short' });
+const dates = new Intl.DateTimeFormat('en', {
+  ...CLOCK,
+  day: 'numeric',
+  month: 'short',
+  year: 'numeric',
+  fractionalSecondDigits: 3,
+  timeZoneName: 'short',
+});
 
 export const count = (number) => integers.format(Math.round(number));
 export const plural = (number, thing) => `${count(number)} ${thing}${number === 1 ? '' : 's'}`;
@@ -13,7 +20,8 @@ export const clock = (ms) => clocks.format(ms);
 export const day = (ms) => days.format(ms);
 export const date = (ms) => dates.format(ms);
 /** With its day, unless that is the day of `nowMs`. */
-export const moment = (ms, nowMs = Date.now()) => (day(ms) === day(nowMs) ? clock(ms) : `${day(ms)} ${clock(ms)}`);
+export const moment = (ms, nowMs = Date.now()) =>
+  day(ms) === day(nowMs) ? clock(ms) : `${day(ms)} ${clock(ms)}`;
 
 const digits = (number) => (Math.abs(number) >= 100 ? count(number) : String(Number(number.toPrecision(3))));
 
@@ -22,9 +30,28 @@ function scaled(number, units) {
   return `${digits(number / size)}${name}`;
 }
 
-export const duration = (us) => scaled(us, [[1, ' µs'], [1e3, ' ms'], [1e6, ' s'], [6e7, ' min'], [3.6e9, ' h']]);
-export const bytes = (number) => scaled(number, [[1, ' B'], [1e3, ' kB'], [1e6, ' MB'], [1e9, ' GB']]);
-export const compact = (number) => scaled(number, [[1, ''], [1e3, 'k'], [1e6, 'M'], [1e9, 'G']]);
+export const duration = (us) =>
+  scaled(us, [
+    [1, ' µs'],
+    [1e3, ' ms'],
+    [1e6, ' s'],
+    [6e7, ' min'],
+    [3.6e9, ' h'],
+  ]);
+export const bytes = (number) =>
+  scaled(number, [
+    [1, ' B'],
+    [1e3, ' kB'],
+    [1e6, ' MB'],
+    [1e9, ' GB'],
+  ]);
+export const compact = (number) =>
+  scaled(number, [
+    [1, ''],
+    [1e3, 'k'],
+    [1e6, 'M'],
+    [1e9, 'G'],
+  ]);
 
 export function age(seconds) {
   if (seconds < 90) return `${Math.max(0, Math.round(seconds))} s`;
@@ -33,7 +60,8 @@ export function age(seconds) {
 }
 
 export function rate(perSecond) {
-  const [times, unit] = perSecond >= 1 ? [1, 'second'] : perSecond * 60 >= 1 ? [60, 'minute'] : [3600, 'hour'];
+  const [times, unit] =
+    perSecond >= 1 ? [1, 'second'] : perSecond * 60 >= 1 ? [60, 'minute'] : [3600, 'hour'];
   const number = perSecond * times;
   return `${number >= 10 ? count(number) : Number(number.toPrecision(2))} ${unit === 'hour' ? 'an' : 'a'} ${unit}`;
 }

@@ -11,44 +11,116 @@ const SEARCHED_CHARS_MAX = 200;
 function tagTable(tags) {
   const search = (key, value) => link('/traces', { q: quoted(`${key}=${value}`) });
   const isShort = (key, value) => key.length + value.length <= SEARCHED_CHARS_MAX;
-  return h('dl.tags', some(tags, ([key, value]) => h('div',
-    h('dt', key),
-    h('dd', isShort(key, value) ? h('a', { href: search(key, value), title: 'Find traces with this tag' }, value) : value))));
+  return h(
+    'dl.tags',
+    some(tags, ([key, value]) =>
+      h(
+        'div',
+        h('dt', key),
+        h(
+          'dd',
+          isShort(key, value)
+            ? h('a', { href: search(key, value), title: 'Find traces with this tag' }, value)
+            : value,
+        ),
+      ),
+    ),
+  );
 }
 
 function some(items, describe) {
   const rest = items.length - LINES_MAX;
-  return [items.slice(0, LINES_MAX).map(describe), rest > 0 && h('p.quiet', `${count(rest)} more are in the download.`)];
+  return [
+    items.slice(0, LINES_MAX).map(describe),
+    rest > 0 && h('p.quiet', `${count(rest)} more are in the download.`),
+  ];
 }
 
 export function describeSpan(span, isOrigin) {
-  const service = h('a', { href: link('/traces', { q: `service:${quoted(span.service)}` }) }, h('b', span.service));
-  const facts = [`${duration(span.duration_us)}, from ${duration(span.offset_us)}`, span.kind, h('code', span.id)];
+  const service = h(
+    'a',
+    { href: link('/traces', { q: `service:${quoted(span.service)}` }) },
+    h('b', span.service),
+  );
+  const facts = [
+    `${duration(span.duration_us)}, from ${duration(span.offset_us)}`,
+    span.kind,
+    h('code', span.id),
+  ];
   return [
-    h('header', h('h2', service, ' ', span.operation), h('.facts', facts.filter(Boolean).map((fact) => h('span', fact)))),
-    span.is_error && h('p.callout.bad', h('b', isOrigin ? 'The failure began here' : 'Failed'), span.message && [': ', span.message]),
-    span.missing_parent && h('p.callout.warn', 'Its parent ', h('code', span.missing_parent), ' is not in the trace. It was never sent, or lies beyond the reach.'),
-    span.is_late && h('p.callout.warn', 'This span came after its trace was output: its producer broke the reach.'),
+    h(
+      'header',
+      h('h2', service, ' ', span.operation),
+      h(
+        '.facts',
+        facts.filter(Boolean).map((fact) => h('span', fact)),
+      ),
+    ),
+    span.is_error &&
+      h(
+        'p.callout.bad',
+        h('b', isOrigin ? 'The failure began here' : 'Failed'),
+        span.message && [': ', span.message],
+      ),
+    span.missing_parent &&
+      h(
+        'p.callout.warn',
+        'Its parent ',
+        h('code', span.missing_parent),
+        ' is not in the trace. It was never sent, or lies beyond the reach.',
+      ),
+    span.is_late &&
+      h('p.callout.warn', 'This span came after its trace was output: its producer broke the reach.'),
     tagTable([...span.tags, ...span.context]),
-    span.events.length > 0 && [h('h3', plural(span.events.length, 'event')), some(span.events, (event) =>
-      h('section', h('p', h('b', event.name), h('span.quiet', ` at ${duration(event.offset_us)}`)), tagTable(event.tags)))],
-    span.links.length > 0 && [h('h3', plural(span.links.length, 'link')), some(span.links, (other) =>
-      h('p', h('a', { href: link(`/trace/${other.trace}`, { span: other.span }) }, h('code', other.trace))))],
+    span.events.length > 0 && [
+      h('h3', plural(span.events.length, 'event')),
+      some(span.events, (event) =>
+        h(
+          'section',
+          h('p', h('b', event.name), h('span.quiet', ` at ${duration(event.offset_us)}`)),
+          tagTable(event.tags),
+        ),
+      ),
+    ],
+    span.links.length > 0 && [
+      h('h3', plural(span.links.length, 'link')),
+      some(span.links, (other) =>
+        h('p', h('a', { href: link(`/trace/${other.trace}`, { span: other.span }) }, h('code', other.trace))),
+      ),
+    ],
   ];
 }
 
 export function describeEvidence({ evidence, spans, is_unproven: isUnproven }) {
-  if (evidence.trouble) return [h('h2', 'The evidence cannot be read'), h('p.callout.warn', evidence.trouble)];
+  if (evidence.trouble)
+    return [h('h2', 'The evidence cannot be read'), h('p.callout.warn', evidence.trouble)];
   const { window, reach, streams } = evidence;
   const isLate = spans.some((span) => span.is_late);
   const stretch = ([start, end]) => (start < end ? `${count(start)} – ${count(end - 1)}` : '—');
   return [
     h('h2', isUnproven || isLate ? 'What was searched for this trace' : 'Why this trace is whole'),
-    isUnproven && h('p.callout.warn', 'Records near it were lost from a stream before they were read, so spans may be missing.'),
-    isLate && h('p.callout.warn', 'Some spans came later than producers promise. They are shown, marked late.'),
-    h('p', `Producers promise that a trace's spans lie within ${reach} of each other. Window ${count(window)}, which holds its first error, was closed only after each of the ${plural(streams.length, 'stream')} had ended or passed it by that much. All of these positions were searched.`),
-    h('table',
+    isUnproven &&
+      h(
+        'p.callout.warn',
+        'Records near it were lost from a stream before they were read, so spans may be missing.',
+      ),
+    isLate &&
+      h('p.callout.warn', 'Some spans came later than producers promise. They are shown, marked late.'),
+    h(
+      'p',
+      `Producers promise that a trace's spans lie within ${reach} of each other. Window ${count(window)}, which holds its first error, was closed only after each of the ${plural(streams.length, 'stream')} had ended or passed it by that much. All of these positions were searched.`,
+    ),
+    h(
+      'table',
       h('tr', h('th', 'Stream'), h('th.number', 'The window'), h('th.number', 'Searched')),
-      streams.map((stream) => h('tr', h('td', stream.name, stream.has_ended && h('span.quiet', ' ended')), h('td.number', stretch(stream.own)), h('td.number', stretch(stream.gather))))),
+      streams.map((stream) =>
+        h(
+          'tr',
+          h('td', stream.name, stream.has_ended && h('span.quiet', ' ended')),
+          h('td.number', stretch(stream.own)),
+          h('td.number', stretch(stream.gather)),
+        ),
+      ),
+    ),
   ];
 }

@@ -12,17 +12,38 @@ import { createTraces } from './traces.js';
 
 const BEAT_MS = 1000;
 const BEHIND_SECONDS_MAX = 3;
-const PERIODS = { 60: '1 minute', 300: '5 minutes', 900: '15 minutes', 3600: '1 hour', 21600: '6 hours', 86400: '24 hours', 604800: '7 days' };
+const PERIODS = {
+  60: '1 minute',
+  300: '5 minutes',
+  900: '15 minutes',
+  3600: '1 hour',
+  21600: '6 hours',
+  86400: '24 hours',
+  604800: '7 days',
+};
 const ARROWS = { ArrowDown: 'j', ArrowUp: 'k', ArrowLeft: 'h', ArrowRight: 'l' };
 
-const [main, search, box, periods, pulse, notices, help] =
-  ['main', '#search', '#search input', '#period', '#pulse', '#notices', '#help'].map((it) => document.querySelector(it));
+const [main, search, box, periods, pulse, notices, help] = [
+  'main',
+  '#search',
+  '#search input',
+  '#period',
+  '#pulse',
+  '#notices',
+  '#help',
+].map((it) => document.querySelector(it));
 const tabs = [...document.querySelectorAll('nav a')].map((tab) => [tab, tab.getAttribute('href')]);
-let view, timer, isPaused = false, cluster = {};
+let view,
+  timer,
+  isPaused = false,
+  cluster = {};
 
 function route() {
   const [, first, id] = location.pathname.split('/');
-  view = first === 'trace' ? createTraceView(id) : ({ traces: createTraces, cluster: createCluster }[first] ?? createFailures)();
+  view =
+    first === 'trace'
+      ? createTraceView(id)
+      : ({ traces: createTraces, cluster: createCluster }[first] ?? createFailures)();
   document.title = `${view.title} · etg`;
   fill(main, view.element);
   for (const [tab, path] of tabs) {
@@ -32,8 +53,16 @@ function route() {
   box.value = parameters().q ?? '';
   const { seconds, end } = period();
   const isOffered = !end && seconds in PERIODS;
-  fill(periods, !isOffered && h('option', { value: '' }, end ? `${moment(1000 * (end - seconds))} – ${clock(1000 * end)}` : age(seconds)),
-    Object.entries(PERIODS).map(([value, words]) => h('option', { value }, `Last ${words}`)));
+  fill(
+    periods,
+    !isOffered &&
+      h(
+        'option',
+        { value: '' },
+        end ? `${moment(1000 * (end - seconds))} – ${clock(1000 * end)}` : age(seconds),
+      ),
+    Object.entries(PERIODS).map(([value, words]) => h('option', { value }, `Last ${words}`)),
+  );
   periods.value = isOffered ? seconds : '';
   beat();
 }
@@ -49,7 +78,14 @@ async function beat() {
     await current.refresh({ ...status, ...cluster });
   } catch (error) {
     refill(pulse, h('i.dot.bad'), 'Offline');
-    refill(notices, h('p.bad', error.status ? `etg query says: ${error.message}.` : 'etg query does not answer.', ' What is shown may be old.'));
+    refill(
+      notices,
+      h(
+        'p.bad',
+        error.status ? `etg query says: ${error.message}.` : 'etg query does not answer.',
+        ' What is shown may be old.',
+      ),
+    );
   }
   if (current !== view) return;
   clearTimeout(timer);
@@ -74,13 +110,38 @@ async function watchCluster() {
 function showStatus({ has_store: hasStore, traces, index }) {
   const isBehind = !index.has_ended && index.seconds_behind > BEHIND_SECONDS_MAX;
   const isHeldUp = hasStore && ['warn', 'bad'].includes(cluster.tone);
-  const [tone, words] = isPaused ? ['', 'Paused'] : index.trouble ? ['bad', 'Stuck'] : !hasStore ? ['', 'No store']
-    : isBehind ? ['warn', `${age(index.seconds_behind)} behind`] : index.has_ended ? ['', 'Ended'] : isHeldUp ? [cluster.tone, 'Held up'] : ['good', 'Live'];
+  const [tone, words] = isPaused
+    ? ['', 'Paused']
+    : index.trouble
+      ? ['bad', 'Stuck']
+      : !hasStore
+        ? ['', 'No store']
+        : isBehind
+          ? ['warn', `${age(index.seconds_behind)} behind`]
+          : index.has_ended
+            ? ['', 'Ended']
+            : isHeldUp
+              ? [cluster.tone, 'Held up']
+              : ['good', 'Live'];
   refill(pulse, h(`i.dot.${tone}`), words);
-  refill(notices,
+  refill(
+    notices,
     index.trouble && h('p.bad', `New traces are not being indexed: ${index.trouble}.`),
-    !index.trouble && isBehind && h('p.warn', `The index is catching up: it has ${plural(traces, 'trace')}, and ${plural(index.windows_behind, 'window')} of the store to go. The newest traces are not shown yet.`),
-    isHeldUp && !view.needsCluster && h(`p.${cluster.tone}`, cluster.cluster.verdict.sentence, ' ', h('a', { href: '/cluster' }, 'See the cluster')));
+    !index.trouble &&
+      isBehind &&
+      h(
+        'p.warn',
+        `The index is catching up: it has ${plural(traces, 'trace')}, and ${plural(index.windows_behind, 'window')} of the store to go. The newest traces are not shown yet.`,
+      ),
+    isHeldUp &&
+      !view.needsCluster &&
+      h(
+        `p.${cluster.tone}`,
+        cluster.cluster.verdict.sentence,
+        ' ',
+        h('a', { href: '/cluster' }, 'See the cluster'),
+      ),
+  );
 }
 
 function togglePause() {
@@ -90,12 +151,17 @@ function togglePause() {
 }
 
 function toggleTheme() {
-  const isDark = (document.documentElement.dataset.theme ?? (matchMedia('(prefers-color-scheme: dark)').matches ? 'dark' : 'light')) === 'dark';
+  const isDark =
+    (document.documentElement.dataset.theme ??
+      (matchMedia('(prefers-color-scheme: dark)').matches ? 'dark' : 'light')) === 'dark';
   localStorage.theme = document.documentElement.dataset.theme = isDark ? 'light' : 'dark';
 }
 
 const KEYS = {
-  '/': () => { box.focus(); box.select(); },
+  '/': () => {
+    box.focus();
+    box.select();
+  },
   '?': () => help.showModal(),
   ' ': togglePause,
   t: toggleTheme,
@@ -106,7 +172,9 @@ addEventListener('keydown', (event) => {
   const { target, key } = event;
   if (event.ctrlKey || event.metaKey || event.altKey || help.open) return;
   if (target.matches('input, select')) return void (key === 'Escape' && target.blur());
-  const isTheirs = target.matches('a, button') ? key === 'Enter' || key === ' ' : target.matches('.inspector') && key in ARROWS;
+  const isTheirs = target.matches('a, button')
+    ? key === 'Enter' || key === ' '
+    : target.matches('.inspector') && key in ARROWS;
   const act = view.keys[ARROWS[key] ?? key] ?? KEYS[key];
   if (act && !isTheirs) {
     event.preventDefault();
@@ -132,9 +200,15 @@ search.onsubmit = (event) => {
 };
 box.onfocus = async () => {
   const services = await get('/services').catch(() => ({ data: [] }));
-  fill(document.querySelector('#suggestions'), services.data.slice(0, 2000).map((name) => h('option', { value: `service:${quoted(name)}` })));
+  fill(
+    document.querySelector('#suggestions'),
+    services.data.slice(0, 2000).map((name) => h('option', { value: `service:${quoted(name)}` })),
+  );
 };
-periods.onchange = () => { periods.blur(); change({ seconds: periods.value, end: null, any: null }); };
+periods.onchange = () => {
+  periods.blur();
+  change({ seconds: periods.value, end: null, any: null });
+};
 pulse.onclick = togglePause;
 help.onclick = () => help.close();
 document.querySelector('#theme').onclick = toggleTheme;

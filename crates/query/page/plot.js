@@ -16,13 +16,16 @@ function bars(selector, values, top, slots, gap) {
   return svg(selector, { d: values.map(bar).join('') });
 }
 
-const canvas = (slots, ...paths) => svg('svg', { viewBox: `0 0 ${slots} 100`, preserveAspectRatio: 'none', 'aria-hidden': true }, paths);
+const canvas = (slots, ...paths) =>
+  svg('svg', { viewBox: `0 0 ${slots} 100`, preserveAspectRatio: 'none', 'aria-hidden': true }, paths);
 
 export function sparkline(values) {
   const step = Math.ceil(values.length / SPARK_BARS);
   const sums = Array(Math.ceil(values.length / step)).fill(0);
   // From the right, so that the newest bar is as wide as the others.
-  values.forEach((value, slot) => { sums[sums.length - 1 - Math.floor((values.length - 1 - slot) / step)] += value; });
+  values.forEach((value, slot) => {
+    sums[sums.length - 1 - Math.floor((values.length - 1 - slot) / step)] += value;
+  });
   const slots = Math.max(sums.length, SLOTS_MIN / step);
   return h('.spark', canvas(slots, bars('path', sums, Math.max(...sums, 4), slots, 0.25)));
 }
@@ -34,7 +37,14 @@ function roundUp(number) {
 
 /** `describe(slot)` words the slot under the pointer. `onDrag` gets the seconds dragged across. */
 export function createPlot({ describe, onDrag, unit = '' }) {
-  const [title, legend, top, area, ticks, band] = ['h3', 'span.legend', 'span.top', '.bars', '.ticks', '.band'].map((it) => h(it));
+  const [title, legend, top, area, ticks, band] = [
+    'h3',
+    'span.legend',
+    'span.top',
+    '.bars',
+    '.ticks',
+    '.band',
+  ].map((it) => h(it));
   const frame = h(`.frame.${onDrag ? 'draggable' : ''}`, area, top, band);
   let shown, pressed, hovered;
 
@@ -55,10 +65,21 @@ export function createPlot({ describe, onDrag, unit = '' }) {
     fill(legend, clock(1000 * secondOf(hovered)), ' · ', describe(hovered));
   }
 
-  frame.onpointermove = (event) => { if (shown) { hovered = slotAt(event); drawPointer(); } };
-  frame.onpointerleave = () => { hovered = undefined; if (shown) drawPointer(); };
+  frame.onpointermove = (event) => {
+    if (shown) {
+      hovered = slotAt(event);
+      drawPointer();
+    }
+  };
+  frame.onpointerleave = () => {
+    hovered = undefined;
+    if (shown) drawPointer();
+  };
   frame.onpointerdown = (event) => {
-    if (shown && onDrag) { pressed = slotAt(event); frame.setPointerCapture(event.pointerId); }
+    if (shown && onDrag) {
+      pressed = slotAt(event);
+      frame.setPointerCapture(event.pointerId);
+    }
   };
   frame.onpointerup = () => {
     const [isDrag, [from, to]] = [pressed != null && pressed !== hovered, range()];
@@ -75,11 +96,24 @@ export function createPlot({ describe, onDrag, unit = '' }) {
     const gap = slots > 200 ? 0 : 0.18;
     fill(title, plot.title);
     fill(top, compact(highest), unit);
-    fill(area, canvas(slots, bars('path.all', plot.all, highest, slots, gap), bars(`path.${plot.tone ?? 'part'}`, plot.part ?? [], highest, slots, gap)));
-    fill(ticks, Array.from({ length: TICKS }, (_, tick) => {
-      const ms = 1000 * secondOf((tick * slots) / (TICKS - 1) - shown.first);
-      return h('span', slots * plot.slotSeconds > 86_400 ? `${day(ms)} ${clock(ms).slice(0, 5)}` : clock(ms));
-    }));
+    fill(
+      area,
+      canvas(
+        slots,
+        bars('path.all', plot.all, highest, slots, gap),
+        bars(`path.${plot.tone ?? 'part'}`, plot.part ?? [], highest, slots, gap),
+      ),
+    );
+    fill(
+      ticks,
+      Array.from({ length: TICKS }, (_, tick) => {
+        const ms = 1000 * secondOf((tick * slots) / (TICKS - 1) - shown.first);
+        return h(
+          'span',
+          slots * plot.slotSeconds > 86_400 ? `${day(ms)} ${clock(ms).slice(0, 5)}` : clock(ms),
+        );
+      }),
+    );
     drawPointer();
   }
 

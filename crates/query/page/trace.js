@@ -9,18 +9,31 @@ import { createWaterfall } from './waterfall.js';
 function wholeness(trace, onclick) {
   const late = trace.spans.filter((span) => span.is_late).length;
   const orphans = trace.spans.filter((span) => span.missing_parent).length;
-  const { evidence: { trouble }, is_unproven: isUnproven } = trace;
-  const [tone, words] = late ? ['warn', plural(late, 'late span')] : isUnproven ? ['warn', 'Not proven whole'] : trouble ? ['warn', 'No evidence at hand'] : ['good', '✓ Whole'];
+  const {
+    evidence: { trouble },
+    is_unproven: isUnproven,
+  } = trace;
+  const [tone, words] = late
+    ? ['warn', plural(late, 'late span')]
+    : isUnproven
+      ? ['warn', 'Not proven whole']
+      : trouble
+        ? ['warn', 'No evidence at hand']
+        : ['good', '✓ Whole'];
   return [
     h(`button.badge.${tone}`, { onclick, title: 'Show the evidence (w)' }, words),
     orphans > 0 && h('span.badge.warn', plural(orphans, 'missing parent')),
-    trace.spans_left_out > 0 && h('span.badge.warn', `${count(trace.spans_left_out)} more spans in the download`),
+    trace.spans_left_out > 0 &&
+      h('span.badge.warn', `${count(trace.spans_left_out)} more spans in the download`),
   ];
 }
 
 /** `extras` go in the heading. `onSpan` is told each span that is chosen. */
 export function createTrace({ extras, onSpan } = {}) {
-  const [element, inspector] = [h('article.trace'), h('aside.inspector', { tabindex: 0, 'aria-label': 'Details' })];
+  const [element, inspector] = [
+    h('article.trace'),
+    h('aside.inspector', { tabindex: 0, 'aria-label': 'Details' }),
+  ];
   const getTrace = newestOnly();
   let trace, waterfall, finder, download, showsEvidence;
 
@@ -34,18 +47,37 @@ export function createTrace({ extras, onSpan } = {}) {
 
   function heading() {
     const { id, spans } = trace;
-    const file = (format, words) => h('a.button', { href: `/api/etg/traces/${id}/download?format=${format}`, download: '' }, words);
+    const file = (format, words) =>
+      h('a.button', { href: `/api/etg/traces/${id}/download?format=${format}`, download: '' }, words);
     download = file('otlp-json', '↓ OTLP');
-    finder = h('input', { placeholder: 'Find a span', 'aria-label': 'Find a span', onkeydown: (event) => {
-      if (event.key === 'Enter') finder.classList.toggle('bad', !waterfall.find(finder.value));
-    } });
+    finder = h('input', {
+      placeholder: 'Find a span',
+      'aria-label': 'Find a span',
+      onkeydown: (event) => {
+        if (event.key === 'Enter') finder.classList.toggle('bad', !waterfall.find(finder.value));
+      },
+    });
     const services = new Set(spans.map((span) => span.service)).size;
-    return h('header',
-      h('.line', h('h2.cut', h('b', spans[0].service), ' ', spans[0].operation), wholeness(trace, toggleEvidence), h('.tools', extras ?? finder, download, trace.format === 'lines' && file('lines', '↓ Lines'))),
-      h('.facts',
+    return h(
+      'header',
+      h(
+        '.line',
+        h('h2.cut', h('b', spans[0].service), ' ', spans[0].operation),
+        wholeness(trace, toggleEvidence),
+        h('.tools', extras ?? finder, download, trace.format === 'lines' && file('lines', '↓ Lines')),
+      ),
+      h(
+        '.facts',
         h('a', { href: link(`/trace/${id}`) }, h('code', id)),
-        [date(trace.start_ms), duration(trace.duration_us), plural(spans.length, 'span'), plural(services, 'service')].map((fact) => h('span', fact)),
-        h('span.bad', plural(spans.filter((span) => span.is_error).length, 'error'))));
+        [
+          date(trace.start_ms),
+          duration(trace.duration_us),
+          plural(spans.length, 'span'),
+          plural(services, 'service'),
+        ].map((fact) => h('span', fact)),
+        h('span.bad', plural(spans.filter((span) => span.is_error).length, 'error')),
+      ),
+    );
   }
 
   /** Returns whether the trace is there. */
@@ -83,21 +115,33 @@ export function createTrace({ extras, onSpan } = {}) {
     w: toggleEvidence,
     d: () => download.click(),
   };
-  const keys = Object.fromEntries(Object.entries(actions).map(([key, act]) => [key, () => waterfall && act()]));
+  const keys = Object.fromEntries(
+    Object.entries(actions).map(([key, act]) => [key, () => waterfall && act()]),
+  );
   return { element, show, keys };
 }
 
 function notFound(id) {
-  return empty('No such error trace', h('code', id), ' is not in the store. It had no error, has expired, or is still on its way, and then it appears here by itself. ', h('code', 'etg show'), ' can tell which.');
+  return empty(
+    'No such error trace',
+    h('code', id),
+    ' is not in the store. It had no error, has expired, or is still on its way, and then it appears here by itself. ',
+    h('code', 'etg show'),
+    ' can tell which.',
+  );
 }
 
 export function createTraceView(id) {
-  const trace = createTrace({ onSpan: (span) => location.pathname.startsWith('/trace/') && remember({ span: span.id }) });
+  const trace = createTrace({
+    onSpan: (span) => location.pathname.startsWith('/trace/') && remember({ span: span.id }),
+  });
   let isShown = false;
   return {
     title: `Trace ${id}`,
     element: h('.view', trace.element),
-    refresh: async () => { isShown ||= await trace.show(id, parameters().span); },
+    refresh: async () => {
+      isShown ||= await trace.show(id, parameters().span);
+    },
     keys: { ...trace.keys, j: trace.keys.J, k: trace.keys.K, Escape: back },
   };
 }

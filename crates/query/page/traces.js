@@ -7,22 +7,38 @@ import { clock, count, date, duration, plural } from './format.js';
 import { createTrace } from './trace.js';
 
 function traceRow(trace) {
-  return row('', trace.row,
-    h('.quiet', h('div', { title: date(trace.start_ms) }, clock(trace.start_ms)), h('code.cut', trace.id.slice(-8))),
-    h('.what',
+  return row(
+    '',
+    trace.row,
+    h(
+      '.quiet',
+      h('div', { title: date(trace.start_ms) }, clock(trace.start_ms)),
+      h('code.cut', trace.id.slice(-8)),
+    ),
+    h(
+      '.what',
       h('.cut', h('b', trace.entry_service), ' ', trace.entry_operation),
-      h('.cut.quiet', h('span.bad', trace.origin_service), ' ', trace.message || trace.origin_operation)),
-    h('.number', h('div', duration(trace.duration_us)), h('.quiet', plural(trace.spans, 'span'))));
+      h('.cut.quiet', h('span.bad', trace.origin_service), ' ', trace.message || trace.origin_operation),
+    ),
+    h('.number', h('div', duration(trace.duration_us)), h('.quiet', plural(trace.spans, 'span'))),
+  );
 }
 
 export function createTraces() {
   const { q, group } = parameters();
   const [heads, list, more] = ['.heads', '.list.traces', '.more'].map((it) => h(it));
   const [plot, trace] = [createCountPlot(), createTrace()];
-  const element = h('.view', h('.split.narrow', h('.pane', plot.element, heads, list), h('.pane', trace.element)));
+  const element = h(
+    '.view',
+    h('.split.narrow', h('.pane', plot.element, heads, list), h('.pane', trace.element)),
+  );
   const getList = newestOnly();
   // Once the user turns to the list it stands still, as 500 new traces a second would sweep it away.
-  let traces = [], asked, next, chosen, isHeld = false;
+  let traces = [],
+    asked,
+    next,
+    chosen,
+    isHeld = false;
   list.setAttribute('role', 'listbox');
   list.setAttribute('aria-label', 'Traces');
   fill(trace.element, empty('No trace to show'));
@@ -35,13 +51,21 @@ export function createTraces() {
     const isStill = asked && (isHeld || list.scrollTop > 0 || (traces.length > 0 && list.matches(':hover')));
     if (!isStill) {
       // A trace is asked for by its ID whenever it was.
-      const isAnyTime = !overview.counts.length || parameters().any || /(^|\s)(id|since|until):/.test(q ?? '');
+      const isAnyTime =
+        !overview.counts.length || parameters().any || /(^|\s)(id|since|until):/.test(q ?? '');
       asked = { q, group, ...(isAnyTime ? {} : timeOf(overview)) };
       await load(null);
     }
-    refill(heads,
-      h('span.cut', `${count(traces.length)}${next ? '+' : ''} ${traces.length === 1 ? 'trace' : 'traces'}`, group && ` that began in ${ofGroup?.service ?? 'one group'}`, ', newest first'),
-      isStill && h('a', { href: location.pathname + location.search }, 'Held. Show the newest'));
+    refill(
+      heads,
+      h(
+        'span.cut',
+        `${count(traces.length)}${next ? '+' : ''} ${traces.length === 1 ? 'trace' : 'traces'}`,
+        group && ` that began in ${ofGroup?.service ?? 'one group'}`,
+        ', newest first',
+      ),
+      isStill && h('a', { href: location.pathname + location.search }, 'Held. Show the newest'),
+    );
   }
 
   async function load(before) {
@@ -50,15 +74,28 @@ export function createTraces() {
       found = await getList('/etg/traces', { ...asked, before });
     } catch (error) {
       if (error.status !== 400) throw error;
-      return refill(list, empty('That search cannot be read', error.message, h('br'), 'Press ? for examples.'));
+      return refill(
+        list,
+        empty('That search cannot be read', error.message, h('br'), 'Press ? for examples.'),
+      );
     }
     if (!found) return;
     found.traces.sort((a, b) => b.start_ms - a.start_ms);
     [traces, next] = [before ? [...traces, ...found.traces] : found.traces, found.next];
     if (!traces.length && !next) {
-      return refill(list, empty('No trace matches', asked.start && h('a', { href: link('/traces', { q, group, any: 1 }) }, 'Search all that is stored')));
+      return refill(
+        list,
+        empty(
+          'No trace matches',
+          asked.start && h('a', { href: link('/traces', { q, group, any: 1 }) }, 'Search all that is stored'),
+        ),
+      );
     }
-    fill(list, traces.map(traceRow), next && fill(more, h('button', { onclick: loadMore }, 'Look further back')));
+    fill(
+      list,
+      traces.map(traceRow),
+      next && fill(more, h('button', { onclick: loadMore }, 'Look further back')),
+    );
     const first = traces.find((it) => it.id === parameters().trace) ?? traces[0];
     if (!chosen && first) await choose(first, false);
     markRow(list, chosen?.row, false);

@@ -39,7 +39,9 @@ function clockShifts(spans) {
 
 function textOf(span) {
   const tags = [...span.tags, ...span.context, ...span.events.flatMap((event) => event.tags)];
-  return [span.id, span.service, span.operation, span.message, ...tags.map((tag) => tag.join('='))].join(' ').toLowerCase();
+  return [span.id, span.service, span.operation, span.message, ...tags.map((tag) => tag.join('='))]
+    .join(' ')
+    .toLowerCase();
 }
 
 export function createWaterfall(trace, onChoose) {
@@ -50,61 +52,114 @@ export function createWaterfall(trace, onChoose) {
   const extent = (first, last) => {
     let [start, end] = [Infinity, -Infinity];
     for (let index = first; index < last; index++) {
-      [start, end] = [Math.min(start, startOf(index)), Math.max(end, startOf(index) + spans[index].duration_us)];
+      [start, end] = [
+        Math.min(start, startOf(index)),
+        Math.max(end, startOf(index) + spans[index].duration_us),
+      ];
     }
     return { start, length: Math.max(end - start, 1) };
   };
   const [ruler, rows] = [h('.ruler'), h('.rows', { role: 'tree', 'aria-label': 'Spans' })];
   const scroller = h('.scroller', { onscroll: draw }, rows);
-  let shown = [], chosen = 0, zoomed = null, scale;
+  let shown = [],
+    chosen = 0,
+    zoomed = null,
+    scale;
 
   const at = (us) => Math.max(0, Math.min(100, (100 * (us - scale.start)) / scale.length));
 
   function bar(span, start) {
     const [left, right] = [at(start), at(start + span.duration_us)];
-    const place = right < 84 ? { left: `${right}%` } : left > 16 ? { right: `${100 - left}%` } : { right: `${100 - right}%` };
-    return h('.track',
+    const place =
+      right < 84
+        ? { left: `${right}%` }
+        : left > 16
+          ? { right: `${100 - left}%` }
+          : { right: `${100 - right}%` };
+    return h(
+      '.track',
       h('.bar', { style: { left: `${left}%`, width: `${right - left}%` } }),
-      span.events.slice(0, EVENTS_MAX).map((event) => h('i.event', { style: { left: `${at(event.offset_us - span.offset_us + start)}%` } })),
-      h(`span.took.${right >= 84 && left <= 16 ? 'inside' : ''}`, { style: place }, duration(span.duration_us)));
+      span.events
+        .slice(0, EVENTS_MAX)
+        .map((event) =>
+          h('i.event', { style: { left: `${at(event.offset_us - span.offset_us + start)}%` } }),
+        ),
+      h(
+        `span.took.${right >= 84 && left <= 16 ? 'inside' : ''}`,
+        { style: place },
+        duration(span.duration_us),
+      ),
+    );
   }
 
   function spanRow(index, line) {
     const [span, calls] = [spans[index], ends[index] - index - 1];
-    const style = { top: `${line * ROW_PX}px`, '--depth': Math.min(span.depth, INDENT_MAX), '--hue': hue(span.service) };
-    const state = { 'aria-selected': index === chosen, 'aria-level': span.depth + 1, 'aria-expanded': calls ? !folded.has(index) : null };
-    return h(`.span.${span.is_error ? 'failed' : ''}.${index === trace.origin ? 'origin' : ''}`, { role: 'treeitem', 'data-index': index, style, ...state },
-      h('.name',
+    const style = {
+      top: `${line * ROW_PX}px`,
+      '--depth': Math.min(span.depth, INDENT_MAX),
+      '--hue': hue(span.service),
+    };
+    const state = {
+      'aria-selected': index === chosen,
+      'aria-level': span.depth + 1,
+      'aria-expanded': calls ? !folded.has(index) : null,
+    };
+    return h(
+      `.span.${span.is_error ? 'failed' : ''}.${index === trace.origin ? 'origin' : ''}`,
+      { role: 'treeitem', 'data-index': index, style, ...state },
+      h(
+        '.name',
         h('i.twist'),
         span.is_error && h('span.cross', { 'aria-label': 'error' }, '✕'),
         h('span.cut', h('b', span.service), ' ', span.operation),
         folded.has(index) && h('span.badge', `+${count(calls)}`),
         span.missing_parent && h('span.badge.warn', 'no parent'),
         span.is_late && h('span.badge.warn', 'late'),
-        index === trace.origin && h('span.badge.bad', 'origin')),
-      bar(span, startOf(index)));
+        index === trace.origin && h('span.badge.bad', 'origin'),
+      ),
+      bar(span, startOf(index)),
+    );
   }
 
   function draw() {
     const first = Math.max(0, Math.floor(scroller.scrollTop / ROW_PX) - SPARE_ROWS);
     const lines = Math.ceil(innerHeight / ROW_PX) + 2 * SPARE_ROWS;
-    fill(rows, shown.slice(first, first + lines).map((index, line) => spanRow(index, first + line)));
+    fill(
+      rows,
+      shown.slice(first, first + lines).map((index, line) => spanRow(index, first + line)),
+    );
   }
 
   function arrange() {
     shown = [];
-    for (let index = 0; index < spans.length; index = folded.has(index) ? ends[index] : index + 1) shown.push(index);
+    for (let index = 0; index < spans.length; index = folded.has(index) ? ends[index] : index + 1)
+      shown.push(index);
     rows.style.height = `${shown.length * ROW_PX}px`;
     const whole = extent(0, spans.length);
     scale = zoomed == null ? whole : extent(zoomed, zoomed + 1);
     const switches = [
-      zoomed != null && h('button.badge.info', { onclick: () => zoom(zoomed), title: 'Zoom out (z)' }, 'Zoomed in'),
-      shifts.some(Boolean) && h(`button.badge.${linesUp ? 'info' : ''}`,
-        { onclick: lineUp, title: 'Some spans start outside their callers: clocks disagree, or calls are queued (c)' },
-        linesUp ? 'Clocks lined up' : 'Line up clocks'),
+      zoomed != null &&
+        h('button.badge.info', { onclick: () => zoom(zoomed), title: 'Zoom out (z)' }, 'Zoomed in'),
+      shifts.some(Boolean) &&
+        h(
+          `button.badge.${linesUp ? 'info' : ''}`,
+          {
+            onclick: lineUp,
+            title: 'Some spans start outside their callers: clocks disagree, or calls are queued (c)',
+          },
+          linesUp ? 'Clocks lined up' : 'Line up clocks',
+        ),
     ];
-    fill(ruler, h('span.line', h('span.cut', 'Service and operation'), switches),
-      h('.track', [0, 1, 2, 3].map((quarter) => h('span', duration(scale.start - whole.start + (scale.length * quarter) / 4)))));
+    fill(
+      ruler,
+      h('span.line', h('span.cut', 'Service and operation'), switches),
+      h(
+        '.track',
+        [0, 1, 2, 3].map((quarter) =>
+          h('span', duration(scale.start - whole.start + (scale.length * quarter) / 4)),
+        ),
+      ),
+    );
   }
 
   function zoom(index) {
@@ -142,7 +197,7 @@ export function createWaterfall(trace, onChoose) {
   function next(test) {
     for (let step = 1; step <= spans.length; step++) {
       const index = (chosen + step) % spans.length;
-      if (test(spans[index])) return jumpTo(index), true;
+      if (test(spans[index])) return (jumpTo(index), true);
     }
     return false;
   }

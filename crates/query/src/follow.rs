@@ -15,7 +15,8 @@ use crate::index::{Batch, Batcher, Index, Mark, Writer};
 use crate::{App, Source};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How often it looks at the store as a whole: its newest plan, its floor, and whether it is the same.
+/// How often it looks at the store as a whole: its newest plan, its floor, and whether it is the
+/// same.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 /// While it catches up, what it has read becomes visible at least this often.
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);

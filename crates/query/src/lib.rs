@@ -66,7 +66,8 @@ pub async fn serve(listener: Listener, options: Options) -> Result<()> {
 /// The shares of the memory budget.
 #[derive(Clone, Copy, Debug)]
 struct Limits {
-    /// A trace is held up to this weight, and its error spans a little beyond. So is a reply's list.
+    /// A trace is held up to this weight, and its error spans a little beyond. So is a reply's
+    /// list.
     trace_bytes: usize,
     /// A batch of traces is committed at this size. Three are under way.
     batch_bytes: usize,
@@ -77,8 +78,8 @@ struct Limits {
 impl Limits {
     fn within(memory_bytes: u64) -> Self {
         let bytes = memory_bytes.min(2 << 30) as usize;
-        // A span that is decoded and written as JSON takes up to nine times its weight. One trace of
-        // this weight is indexed at a time, and one request works on that much.
+        // A span that is decoded and written as JSON takes up to nine times its weight. One trace
+        // of this weight is indexed at a time, and one request works on that much.
         Self { trace_bytes: bytes / 25, batch_bytes: bytes / 40, cache_bytes: bytes / 24 }
     }
 }

@@ -10,7 +10,8 @@ use etg_otlp::proto::trace::v1 as otlp;
 
 use crate::{Event, Link, Span, Tag, Trace, Value};
 
-/// Where libraries put the reason for a failure, if not in the status. The first that is there wins.
+/// Where libraries put the reason for a failure, if not in the status. The first that is there
+/// wins.
 const MESSAGE_KEYS: [&str; 3] = ["error.message", "exception.message", "error.type"];
 const KINDS: [&str; 6] = ["", "internal", "server", "client", "producer", "consumer"];
 

@@ -10,7 +10,8 @@ use crate::{Span, Trace};
 /// Conditions that must all hold. The default has none.
 ///
 /// As text: `service:checkout op:"POST /pay" origin:payments-db user.id=42 >250ms <2s
-/// since:2026-06-01T10:00:00Z until:2026-06-01T11:00:00Z`, or a trace ID. Any other word is a service.
+/// since:2026-06-01T10:00:00Z until:2026-06-01T11:00:00Z`, or a trace ID. Any other word is a
+/// service.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Filter {
     /// The trace has this ID, whatever zeros stand in front of either.

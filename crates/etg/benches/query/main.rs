@@ -1,8 +1,8 @@
 //! Measures `etg query` on a real cluster's output: `cargo bench --bench query [-- TRACES]`.
 //!
-//! It fills a store with 5 million traces, plays the sale and a burst on top of that, and then times
-//! requests while the sale goes on. Every trace fails, as the index never sees the others. It takes
-//! about 11 GB in the temp folder, and needs a file system that can punch holes.
+//! It fills a store with 5 million traces, plays the sale and a burst on top of that, and then
+//! times requests while the sale goes on. Every trace fails, as the index never sees the others. It
+//! takes about 15 GB in the temp folder, and needs a file system that can punch holes.
 
 mod feed;
 mod requests;

@@ -35,7 +35,8 @@ pub async fn trace(
     Ok(json_bytes(json))
 }
 
-/// An object that is still open. It is written a span at a time, as a tree of values is much larger.
+/// An object that is still open. It is written a span at a time, as a tree of values is much
+/// larger.
 fn members(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
     let format = source.manifest.input;
     let trace = source.decoder.trace(loaded.items(format)).context("it has no readable span")?;

@@ -54,8 +54,8 @@ pub struct Summary {
 }
 
 impl Reader {
-    /// Shows `visit` what is found, in the reverse order of the output, until it has enough. Returns
-    /// whether the search ran out of time first, and then the row before which to go on.
+    /// Shows `visit` what is found, in the reverse order of the output, until it has enough.
+    /// Returns whether the search ran out of time first, and then the row before which to go on.
     pub fn search(
         &self,
         search: &Search,

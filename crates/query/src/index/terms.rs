@@ -1,5 +1,5 @@
-//! Search terms. Each fact about a trace is hashed to a short word, so no span's text is ever parsed
-//! as a query, and a stack trace takes no more room than a status code.
+//! Search terms. Each fact about a trace is hashed to a short word, so no span's text is ever
+//! parsed as a query, and a stack trace takes no more room than a status code.
 
 use std::ops::RangeInclusive;
 

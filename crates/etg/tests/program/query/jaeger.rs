@@ -248,7 +248,8 @@ fn on_every_kind_of_field_and_on_refusals() {
     }
 }
 
-/// What this Jaeger cannot be asked: its store in memory finds nothing by `error`, and the rest is newer.
+/// What this Jaeger cannot be asked: its store in memory finds nothing by `error`, and the rest is
+/// newer.
 #[test]
 fn errors_summaries_and_the_newer_names_of_parameters() {
     let world = World::new(1);

@@ -1,4 +1,5 @@
-//! `etg query`: its index, who may ask it, Jaeger's API beside a real Jaeger, and the page in Chromium.
+//! `etg query`: its index, who may ask it, Jaeger's API beside a real Jaeger, and the page in
+//! Chromium.
 
 mod access;
 mod browser;
