@@ -95,7 +95,7 @@ impl Scenario {
 
 /// The sale in small: the reach passes in under 0.2 s, and a block fills in about as long.
 pub(crate) fn roomy(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
-    let collector = CollectorLimits { buffers: 0, ..CollectorLimits::within(512_000_000) };
+    let collector = CollectorLimits::within(512_000_000);
     let (streams, collectors) = if chance(rng, 2) { (16, 64) } else { (streams, rng.usize(2..=8)) };
     let layout = Layout {
         streams,
@@ -117,10 +117,13 @@ pub(crate) fn roomy(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
 
 pub(crate) fn cramped(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
     let has_overlong_line = chance(rng, 1);
-    let collectors = (0..rng.usize(1..=6)).map(|_| CollectorLimits {
-        buffers: pick(rng, &[0, 0, 0, 0, 1, 2]),
-        index_bytes: pick(rng, &[0, 2_000, 1 << 20, 1 << 20]),
-        reply_bytes: pick(rng, &[1, 100, 1 << 20]),
+    let collectors = (0..rng.usize(1..=6)).map(|_| {
+        // Drawn and not used, so that the seeds in the tests and the journal keep their scenarios.
+        rng.usize(..6);
+        CollectorLimits {
+            index_bytes: pick(rng, &[0, 2_000, 1 << 20, 1 << 20]),
+            reply_bytes: pick(rng, &[1, 100, 1 << 20]),
+        }
     });
     let collectors = collectors.collect();
     let assemblers = (0..rng.usize(1..=4)).map(|_| AssemblerLimits {

@@ -23,41 +23,22 @@ impl LoadedBlock {
     ) -> Result<(), ReadError> {
         let mut source = Source::new(stream, self.index.start().offset);
         for batch in items.chunks(BATCH_ITEMS) {
-            if self.kept_bytes().is_none() {
-                source.read_ahead(batch.iter().flat_map(|(item, _)| item.ranges()))?;
-            }
+            source.read_ahead(batch.iter().flat_map(|(item, _)| item.ranges()))?;
             for (item, wanted) in batch {
                 if wanted.len() == item.framed_bytes() {
-                    self.copy_item(&source, item, out)?;
+                    source.copy_item(item, out)?;
                 } else {
                     let mut whole = Vec::with_capacity(item.framed_bytes());
-                    self.copy_item(&source, item, &mut whole)?;
+                    source.copy_item(item, &mut whole)?;
                     out.extend_from_slice(&whole[wanted.clone()]);
                 }
             }
         }
         Ok(())
     }
-
-    fn copy_item(
-        &self,
-        source: &Source<'_>,
-        item: &ItemLayout<'_>,
-        out: &mut Vec<u8>,
-    ) -> Result<(), ReadError> {
-        if let Some(kept) = self.kept_bytes() {
-            return item.write(out, |range, out| {
-                out.extend_from_slice(&kept[range.start as usize..range.end as usize]);
-                Ok(())
-            });
-        }
-        let start = out.len();
-        item.write(out, |range, out| source.copy(range, out))?;
-        if item.recognises(&out[start..]) { Ok(()) } else { Err(ReadError::Replaced) }
-    }
 }
 
-/// A block whose bytes were not kept, and the stretches of it that were just read again.
+/// A block in its stream, and the stretches of it that were just read again.
 struct Source<'a> {
     stream: &'a dyn Stream,
     offset: u64,
@@ -92,6 +73,12 @@ impl<'a> Source<'a> {
         }
         self.bytes = bytes;
         Ok(())
+    }
+
+    fn copy_item(&self, item: &ItemLayout<'_>, out: &mut Vec<u8>) -> Result<(), ReadError> {
+        let start = out.len();
+        item.write(out, |range, out| self.copy(range, out))?;
+        if item.recognises(&out[start..]) { Ok(()) } else { Err(ReadError::Replaced) }
     }
 
     fn copy(&self, range: Range<u32>, out: &mut Vec<u8>) -> Result<(), ReadError> {

@@ -2,8 +2,8 @@
 //!
 //! [`Streams`] is where bytes come from, and [`Folder`] is the one made of `*.log` files.
 //! Those of a Kafka topic are [`Records`]; [`Opened`] is either kind.
-//! A [`BlockReader`] turns those bytes into a [`LoadedBlock`]: an index, and the bytes too if there
-//! is room for them. Nothing outside this crate knows what a cursor's offset means.
+//! A [`BlockReader`] scans those bytes into a [`LoadedBlock`], which keeps only their index. The few
+//! spans that are wanted are read again: from the file, or from a topic's [`Recent`] bytes.
 
 mod folder;
 mod items;
@@ -19,7 +19,7 @@ use etg_core::{Anchor, Block, Cursor, Framing, StreamId};
 pub use folder::Folder;
 pub use opened::{Opened, ScanEnd};
 pub use reader::{
-    BLOCK_BYTES_MAX, BLOCK_BYTES_POSSIBLE, BlockReader, Buffer, LoadedBlock, ReadError, SEAL_BYTES,
+    BLOCK_BYTES_MAX, BLOCK_BYTES_POSSIBLE, BlockReader, LoadedBlock, ReadError, SEAL_BYTES,
     check_cursor,
 };
 pub use recent::Recent;

@@ -16,7 +16,7 @@ pub(crate) const BLOCK_LINES_MAX: u64 = 64 << 10;
 /// And at this much index of OTLP records.
 pub(crate) const BLOCK_INDEX_BYTES_MAX: usize = 1 << 20;
 /// No block is larger, though the longest record may start just before a scan would stop.
-pub const BLOCK_BYTES_POSSIBLE: usize = Buffer::BYTES + RECORD_BYTES_MAX;
+pub const BLOCK_BYTES_POSSIBLE: usize = BLOCK_BYTES_MAX + SCRATCH_BYTES + RECORD_BYTES_MAX;
 /// Bytes are indexed in steps that stay in the processor's cache.
 pub(crate) const STEP_BYTES: usize = 128 << 10;
 /// Spans closer than this are read again in one call, which costs as much as copying the gap.
@@ -93,40 +93,19 @@ fn seal_at(stream: &dyn Stream, offset: u64) -> Result<u64, ReadError> {
     Ok(xxhash_rust::xxh3::xxh3_64(tail))
 }
 
-/// Room for the bytes of any block of lines. Worth recycling: fresh memory costs more than a scan.
-#[derive(Debug)]
-pub struct Buffer(Box<[u8]>);
-
-impl Buffer {
-    /// The memory that one takes.
-    pub const BYTES: usize = BLOCK_BYTES_MAX + SCRATCH_BYTES;
-}
-
-impl Default for Buffer {
-    fn default() -> Self {
-        Self(vec![0; Self::BYTES].into())
-    }
-}
-
-/// A block in memory.
+/// What a collector holds of a block. Its bytes are not kept: wanted spans are read again.
 #[derive(Debug)]
 pub struct LoadedBlock {
     /// Finds its spans.
     pub index: BlockIndex,
-    /// Its bytes, if they are kept. May be taken away at any time, but not put back.
-    pub buffer: Option<Buffer>,
     /// In a stream of records, how to get at its bytes again.
     pub marks: Marks,
 }
 
 impl LoadedBlock {
     /// An empty block.
-    pub fn new(index: BlockIndex, buffer: Option<Buffer>) -> Self {
-        Self { index, buffer, marks: Marks::default() }
-    }
-
-    pub(crate) fn kept_bytes(&self) -> Option<&[u8]> {
-        self.buffer.as_ref().map(|Buffer(bytes)| &bytes[..])
+    pub fn new(index: BlockIndex) -> Self {
+        Self { index, marks: Marks::default() }
     }
 
     /// Appends the `spans` that [`BlockIndex::matches`] found to `out`, each with a newline.
@@ -136,10 +115,6 @@ impl LoadedBlock {
         spans: &[(Position, Range<usize>)],
         out: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        if let Some(Buffer(buffer)) = &self.buffer {
-            spans.iter().for_each(|(_, bytes)| push_span(&buffer[bytes.clone()], out));
-            return Ok(());
-        }
         let (mut rest, mut room) = (spans, Vec::new());
         while let Some((_, Range { start, .. })) = rest.first() {
             let is_near = |[(_, before), (_, next)]: &[(Position, Range<usize>); 2]| {
@@ -175,7 +150,7 @@ fn push_span(span: &[u8], out: &mut Vec<u8>) {
 #[derive(Debug)]
 pub struct BlockReader {
     pub(crate) rules: Rules,
-    /// For blocks whose bytes are not kept.
+    /// Holds the bytes that are being indexed.
     pub(crate) scratch: Vec<u8>,
     pub(crate) read_bytes: u64,
 }
@@ -214,7 +189,7 @@ impl BlockReader {
         }
         let block_bytes_max = Some(bytes_max.clamp(1, BLOCK_BYTES_MAX));
         let stop = Stop { offset: extent.bytes, ends_stream: extent.has_ended, block_bytes_max };
-        self.read(stream, loaded, &stop)
+        self.read(stream, &mut loaded.index, &stop)
     }
 
     /// Lengthens `loaded`, if need be, to the end of `block`, which some collector has scanned
@@ -234,7 +209,7 @@ impl BlockReader {
         assert!(loaded.index.end().offset <= block.end.offset, "this is another block's index");
         let end = &block.end;
         let stop = Stop { offset: end.offset, ends_stream: end.has_ended(), block_bytes_max: None };
-        self.read(stream, loaded, &stop)?;
+        self.read(stream, &mut loaded.index, &stop)?;
         if loaded.index.end() == end { Ok(()) } else { Err(ReadError::Replaced) }
     }
 
@@ -242,7 +217,7 @@ impl BlockReader {
     fn read(
         &mut self,
         stream: &dyn Stream,
-        LoadedBlock { index, buffer, .. }: &mut LoadedBlock,
+        index: &mut BlockIndex,
         stop: &Stop,
     ) -> Result<bool, ReadError> {
         let block_bytes = |index: &BlockIndex| (index.end().offset - index.start().offset) as usize;
@@ -254,9 +229,8 @@ impl BlockReader {
                 BLOCK_INDEX_BYTES_MAX + RECORD_INDEX_BYTES_MAX + 16 * STEP_BYTES,
             ),
         };
-        let is_kept = buffer.is_some();
         // What was read but is not indexed yet: the beginning of a line.
-        let mut rest = if is_kept { block_bytes(index)..block_bytes(index) } else { 0..0 };
+        let mut rest = 0..0;
         let got_there = loop {
             let offset = index.end().offset + rest.len() as u64;
             if offset == stop.offset {
@@ -270,14 +244,14 @@ impl BlockReader {
                 break false;
             }
             let step = (stop.offset - offset).min(STEP_BYTES.min(bytes_max) as u64) as usize;
-            let room = room_for(step, &mut rest, buffer, &mut self.scratch);
+            let room = room_for(step, &mut rest, &mut self.scratch);
             stream.read_at(offset, &mut room[rest.end..rest.end + step])?;
             rest.end += step;
             self.read_bytes += step as u64;
             rest.start += index.feed(&room[rest.clone()], &self.rules);
         };
         if got_there && stop.ends_stream {
-            let room = room_for(0, &mut rest, buffer, &mut self.scratch);
+            let room = room_for(0, &mut rest, &mut self.scratch);
             index.end_stream(&room[rest], &self.rules);
         }
         if self.scratch.len() > SCRATCH_KEPT_BYTES_MAX {
@@ -289,20 +263,8 @@ impl BlockReader {
     }
 }
 
-/// Memory that holds `rest`, with room for `step` more bytes after it. A block that outgrows its
-/// buffer goes on without one.
-fn room_for<'a>(
-    step: usize,
-    rest: &mut Range<usize>,
-    buffer: &'a mut Option<Buffer>,
-    scratch: &'a mut Vec<u8>,
-) -> &'a mut [u8] {
-    if let Some(Buffer(outgrown)) = buffer.take_if(|_| rest.end + step > Buffer::BYTES) {
-        (*scratch, *rest) = (outgrown[rest.clone()].into(), 0..rest.len());
-    }
-    if let Some(Buffer(buffer)) = buffer {
-        return buffer;
-    }
+/// `scratch`, holding `rest`, with room for `step` more bytes after it.
+fn room_for<'a>(step: usize, rest: &mut Range<usize>, scratch: &'a mut Vec<u8>) -> &'a mut [u8] {
     let aligned = scratch.as_ptr().addr().wrapping_neg() % CACHE_LINE_BYTES;
     if rest.start > aligned {
         scratch.copy_within(rest.clone(), aligned);

@@ -92,7 +92,6 @@ impl<'a> Pass<'a> {
         reader: &'a mut BlockReader,
         loaded: &'a mut LoadedBlock,
     ) -> Self {
-        assert!(loaded.buffer.is_none(), "the bytes of records are kept in a ring");
         let anchor = loaded.index.end().anchor;
         records.seek(anchor);
         loaded.marks.note(indexed_bytes(loaded), anchor);

@@ -5,7 +5,7 @@ use std::io::Write;
 
 use etg_core::line::LINE_BYTES_MAX;
 use etg_core::{Block, BlockIndex, Cursor, Rules, StreamId};
-use etg_streams::{BlockReader, Buffer, Folder, LoadedBlock, ReadError, Streams};
+use etg_streams::{BlockReader, Folder, LoadedBlock, ReadError, Streams};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -15,8 +15,8 @@ struct Rig {
     reader: BlockReader,
 }
 
-fn empty(start: Cursor, keeps_bytes: bool) -> LoadedBlock {
-    LoadedBlock::new(BlockIndex::new(start), keeps_bytes.then(Buffer::default))
+fn empty(start: Cursor) -> LoadedBlock {
+    LoadedBlock::new(BlockIndex::new(start))
 }
 
 impl Rig {
@@ -34,11 +34,11 @@ impl Rig {
     /// Scans until it has caught up, and reads each block again to see that it ends the same.
     fn scan(&mut self, mut start: Cursor, bytes_max: usize) -> Result<Cursor, ReadError> {
         let stream = self.folder.open(StreamId(0))?;
-        for keeps_bytes in [true, false].into_iter().cycle() {
-            let mut loaded = empty(start, keeps_bytes);
+        loop {
+            let mut loaded = empty(start);
             let caught_up = stream.scan(&mut self.reader, &mut loaded, bytes_max)?.caught_up;
             let block = Block { turn: 0, start, end: *loaded.index.end() };
-            stream.read_up_to(&mut self.reader, &mut empty(start, !keeps_bytes), &block)?;
+            stream.read_up_to(&mut self.reader, &mut empty(start), &block)?;
             start = block.end;
             if caught_up {
                 break;

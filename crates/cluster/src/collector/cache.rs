@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use etg_core::{Block, BlockIndex, Format, StreamId};
-use etg_streams::{Buffer, LoadedBlock};
+use etg_streams::LoadedBlock;
 use tracing::warn;
 
-use super::CollectorLimits;
 use crate::throttle::Throttle;
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
@@ -17,18 +16,16 @@ type Key = (StreamId, u64);
 
 pub struct Cache {
     format: Format,
-    limits: CollectorLimits,
+    index_bytes_max: usize,
     blocks: BTreeMap<Key, LoadedBlock>,
     index_bytes: usize,
-    spare_buffers: Vec<Buffer>,
     warnings: Throttle,
 }
 
 impl Cache {
-    pub fn new(format: Format, limits: CollectorLimits) -> Self {
-        let (blocks, spare_buffers) = Default::default();
+    pub fn new(format: Format, index_bytes_max: usize) -> Self {
         let warnings = Throttle::new(1, WARNING_INTERVAL);
-        Self { format, limits, blocks, index_bytes: 0, spare_buffers, warnings }
+        Self { format, index_bytes_max, blocks: BTreeMap::new(), index_bytes: 0, warnings }
     }
 
     /// Frees what finished windows held. Also forgets `block` if it was scanned further than the
@@ -42,7 +39,7 @@ impl Cache {
             is_passed || (*key == scanned && *end != block.end)
         });
         for key in stale.map(|(&key, _)| key).collect::<Vec<_>>() {
-            self.evict(key);
+            self.remove(key);
         }
     }
 
@@ -53,21 +50,20 @@ impl Cache {
 
     /// As much of `block` as is held, which may be nothing.
     pub fn take(&mut self, stream: StreamId, block: &Block) -> LoadedBlock {
-        match self.remove((stream, block.start.offset)) {
-            Some(loaded) if loaded.index.leads_to(block) => return loaded,
-            Some(other) => self.discard(other),
-            None => {}
+        let held = self.remove((stream, block.start.offset));
+        if let Some(loaded) = held.filter(|loaded| loaded.index.leads_to(block)) {
+            return loaded;
         }
         // A giant record's index is kept though it is over the limit, but not beside the next one.
         self.shrink_to_limit();
-        LoadedBlock::new(BlockIndex::of_format(self.format, block.start), self.buffer())
+        LoadedBlock::new(BlockIndex::of_format(self.format, block.start))
     }
 
     /// Keeps a block, and makes room by packing others, and then by dropping them.
     pub fn put(&mut self, stream: StreamId, mut loaded: LoadedBlock) {
         let offset = loaded.index.start().offset;
         if loaded.index.end().offset == offset {
-            return self.discard(loaded);
+            return;
         }
         if self.is_crowded() {
             loaded.index.shrink_to_fit();
@@ -78,7 +74,7 @@ impl Cache {
     }
 
     fn shrink_to_limit(&mut self) {
-        while self.index_bytes > self.limits.index_bytes {
+        while self.index_bytes > self.index_bytes_max {
             if let Some(earliest) = self.blocks.values_mut().find(|loaded| loaded.index.can_pack())
             {
                 self.index_bytes -= Self::cost_bytes(earliest);
@@ -87,7 +83,7 @@ impl Cache {
                 continue;
             }
             let Some(key) = self.first_to_go() else { break };
-            self.evict(key);
+            self.remove(key);
             if self.warnings.allows() {
                 warn!(
                     "what windows look back on does not fit this collector's memory, so blocks are \
@@ -104,38 +100,19 @@ impl Cache {
         keys.chunk_by(|a, b| a.0 == b.0).max_by_key(|stream| stream.len()).map(|stream| stream[0])
     }
 
-    pub fn discard(&mut self, loaded: LoadedBlock) {
-        self.spare_buffers.extend(loaded.buffer);
-    }
-
     /// Whether reading further ahead would soon push out indexes that are still needed.
     pub fn is_crowded(&self) -> bool {
-        self.index_bytes > self.limits.index_bytes / 2
+        self.index_bytes > self.index_bytes_max / 2
     }
 
     fn cost_bytes(loaded: &LoadedBlock) -> usize {
         loaded.index.heap_bytes() + loaded.marks.heap_bytes() + 2 * size_of::<LoadedBlock>()
     }
 
-    fn buffer(&mut self) -> Option<Buffer> {
-        // They are counted anew, as a block that outgrows its buffer drops it.
-        let in_use = self.blocks.values().filter(|loaded| loaded.buffer.is_some());
-        let allowed = self.limits.buffers;
-        self.spare_buffers
-            .pop()
-            .or_else(|| (in_use.take(allowed).count() < allowed).then(Buffer::default))
-    }
-
     fn remove(&mut self, key: Key) -> Option<LoadedBlock> {
         let loaded = self.blocks.remove(&key)?;
         self.index_bytes -= Self::cost_bytes(&loaded);
         Some(loaded)
-    }
-
-    fn evict(&mut self, key: Key) {
-        if let Some(loaded) = self.remove(key) {
-            self.discard(loaded);
-        }
     }
 }
 
@@ -150,11 +127,10 @@ mod tests {
         let load = |offset| {
             let mut index = BlockIndex::new(Cursor { offset, ..Cursor::default() });
             index.feed(b"\n", &Rules::new(&[]));
-            LoadedBlock::new(index, None)
+            LoadedBlock::new(index)
         };
         let index_bytes = 18 * Cache::cost_bytes(&load(0));
-        let mut cache =
-            Cache::new(Format::Lines, CollectorLimits { buffers: 0, index_bytes, reply_bytes: 1 });
+        let mut cache = Cache::new(Format::Lines, index_bytes);
         let mut pass = || {
             let missed = (0..20).filter(|&offset| {
                 let is_missed = cache.remove((StreamId(0), offset)).is_none();

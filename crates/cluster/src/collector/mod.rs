@@ -33,9 +33,7 @@ const UNASKED_FOR: Duration = Duration::from_millis(1500);
 /// How a collector spends its memory.
 #[derive(Clone, Copy, Debug)]
 pub struct CollectorLimits {
-    /// How many blocks may have their bytes kept. Spans of the others are read again when pulled.
-    pub buffers: usize,
-    /// Beyond this, indexes are dropped too, and their blocks scanned again when asked about.
+    /// Beyond this, indexes are dropped, and their blocks scanned again when asked about.
     pub index_bytes: usize,
     /// A reply takes no more spans once it has this many bytes.
     pub reply_bytes: usize,
@@ -45,11 +43,7 @@ impl CollectorLimits {
     /// Limits that keep the whole process within `memory_bytes`.
     pub fn within(memory_bytes: u64) -> Self {
         let data_bytes = crate::data_bytes(memory_bytes);
-        Self {
-            buffers: 0,
-            index_bytes: data_bytes / 2,
-            reply_bytes: (data_bytes / 128).min(REPLY_BYTES_MAX),
-        }
+        Self { index_bytes: data_bytes / 2, reply_bytes: (data_bytes / 128).min(REPLY_BYTES_MAX) }
     }
 
     /// The same, with more room for indexes where a store looks far back and nothing else needs it.
@@ -110,7 +104,7 @@ impl Collector {
         rules: Rules,
         limits: CollectorLimits,
     ) -> Self {
-        let state = Mutex::new((Cache::new(format, limits), BlockReader::new(rules)));
+        let state = Mutex::new((Cache::new(format, limits.index_bytes), BlockReader::new(rules)));
         let (is_leaving, blocks_served) = Default::default();
         Self { streams, format, reply_bytes: limits.reply_bytes, state, is_leaving, blocks_served }
     }
@@ -256,8 +250,6 @@ impl Collector {
             .and_then(|()| work(&stream, &mut loaded, reader));
         if result.is_ok() {
             cache.put(id, loaded);
-        } else {
-            cache.discard(loaded);
         }
         Ok(result?)
     }

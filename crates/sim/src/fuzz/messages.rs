@@ -22,14 +22,14 @@ pub fn requests(input: &[u8]) {
         for (name, bytes) in &genuine.objects {
             memory.put(name, bytes.clone().into()).await.unwrap();
         }
-        let collector = Arc::new(rig::collector(usize::from(choose(input, 16) == 1)));
+        let collector = Arc::new(rig::collector());
         let assembler = rig::assembler(&rig::store(&memory), collector.clone());
         while !input.is_empty() {
             let Some(call) = draw_call(input) else { continue };
             let _ = collector.call(call.clone()).await;
             let _ = assembler.call(call).await;
         }
-        let innocent = rig::collector(0);
+        let innocent = rig::collector();
         for call in genuine.calls.iter().filter(|call| !matches!(call, Call::Scan(_))) {
             let answer = collector.call(call.clone()).await.ok();
             assert_eq!(answer, innocent.call(call.clone()).await.ok(), "{call:?}");

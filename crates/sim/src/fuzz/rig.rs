@@ -65,8 +65,8 @@ pub fn store(memory: &InMemory) -> Store {
     Store::new(Arc::new(ThrottledStore::new(memory.clone(), config)))
 }
 
-pub fn collector(buffers: usize) -> Collector {
-    let limits = CollectorLimits { buffers, index_bytes: 4 << 10, reply_bytes: 40 };
+pub fn collector() -> Collector {
+    let limits = CollectorLimits { index_bytes: 4 << 10, reply_bytes: 40 };
     Collector::new(Box::new(Texts), etg_core::Format::Lines, Rules::new(&[]), limits)
 }
 
@@ -83,7 +83,7 @@ pub fn assembler(store: &Store, collector: Arc<dyn Node>) -> Arc<Assembler> {
 
 /// Runs the cluster on `store`, with `tap` between the collector's answers and their caller.
 pub async fn plan(store: &Store, tap: impl Fn(&Call, &mut Answer) + Send + Sync + 'static) {
-    let assembler = assembler(store, Arc::new(Tapped { collector: collector(0), tap }));
+    let assembler = assembler(store, Arc::new(Tapped { collector: collector(), tap }));
     let pace = Pace { window_lines_max: 12, block_bytes: 120, shard_errors: 1, ..Pace::default() };
     let planner = Planner::new(assembler.clone(), 0, vec![assembler], pace);
     // Halting is a fine answer to a lie.
