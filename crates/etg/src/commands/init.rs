@@ -10,11 +10,12 @@ use etg_kafka::Edge;
 use etg_store::{Location, Manifest, Store};
 use etg_streams::{ReadError, Streams};
 
-use crate::bounds::{self, BoundsFlags};
-use crate::config::{self, Config};
-use crate::flags::{StoreFlag, check_format};
-use crate::source::{EndFlags, Source, StreamsFlags};
-use crate::{Cli, Command, members};
+use super::Command;
+use crate::cli::Cli;
+use crate::cli::config::{self, Config};
+use crate::flags::bounds::{self, BoundsFlags};
+use crate::flags::{EndFlags, Source, StoreFlag, StreamsFlags, check_format};
+use crate::node::members;
 
 /// Keeps clap from taking the inner list for a list of values.
 type Names = Vec<String>;

@@ -12,9 +12,8 @@ use etg_store::{Manifest, Store};
 use unicode_width::UnicodeWidthStr;
 
 use self::tables::Table;
-use crate::flags::StoreFlag;
+use crate::flags::{StoreFlag, TlsFlags};
 use crate::terminal::{self, BOLD, DIM, fit, wrap};
-use crate::tls::TlsFlags;
 
 /// More rows than this would push the verdict off a screen.
 const ROWS_MAX: usize = 16;

@@ -104,7 +104,7 @@ mod tests {
     use clap::{CommandFactory, Parser};
 
     use super::*;
-    use crate::Cli;
+    use crate::cli::Cli;
 
     #[test]
     fn every_example_parses() {

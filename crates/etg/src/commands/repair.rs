@@ -8,9 +8,8 @@ use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits};
 use etg_core::{Rules, Shard, StreamId, StreamPlan, WindowId};
 use etg_store::{Claim, Manifest, Store, StoreError, StoredPlan};
 
-use crate::flags::StoreFlag;
+use crate::flags::{EndFlags, StoreFlag, StreamsFlags};
 use crate::log;
-use crate::source::{EndFlags, StreamsFlags};
 
 const MEMORY_BYTES_PER_ROLE: u64 = 256_000_000;
 

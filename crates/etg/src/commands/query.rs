@@ -10,9 +10,8 @@ use anyhow::{Context, Result};
 use etg_query::{Access, Listener, Options};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::flags::{MEMORY_DEFAULT, StoreFlag, memory_bytes};
+use crate::flags::{MEMORY_DEFAULT, StoreFlag, TlsFlags, memory_bytes};
 use crate::log;
-use crate::tls::TlsFlags;
 
 #[derive(clap::Args)]
 pub struct Args {

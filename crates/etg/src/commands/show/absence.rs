@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use super::in_streams::{self, Traceable};
 use super::{Args, NAME_CHARS_MAX};
-use crate::source::{KafkaConfigFlag, Source, StreamsFlags};
+use crate::flags::{KafkaConfigFlag, Source, StreamsFlags};
 use crate::terminal::{BOLD, DIM, GREEN, RED, YELLOW, wrap};
 
 const STREAMS_LISTED_MAX: usize = 4;

@@ -20,8 +20,8 @@ use serde_json::{Value, json};
 
 use self::in_store::Stored;
 use self::waterfall::Waterfall;
-use crate::source::{KafkaConfigFlag, Source};
-use crate::status::ClusterFlags;
+use super::status::ClusterFlags;
+use crate::flags::{KafkaConfigFlag, Source};
 use crate::terminal::{self, DIM, GREEN, YELLOW, wrap};
 
 /// As `etg verify` has it: nothing is wrong, but not all is there.
@@ -31,7 +31,7 @@ const NAME_CHARS_MAX: usize = 80;
 #[derive(clap::Args)]
 pub struct Args {
     /// The trace's ID
-    #[arg(value_name = "ID", value_parser = crate::cat::trace_id)]
+    #[arg(value_name = "ID", value_parser = super::cat::trace_id)]
     id: TraceId,
     #[command(flatten)]
     cluster: ClusterFlags,

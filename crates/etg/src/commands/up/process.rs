@@ -7,30 +7,17 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use etg_status::Role;
 use serde::Serialize;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::{Child, Command};
 use tokio::time::Instant;
 
-/// Set for the supervisor's own children, and so not for a node that is run by hand.
-const SUPERVISOR_PID: &str = "ETG_SUPERVISOR_PID";
+use crate::cli::config;
+use crate::node::supervised::SUPERVISOR_PID;
+
 const RESTART_DELAY_MIN: Duration = Duration::from_millis(50);
 const RESTART_DELAY_MAX: Duration = Duration::from_secs(2);
-
-/// Whether an `etg up` has started this node, and will stop it when all work is done.
-pub fn is_supervised() -> bool {
-    std::env::var_os(SUPERVISOR_PID).is_some()
-}
-
-/// Has the kernel kill this node when the `etg up` that started it dies, however that happens.
-pub fn die_with_supervisor() -> Result<()> {
-    let Ok(supervisor) = std::env::var(SUPERVISOR_PID) else { return Ok(()) };
-    #[cfg(target_os = "linux")]
-    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
-    let parent = std::os::unix::process::parent_id();
-    anyhow::ensure!(parent.to_string() == supervisor, "`etg up` is gone");
-    Ok(())
-}
 
 /// An absolute path, as it goes into `nodes.json`.
 pub fn path_text(path: &Path) -> Result<String> {
@@ -61,22 +48,6 @@ impl Port {
 impl fmt::Display for Port {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.address.fmt(f)
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Collector,
-    Assembler,
-}
-
-impl Role {
-    fn command(self) -> &'static str {
-        match self {
-            Self::Collector => "collector",
-            Self::Assembler => "assembler",
-        }
     }
 }
 
@@ -111,7 +82,7 @@ pub enum Event {
 impl Process {
     pub fn new(role: Role, id: usize, port: Port, flags: &[&str]) -> Result<Self> {
         let program = path_text(&std::env::current_exe()?)?;
-        let head = [&program, role.command(), "--listen", &port.to_string()];
+        let head = [&program, role.name(), "--listen", &port.to_string()];
         let metrics = Port::reserve()?;
         let tail = ["--metrics", &metrics.to_string()];
         let argv = head.iter().chain(flags).chain(&tail).map(|&word| word.to_owned()).collect();
@@ -131,7 +102,7 @@ impl Process {
             .args(&self.entry.argv[1..])
             .env(SUPERVISOR_PID, std::process::id().to_string())
             // Its command line is all of its configuration.
-            .env_remove(crate::config::VARIABLE)
+            .env_remove(config::VARIABLE)
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .spawn()
@@ -182,6 +153,6 @@ impl Process {
 
 impl fmt::Display for Process {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} {}", self.entry.role.command(), self.entry.id)
+        write!(f, "{} {}", self.entry.role.name(), self.entry.id)
     }
 }

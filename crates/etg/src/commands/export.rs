@@ -9,9 +9,8 @@ use etg_core::Format;
 use etg_export::{kafka, otlp};
 use etg_kafka::Address;
 
-use crate::flags::StoreFlag;
+use crate::flags::{KafkaConfigFlag, StoreFlag};
 use crate::log;
-use crate::source::KafkaConfigFlag;
 
 /// A secret on the command line could be read by everyone on the machine.
 const HEADERS_VARIABLE: &str = "OTEL_EXPORTER_OTLP_HEADERS";

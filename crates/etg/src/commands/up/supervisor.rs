@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use etg_status::Role;
 use etg_store::Store;
 use futures::future::{join_all, select_all};
 use serde::Serialize;
@@ -10,8 +11,9 @@ use serde_json::json;
 use tokio::signal::unix::SignalKind;
 use tracing::{info, warn};
 
-use super::process::{Entry, Event, Process, Role};
-use crate::{EXIT_HALTED, ending};
+use super::process::{Entry, Event, Process};
+use crate::EXIT_HALTED;
+use crate::node::ending;
 
 const NODES_JSON: &str = "nodes.json";
 

@@ -11,7 +11,7 @@ use etg_status::Saved;
 use etg_store::{Manifest, Store};
 use etg_streams::BLOCK_BYTES_MAX;
 
-use crate::source::{EndFlags, StreamsFlags};
+use crate::flags::{EndFlags, StreamsFlags};
 
 const MEMORY_BYTES: u64 = 128 << 20;
 

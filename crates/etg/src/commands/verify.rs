@@ -10,9 +10,8 @@ use etg_kafka::{Client, Edge};
 use etg_reference::{Expected, Flaw, Input, Report, Rules};
 use etg_store::{Manifest, Output, Records, Store};
 
-use crate::cat;
-use crate::flags::StoreFlag;
-use crate::source::{Source, StreamsFlags};
+use super::cat;
+use crate::flags::{Source, StoreFlag, StreamsFlags};
 
 /// Neither success nor failure, so that no script takes a part of the answer for all of it.
 const EXIT_UNFINISHED: u8 = 4;

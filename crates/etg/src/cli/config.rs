@@ -11,7 +11,8 @@ use anyhow::{Context, Result, anyhow, bail};
 use clap::{Command, CommandFactory, Parser};
 use toml::{Table, Value};
 
-use crate::Cli;
+use super::{Cli, in_one_line};
+use crate::commands;
 
 pub const VARIABLE: &str = "ETG_CONFIG";
 /// These make up their own streams and clusters, so keys at the top are not for them.
@@ -88,10 +89,10 @@ impl Config {
     }
 
     /// The command that `names` would start, with nothing but this file.
-    pub fn command(&self, names: &[&str]) -> Result<crate::Command> {
+    pub fn command(&self, names: &[&str]) -> Result<commands::Command> {
         let flags = self.flags(&Cli::command(), names)?;
         let words = ["etg"].iter().chain(names).copied().chain(flags.iter().map(String::as_str));
-        let refuse = |error| anyhow!("for {}: {}", names.join(" "), crate::in_one_line(&error));
+        let refuse = |error| anyhow!("for {}: {}", names.join(" "), in_one_line(&error));
         Ok(Cli::try_parse_from(words).map_err(refuse)?.command)
     }
 

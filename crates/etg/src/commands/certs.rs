@@ -1,8 +1,7 @@
-//! Mutual TLS between nodes: its flags, and `etg certs`.
+//! `etg certs`: makes the certificates for mutual TLS between nodes.
 
 use std::fs;
 use std::io::Write;
-use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -14,47 +13,12 @@ use rcgen::{
     KeyPair, KeyUsagePurpose,
 };
 
-/// As in a Kubernetes secret that cert-manager has made.
-const FILES: [&str; 3] = ["ca.crt", "tls.crt", "tls.key"];
+use crate::flags::tls::FILES;
+
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 #[derive(clap::Args)]
-pub struct TlsFlags {
-    /// Use mutual TLS between nodes, with the ca.crt, tls.crt and tls.key in this folder
-    #[arg(long, value_name = "DIR")]
-    tls: Option<PathBuf>,
-    /// Allow plain text off loopback. Anyone on the network can then read spans and forge them
-    #[arg(long, conflicts_with = "tls")]
-    no_tls: bool,
-}
-
-impl TlsFlags {
-    pub fn load(&self) -> Result<Option<Tls>> {
-        self.tls.as_deref().map(Self::read).transpose()
-    }
-
-    pub fn read(folder: &Path) -> Result<Tls> {
-        let [authority, certificate, key] = FILES.map(|name| {
-            let path = folder.join(name);
-            fs::read(&path)
-                .with_context(|| format!("cannot read {}; see `etg certs`", path.display()))
-        });
-        Ok(Tls::new(&authority?, &certificate?, &key?))
-    }
-
-    /// Spans hold private data, so a node that others can reach must know who is asking.
-    pub fn check_listen(&self, address: SocketAddr) -> Result<()> {
-        ensure!(
-            address.ip().is_loopback() || self.tls.is_some() || self.no_tls,
-            "{address} is not loopback, so it needs --tls DIR; make one with `etg certs DIR`, or \
-             give --no-tls on a network that you trust"
-        );
-        Ok(())
-    }
-}
-
-#[derive(clap::Args)]
-pub struct CertsArgs {
+pub struct Args {
     /// Where to put them. Copy this folder to every node, and to no one else
     #[arg(value_name = "DIR")]
     folder: PathBuf,
@@ -64,7 +28,7 @@ pub struct CertsArgs {
 }
 
 /// The authority's key is thrown away, so nothing else can ever be signed by it.
-pub fn make_certs(args: &CertsArgs) -> Result<()> {
+pub fn run(args: &Args) -> Result<()> {
     let taken = FILES.map(|name| args.folder.join(name)).into_iter().find(|path| path.exists());
     ensure!(taken.is_none(), "{} exists; give another folder", taken.unwrap_or_default().display());
     let params = |common_name: &str, names: Vec<String>| {

@@ -12,11 +12,11 @@ use etg_core::{Format, StreamId};
 use etg_store::Manifest;
 use futures::future::join_all;
 
-use crate::config::{self, Config};
-use crate::flags::memory_after_connections;
-use crate::members::{Directory, Member};
-use crate::node::{AssemblerArgs, CollectorArgs};
-use crate::{Cli, Command, init};
+use super::{Command, assembler, collector, init};
+use crate::cli::Cli;
+use crate::cli::config::{self, Config};
+use crate::flags::{bounds, memory_after_connections};
+use crate::node::members::{Directory, Member};
 
 const PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
 
@@ -33,8 +33,8 @@ pub struct Args {
 /// The commands that make up a cluster, as the file would start them.
 struct Roles {
     init: init::Args,
-    collector: CollectorArgs,
-    assembler: AssemblerArgs,
+    collector: collector::Args,
+    assembler: assembler::Args,
 }
 
 /// Prints each finding as it is made.
@@ -101,7 +101,7 @@ fn read_roles() -> Result<(Roles, String)> {
     roles.collector.node.check_listen()?;
     roles.assembler.node.check_listen()?;
     let Manifest { input, bounds, .. } = roles.init.settings()?;
-    Ok((roles, format!("{input}, {}", crate::bounds::flags(&bounds))))
+    Ok((roles, format!("{input}, {}", bounds::flags(&bounds))))
 }
 
 fn count_nodes(roles: &Roles, collectors: usize, assemblers: usize) -> Result<String> {

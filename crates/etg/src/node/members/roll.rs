@@ -12,8 +12,9 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::{Directory, Member, MemberFlags};
+use crate::cli::{self, config};
+use crate::commands::Command;
 use crate::flags::memory_after_connections;
-use crate::{Command, config};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -120,7 +121,7 @@ impl Roll {
 
     async fn look(&mut self) -> Result<Lists> {
         if config::path().is_some()
-            && let Command::Assembler(args) = crate::parse()?.command
+            && let Command::Assembler(args) = cli::parse()?
         {
             self.flags = args.members;
         }

@@ -11,18 +11,19 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use etg_core::Cursor;
+use etg_status::Role;
 use etg_store::{Location, Store};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::info;
 
-use self::process::{Port, Process, Role};
-pub use self::process::{die_with_supervisor, is_supervised};
+use self::process::{Port, Process};
 use self::supervisor::{Ending, Supervisor};
-use crate::flags::{MEMORY_DEFAULT, memory_after_connections, memory_bytes};
+use super::init;
+use crate::flags::{
+    EndFlags, MEMORY_DEFAULT, RetentionFlags, Source, memory_after_connections, memory_bytes,
+};
 use crate::log::{self, LogFlags};
-use crate::retention::RetentionFlags;
-use crate::source::{EndFlags, Source};
-use crate::{init, topic};
+use crate::node::topic;
 
 #[derive(clap::Args)]
 pub struct Args {

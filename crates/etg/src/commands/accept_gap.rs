@@ -1,0 +1,49 @@
+//! `etg accept-gap`: lets a cluster go on after Kafka has deleted records that it still needed.
+
+use anyhow::{Context, Result, bail};
+use etg_cluster::Offsets;
+use etg_core::{Gap, StreamId};
+use etg_kafka::Edge;
+
+use crate::flags::{Source, StoreFlag, StreamsFlags};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    streams: StreamsFlags,
+    #[command(flatten)]
+    store: StoreFlag,
+    /// Only say what would be given up
+    #[arg(long)]
+    dry_run: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (store, manifest) = args.store.open().await?;
+    args.streams.check(&manifest)?;
+    let Source::Topic(address) = &args.streams.source else { bail!("only a topic can have gaps") };
+    let mut client = args.streams.config.client(address)?;
+    let unreadable = || format!("cannot read {address}");
+    let partitions = client.count_partitions().with_context(unreadable)?;
+    if manifest.origin.as_ref().is_none_or(|origin| origin.id != client.topic_id()) {
+        bail!("topic {} was replaced, which is no gap; start a new store", address.topic);
+    }
+    let (offsets, accepted) = (Offsets::read(&store, &manifest).await?, store.gaps().await?);
+    let mut floors = vec![0; partitions as usize];
+    for stream in (0..partitions).map(StreamId) {
+        let needed = offsets.needed.get(stream.index()).map_or(0, |&offset| offset);
+        let needed = needed.max(accepted.floor(stream));
+        let oldest = client.offset(stream.0, Edge::Start).with_context(unreadable)?;
+        if needed < oldest {
+            println!("partition {} has lost offsets {needed} to {}", stream.0, oldest - 1);
+            floors[stream.index()] = oldest;
+        }
+    }
+    if floors.iter().all(|&floor| floor == 0) {
+        println!("nothing that is needed has been deleted");
+    } else if !args.dry_run {
+        store.accept_gap(&Gap { floors, ..offsets.gap }).await?;
+        println!("accepted: the cluster can go on, and marks traces near the gap as unproven");
+    }
+    Ok(())
+}

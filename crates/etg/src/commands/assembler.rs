@@ -1,0 +1,94 @@
+//! `etg assembler`: one assembler, and its planner, in one process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use etg_cluster::grpc::Intake;
+use etg_cluster::{Assembler, AssemblerLimits, Pace, Planner};
+use etg_status::{Monitor, Role, Watch};
+use etg_store::{Store, StoreError};
+use tokio::time::timeout;
+use tracing::warn;
+
+use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, memory_after_connections};
+use crate::node::members::{MemberFlags, Roll};
+use crate::node::{NodeFlags, terminated, topic};
+
+const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub node: NodeFlags,
+    /// This assembler's place in --assemblers, from 0 [default: found by its address]
+    #[arg(long, value_name = "N")]
+    id: Option<usize>,
+    #[command(flatten)]
+    pub members: MemberFlags,
+    /// What the collectors read. If it is a topic, progress is published there
+    #[arg(long, value_name = "DIR|TOPIC")]
+    streams: Option<Source>,
+    /// The consumer group whose offsets show the progress
+    #[arg(long, value_name = "NAME", default_value = topic::GROUP_DEFAULT)]
+    group: String,
+    #[command(flatten)]
+    kafka: KafkaConfigFlag,
+    #[command(flatten)]
+    retention: RetentionFlags,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let name = args.id.map_or(args.node.listen.to_string(), |id| id.to_string());
+    let monitor = Monitor::new(Role::Assembler, args.node.memory);
+    let (store, manifest) = args.node.start(format!("assembler {name}"), &monitor).await?;
+    prove_fit(&store).await?;
+    let membership = args.node.membership(&manifest)?;
+    let mut roll = Roll::call(args.members, &membership, args.id, args.node.listen).await?;
+    let memory = memory_after_connections(args.node.memory, roll.collector_count(), "--memory")?;
+    let limits = AssemblerLimits::within(memory);
+    let collectors = roll.collectors(&manifest)?.into_iter().map(|(node, _)| node).collect();
+    let assembler = Arc::new(Assembler::new(store.clone(), manifest.clone(), collectors, limits));
+    let client = match &args.streams {
+        Some(Source::Topic(address)) => Some(args.kafka.client(address)?),
+        _ => None,
+    };
+    let watch = Arc::new(Watch::new(assembler.clone(), store.clone(), manifest.clone()));
+    monitor.set_watch(watch.clone());
+    let mut terminated = std::pin::pin!(terminated(&monitor)?);
+    let plan = async {
+        loop {
+            assembler.set_collectors(roll.collectors(&manifest)?);
+            let (id, assemblers) = roll.assemblers()?;
+            let members = roll.members(&assemblers, membership.tls.is_some());
+            let planner = Planner::new(assembler.clone(), id, assemblers, Pace::default())
+                .with_retention(args.retention.resolve());
+            tokio::select! {
+                biased;
+                () = &mut terminated => {}
+                () = roll.changed(&manifest, args.node.memory) => continue,
+                never = assembler.greet_collectors(id) => match never {},
+                planned = watch.over(&planner, members) => return Ok(planned?),
+            }
+            _ = timeout(args.node.drain, planner.leave()).await;
+            return Ok(());
+        }
+    };
+    tokio::select! {
+        biased;
+        served = args.node.serve(monitor.serve(assembler.clone()), Intake::ASSEMBLER, &store, &manifest) => served,
+        planned = plan => planned,
+        never = topic::publish(&assembler, client, &args.group) => match never {},
+    }
+}
+
+/// Each writer tries for itself, as its way to the bucket may not be that of `etg init`.
+async fn prove_fit(store: &Store) -> Result<()> {
+    loop {
+        match store.prove_conditional_write(fastrand::u64(..)).await {
+            Err(error @ StoreError::Unavailable(_)) => warn!("waiting: {error}"),
+            proof => return Ok(proof?),
+        }
+        tokio::time::sleep(PROOF_RETRY_INTERVAL).await;
+    }
+}

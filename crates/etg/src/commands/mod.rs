@@ -1,0 +1,111 @@
+//! The commands.
+
+mod accept_gap;
+mod assembler;
+mod cat;
+mod certs;
+mod check;
+mod collector;
+mod export;
+pub mod init;
+mod positions;
+mod query;
+mod repair;
+mod show;
+mod status;
+mod up;
+mod verify;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Subcommand};
+
+use crate::cli::Cli;
+use crate::terminal;
+
+// In the order of `--help`: trying it, reading traces, running on many machines, mending, measuring.
+#[derive(Subcommand)]
+pub enum Command {
+    /// Watch error traces come out of live traffic
+    Demo(etg_bench::demo::Args),
+    /// Run a whole cluster on this machine
+    Up(up::Args),
+    /// Serve the web page and Jaeger's HTTP API for a store
+    Query(query::Args),
+    /// Print the error traces in a store
+    Cat(cat::Args),
+    /// Draw one trace, or say why it is not there
+    #[command(after_help = "Exits 0 if the trace is in the store, and 4 if it is not.")]
+    Show(show::Args),
+    /// Say how the cluster is doing, and what is holding output up
+    Status(status::Args),
+    /// Watch the cluster live
+    Top(status::ClusterFlags),
+    /// Follow a store, and send its traces to Kafka or to an OTLP endpoint
+    #[command(subcommand)]
+    Export(export::Command),
+    /// Check a configuration file, and try the streams, the store and the nodes in it
+    Check(check::Args),
+    /// Make or check a store, for nodes that are started by hand
+    Init(init::Args),
+    /// Make certificates for mutual TLS between nodes
+    Certs(certs::Args),
+    /// Run one collector
+    Collector(collector::Args),
+    /// Run one assembler
+    Assembler(assembler::Args),
+    /// Check a store against its streams, and name every trace that is wrong
+    Verify(verify::Args),
+    /// Rebuild damaged or missing parts of a store from the streams
+    Repair(repair::Args),
+    /// Say how much of each stream is no longer needed
+    Positions(positions::Args),
+    /// Go on without records that Kafka has deleted too early
+    AcceptGap(accept_gap::Args),
+    /// Write streams of made-up traffic
+    Generate(etg_traffic::Args),
+    /// Measure a real cluster, and check every answer
+    Bench(etg_bench::bench::Args),
+    /// Print the completions for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+pub fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Demo(args) => etg_bench::demo::run(args),
+        Command::Up(args) => return block_on(up::run(args)),
+        Command::Query(args) => block_on(query::run(args)),
+        Command::Cat(args) => block_on(cat::run(args)),
+        Command::Show(args) => return block_on(show::run(args)),
+        Command::Status(args) => block_on(status::run(args)),
+        Command::Top(flags) => block_on(status::top::run(flags)),
+        Command::Export(command) => block_on(export::run(command)),
+        Command::Check(args) => return block_on(check::run(args)),
+        Command::Init(args) => block_on(init::run(&args)).map(drop),
+        Command::Certs(args) => certs::run(&args),
+        Command::Collector(args) => block_on(collector::run(args)),
+        Command::Assembler(args) => block_on(assembler::run(args)),
+        Command::Verify(args) => return block_on(verify::run(args)),
+        Command::Repair(args) => block_on(repair::run(args)),
+        Command::Positions(args) => block_on(positions::run(args)),
+        Command::AcceptGap(args) => block_on(accept_gap::run(args)),
+        Command::Generate(args) => etg_traffic::run(args),
+        Command::Bench(args) => etg_bench::bench::run(args),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "etg", &mut script);
+            terminal::print(&String::from_utf8(script)?)
+        }
+    }
+    .map(|()| ExitCode::SUCCESS)
+}
+
+/// One thread does a node's work: handing it between threads would cost more than the work.
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().max_blocking_threads(16).build()?;
+    let result = runtime.block_on(work);
+    runtime.shutdown_background();
+    result
+}

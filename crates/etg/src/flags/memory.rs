@@ -1,0 +1,31 @@
+//! `--memory`: a node's budget.
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use etg_cluster::MEMORY_BYTES_MIN;
+
+pub const MEMORY_DEFAULT: &str = "512MB";
+
+/// Parses a memory budget into bytes.
+pub fn memory_bytes(text: &str) -> Result<u64, String> {
+    let size: ByteSize = text.parse().map_err(|_| "write a size such as 512MB or 64MiB")?;
+    if size.0 < MEMORY_BYTES_MIN {
+        return Err(format!("give at least {}MiB", MEMORY_BYTES_MIN >> 20));
+    }
+    Ok(size.0)
+}
+
+/// What an assembler's budget leaves once it is connected to so many collectors.
+pub fn memory_after_connections(memory_bytes: u64, collectors: usize, flag: &str) -> Result<u64> {
+    // Measured at 60 kB each. The smallest budget has room for the first ones.
+    const CONNECTION_BYTES: u64 = 96 << 10;
+    const CONNECTIONS_INCLUDED: usize = 128;
+    let extra_bytes = collectors.saturating_sub(CONNECTIONS_INCLUDED) as u64 * CONNECTION_BYTES;
+    let needed_bytes = MEMORY_BYTES_MIN + extra_bytes;
+    ensure!(
+        memory_bytes >= needed_bytes,
+        "an assembler needs more memory for {collectors} collectors; give {flag} at least {}MiB",
+        needed_bytes.div_ceil(1 << 20)
+    );
+    Ok(memory_bytes - extra_bytes)
+}

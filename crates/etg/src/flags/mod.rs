@@ -1,0 +1,14 @@
+//! Flags that several commands share, and what they open.
+
+pub mod bounds;
+mod memory;
+mod retention;
+mod store;
+mod streams;
+pub mod tls;
+
+pub use self::memory::{MEMORY_DEFAULT, memory_after_connections, memory_bytes};
+pub use self::retention::RetentionFlags;
+pub use self::store::{StoreFlag, check_format};
+pub use self::streams::{EndFlags, KafkaConfigFlag, OpenStreams, Source, StreamsFlags};
+pub use self::tls::TlsFlags;

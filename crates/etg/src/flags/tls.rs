@@ -1,0 +1,46 @@
+//! The flags for mutual TLS between nodes.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use etg_cluster::grpc::Tls;
+
+/// As in a Kubernetes secret that cert-manager has made.
+pub const FILES: [&str; 3] = ["ca.crt", "tls.crt", "tls.key"];
+
+#[derive(clap::Args)]
+pub struct TlsFlags {
+    /// Use mutual TLS between nodes, with the ca.crt, tls.crt and tls.key in this folder
+    #[arg(long, value_name = "DIR")]
+    tls: Option<PathBuf>,
+    /// Allow plain text off loopback. Anyone on the network can then read spans and forge them
+    #[arg(long, conflicts_with = "tls")]
+    no_tls: bool,
+}
+
+impl TlsFlags {
+    pub fn load(&self) -> Result<Option<Tls>> {
+        self.tls.as_deref().map(Self::read).transpose()
+    }
+
+    pub fn read(folder: &Path) -> Result<Tls> {
+        let [authority, certificate, key] = FILES.map(|name| {
+            let path = folder.join(name);
+            fs::read(&path)
+                .with_context(|| format!("cannot read {}; see `etg certs`", path.display()))
+        });
+        Ok(Tls::new(&authority?, &certificate?, &key?))
+    }
+
+    /// Spans hold private data, so a node that others can reach must know who is asking.
+    pub fn check_listen(&self, address: SocketAddr) -> Result<()> {
+        ensure!(
+            address.ip().is_loopback() || self.tls.is_some() || self.no_tls,
+            "{address} is not loopback, so it needs --tls DIR; make one with `etg certs DIR`, or \
+             give --no-tls on a network that you trust"
+        );
+        Ok(())
+    }
+}

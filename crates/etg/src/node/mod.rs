@@ -1,0 +1,107 @@
+//! What the process of a collector and that of an assembler have in common: starting, serving calls
+//! and metrics, finding the others, and stopping.
+
+pub mod ending;
+pub mod members;
+mod metrics;
+pub mod supervised;
+pub mod topic;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use etg_cluster::Node;
+use etg_cluster::grpc::{self, Intake, Membership};
+use etg_status::Monitor;
+use etg_store::{Manifest, Store};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::info;
+
+use self::ending::Watched;
+use crate::commands::init;
+use crate::flags::{MEMORY_DEFAULT, StoreFlag, TlsFlags, memory_bytes};
+use crate::log::LogFlags;
+
+#[derive(clap::Args)]
+pub struct NodeFlags {
+    /// The address to answer on. Any but loopback needs --tls
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7400")]
+    pub listen: SocketAddr,
+    #[command(flatten)]
+    pub tls: TlsFlags,
+    /// After SIGTERM, the longest that it goes on while it hands its work over
+    #[arg(long, value_name = "TIME", default_value = "25s", value_parser = humantime::parse_duration)]
+    pub drain: Duration,
+    #[command(flatten)]
+    store: StoreFlag,
+    /// The most memory that this node may use
+    #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
+    pub memory: u64,
+    /// Where to serve /metrics, /healthz and /readyz, in plain HTTP [default: 127.0.0.1:7480, or a
+    /// free port if that is taken]
+    #[arg(long, value_name = "ADDR")]
+    metrics: Option<SocketAddr>,
+    #[command(flatten)]
+    log: LogFlags,
+}
+
+/// Returns at SIGTERM, which from now on no longer ends the process by itself.
+pub fn terminated(monitor: &Monitor) -> Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        terminate.recv().await;
+        monitor.leave();
+        info!("handing over, to stop");
+    })
+}
+
+impl NodeFlags {
+    pub fn check_listen(&self) -> Result<()> {
+        self.tls.check_listen(self.listen)
+    }
+
+    pub async fn start(&self, name: String, monitor: &Arc<Monitor>) -> Result<(Store, Manifest)> {
+        self.check_listen()?;
+        self.log.start(name);
+        supervised::die_with_supervisor()?;
+        tokio::spawn(metrics::serve(self.metrics, monitor.clone()));
+        keep_freed_memory(self.memory);
+        let (store, manifest) = self.store.wait().await?;
+        init::check_config(&manifest)?;
+        Ok((store, manifest))
+    }
+
+    pub fn membership(&self, manifest: &Manifest) -> Result<Membership> {
+        Ok(Membership { store_id: manifest.id, tls: self.tls.load()? })
+    }
+
+    /// Answers calls until the store says that all work is done.
+    pub async fn serve(
+        &self,
+        node: Arc<dyn Node>,
+        intake: Intake,
+        store: &Store,
+        manifest: &Manifest,
+    ) -> Result<()> {
+        let listener = TcpListener::bind(self.listen).await.with_context(|| {
+            format!("cannot listen on {}; is this node running already?", self.listen)
+        })?;
+        let membership = self.membership(manifest)?;
+        let node = Arc::new(Watched::new(node));
+        tokio::select! {
+            served = grpc::serve(listener, node.clone(), &membership, intake) => served.context("cannot serve"),
+            // Each look wakes two threads, which in many idle nodes adds up.
+            () = node.ended(store), if !supervised::is_supervised() => Ok(()),
+        }
+    }
+}
+
+/// Keeps the allocator from handing each message's buffers back to the kernel, only to fault them in
+/// again for the next. glibc keeps up to twice the largest block that was freed: see `mallopt(3)`.
+fn keep_freed_memory(budget_bytes: u64) {
+    let block_bytes = (budget_bytes / 32).min(16 << 20);
+    drop(std::hint::black_box(Vec::<u8>::with_capacity(block_bytes as usize)));
+}

@@ -1,0 +1,21 @@
+//! A node's tie to the `etg up` that started it, if one did.
+
+use anyhow::Result;
+
+/// Set for the supervisor's own children, and so not for a node that is run by hand.
+pub const SUPERVISOR_PID: &str = "ETG_SUPERVISOR_PID";
+
+/// Whether an `etg up` has started this node, and will stop it when all work is done.
+pub fn is_supervised() -> bool {
+    std::env::var_os(SUPERVISOR_PID).is_some()
+}
+
+/// Has the kernel kill this node when the `etg up` that started it dies, however that happens.
+pub fn die_with_supervisor() -> Result<()> {
+    let Ok(supervisor) = std::env::var(SUPERVISOR_PID) else { return Ok(()) };
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    let parent = std::os::unix::process::parent_id();
+    anyhow::ensure!(parent.to_string() == supervisor, "`etg up` is gone");
+    Ok(())
+}
