@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use etg_core::{Anchor, Gaps, StreamId, TopicOrigin};
-use etg_streams::{Opened, Progress, ReadError, Recent, Records, Streams};
+use etg_streams::{Filled, Opened, ReadError, Recent, RecordStream, Streams};
 use kafka_protocol::messages::fetch_response::PartitionData;
 
 use crate::fetched::Fetched;
@@ -148,7 +148,7 @@ struct Partition<'a> {
     stream: StreamId,
 }
 
-impl Records for Partition<'_> {
+impl RecordStream for Partition<'_> {
     fn recent(&self) -> MutexGuard<'_, Recent> {
         self.topic.recent.lock().unwrap()
     }
@@ -163,7 +163,7 @@ impl Records for Partition<'_> {
         reader.end = None;
     }
 
-    fn read(&self, buffer: &mut [u8], wanted_bytes: usize) -> Result<Progress, ReadError> {
+    fn read(&self, buffer: &mut [u8], wanted_bytes: usize) -> Result<Filled, ReadError> {
         let reader = &mut *self.topic.reader();
         reader.read(buffer, wanted_bytes).inspect_err(|_| {
             reader.fetched = Fetched::empty(Anchor::default(), reader.delimiter);
@@ -172,7 +172,7 @@ impl Records for Partition<'_> {
 }
 
 impl Reader {
-    fn read(&mut self, buffer: &mut [u8], wanted_bytes: usize) -> Result<Progress, ReadError> {
+    fn read(&mut self, buffer: &mut [u8], wanted_bytes: usize) -> Result<Filled, ReadError> {
         if self.fetched.is_drained() {
             self.fetch(wanted_bytes)?;
         }
@@ -185,7 +185,7 @@ impl Reader {
             shape.batch_bytes = Some(batch_bytes_max.max(shape.batch_bytes.unwrap_or(0) / 2));
         }
         let reached = self.end.filter(|end| is_drained && anchor.record >= end.offset);
-        Ok(Progress {
+        Ok(Filled {
             bytes,
             anchor,
             is_drained,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use etg_core::StreamId;
-use etg_streams::{Extent, Opened, Stream, Streams};
+use etg_streams::{ByteStream, Extent, Opened, Streams};
 
 use crate::sim::Sim;
 use crate::{Fault, Host};
@@ -54,7 +54,7 @@ impl Streams for Copies {
     }
 }
 
-impl Stream for Copy<'_> {
+impl ByteStream for Copy<'_> {
     fn extent(&self) -> io::Result<Extent> {
         Ok(self.extent)
     }

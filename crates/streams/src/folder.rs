@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use etg_core::StreamId;
 
-use crate::{Extent, Opened, Stream, Streams};
+use crate::{ByteStream, Extent, Opened, Streams};
 
 /// A folder with a file for each stream.
 #[derive(Debug)]
@@ -56,7 +56,7 @@ struct OpenFile<'a> {
     follow: bool,
 }
 
-impl Stream for OpenFile<'_> {
+impl ByteStream for OpenFile<'_> {
     fn extent(&self) -> io::Result<Extent> {
         // The marker first: a size taken before it could miss the last write.
         let has_ended = !self.follow || self.path.with_added_extension("done").try_exists()?;

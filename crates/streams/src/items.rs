@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use etg_core::ItemLayout;
 
-use crate::{LoadedBlock, ReadError, Stream};
+use crate::{ByteStream, LoadedBlock, ReadError};
 
 /// Bytes are read for this many items at a time. Neighbours often share a resource.
 const BATCH_ITEMS: usize = 64;
@@ -17,7 +17,7 @@ impl LoadedBlock {
     /// Appends to `out` the wanted bytes of each framed item. Only a giant one is wanted in part.
     pub fn copy_items(
         &self,
-        stream: &dyn Stream,
+        stream: &dyn ByteStream,
         items: &[(ItemLayout<'_>, Range<usize>)],
         out: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
@@ -40,7 +40,7 @@ impl LoadedBlock {
 
 /// A block in its stream, and the stretches of it that were just read again.
 struct Source<'a> {
-    stream: &'a dyn Stream,
+    stream: &'a dyn ByteStream,
     offset: u64,
     /// In order: where each is in the block, and where it starts in `bytes`.
     stretches: Vec<(Range<u32>, usize)>,
@@ -48,7 +48,7 @@ struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    fn new(stream: &'a dyn Stream, offset: u64) -> Self {
+    fn new(stream: &'a dyn ByteStream, offset: u64) -> Self {
         Self { stream, offset, stretches: Vec::new(), bytes: Vec::new() }
     }
 

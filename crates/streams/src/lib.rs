@@ -1,12 +1,14 @@
 //! Reads span streams, a block at a time.
 //!
 //! [`Streams`] is where bytes come from, and [`Folder`] is the one made of `*.log` files.
-//! Those of a Kafka topic are [`Records`]; [`Opened`] is either kind.
+//! A file is a [`ByteStream`] and a Kafka partition a [`RecordStream`]; [`Opened`] is either kind.
 //! A [`BlockReader`] scans those bytes into a [`LoadedBlock`], which keeps only their index. The few
 //! spans that are wanted are read again: from the file, or from a topic's [`Recent`] bytes.
 
+mod error;
 mod folder;
 mod items;
+mod loaded;
 mod opened;
 mod picker;
 mod reader;
@@ -15,15 +17,14 @@ mod records;
 
 use std::io;
 
+pub use error::ReadError;
 use etg_core::{Anchor, Block, Cursor, Framing, StreamId};
 pub use folder::Folder;
+pub use loaded::LoadedBlock;
 pub use opened::{Opened, ScanEnd};
-pub use reader::{
-    BLOCK_BYTES_MAX, BLOCK_BYTES_POSSIBLE, BlockReader, LoadedBlock, ReadError, SEAL_BYTES,
-    check_cursor,
-};
+pub use reader::{BLOCK_BYTES_MAX, BLOCK_BYTES_POSSIBLE, BlockReader, SEAL_BYTES};
 pub use recent::Recent;
-pub use records::{Marks, Progress, Records};
+pub use records::{Filled, Marks, RecordStream};
 
 /// A set of replayable, append-only streams.
 pub trait Streams: Send + Sync {
@@ -33,7 +34,7 @@ pub trait Streams: Send + Sync {
     /// The stream as it is now. It is opened anew for each request, so that a replacement shows.
     fn open(&self, stream: StreamId) -> io::Result<Opened<'_>>;
 
-    /// How far the stream reaches now, without reading it: in bytes, or in a topic's offsets.
+    /// How long the stream is now, without reading it: in bytes, or in a topic's offsets.
     fn measure(&self, stream: StreamId) -> io::Result<u64> {
         match self.open(stream)? {
             Opened::Bytes(stream) => Ok(stream.extent()?.bytes),
@@ -63,7 +64,7 @@ pub trait Streams: Send + Sync {
 }
 
 /// One open stream of bytes.
-pub trait Stream {
+pub trait ByteStream {
     /// How much there is to read.
     fn extent(&self) -> io::Result<Extent>;
 

@@ -5,14 +5,15 @@ use std::io;
 use etg_core::{Block, Cursor};
 
 use crate::picker::Picker;
-use crate::{BlockReader, Extent, LoadedBlock, ReadError, Records, Stream, check_cursor, records};
+use crate::reader::check_cursor;
+use crate::{BlockReader, ByteStream, Extent, LoadedBlock, ReadError, RecordStream, records};
 
 /// One open stream.
 pub enum Opened<'a> {
     /// One whose bytes can be read anywhere, cheaply.
-    Bytes(Box<dyn Stream + 'a>),
+    Bytes(Box<dyn ByteStream + 'a>),
     /// One whose records must be fetched.
-    Records(Box<dyn Records + 'a>),
+    Records(Box<dyn RecordStream + 'a>),
 }
 
 /// Why a scan stopped.
@@ -26,7 +27,7 @@ pub struct ScanEnd {
 
 impl<'a> Opened<'a> {
     /// A stream of bytes.
-    pub fn bytes(stream: impl Stream + 'a) -> Self {
+    pub fn bytes(stream: impl ByteStream + 'a) -> Self {
         Self::Bytes(Box::new(stream))
     }
 
@@ -71,7 +72,7 @@ impl<'a> Opened<'a> {
     }
 
     /// The bytes of `loaded` at their offsets in the stream, for copying spans out.
-    pub fn bytes_of<'b>(&'b self, loaded: &'b LoadedBlock) -> Box<dyn Stream + 'b> {
+    pub fn bytes_of<'b>(&'b self, loaded: &'b LoadedBlock) -> Box<dyn ByteStream + 'b> {
         match self {
             Self::Bytes(stream) => Box::new(&**stream),
             Self::Records(records) => Box::new(Picker::new(&**records, loaded)),
@@ -79,7 +80,7 @@ impl<'a> Opened<'a> {
     }
 }
 
-impl<S: Stream + ?Sized> Stream for &S {
+impl<S: ByteStream + ?Sized> ByteStream for &S {
     fn extent(&self) -> io::Result<Extent> {
         (**self).extent()
     }

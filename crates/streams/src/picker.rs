@@ -4,15 +4,15 @@ use std::cell::RefCell;
 use std::io;
 
 use crate::records::{falls_short, indexed_bytes};
-use crate::{Extent, LoadedBlock, ReadError, Records, Stream};
+use crate::{ByteStream, Extent, LoadedBlock, ReadError, RecordStream};
 
 /// A piece is the stretch between two marks, but no more than this on either side of a wanted byte.
-const PIECE_REACH_BYTES: usize = 512 << 10;
+const PIECE_MARGIN_BYTES: usize = 512 << 10;
 /// While wanted pieces are no further apart than this, each fetch is sized for more of them.
 const COALESCED_GAP_BYTES: usize = 64 << 10;
 
 pub struct Picker<'a> {
-    records: &'a dyn Records,
+    records: &'a dyn RecordStream,
     loaded: &'a LoadedBlock,
     piece: RefCell<Piece>,
 }
@@ -27,7 +27,7 @@ struct Piece {
 }
 
 impl<'a> Picker<'a> {
-    pub fn new(records: &'a dyn Records, loaded: &'a LoadedBlock) -> Self {
+    pub fn new(records: &'a dyn RecordStream, loaded: &'a LoadedBlock) -> Self {
         Self { records, loaded, piece: RefCell::default() }
     }
 
@@ -35,8 +35,8 @@ impl<'a> Picker<'a> {
     fn fetch(&self, piece: &mut Piece, wanted: usize) -> Result<(), ReadError> {
         let (mut at, anchor, next_mark) = self.loaded.marks.around(wanted);
         let block_bytes = indexed_bytes(self.loaded);
-        let start = at.max(wanted.saturating_sub(PIECE_REACH_BYTES));
-        let end = next_mark.unwrap_or(block_bytes).min(wanted + PIECE_REACH_BYTES);
+        let start = at.max(wanted.saturating_sub(PIECE_MARGIN_BYTES));
+        let end = next_mark.unwrap_or(block_bytes).min(wanted + PIECE_MARGIN_BYTES);
         let gap = start.checked_sub(piece.start + piece.bytes.len());
         let ahead_bytes =
             if gap.is_some_and(|gap| gap <= COALESCED_GAP_BYTES) { piece.run_bytes } else { 0 };
@@ -49,17 +49,17 @@ impl<'a> Picker<'a> {
                 Some(filled) => &mut piece.bytes[filled..],
                 None => &mut piece.bytes[..(start - at).min(end - start)],
             };
-            let progress = self.records.read(room, block_bytes.min(end + ahead_bytes) - at)?;
-            at += progress.bytes;
-            if progress.caught_up && at < end {
-                return Err(falls_short(progress.anchor, self.loaded.index.end().anchor));
+            let read = self.records.read(room, block_bytes.min(end + ahead_bytes) - at)?;
+            at += read.bytes;
+            if read.caught_up && at < end {
+                return Err(falls_short(read.anchor, self.loaded.index.end().anchor));
             }
         }
         Ok(())
     }
 }
 
-impl Stream for Picker<'_> {
+impl ByteStream for Picker<'_> {
     fn extent(&self) -> io::Result<Extent> {
         let end = self.loaded.index.end();
         Ok(Extent { bytes: end.offset, has_ended: end.has_ended() })

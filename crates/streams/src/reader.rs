@@ -1,13 +1,12 @@
-//! From a stream's bytes to a block's index, and back to the lines that are wanted.
+//! From a stream's bytes to a block's index.
 
-use std::io;
 use std::ops::Range;
 
 use etg_core::line::LINE_BYTES_MAX;
 use etg_core::otlp::RECORD_BYTES_MAX;
-use etg_core::{Block, BlockIndex, Cursor, Position, RECORD_INDEX_BYTES_MAX, Rules};
+use etg_core::{Block, BlockIndex, Cursor, RECORD_INDEX_BYTES_MAX, Rules};
 
-use crate::{Marks, Stream};
+use crate::{ByteStream, LoadedBlock, ReadError};
 
 /// A scan stops once a block has this many bytes, or fewer if it is told so.
 pub const BLOCK_BYTES_MAX: usize = 8 << 20;
@@ -19,8 +18,6 @@ pub(crate) const BLOCK_INDEX_BYTES_MAX: usize = 1 << 20;
 pub const BLOCK_BYTES_POSSIBLE: usize = BLOCK_BYTES_MAX + SCRATCH_BYTES + RECORD_BYTES_MAX;
 /// Bytes are indexed in steps that stay in the processor's cache.
 pub(crate) const STEP_BYTES: usize = 128 << 10;
-/// Spans closer than this are read again in one call, which costs as much as copying the gap.
-const GAP_BYTES_MAX: usize = 2 << 10;
 /// The most that a scan of lines holds unindexed: the longest, and a step. Records may need more.
 const SCRATCH_BYTES: usize = LINE_BYTES_MAX + STEP_BYTES;
 /// Vectors load faster if none lies across two of these.
@@ -30,50 +27,8 @@ const SCRATCH_KEPT_BYTES_MAX: usize = 4 << 20;
 /// How many bytes before a cursor go into its seal.
 pub const SEAL_BYTES: usize = 512;
 
-/// Why a block could not be read.
-#[derive(Debug, thiserror::Error)]
-pub enum ReadError {
-    /// Someone else may be able to read it, or this node later.
-    #[error(transparent)]
-    Io(io::Error),
-    /// No scan can have made the block that was asked for.
-    #[error("no such block")]
-    NoSuchBlock,
-    /// The stream has lost bytes that were already read.
-    #[error("has shrunk: it was truncated or replaced")]
-    Shrunk,
-    /// The stream holds other bytes than when they were first read.
-    #[error("was replaced or rewritten: its bytes are not those that were read before")]
-    Replaced,
-    /// The stream has bytes past its recorded end.
-    #[error("has grown after its end")]
-    GrownAfterEnd,
-    /// The topic no longer has these offsets.
-    #[error("has lost what is still needed: Kafka has deleted offsets {} to {}", .0.start, .0.end - 1)]
-    Deleted(Range<u64>),
-}
-
-impl ReadError {
-    /// What happened to the stream, and what an operator can do about it.
-    pub fn with_remedy(&self) -> String {
-        match self {
-            Self::Deleted(_) => format!("{self}; to go on without them, run `etg accept-gap`"),
-            _ => format!("{self}; restore the stream, or start a new store"),
-        }
-    }
-}
-
-impl From<io::Error> for ReadError {
-    fn from(error: io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::UnexpectedEof => Self::Shrunk,
-            _ => error.downcast().unwrap_or_else(Self::Io),
-        }
-    }
-}
-
 /// Checks that `stream` is still the one in which `cursor` was made.
-pub fn check_cursor(stream: &dyn Stream, cursor: &Cursor) -> Result<(), ReadError> {
+pub(crate) fn check_cursor(stream: &dyn ByteStream, cursor: &Cursor) -> Result<(), ReadError> {
     if seal_at(stream, cursor.offset)? != cursor.seal {
         return Err(ReadError::Replaced);
     }
@@ -83,7 +38,7 @@ pub fn check_cursor(stream: &dyn Stream, cursor: &Cursor) -> Result<(), ReadErro
     Ok(())
 }
 
-fn seal_at(stream: &dyn Stream, offset: u64) -> Result<u64, ReadError> {
+fn seal_at(stream: &dyn ByteStream, offset: u64) -> Result<u64, ReadError> {
     if offset == 0 {
         return Ok(Cursor::default().seal);
     }
@@ -91,59 +46,6 @@ fn seal_at(stream: &dyn Stream, offset: u64) -> Result<u64, ReadError> {
     let tail = &mut tail[..offset.min(SEAL_BYTES as u64) as usize];
     stream.read_at(offset - tail.len() as u64, tail)?;
     Ok(xxhash_rust::xxh3::xxh3_64(tail))
-}
-
-/// What a collector holds of a block. Its bytes are not kept: wanted spans are read again.
-#[derive(Debug)]
-pub struct LoadedBlock {
-    /// Finds its spans.
-    pub index: BlockIndex,
-    /// In a stream of records, how to get at its bytes again.
-    pub marks: Marks,
-}
-
-impl LoadedBlock {
-    /// An empty block.
-    pub fn new(index: BlockIndex) -> Self {
-        Self { index, marks: Marks::default() }
-    }
-
-    /// Appends the `spans` that [`BlockIndex::matches`] found to `out`, each with a newline.
-    pub fn copy_spans(
-        &self,
-        stream: &dyn Stream,
-        spans: &[(Position, Range<usize>)],
-        out: &mut Vec<u8>,
-    ) -> Result<(), ReadError> {
-        let (mut rest, mut room) = (spans, Vec::new());
-        while let Some((_, Range { start, .. })) = rest.first() {
-            let is_near = |[(_, before), (_, next)]: &[(Position, Range<usize>); 2]| {
-                next.start - before.end < GAP_BYTES_MAX && next.end - start <= STEP_BYTES
-            };
-            let near;
-            (near, rest) =
-                rest.split_at(1 + rest.array_windows().take_while(|w| is_near(w)).count());
-            let length = near[near.len() - 1].1.end - start;
-            room.resize(room.len().max(length), 0);
-            stream.read_at(self.index.start().offset + *start as u64, &mut room[..length])?;
-            for (position, bytes) in near {
-                let span = &room[bytes.start - start..bytes.end - start];
-                if !self.index.recognises(*position, span) {
-                    return Err(ReadError::Replaced);
-                }
-                push_span(span, out);
-            }
-        }
-        Ok(())
-    }
-}
-
-fn push_span(span: &[u8], out: &mut Vec<u8>) {
-    out.extend_from_slice(span);
-    // The last line of a stream may lack one.
-    if out.last() != Some(&b'\n') {
-        out.push(b'\n');
-    }
 }
 
 /// Reads and indexes blocks.
@@ -178,7 +80,7 @@ impl BlockReader {
     /// Returns whether it caught up with the stream, rather than filling the block.
     pub fn scan(
         &mut self,
-        stream: &dyn Stream,
+        stream: &dyn ByteStream,
         loaded: &mut LoadedBlock,
         bytes_max: usize,
     ) -> Result<bool, ReadError> {
@@ -196,7 +98,7 @@ impl BlockReader {
     /// before, and checks that this gives what that scan gave.
     pub fn read_up_to(
         &mut self,
-        stream: &dyn Stream,
+        stream: &dyn ByteStream,
         loaded: &mut LoadedBlock,
         block: &Block,
     ) -> Result<(), ReadError> {
@@ -216,7 +118,7 @@ impl BlockReader {
     /// Returns whether it got to the stop's offset.
     fn read(
         &mut self,
-        stream: &dyn Stream,
+        stream: &dyn ByteStream,
         index: &mut BlockIndex,
         stop: &Stop,
     ) -> Result<bool, ReadError> {

@@ -17,7 +17,7 @@ const SLACK_BYTES: usize = 3 << 19;
 const EMPTY_READS_MAX: u32 = 64;
 
 /// One open stream of records.
-pub trait Records {
+pub trait RecordStream {
     /// Where the newest bytes are kept.
     fn recent(&self) -> MutexGuard<'_, Recent>;
 
@@ -26,12 +26,12 @@ pub trait Records {
 
     /// Fills some of `buffer` with records in their framing, after at most one fetch. That fetch is
     /// sized for `wanted_bytes`.
-    fn read(&self, buffer: &mut [u8], wanted_bytes: usize) -> Result<Progress, ReadError>;
+    fn read(&self, buffer: &mut [u8], wanted_bytes: usize) -> Result<Filled, ReadError>;
 }
 
-/// What a [`Records::read`] came to.
+/// What a [`RecordStream::read`] came to.
 #[derive(Clone, Copy, Debug)]
-pub struct Progress {
+pub struct Filled {
     /// How much it filled, which may be nothing.
     pub bytes: usize,
     /// Of the next byte.
@@ -79,7 +79,7 @@ impl Marks {
 
 /// One pass that lengthens a block.
 struct Pass<'a> {
-    records: &'a dyn Records,
+    records: &'a dyn RecordStream,
     reader: &'a mut BlockReader,
     loaded: &'a mut LoadedBlock,
     /// How much at the start of the reader's scratch is not indexed yet: the beginning of a line.
@@ -88,7 +88,7 @@ struct Pass<'a> {
 
 impl<'a> Pass<'a> {
     fn new(
-        records: &'a dyn Records,
+        records: &'a dyn RecordStream,
         reader: &'a mut BlockReader,
         loaded: &'a mut LoadedBlock,
     ) -> Self {
@@ -103,16 +103,16 @@ impl<'a> Pass<'a> {
     }
 
     /// Reads and indexes up to `step_bytes`, with fetches that aim at `goal_bytes` for the block.
-    fn step(&mut self, step_bytes: usize, goal_bytes: usize) -> Result<Progress, ReadError> {
+    fn step(&mut self, step_bytes: usize, goal_bytes: usize) -> Result<Filled, ReadError> {
         let (start, wanted_bytes) =
             (indexed_bytes(self.loaded), goal_bytes.saturating_sub(self.read_bytes()));
         let (LoadedBlock { index, marks, .. }, scratch) =
             (&mut *self.loaded, &mut self.reader.scratch);
         scratch.resize(scratch.len().max(self.rest_bytes + step_bytes), 0);
-        let progress =
+        let read =
             self.records.read(&mut scratch[self.rest_bytes..][..step_bytes], wanted_bytes)?;
-        self.reader.read_bytes += progress.bytes as u64;
-        let filled = self.rest_bytes + progress.bytes;
+        self.reader.read_bytes += read.bytes as u64;
+        let filled = self.rest_bytes + read.bytes;
         let fed = index.feed(&scratch[..filled], &self.reader.rules);
         self.records.recent().push(&mut marks.kept, start, &scratch[..fed]);
         if fed > 0 {
@@ -120,12 +120,11 @@ impl<'a> Pass<'a> {
         }
         self.rest_bytes = filled - fed;
         // A record ends in a whole line, so the rest is all of the anchor's record.
-        let skip_bytes = progress.anchor.skip_bytes.checked_sub(self.rest_bytes as u32);
-        let anchor =
-            Anchor { skip_bytes: skip_bytes.ok_or(ReadError::Replaced)?, ..progress.anchor };
+        let skip_bytes = read.anchor.skip_bytes.checked_sub(self.rest_bytes as u32);
+        let anchor = Anchor { skip_bytes: skip_bytes.ok_or(ReadError::Replaced)?, ..read.anchor };
         index.anchor(anchor);
         marks.note(start + fed, anchor);
-        Ok(progress)
+        Ok(read)
     }
 
     fn end_stream(self) {
@@ -139,7 +138,7 @@ pub(crate) fn indexed_bytes(loaded: &LoadedBlock) -> usize {
 
 /// See [`BlockReader::scan`].
 pub(crate) fn scan(
-    records: &dyn Records,
+    records: &dyn RecordStream,
     reader: &mut BlockReader,
     loaded: &mut LoadedBlock,
     bytes_max: usize,
@@ -150,7 +149,7 @@ pub(crate) fn scan(
     let goal_bytes = bytes_max.min(BLOCK_BYTES_MAX - SLACK_BYTES);
     let (mut pass, mut empty_reads) = (Pass::new(records, reader, loaded), 0);
     while !is_full(pass.loaded) {
-        let Progress { bytes, is_drained, caught_up, has_ended, is_held_back, .. } =
+        let Filled { bytes, is_drained, caught_up, has_ended, is_held_back, .. } =
             pass.step(STEP_BYTES, goal_bytes)?;
         empty_reads += u32::from(bytes == 0);
         let has_enough = pass.read_bytes() >= goal_bytes || empty_reads >= EMPTY_READS_MAX;
@@ -173,7 +172,7 @@ fn is_full(loaded: &LoadedBlock) -> bool {
 
 /// See [`BlockReader::read_up_to`].
 pub(crate) fn read_up_to(
-    records: &dyn Records,
+    records: &dyn RecordStream,
     reader: &mut BlockReader,
     loaded: &mut LoadedBlock,
     block: &Block,
@@ -189,9 +188,9 @@ pub(crate) fn read_up_to(
         if is_full(pass.loaded) && left_bytes > STEP_BYTES {
             return Err(ReadError::NoSuchBlock);
         }
-        let progress = pass.step(left_bytes.min(STEP_BYTES), goal_bytes)?;
-        if progress.caught_up && pass.read_bytes() < goal_bytes {
-            return Err(falls_short(progress.anchor, block.end.anchor));
+        let read = pass.step(left_bytes.min(STEP_BYTES), goal_bytes)?;
+        if read.caught_up && pass.read_bytes() < goal_bytes {
+            return Err(falls_short(read.anchor, block.end.anchor));
         }
     }
     if block.end.framing == Framing::Ended {

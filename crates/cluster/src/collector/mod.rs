@@ -198,7 +198,7 @@ impl Collector {
                 spans.push((position, span));
             }
             lines.reserve(bytes + 1 - lines.len());
-            loaded.copy_spans(&*stream.bytes_of(loaded), &spans, &mut lines)?;
+            loaded.copy_lines(&*stream.bytes_of(loaded), &spans, &mut lines)?;
             Ok(resume_at)
         })?;
         Ok(wire::Spans { lines: lines.into(), steps, resume_at, skip_bytes: 0 })

@@ -11,7 +11,7 @@ use etg_cluster::{
 };
 use etg_core::{Rules, StreamId};
 use etg_store::{Manifest, Store};
-use etg_streams::{Extent, Opened, Stream, Streams};
+use etg_streams::{ByteStream, Extent, Opened, Streams};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -121,7 +121,7 @@ impl Streams for Texts {
     }
 }
 
-impl Stream for Text {
+impl ByteStream for Text {
     fn extent(&self) -> io::Result<Extent> {
         Ok(Extent { bytes: self.0.len() as u64, has_ended: true })
     }
