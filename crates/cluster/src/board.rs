@@ -188,7 +188,7 @@ impl Assembler {
         self.collectors.roster().peers.suspects()
     }
 
-    /// How far `stream` reaches, in bytes or in a topic's offsets, if a collector tells in time.
+    /// How long `stream` is, in bytes or in a topic's offsets, if a collector tells in time.
     pub async fn measure(&self, stream: StreamId) -> Option<u64> {
         self.collectors.measure(stream).await
     }

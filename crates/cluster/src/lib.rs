@@ -7,6 +7,9 @@
 //! - One assembler at a time also plans: it has collectors scan what is new, records a plan when a
 //!   window can close, and hands the window's shards to the assemblers.
 //!
+//! `dispatch` chooses the node for each call, `plausible` checks what comes back, and the `board`
+//! shows the planner's [`Progress`] to those who watch.
+//!
 //! Nodes see each other only as [`Node`]s. [`grpc`] puts that on sockets, and a simulation can put
 //! it on anything. To keep that deterministic, nothing outside [`grpc`] spawns a task, and time is
 //! tokio's alone.
@@ -14,21 +17,18 @@
 mod assembler;
 mod board;
 mod collector;
-mod collectors;
+mod dispatch;
 #[allow(clippy::disallowed_methods, reason = "sockets are not simulated")]
 pub mod grpc;
-mod peers;
-mod placement;
 mod planner;
 mod plausible;
 pub mod protocol;
-mod stagger;
 mod throttle;
 
 pub use assembler::{Assembler, AssemblerLimits, Offsets};
 pub use board::{Failure, OpenWindow, Progress, StreamProgress};
 pub use collector::{Collector, CollectorLimits};
-pub use placement::{Placement, Reachable};
+pub use dispatch::{Placement, Readable};
 pub use planner::{Halt, Pace, Planner, Retention};
 pub use protocol::{CallError, Node};
 

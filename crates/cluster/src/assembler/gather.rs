@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::fan::Fan;
 use super::receiver::Receiver;
 use super::sorter::SortKey;
-use crate::collectors::Collectors;
+use crate::dispatch::Collectors;
 use crate::protocol::{CallError, wire};
 
 /// A collector refuses a much larger request.
@@ -145,13 +145,13 @@ impl Gathering<'_> {
             let framed = receiver.receive(&mut slice, &spans).await?;
             let mut sink = pulling.sink.lock().unwrap();
             let mut position = Position(0);
-            for (line, &step) in self.format.items(&framed).zip(&spans.steps) {
+            for (item, &step) in self.format.items(&framed).zip(&spans.steps) {
                 position = position + step;
                 // The filter passes some spans of other traces. Whole IDs decide.
-                let (id, start_time) = self.format.sort_key(line).ok_or(Garbled("span"))?;
+                let (id, start_time) = self.format.sort_key(item).ok_or(Garbled("span"))?;
                 if let Some(trace) = pulling.wanted.rank(id) {
                     let (stream, sequence) = (slice.stream.0, position.0);
-                    sink(SortKey { trace, start_time, stream, sequence }, line)?;
+                    sink(SortKey { trace, start_time, stream, sequence }, item)?;
                 }
             }
         }
@@ -167,7 +167,7 @@ async fn run(
 }
 
 fn had_no_room(slice: &Slice, spans: &wire::Spans) -> bool {
-    spans.lines.is_empty() && spans.resume_at == Some(slice.positions.start.0)
+    spans.items.is_empty() && spans.resume_at == Some(slice.positions.start.0)
 }
 
 /// Where an answer about `slice` stopped. It must have got somewhere.

@@ -2,9 +2,9 @@
 
 mod fan;
 mod gather;
+mod inheritance;
 mod offsets;
 mod part;
-mod plans;
 mod receiver;
 mod sorter;
 
@@ -17,13 +17,13 @@ use etg_store::{Manifest, PartWriter, Store, StoreError, StoredPlan};
 use tokio::sync::Semaphore;
 
 use self::gather::Gathering;
+use self::inheritance::Inheritance;
 pub use self::offsets::Offsets;
 use self::part::PartMaker;
-use self::plans::Inheritance;
 use self::sorter::Sorter;
 use crate::board::Board;
-use crate::collectors::Collectors;
-use crate::placement::Reachable;
+use crate::dispatch::Collectors;
+use crate::dispatch::Readable;
 use crate::planner::Pulse;
 use crate::protocol::{Answer, Call, CallError, Node, REPLY_BYTES_MAX, wire};
 
@@ -102,7 +102,7 @@ impl Assembler {
     }
 
     /// Goes on with these collectors. A planner that is running must be started again.
-    pub fn set_collectors(&self, collectors: Vec<(Arc<dyn Node>, Reachable)>) {
+    pub fn set_collectors(&self, collectors: Vec<(Arc<dyn Node>, Readable)>) {
         self.collectors.replace(collectors);
     }
 

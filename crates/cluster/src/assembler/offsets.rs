@@ -4,7 +4,7 @@ use etg_core::{Front, Frontier, Gap, Plan, Position, StreamPlan, TopicOrigin, Wi
 use etg_store::{Manifest, Store, StoreError};
 
 use super::Assembler;
-use super::plans::Inheritance;
+use super::inheritance::Inheritance;
 
 /// Where the work stands in each partition.
 #[derive(Clone, Debug)]

@@ -40,15 +40,15 @@ impl<'a> Receiver<'a> {
         }
         (slice.positions.start, self.skip_bytes) = resume;
 
-        let is_fragment = spans.steps.is_empty() && !spans.lines.is_empty();
+        let is_fragment = spans.steps.is_empty() && !spans.items.is_empty();
         if !is_fragment && self.giant.is_none() {
-            return Ok(spans.lines.clone());
+            return Ok(spans.items.clone());
         }
         let (mut giant, room) = match self.giant.take() {
             Some(giant) => giant,
             None => (Vec::new(), self.room.lock().await),
         };
-        giant.extend_from_slice(&spans.lines);
+        giant.extend_from_slice(&spans.items);
         if !spans.steps.is_empty() {
             return Ok(giant.into());
         }

@@ -1,5 +1,5 @@
 //! Sorts any amount of spans in bounded memory: in place if they fit, else by merging runs from
-//! temporary files. A merge holds only the runs' keys, as each of their lines may be a megabyte.
+//! temporary files. A merge holds only the runs' keys, as each of their items may be a megabyte.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -12,7 +12,7 @@ const RUNS_MAX: usize = 64;
 const RUN_BUFFER_BYTES: usize = 32 << 10;
 /// A larger span is a run of its own, so that a batch never grows by it.
 const BATCHED_BYTES_MAX: usize = 1 << 20;
-/// How many lines are fetched into the processor's cache at once.
+/// How many items are fetched into the processor's cache at once.
 const FETCHED_SPANS: usize = 32;
 
 /// The order of the output. Spans of one record may have equal keys, and keep their order.
@@ -37,19 +37,19 @@ pub struct Sorter {
 /// Spans in memory.
 #[derive(Default)]
 pub struct Batch {
-    lines: Vec<u8>,
+    items: Vec<u8>,
     spans: Vec<(SortKey, Range<u32>)>,
 }
 
 impl Batch {
-    /// Touches the next few lines. In sorted order each is a cache miss, and this overlaps them.
+    /// Touches the next few items. In sorted order each is a cache miss, and this overlaps them.
     fn fetch(&self, first: usize) {
         let mut sum = 0;
         for (_, at) in self.spans[first..].iter().take(FETCHED_SPANS) {
-            // The same count for every line, so that no branch waits for a miss.
+            // The same count for every item, so that no branch waits for a miss.
             for offset in [0, 64, 128, 192, 256, 320] {
                 let place = (at.start + offset).min(at.end.saturating_sub(1));
-                sum ^= self.lines.get(place as usize).unwrap_or(&0);
+                sum ^= self.items.get(place as usize).unwrap_or(&0);
             }
         }
         std::hint::black_box(sum);
@@ -62,17 +62,17 @@ impl Sorter {
         Self { bytes_max, batch: Batch::default(), runs: Vec::new() }
     }
 
-    pub fn push(&mut self, key: SortKey, line: &[u8]) -> Result<(), SpillError> {
-        if line.len() > BATCHED_BYTES_MAX {
+    pub fn push(&mut self, key: SortKey, item: &[u8]) -> Result<(), SpillError> {
+        if item.len() > BATCHED_BYTES_MAX {
             self.spill()?;
-            return self.add_run(Sorted::One(Some((key, line))).into_run()?);
+            return self.add_run(Sorted::One(Some((key, item))).into_run()?);
         }
-        let Batch { lines, spans } = &mut self.batch;
-        let start = lines.len() as u32;
-        lines.extend_from_slice(line);
-        spans.push((key, start..lines.len() as u32));
+        let Batch { items, spans } = &mut self.batch;
+        let start = items.len() as u32;
+        items.extend_from_slice(item);
+        spans.push((key, start..items.len() as u32));
         // Each list has its own limit, as neither gives its memory back.
-        if lines.len() > self.bytes_max / 4 * 3 || size_of_val(&spans[..]) > self.bytes_max / 4 {
+        if items.len() > self.bytes_max / 4 * 3 || size_of_val(&spans[..]) > self.bytes_max / 4 {
             self.spill()?;
         }
         Ok(())
@@ -89,7 +89,7 @@ impl Sorter {
 
     /// Forgets the spans in memory, and keeps the memory.
     pub fn clear(&mut self) {
-        self.batch.lines.clear();
+        self.batch.items.clear();
         self.batch.spans.clear();
     }
 
@@ -112,10 +112,10 @@ impl Sorter {
 pub enum Sorted<'a> {
     One(Option<(SortKey, &'a [u8])>),
     Batch { batch: &'a Batch, next: usize },
-    Runs { runs: Vec<BufReader<File>>, heads: BinaryHeap<Reverse<Head>>, line: Vec<u8> },
+    Runs { runs: Vec<BufReader<File>>, heads: BinaryHeap<Reverse<Head>>, item: Vec<u8> },
 }
 
-/// The key of a run's next line, the run's number, and the line's length.
+/// The key of a run's next item, the run's number, and the item's length.
 type Head = (SortKey, usize, usize);
 
 impl<'a> Sorted<'a> {
@@ -131,7 +131,7 @@ impl<'a> Sorted<'a> {
         for (number, run) in runs.iter_mut().enumerate() {
             heads.extend(read_head(run, number)?);
         }
-        Ok(Self::Runs { runs, heads, line: Vec::new() })
+        Ok(Self::Runs { runs, heads, item: Vec::new() })
     }
 
     pub fn next(&mut self) -> Result<Option<(SortKey, &[u8])>, SpillError> {
@@ -143,24 +143,24 @@ impl<'a> Sorted<'a> {
                     batch.fetch(*next);
                 }
                 *next += 1;
-                Ok(Some((*key, &batch.lines[at.start as usize..at.end as usize])))
+                Ok(Some((*key, &batch.items[at.start as usize..at.end as usize])))
             }
-            Self::Runs { runs, heads, line } => {
+            Self::Runs { runs, heads, item } => {
                 let Some(Reverse((key, number, length))) = heads.pop() else { return Ok(None) };
-                line.resize(length, 0);
-                runs[number].read_exact(line)?;
+                item.resize(length, 0);
+                runs[number].read_exact(item)?;
                 heads.extend(read_head(&mut runs[number], number)?);
-                Ok(Some((key, line)))
+                Ok(Some((key, item)))
             }
         }
     }
 
     fn into_run(mut self) -> Result<File, SpillError> {
         let mut run = BufWriter::with_capacity(RUN_BUFFER_BYTES, tempfile::tempfile()?);
-        while let Some((SortKey { trace, start_time, stream, sequence }, line)) = self.next()? {
-            let head = [trace.into(), start_time, stream.into(), sequence, line.len() as u64];
+        while let Some((SortKey { trace, start_time, stream, sequence }, item)) = self.next()? {
+            let head = [trace.into(), start_time, stream.into(), sequence, item.len() as u64];
             run.write_all(head.map(u64::to_le_bytes).as_flattened())?;
-            run.write_all(line)?;
+            run.write_all(item)?;
         }
         let mut file = run.into_inner().map_err(io::IntoInnerError::into_error)?;
         file.rewind()?;
@@ -196,15 +196,15 @@ mod tests {
         ) {
             let mut sorter = Sorter::new(bytes_max);
             let mut expected = Vec::new();
-            for (sequence, (trace, start_time, line)) in (0..).zip(spans) {
+            for (sequence, (trace, start_time, item)) in (0..).zip(spans) {
                 let key = SortKey { trace, start_time, stream: 1, sequence: sequence / 50 };
-                sorter.push(key, &line).unwrap();
-                expected.push((key, line));
+                sorter.push(key, &item).unwrap();
+                expected.push((key, item));
             }
             expected.sort_by_key(|(key, _)| *key);
             let mut sorted = sorter.sorted().unwrap();
-            for (key, line) in expected {
-                prop_assert_eq!(sorted.next().unwrap(), Some((key, &line[..])));
+            for (key, item) in expected {
+                prop_assert_eq!(sorted.next().unwrap(), Some((key, &item[..])));
             }
             prop_assert_eq!(sorted.next().unwrap(), None);
         }

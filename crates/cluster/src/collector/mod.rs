@@ -1,7 +1,8 @@
 //! The collector: scans blocks, and answers questions about them.
 
 mod cache;
-mod items;
+mod pull;
+mod pull_records;
 
 use std::ops::Range;
 use std::sync::Mutex;
@@ -15,8 +16,7 @@ use etg_streams::{BlockReader, LoadedBlock, Opened, ReadError, ScanEnd, Streams}
 
 use self::cache::Cache;
 use crate::protocol::{
-    Answer, BRIEF_REPLY_BYTES_MAX, Call, CallError, Node, REPLY_BYTES_MAX, decode_block,
-    decode_shard, decode_slice, wire,
+    Answer, Call, CallError, Node, REPLY_BYTES_MAX, decode_block, decode_shard, decode_slice, wire,
 };
 
 /// A call is answered in part once it has made the collector read this much.
@@ -62,24 +62,6 @@ impl CollectorLimits {
     pub fn recent_bytes(memory_bytes: u64, manifest: &Manifest) -> usize {
         let index_bytes = Self::for_store(memory_bytes, manifest).index_bytes;
         crate::data_bytes(memory_bytes) - index_bytes - (6 << 20)
-    }
-}
-
-/// How much a reply to a pull may hold.
-#[derive(Clone, Copy)]
-struct Room {
-    bytes: usize,
-    is_brief: bool,
-}
-
-impl Room {
-    fn new(bytes: usize, is_brief: bool) -> Self {
-        Self { bytes: if is_brief { bytes.min(BRIEF_REPLY_BYTES_MAX) } else { bytes }, is_brief }
-    }
-
-    /// A reply that is not brief takes its first span at any size, so that it gets somewhere.
-    fn takes(self, held_bytes: usize, more_bytes: usize) -> bool {
-        held_bytes + more_bytes <= self.bytes || (held_bytes == 0 && !self.is_brief)
     }
 }
 
@@ -177,31 +159,6 @@ impl Collector {
         })?;
         let fingerprints = Filter::encode(list.bits.clamp(1, u32::BITS), held.into_iter()).into();
         Ok(wire::Fingerprints { fingerprints, resume_at })
-    }
-
-    fn pull(&self, pull: wire::Pull) -> Result<wire::Spans, CallError> {
-        let (slice, filter) = (decode_slice(pull.slice)?, Filter::decode(&pull.filter)?);
-        let room = Room::new(self.reply_bytes, pull.is_brief);
-        if self.format != Format::Lines {
-            return self.pull_items(&slice, &filter, pull.skip_bytes, room);
-        }
-        let (mut lines, mut steps, mut previous) = (Vec::new(), Vec::new(), Position(0));
-        let resume_at = self.walk(&slice, |stream, loaded, positions| {
-            let (mut spans, mut bytes, mut resume_at) = (Vec::new(), lines.len(), None);
-            for (position, span) in loaded.index.matches(&positions, &filter) {
-                if !room.takes(bytes, span.len()) {
-                    resume_at = Some(position);
-                    break;
-                }
-                bytes += span.len();
-                steps.push(position - std::mem::replace(&mut previous, position));
-                spans.push((position, span));
-            }
-            lines.reserve(bytes + 1 - lines.len());
-            loaded.copy_lines(&*stream.bytes_of(loaded), &spans, &mut lines)?;
-            Ok(resume_at)
-        })?;
-        Ok(wire::Spans { lines: lines.into(), steps, resume_at, skip_bytes: 0 })
     }
 
     /// Visits the blocks of `slice` until `visit` returns a position to resume at, or until so much

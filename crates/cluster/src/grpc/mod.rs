@@ -33,7 +33,7 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Nodes of different versions refuse each other.
-pub const PROTOCOL: u32 = 1;
+const PROTOCOL: u32 = 1;
 
 /// What makes a node one of this cluster.
 #[derive(Clone)]

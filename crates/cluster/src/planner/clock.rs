@@ -18,12 +18,12 @@ impl Clock {
     }
 
     /// Not after now.
-    pub fn floor(&self) -> Moment {
+    pub fn earliest(&self) -> Moment {
         self.was.plus(self.at.elapsed().as_millis() as u64)
     }
 
     /// Not before now.
-    pub fn ceiling(&self) -> Moment {
-        self.floor().plus(1)
+    pub fn latest(&self) -> Moment {
+        self.earliest().plus(1)
     }
 }

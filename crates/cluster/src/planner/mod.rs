@@ -31,7 +31,7 @@ use self::scan::Scanner;
 use self::strays::StrayTally;
 use self::unfinished::Unfinished;
 use crate::Assembler;
-use crate::peers::Peers;
+use crate::dispatch::Peers;
 use crate::protocol::{Answer, Call, CallError, Node, wire};
 use crate::throttle::Throttle;
 
@@ -79,9 +79,9 @@ enum Outcome {
 
 /// Who made a plan. One found in the store may have some of its parts already.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Origin {
-    Own,
-    Adopted,
+enum Author {
+    ThisPlanner,
+    Another,
 }
 
 /// What a step that failed means for the planner.
@@ -186,7 +186,7 @@ impl Planner {
             (*known, stored_bytes) = (Some(window), plan.stored_bytes_after());
             board.note_plan(&plan);
             debug!(window = window.0, shards = plan.shards, "window {window} has its plan");
-            unfinished.push(&plan, self.finish(plan.shared(), Origin::Own).boxed());
+            unfinished.push(&plan, self.finish(plan.shared(), Author::ThisPlanner).boxed());
             frontier = self.frontier_after(&plan, frontier.inherited().to_vec());
             last = plan.is_last().then_some(plan);
         };
@@ -207,7 +207,7 @@ impl Planner {
             let plan = pulse.during(self.persist(|| store.existing_plan(window))).await?;
             let (whole, _) = pulse.during(self.persist(|| self.assembler.complete(&plan))).await?;
             self.assembler.board.note_adopted(&whole);
-            unfinished.push(&plan, self.finish(plan.shared(), Origin::Adopted).boxed());
+            unfinished.push(&plan, self.finish(plan.shared(), Author::Another).boxed());
         }
         Ok((self.frontier_after(latest, inherited), unfinished))
     }
@@ -218,8 +218,8 @@ impl Planner {
     }
 
     /// Returns once every part of the window is in the store.
-    async fn finish(&self, plan: Arc<Plan>, origin: Origin) -> Result<Vec<Receipt>, Halt> {
-        let parts = plan.shards().map(|shard| self.finish_part(plan.window, shard, origin));
+    async fn finish(&self, plan: Arc<Plan>, author: Author) -> Result<Vec<Receipt>, Halt> {
+        let parts = plan.shards().map(|shard| self.finish_part(plan.window, shard, author));
         let parts = stream::iter(parts).buffer_unordered(self.assemblers.count()).boxed();
         let receipts: Vec<_> = parts.try_collect().await?;
         let receipts: Vec<_> = receipts.into_iter().flatten().collect();
@@ -233,9 +233,9 @@ impl Planner {
         &self,
         window: WindowId,
         shard: Shard,
-        origin: Origin,
+        author: Author,
     ) -> Result<Option<Receipt>, Halt> {
-        if origin == Origin::Adopted {
+        if author == Author::Another {
             match self.persist(|| self.assembler.store.claim(window, shard)).await? {
                 Claim::Written(receipt) => return Ok(Some(receipt)),
                 Claim::Illegible => return Ok(None),

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use tracing::{info, warn};
 
 use super::{Halt, Planner};
-use crate::collectors::ScanOrder;
+use crate::dispatch::ScanOrder;
 use crate::plausible;
 use crate::protocol::{CallError, decode_cursor, wire};
 
@@ -24,7 +24,7 @@ const OUTAGE_FACTOR: u32 = 5;
 pub struct Findings {
     /// A collector is short of memory.
     pub is_crowded: bool,
-    /// The scan stopped at its limit, before the stream's present end.
+    /// The scan stopped at its stop, before the stream's present end.
     pub has_more: bool,
     /// The stream could not be read for a time, so neither could producers write it.
     pub had_outage: bool,
@@ -41,11 +41,11 @@ impl<'a> Rounds<'a> {
         Self { planner, silent_rounds: Vec::new() }
     }
 
-    /// Scans each stream, up to the position that `limit` makes of how far it was scanned.
+    /// Scans each stream, up to the position that `stop` makes of how far it was scanned.
     pub async fn run(
         &mut self,
         frontier: &mut Frontier,
-        limit: impl Fn(Position) -> Position,
+        stop: impl Fn(Position) -> Position,
         needed_from: &Front,
     ) -> Result<Findings, Halt> {
         let (started, patience) =
@@ -57,7 +57,7 @@ impl<'a> Rounds<'a> {
         self.silent_rounds.resize(before.len(), 0);
         let streams = (0..).map(StreamId).zip(frontier.blocks_mut()).zip(&before);
         let scans = streams.map(|((id, blocks), before)| {
-            self.scan_stream(id, blocks, limit(before.position), needed_from, patience)
+            self.scan_stream(id, blocks, stop(before.position), needed_from, patience)
         });
         let found = try_join_all(scans).await?;
         for (index, now) in frontier.scanned().enumerate() {
@@ -101,7 +101,7 @@ impl<'a> Rounds<'a> {
         &self,
         stream: StreamId,
         blocks: &mut Vec<Block>,
-        limit: Position,
+        stop: Position,
         needed_from: &Front,
         patience: Duration,
     ) -> Result<Findings, Halt> {
@@ -109,7 +109,7 @@ impl<'a> Rounds<'a> {
         let mut found = Findings::default();
         loop {
             let block = blocks.last_mut().expect("a stream has a block");
-            if block.end.has_ended() || block.end.position >= limit {
+            if block.end.has_ended() || block.end.position >= stop {
                 return Ok(Findings { has_more: !block.end.has_ended(), ..found });
             }
             let (bytes_max, passed_over) =

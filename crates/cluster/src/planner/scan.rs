@@ -98,15 +98,15 @@ impl<'a> Scanner<'a> {
             pace.round_lines(frontier, assembler.manifest.input, bounds.reach, self.is_crowded);
         let end_max = start_of(frontier) + lines;
         // With lines alone, nothing is gained by reading on while one stream lags.
-        let limit = |scanned| bounds.lines_alone().map_or(scanned + lines, |reach| end_max + reach);
+        let stop = |scanned| bounds.lines_alone().map_or(scanned + lines, |reach| end_max + reach);
 
-        let (started, asked) = (Instant::now(), self.clock.floor());
-        let found = self.rounds.run(frontier, limit, needed_from).await?;
+        let (started, asked) = (Instant::now(), self.clock.earliest());
+        let found = self.rounds.run(frontier, stop, needed_from).await?;
         if bounds.needs_time() {
             self.note_time(frontier, asked, found);
         } else {
             // Retention goes by it.
-            frontier.note_time(self.clock.ceiling());
+            frontier.note_time(self.clock.latest());
         }
         self.is_crowded = found.is_crowded;
         let is_behind = match bounds.lines_alone() {
@@ -124,7 +124,7 @@ impl<'a> Scanner<'a> {
             // Spans that it held up are then no further from the rest of their traces than before.
             self.clock = Clock::resume_from(asked);
         }
-        frontier.note_time(self.clock.ceiling());
+        frontier.note_time(self.clock.latest());
         if found.had_outage {
             frontier.note_outage();
         } else if !found.has_more {

@@ -118,9 +118,9 @@ fn try_streams(roles: &Roles) -> Result<(Manifest, String)> {
 }
 
 fn count_readers(manifest: &Manifest, collectors: &[Member]) -> Result<String> {
-    let reachable: Vec<_> =
-        collectors.iter().map(|c| c.reachable(manifest)).collect::<Result<_>>()?;
-    let placement = Placement::new(manifest.streams.len(), &reachable);
+    let readable: Vec<_> =
+        collectors.iter().map(|c| c.readable(manifest)).collect::<Result<_>>()?;
+    let placement = Placement::new(manifest.streams.len(), &readable);
     let readers = (0..).map(StreamId).map(|stream| placement.preference(stream, 0).count());
     match readers.zip(&manifest.streams).min() {
         Some((0, name)) => bail!("no collector is listed for stream {name}"),

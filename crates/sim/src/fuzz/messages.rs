@@ -128,7 +128,7 @@ fn tamper_with_answer(input: &mut Unstructured, answer: &mut Answer) {
         }
         (Answer::ErrorIds(ids), _) => ids.owned = some_bytes(input).into(),
         (Answer::Fingerprints(held), _) => held.fingerprints = some_bytes(input).into(),
-        (Answer::Spans(spans), 1 | 2) => spans.lines = some_bytes(input).into(),
+        (Answer::Spans(spans), 1 | 2) => spans.items = some_bytes(input).into(),
         (Answer::Spans(spans), _) => {
             spans.resume_at = Some(forge(input, spans.resume_at.unwrap_or(0)));
         }

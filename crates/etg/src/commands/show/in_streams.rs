@@ -101,7 +101,7 @@ impl Search<'_> {
             let Answer::Spans(spans) = self.collector.call(Call::Pull(pull)).await? else {
                 bail!("a pull has no spans");
             };
-            framed.extend(&spans.lines);
+            framed.extend(&spans.items);
             positions.extend(spans.steps.iter().scan(0, |position, step| {
                 *position += step;
                 Some(*position)

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use etg_cluster::grpc::{Intake, Membership, Remote};
-use etg_cluster::{Node, Reachable};
+use etg_cluster::{Node, Readable};
 use etg_core::StreamId;
 use etg_store::Manifest;
 use tokio::net::lookup_host;
@@ -92,7 +92,7 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn reachable(&self, manifest: &Manifest) -> Result<Reachable> {
+    pub fn readable(&self, manifest: &Manifest) -> Result<Readable> {
         let id = |name: &String| {
             let place = manifest.streams.iter().position(|known| known == name);
             let place = place

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use etg_cluster::grpc::{Intake, Membership};
-use etg_cluster::{Node, Reachable};
+use etg_cluster::{Node, Readable};
 use etg_store::Manifest;
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -70,10 +70,10 @@ impl Roll {
         self.lists.collectors.len()
     }
 
-    pub fn collectors(&mut self, manifest: &Manifest) -> Result<Vec<(Arc<dyn Node>, Reachable)>> {
+    pub fn collectors(&mut self, manifest: &Manifest) -> Result<Vec<(Arc<dyn Node>, Readable)>> {
         let nodes = self.collectors.connect(&self.lists.collectors)?.into_iter();
         let members = nodes.zip(&self.lists.collectors);
-        members.map(|(node, member)| Ok((node, member.reachable(manifest)?))).collect()
+        members.map(|(node, member)| Ok((node, member.readable(manifest)?))).collect()
     }
 
     /// This assembler's place, and all assemblers.
@@ -91,7 +91,7 @@ impl Roll {
                 lists
                     .collectors
                     .iter()
-                    .try_for_each(|member| member.reachable(manifest).map(drop))?;
+                    .try_for_each(|member| member.readable(manifest).map(drop))?;
                 Ok(lists)
             });
             match lists.map_err(|error| format!("{error:#}")) {

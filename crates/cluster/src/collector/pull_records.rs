@@ -10,7 +10,8 @@ use std::ops::Range;
 use etg_core::line::LINE_BYTES_MAX;
 use etg_core::{BlockIndex, Filter, ItemLayout, Layout, Position, Positions, Slice};
 
-use super::{Collector, Room};
+use super::Collector;
+use super::pull::Room;
 use crate::protocol::{CallError, wire};
 
 /// An item is cut only if it is larger than this, and than a reply. A line may be as large.
@@ -29,7 +30,7 @@ struct Reply<'a> {
 }
 
 impl Collector {
-    pub(super) fn pull_items(
+    pub(super) fn pull_records(
         &self,
         slice: &Slice,
         filter: &Filter,
@@ -54,7 +55,7 @@ impl Collector {
             Ok(reply.resume.map(|(position, _)| position))
         })?;
         let skip_bytes = reply.resume.map_or(0, |(_, bytes)| bytes);
-        Ok(wire::Spans { lines: framed.into(), steps: reply.steps, resume_at, skip_bytes })
+        Ok(wire::Spans { items: framed.into(), steps: reply.steps, resume_at, skip_bytes })
     }
 }
 

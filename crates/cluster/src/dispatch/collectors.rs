@@ -9,10 +9,10 @@ use etg_store::Manifest;
 use tokio::time::timeout;
 use tracing::warn;
 
-use crate::peers::Peers;
-use crate::placement::{Placement, Reachable};
+use super::peers::Peers;
+use super::placement::{Placement, Readable};
+use super::stagger::Stagger;
 use crate::protocol::{Answer, Call, CallError, Node, wire};
-use crate::stagger::Stagger;
 use crate::throttle::Throttle;
 
 /// Ten times what a call takes under the sale's load, and a tenth of the wait that a fault may cost.
@@ -48,9 +48,9 @@ pub struct Roster {
 }
 
 impl Roster {
-    fn new(collectors: Vec<(Arc<dyn Node>, Reachable)>, manifest: &Manifest) -> Arc<Self> {
-        let (nodes, reachable): (_, Vec<_>) = collectors.into_iter().unzip();
-        let placement = Placement::new(manifest.streams.len(), &reachable);
+    fn new(collectors: Vec<(Arc<dyn Node>, Readable)>, manifest: &Manifest) -> Arc<Self> {
+        let (nodes, readable): (_, Vec<_>) = collectors.into_iter().unzip();
+        let placement = Placement::new(manifest.streams.len(), &readable);
         Arc::new(Self { peers: Peers::new("collector", nodes, PATIENCE_MIN), placement })
     }
 }
@@ -67,7 +67,7 @@ impl Collectors {
         }
     }
 
-    pub fn replace(&self, collectors: Vec<(Arc<dyn Node>, Reachable)>) {
+    pub fn replace(&self, collectors: Vec<(Arc<dyn Node>, Readable)>) {
         *self.roster.lock().unwrap() = Roster::new(collectors, &self.manifest);
     }
 

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use etg_core::StreamId;
 
-/// The streams that a collector can reach, or `None` if it can reach all.
-pub type Reachable = Option<BTreeSet<StreamId>>;
+/// The streams that a collector can read, or `None` if it can read all.
+pub type Readable = Option<BTreeSet<StreamId>>;
 
 /// The collectors of each stream.
 #[derive(Debug)]
@@ -20,29 +20,29 @@ pub struct Placement {
 struct Readers {
     /// They take turns, and are the first to stand in for each other.
     at_home: Vec<usize>,
-    /// The others that can reach the stream.
+    /// The others that can read the stream.
     guests: Vec<usize>,
 }
 
 impl Placement {
-    /// Gives each collector a home on the stream that has the fewest so far, of those it can reach.
-    /// Where all reach all, collector `c` is at home on stream `c % streams`, so adding collectors
+    /// Gives each collector a home on the stream that has the fewest so far, of those it can read.
+    /// Where all read all, collector `c` is at home on stream `c % streams`, so adding collectors
     /// at the end moves none.
-    pub fn new(streams: usize, collectors: &[Reachable]) -> Self {
-        let reaches = |collector: usize, stream: usize| {
+    pub fn new(streams: usize, collectors: &[Readable]) -> Self {
+        let reads = |collector: usize, stream: usize| {
             collectors[collector].as_ref().is_none_or(|set| set.contains(&StreamId(stream as u32)))
         };
         let mut readers = vec![Readers::default(); streams];
         for collector in 0..collectors.len() {
-            let reached = (0..streams).filter(|&stream| reaches(collector, stream));
-            if let Some(home) = reached.min_by_key(|&stream| readers[stream].at_home.len()) {
+            let readable = (0..streams).filter(|&stream| reads(collector, stream));
+            if let Some(home) = readable.min_by_key(|&stream| readers[stream].at_home.len()) {
                 readers[home].at_home.push(collector);
             }
         }
         // With fewer collectors than streams, each takes on several.
         let mut extra_homes = vec![0; collectors.len()];
         for (stream, Readers { at_home, guests }) in readers.iter_mut().enumerate() {
-            let able = (0..collectors.len()).filter(|&collector| reaches(collector, stream));
+            let able = (0..collectors.len()).filter(|&collector| reads(collector, stream));
             if at_home.is_empty()
                 && let Some(host) = able.clone().min_by_key(|&collector| extra_homes[collector])
             {
@@ -65,7 +65,7 @@ impl Placement {
         (turn.wrapping_add(round) % self.readers(stream).at_home.len().max(1) as u64) as usize
     }
 
-    /// Every collector that can reach the stream, in the order in which they are asked in a turn.
+    /// Every collector that can read the stream, in the order in which they are asked in a turn.
     /// The guests start elsewhere for each seat, so that no one gets all of an orphaned stream.
     pub fn preference(&self, stream: StreamId, turn: u64) -> impl Iterator<Item = usize> + Clone {
         let (Readers { at_home, guests }, seat) = (self.readers(stream), self.seat(stream, turn));
