@@ -1,0 +1,51 @@
+# Journal
+
+Why `etg` is built as it is. Each entry has the problem, the options, what was measured, and the wrong guesses.
+
+## The baseline
+
+Tag `baseline`, commit 8d53eb6, is what later changes are measured against. These are its figures from
+`etg bench backlog sale burst`, with 16 streams and 64 collectors on 32 cores. They are single runs, on a machine that
+was doing other work too. Every answer was right.
+
+| | Spans | A second | CPU-s a million | Times `wc -l` | Wait: p50, p99, max | Between nodes | Largest node |
+|---|---|---|---|---|---|---|---|
+| `backlog` | 50M | 14.08M | 0.535 | 7.5 | | 0.63% of the streams | 71 MB |
+| `sale` | 120M | 1.99M | 0.426 | 7.4 | 0.27, 0.40, 0.48 s | 0.60% | 21 MB |
+| `burst` | 120M | 1.99M | 1.001 | 18.4 | 0.45, 0.71, 1.09 s | 21.5% | 127 MB |
+
+## Finding whole traces
+
+- [No shuffle](no-shuffle.md): spans stay where they were read, and only error IDs and wanted spans travel.
+- [When a trace is whole](when-a-trace-is-whole.md): when every stream is a reach past it. We wait, and never guess on a timer.
+- [The window rule](window-rule.md): a trace belongs to the first window that owns one of its error spans.
+- [Windows by time](windows-by-time.md): time is what the planner saw, by a clock that can only run slow.
+- [Late spans](late-spans.md): lateness follows from the plan like all else, and the horizon is a minute by default.
+
+## Reading
+
+- [Who drives the reading](who-drives-the-reading.md): the planner asks, and collectors do nothing unasked.
+- [OTLP in place](otlp-in-place.md): records are walked, never decoded, and wanted spans are copied out as items.
+- [Kafka](kafka.md): our own fetch requests, as a consumer library reads ahead by itself.
+
+## Faults
+
+- [No leader election](no-leader-election.md): the store's "create if absent" decides each window.
+- [Takeover](takeover.md): a late call is also sent to the next node, with no heartbeats.
+- [Finding nodes](finding-nodes.md): an ordered list of names, read again from the configuration file.
+
+## The store and its readers
+
+- [A bucket](bucket.md): its conditional write is tested at the start, and receipts keep a repair from changing a trace.
+- [Retention](retention.md): record a floor, then delete.
+- [Exporters](exporters.md): readers of the store with a bookmark, which for Kafka is in the same transaction.
+- [The index](index.md): `etg query` keeps one SQLite file of its own, outside the store.
+- [Grouping](grouping.md): failures are grouped by the service and operation of the deepest error span.
+- [The page](page.md): the first screen takes no click, and the build needs no bundler.
+- [The oldest error](oldest-error.md): one number that rises whatever is wrong.
+
+## Checking and measuring
+
+- [Simulation and fuzzing](simulation.md): the real nodes from a seed, on tokio's paused clock.
+- [Against the Collector](against-the-collector.md): CPU, memory and lost traces beside OpenTelemetry's tail sampler.
+- [Bugs](bugs.md): each one, and what found it.
