@@ -46,6 +46,22 @@ These were reasoned about, not built. The cases that rule them out are tests in 
   `etg top`. It now asks its colleagues at the start of each term.
 - **Counts of traces in the note** stood still for up to 10 s before a kill, and those traces were never counted. Seen in
   `etg status` after a stop. Receipts now carry them and plans add them up, so they are exact.
+- **An open transaction** makes a partition seem to end where it begins, so asking for its size would have declared it
+  read. Found by reading; a partition that is held back is not asked.
+
+## Cost
+
+On a machine that was busy with other work (load 55 to 100 on 32 cores), against a build without the watch and the HTTP port:
+
+| | With | Without |
+|---|---|---|
+| Idle, 16 streams and 64 collectors, share of a core | 4.5%, 4.7% | 4.6%, 4.4% |
+| `etg bench sale --seconds 10` on 8 cores, CPU-s per million spans | 0.253, 0.260 | 0.294, 0.254 |
+| The same, p99 wait in seconds | 0.41, 0.65 | 0.44, 0.43 |
+
+In the run with 0.65 s, which is over the benchmark's limit, the feed itself fell behind. Scraping all 68 nodes every 5 s
+took the idle cluster to 5.5%, over its aim of 5%. So nodes under `etg up` no longer look for `end` themselves, and the
+shipped interval is 15 s: 4.0% with scrapes.
 
 ## Limits
 

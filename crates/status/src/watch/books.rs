@@ -168,10 +168,13 @@ impl Books {
     pub fn to_measure(&self) -> Vec<StreamId> {
         let streams = (0..).map(StreamId).zip(&self.progress.streams);
         // Whatever keeps a scan from its answer would only be burdened further.
+        // And a partition that is held back would seem to end where the open transaction begins.
         let is_blocked =
             |s: &StreamProgress| s.asked_at.is_some_and(|at| at.elapsed().as_secs() > 0);
         streams
-            .filter(|(_, stream)| self.is_unseen(stream) && !is_blocked(stream))
+            .filter(|(_, stream)| {
+                self.is_unseen(stream) && !is_blocked(stream) && !stream.is_held_back
+            })
             .map(|(id, _)| id)
             .collect()
     }

@@ -100,6 +100,8 @@ fn an_open_transaction_holds_traces_back_and_is_named() {
     wait_for("the warning", || up.stderr().contains("holds back stream spans-1").then_some(()));
     linger(6);
     assert!(site.world.cat().is_empty(), "half a trace was output");
+    let status = site.world.await_condition("open_transaction");
+    assert!(status["streams"][1]["lag_seconds"].as_f64().unwrap() > 5.0, "{status}");
     producer.commit_transaction(PATIENCE).unwrap();
     site.world.await_all_traces(&mut up);
     site.finish(&mut up);
@@ -116,6 +118,26 @@ fn the_last_error_comes_out_of_idle_partitions_and_the_lag_falls_to_nothing() {
     up.runs_until("no lag", || site.group("watchers") == [(2, 0), (0, 0), (1, 0), (0, 0)]);
     assert_eq!(site.group("watchers-needed")[0], (0, 2), "the horizon still needs them");
     site.finish(&mut up);
+}
+
+#[test]
+fn status_counts_what_is_unread_in_offsets_and_show_searches_the_topic() {
+    let mut site = Site::new(2);
+    site.world.append(1, span("a1", 1, "fine", ""));
+    site.send();
+    let _up = site.up_live("--reach 100 --collectors 2");
+    let producer = site.producer(&[]);
+    // Far more than is read ahead of a silent partition.
+    (0..400).for_each(|_| super::put(&producer, 1, "\n".repeat(10_000).as_bytes()));
+    producer.flush(PATIENCE).unwrap();
+    let status = site.world.await_status("the lag", |status| {
+        let [read, unread] = ["read", "unread"].map(|name| status["streams"][1][name].as_u64());
+        read.zip(unread).is_some_and(|(read, unread)| unread > 0 && read + unread == 401)
+    });
+    assert_eq!(status["unread_unit"], "offsets");
+    let mut show = site.etg("show a1 --json");
+    show.exits();
+    assert!(String::from_utf8(show.stdout()).unwrap().contains("healthy_so_far"));
 }
 
 #[test]
