@@ -47,7 +47,7 @@ These were reasoned about, not built. The cases that rule them out are tests in 
 - **Counts of traces in the note** stood still for up to 10 s before a kill, and those traces were never counted. Seen in
   `etg status` after a stop. Receipts now carry them and plans add them up, so they are exact.
 - **An open transaction** makes a partition seem to end where it begins, so asking for its size would have declared it
-  read. Found by reading; a partition that is held back is not asked.
+  read. Found by reading, and now in the test of open transactions: a partition that is held back is not asked.
 
 ## Cost
 
