@@ -24,4 +24,4 @@ mod tree;
 pub use decode::Decoder;
 pub use filter::{Filter, FilterError, parse_duration_nanos};
 pub use span::{Event, Link, Span, Tag, Value, without_ids};
-pub use tree::{Place, Trace};
+pub use tree::{Place, Trace, call_order};

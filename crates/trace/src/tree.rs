@@ -30,7 +30,8 @@ pub struct Place {
 impl<'a> Trace<'a> {
     /// Arranges `spans`, which are in order of start time. There is no trace without a span.
     pub fn new(id: TraceId, spans: Vec<Span<'a>>) -> Option<Self> {
-        let places = call_order(&spans);
+        let parents = parents(&spans);
+        let places = call_order(&parents, |span| spans[span].parent_id.is_some());
         // Among equally deep errors, the one that ended first may have caused the others.
         let origin = places.iter().min_by_key(|place| {
             let span = &spans[place.span];
@@ -80,27 +81,32 @@ impl<'a> Trace<'a> {
     }
 }
 
-fn call_order(spans: &[Span]) -> Vec<Place> {
+fn parents(spans: &[Span]) -> Vec<Option<usize>> {
     let mut by_id: Vec<_> = spans.iter().enumerate().map(|(at, span)| (span.id, at)).collect();
     by_id.sort_unstable();
     let find = |id: u64| {
         let first = by_id.get(by_id.partition_point(|other| other.0 < id))?;
         (first.0 == id).then_some(first.1)
     };
-    let parents: Vec<_> = spans.iter().map(|span| span.parent_id.and_then(find)).collect();
+    spans.iter().map(|span| span.parent_id.and_then(find)).collect()
+}
+
+/// Each span once, callers before their calls, given each one's caller as an index into `parents`.
+/// One without is an orphan if it `names_caller`, and then comes after the true roots.
+pub fn call_order(parents: &[Option<usize>], names_caller: impl Fn(usize) -> bool) -> Vec<Place> {
     // Each span's calls as a linked list, the latest first, so that the stack yields the earliest.
-    let (mut last_call, mut call_before) = (vec![None; spans.len()], vec![None; spans.len()]);
+    let (mut last_call, mut call_before) = (vec![None; parents.len()], vec![None; parents.len()]);
     for (span, parent) in parents.iter().enumerate() {
         call_before[span] = parent.and_then(|parent| last_call[parent].replace(span));
     }
 
-    let all = 0..spans.len();
-    let roots = all.clone().filter(|&span| spans[span].parent_id.is_none());
+    let all = 0..parents.len();
+    let roots = all.clone().filter(|&span| parents[span].is_none() && !names_caller(span));
     let orphans = all.clone().filter(|&span| parents[span].is_none());
-    let (mut places, mut stack) = (Vec::with_capacity(spans.len()), Vec::new());
-    let mut is_placed = vec![false; spans.len()];
+    let (mut places, mut stack) = (Vec::with_capacity(parents.len()), Vec::new());
+    let mut is_placed = vec![false; parents.len()];
     for top in roots.chain(orphans).chain(all) {
-        let is_orphan = spans[top].parent_id.is_some() && parents[top].is_none();
+        let is_orphan = names_caller(top) && parents[top].is_none();
         stack.push(Place { span: top, parent: None, depth: 0, is_orphan });
         while let Some(place) = stack.pop() {
             if std::mem::replace(&mut is_placed[place.span], true) {

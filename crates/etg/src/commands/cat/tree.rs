@@ -6,6 +6,7 @@ use std::fmt::{self, Write as _};
 use etg_core::line::{self, LINE_BYTES_MAX, Span};
 use etg_otlp::Encoder;
 use etg_status::words::{defuse, several};
+use etg_trace::{Place, call_order};
 
 use super::printer;
 use crate::terminal::{BOLD, DIM, RED, time};
@@ -59,7 +60,7 @@ impl Tree {
             several(self.errors as u64, "error")
         );
         writeln!(text, "{BOLD}trace {id}{BOLD:#}  {time}  {counts}")?;
-        for (depth, number) in call_order(&spans) {
+        for Place { span: number, depth, .. } in call_order(&parents(&spans), |_| false) {
             let span = &spans[number];
             let start = millis(span.start_micros.saturating_sub(first.start_micros));
             let duration = line::parse_u64(span.duration).map_or("?".into(), millis);
@@ -93,29 +94,10 @@ fn message_and_other_tags(tags: &[u8]) -> (&[u8], Vec<u8>) {
     (place.map_or(&[], |place| &tags.remove(place)[KEY.len()..]), tags.join(&b'&'))
 }
 
-/// Each span's number once with its depth, callers first. A span without its caller stands as a root.
-fn call_order(spans: &[Span<'_>]) -> Vec<(usize, usize)> {
+/// Each span's caller, as an index into `spans`. IDs are compared as the text that they are.
+fn parents(spans: &[Span<'_>]) -> Vec<Option<usize>> {
     let by_id: HashMap<_, _> = spans.iter().zip(0..).map(|(span, n)| (span.span_id, n)).collect();
-    let mut children = vec![Vec::new(); spans.len()];
-    let mut roots = Vec::new();
-    for (number, span) in spans.iter().enumerate() {
-        match by_id.get(span.parent_span_id) {
-            Some(&parent) => children[parent as usize].push(number),
-            None => roots.push(number),
-        }
-    }
-    let (mut order, mut is_drawn) = (Vec::new(), vec![false; spans.len()]);
-    // After the roots, every span: that finds those in a cycle.
-    for root in roots.into_iter().chain(0..spans.len()) {
-        let mut stack = vec![(0, root)];
-        while let Some((depth, number)) = stack.pop() {
-            if !std::mem::replace(&mut is_drawn[number], true) {
-                order.push((depth, number));
-                stack.extend(children[number].iter().rev().map(|&child| (depth + 1, child)));
-            }
-        }
-    }
-    order
+    spans.iter().map(|span| by_id.get(span.parent_span_id).copied()).collect()
 }
 
 fn millis(micros: u64) -> String {
