@@ -48,6 +48,6 @@ was doing other work too. Every answer was right.
 
 - [Simulation and fuzzing](simulation.md): the real nodes from a seed, on tokio's paused clock.
 - [A span's CPU](cpu-a-span.md): where it goes, what made it less, and what did not.
-- [Trade-offs](trade-offs.md): the wait against the cost, and reading again against keeping bytes.
+- [Four trade-offs](trade-offs.md), built both ways: an index beats keeping bytes, and the smaller side's fingerprints travel.
 - [Against the Collector](against-the-collector.md): CPU, memory and lost traces beside OpenTelemetry's tail sampler.
 - [Bugs](bugs.md): each one, and what found it.

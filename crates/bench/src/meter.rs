@@ -3,7 +3,6 @@
 //! The kernel's counters only grow, so the last sample of a process holds all but its last moments.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -73,23 +72,16 @@ pub fn sample(roster: &Roster) -> Samples {
 
 #[cfg(target_os = "linux")]
 fn usage(pid: u32) -> Option<Usage> {
-    let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
     // The times in /proc are in hundredths of a second, which is much for one node of a thousand.
     let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(pid as i32)).ok()?;
     Some(Usage {
         cpu: clock.now().ok()?.into(),
-        peak_bytes: number_after(&read("status")?, "VmHWM:")? * 1024,
-        read_bytes: read("io").and_then(|io| number_after(&io, "rchar:")).unwrap_or(0),
+        peak_bytes: etg_tools::proc::peak_bytes(pid)?,
+        read_bytes: etg_tools::proc::read_bytes(pid).unwrap_or(0),
     })
 }
 
 #[cfg(not(target_os = "linux"))]
 fn usage(_pid: u32) -> Option<Usage> {
     None
-}
-
-/// The first number on the line that starts with `label`, in a file of `/proc`.
-pub fn number_after(text: &str, label: &str) -> Option<u64> {
-    let rest = text.lines().find_map(|line| line.trim_start().strip_prefix(label))?;
-    rest.split_whitespace().next()?.parse().ok()
 }

@@ -1,6 +1,5 @@
 //! A loopback interface on which the bytes between nodes can be counted.
 
-use std::fs;
 use std::io::Read;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -71,8 +70,6 @@ impl Network {
 
     /// The bytes that have crossed the loopback interface, headers included.
     pub fn loopback_bytes(&self) -> Option<u64> {
-        let pid = self.pid();
-        let table = fs::read_to_string(format!("/proc/{pid}/net/dev")).ok()?;
-        crate::meter::number_after(&table, "lo:")
+        etg_tools::proc::number(&format!("{}/net/dev", self.pid()), "lo:")
     }
 }

@@ -12,7 +12,6 @@ use tempfile::TempDir;
 use crate::broker::Broker;
 use crate::bucket::Bucket;
 use crate::faults::NotPermitted;
-use crate::meter::number_after;
 
 const MEMORY_DIR: &str = "/dev/shm";
 
@@ -109,8 +108,7 @@ fn free_bytes(dir: &Path) -> Result<u64> {
 
 /// The size of a folder in memory is a limit, not a reservation. The nodes need memory too.
 fn fits_in_memory(bytes: u64) -> bool {
-    let info = fs::read_to_string("/proc/meminfo").unwrap_or_default();
-    let available_bytes = number_after(&info, "MemAvailable:").unwrap_or(0) * 1024;
+    let available_bytes = etg_tools::proc::number("meminfo", "MemAvailable:").unwrap_or(0) * 1024;
     let free_bytes = free_bytes(Path::new(MEMORY_DIR)).unwrap_or(0);
     bytes <= free_bytes.min(available_bytes / 3 * 2)
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tempfile::TempDir;
 
 use crate::{Daemon, cached, free_port, run};
@@ -144,12 +144,8 @@ impl Kafka {
 
     /// What the running brokers have written to sockets and files, as Linux counts it.
     pub fn written_bytes(&self) -> Result<u64> {
-        let written = |pid| {
-            let counts = fs::read_to_string(format!("/proc/{pid}/io"))?;
-            let count = counts.lines().find_map(|line| line.strip_prefix("wchar: "));
-            Ok(count.unwrap_or_default().parse::<u64>()?)
-        };
-        self.pids().into_iter().map(written).sum()
+        let written = |pid| crate::proc::number(&format!("{pid}/io"), "wchar:");
+        self.pids().into_iter().map(written).sum::<Option<_>>().context("a broker has died")
     }
 
     /// Runs one of Kafka's own tools, a class in `org.apache.kafka.tools`, on this cluster.

@@ -4,7 +4,7 @@
 //! outlive us, and [`Kafka`] is a cluster of Apache Kafka brokers made with the two.
 //! [`start_otelcol`], [`Jaeger`], [`Shop`] and [`S3`] are built with Go, from the modules pinned in
 //! `go/`. A [`Proxy`] makes a server slow or deceitful.
-//! A [`Browser`] is the system's Chromium.
+//! A [`Browser`] is the system's Chromium, and [`proc`] tells what a process has used.
 
 mod browser;
 mod daemon;
@@ -12,6 +12,7 @@ mod go;
 mod kafka;
 mod kubernetes;
 mod otel;
+pub mod proc;
 mod prometheus;
 mod proxy;
 mod s3;

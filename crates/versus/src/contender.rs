@@ -116,12 +116,8 @@ impl Contender {
 
     /// The sum of its processes' peaks.
     pub fn peak_bytes(&self) -> Result<u64> {
-        let peak_bytes = |pid| {
-            let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-            let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-            Some(1024 * kib.split_whitespace().next()?.parse::<u64>().ok()?)
-        };
-        self.pids.iter().map(peak_bytes).sum::<Option<_>>().context("a process has died")
+        let peaks = self.pids.iter().copied().map(etg_tools::proc::peak_bytes);
+        peaks.sum::<Option<_>>().context("a process has died")
     }
 }
 

@@ -7,7 +7,6 @@ use anyhow::Result;
 
 use crate::cluster::{ASSEMBLER, COLLECTOR, Node};
 use crate::figures::Check;
-use crate::meter::number_after;
 use crate::trial::Running;
 
 /// Several turns of each collector and each assembler, in a sale.
@@ -95,8 +94,8 @@ fn highest_levels(running: &mut Running, time: Duration) -> Result<[Levels; 2]> 
 }
 
 fn levels(node: &Node) -> Option<Levels> {
-    let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).ok()?;
-    let megabytes = (number_after(&status, "VmRSS:")? * 1024) as f64 / 1e6;
+    let kibibytes = etg_tools::proc::number(&format!("{}/status", node.pid), "VmRSS:")?;
+    let megabytes = (kibibytes * 1024) as f64 / 1e6;
     let files = fs::read_dir(format!("/proc/{}/fd", node.pid)).ok()?.count() as f64;
     Some(Levels { megabytes, files })
 }

@@ -8,7 +8,6 @@ use anyhow::{Context, Result, ensure};
 
 use super::{LEAD, NotPermitted, checks};
 use crate::cluster::{ASSEMBLER, Node};
-use crate::meter::number_after;
 use crate::process::Process;
 use crate::trial::Running;
 
@@ -76,8 +75,8 @@ pub fn slow_store(running: &mut Running) -> Result<()> {
     running.outage(|running| {
         let _strace = Process::spawn("strace", &mut strace).map_err(|_| refused())?;
         running.pass_fault()?;
-        let status = fs::read_to_string(format!("/proc/{}/status", assemblers[0].pid))?;
-        ensure!(number_after(&status, "TracerPid:") > Some(0), refused());
+        let status = format!("{}/status", assemblers[0].pid);
+        ensure!(etg_tools::proc::number(&status, "TracerPid:") > Some(0), refused());
         Ok(())
     })
 }

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
+use etg_tools::proc;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 
@@ -43,8 +44,7 @@ impl Process {
     }
 
     pub fn peak_memory_bytes(&self) -> u64 {
-        let node = Node { pid: self.child.id(), ..Node::default() };
-        node.peak_memory_bytes().expect("the process is alive")
+        proc::peak_bytes(self.pid()).expect("the process is alive")
     }
 
     pub fn is_running(&mut self) -> bool {
@@ -123,22 +123,12 @@ impl Node {
 
     /// `VmHWM`, which a dead process no longer has.
     pub fn peak_memory_bytes(&self) -> Option<u64> {
-        self.figure("status", "VmHWM:").map(|kib| kib * 1024)
+        proc::peak_bytes(self.pid)
     }
 
     /// How much the node has read from files, be it from the disk or the page cache.
     pub fn read_bytes(&self) -> u64 {
-        self.figure("io", "rchar:").expect("the node is alive")
-    }
-
-    fn figure(&self, file: &str, label: &str) -> Option<u64> {
-        let text = fs::read_to_string(format!("/proc/{}/{file}", self.pid)).ok()?;
-        text.lines()
-            .find_map(|line| line.strip_prefix(label))?
-            .split_whitespace()
-            .next()?
-            .parse()
-            .ok()
+        proc::read_bytes(self.pid).expect("the node is alive")
     }
 }
 

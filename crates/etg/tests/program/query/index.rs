@@ -251,8 +251,6 @@ fn giants_and_endless_names_stay_within_the_memory_budget() {
     );
     assert_eq!(query.get("/api/etg/status")["traces"], 100_001);
 
-    let status = fs::read_to_string(format!("/proc/{}/status", query.process.pid())).unwrap();
-    let peak_kib = status.split("VmHWM:").nth(1).and_then(|rest| rest.split_whitespace().next());
-    let peak_kib: u64 = peak_kib.unwrap().parse().unwrap();
+    let peak_kib = query.process.peak_memory_bytes() / 1024;
     assert!(peak_kib < 256 << 10, "{peak_kib} KiB");
 }

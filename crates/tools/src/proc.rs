@@ -1,0 +1,20 @@
+//! Figures from Linux's `/proc`. There are none on other systems, or of a process that is dead.
+
+use std::fs;
+
+/// The first number after `label`, at the start of a line in `/proc/FILE`.
+pub fn number(file: &str, label: &str) -> Option<u64> {
+    let text = fs::read_to_string(format!("/proc/{file}")).ok()?;
+    let rest = text.lines().find_map(|line| line.trim_start().strip_prefix(label))?;
+    rest.split_whitespace().next()?.parse().ok()
+}
+
+/// The most resident memory that a process has had.
+pub fn peak_bytes(pid: u32) -> Option<u64> {
+    Some(number(&format!("{pid}/status"), "VmHWM:")? * 1024)
+}
+
+/// How much a process has read from files and sockets, be it from the disk or the page cache.
+pub fn read_bytes(pid: u32) -> Option<u64> {
+    number(&format!("{pid}/io"), "rchar:")
+}
