@@ -9,7 +9,7 @@ The planner keeps a time **W**: every error span that entered any stream before 
 is now minus W. It is an upper bound, and W never moves back.
 
 No span says when it entered its stream, and hosts' clocks are not to be trusted. But when a stream is seen to end at some
-place, all beyond it enters later. So for each stream (`status/src/watch/ledger.rs`):
+place, all beyond it enters later. So for each stream (`status/src/watch/arrears.rs`):
 
 - What is **unread** may hold an error. It entered after the last time that the stream was seen to end at or before the
   cursor. Scans that catch up show that for free. For a stream that is behind, one collector is asked its size each second.
@@ -26,7 +26,7 @@ starts from the best of the note and its colleagues, and serves no headline befo
 ## Options
 
 These were reasoned about, not built. The cases that rule them out are tests in `etg/tests/program/status.rs` and
-`ledger.rs`.
+`arrears.rs`.
 
 | Option | Why not |
 |---|---|

@@ -23,6 +23,7 @@ pub mod grpc;
 mod planner;
 mod plausible;
 pub mod protocol;
+mod pulse;
 mod throttle;
 
 pub use assembler::{Assembler, AssemblerLimits, Offsets};

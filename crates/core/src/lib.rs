@@ -2,12 +2,13 @@
 //!
 //! In the order in which a span meets them:
 //!
-//! - A stream has a [`Format`]. [`line`] parses a span line, [`otlp`] walks a record of spans, and
+//! - A stream has a [`Format`]. [`mod@line`] parses a span line, [`otlp`] walks a record of spans, and
 //!   [`Rules`] say whether a span is an error.
 //! - A [`BlockIndex`] remembers a [`Fingerprint`] for each line of a [`Block`], and the
 //!   [`TraceId`]s of its errors. A block lies between two [`Cursor`]s.
-//! - The [`Frontier`] knows how far each stream was scanned, and cuts a window once every stream
-//!   has passed it by the reach of the [`Bounds`], in lines or by the [`Timeline`]. Its [`Plan`] says what the window owns and what it gathers.
+//! - The [`Frontier`] knows how far each stream was scanned, and ends a window once every stream
+//!   has passed it by the reach of the [`Bounds`], in lines or by the [`Timeline`]. Its [`Plan`]
+//!   says what the window owns and what it gathers.
 //! - [`Wanted`] applies the window rule to the error IDs, and a [`Filter`] picks the lines to pull.
 //! - [`Strays`] counts the traces that broke the reach.
 

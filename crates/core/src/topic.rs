@@ -20,7 +20,7 @@ pub struct Anchor {
 
 impl Anchor {
     /// Whether it says nothing, as in a file.
-    pub fn is_unset(&self) -> bool {
+    pub(crate) fn is_unset(&self) -> bool {
         *self == Self::default()
     }
 }

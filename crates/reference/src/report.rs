@@ -86,11 +86,6 @@ impl Report {
     pub fn late_spans(&self) -> u64 {
         self.late_spans
     }
-
-    /// How many traces the output holds, right or wrong.
-    pub fn traces_output(&self) -> u64 {
-        self.traces_output
-    }
 }
 
 impl fmt::Display for Report {

@@ -18,7 +18,7 @@ const RACER_BYTES: usize = 8 << 10;
 
 impl Store {
     /// A store under `prefix` in `bucket`, with server and credentials from the `AWS_*` variables.
-    pub fn in_bucket(bucket: &str, prefix: &Path) -> Result<Self, StoreError> {
+    pub(crate) fn in_bucket(bucket: &str, prefix: &Path) -> Result<Self, StoreError> {
         // Callers try again by themselves, and say meanwhile what they are waiting for.
         let retry_timeout = Duration::from_secs(5);
         let builder = AmazonS3Builder::from_env()

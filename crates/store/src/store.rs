@@ -100,7 +100,7 @@ impl Store {
     }
 
     /// A store in the folder `root`, which is made, durably, if it does not exist.
-    pub fn in_new_folder(root: &std::path::Path) -> Result<Self, StoreError> {
+    pub(crate) fn in_new_folder(root: &std::path::Path) -> Result<Self, StoreError> {
         crate::folder::create_durably(root)?;
         Self::in_folder(root)
     }

@@ -58,7 +58,7 @@ impl Filter {
     }
 
     /// Whether something with this start and duration meets the conditions on them.
-    pub fn allows_times(&self, start_nanos: u64, duration_nanos: u64) -> bool {
+    fn allows_times(&self, start_nanos: u64, duration_nanos: u64) -> bool {
         let within = |value, min: Option<u64>, max: Option<u64>| {
             (min.unwrap_or(0)..=max.unwrap_or(u64::MAX)).contains(&value)
         };

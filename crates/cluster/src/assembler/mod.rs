@@ -24,8 +24,8 @@ use self::sorter::Sorter;
 use crate::board::Board;
 use crate::dispatch::Collectors;
 use crate::dispatch::Readable;
-use crate::planner::Pulse;
 use crate::protocol::{Answer, Call, CallError, Node, REPLY_BYTES_MAX, wire};
+use crate::pulse::Pulse;
 
 /// How an assembler spends its memory.
 #[derive(Clone, Copy, Debug)]

@@ -1,15 +1,13 @@
 //! Who plans: the first assembler that is fit. There is no election, as two planners do no harm.
 
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use etg_core::WindowId;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tracing::info;
 
 use super::{Halt, Outcome, Planner};
@@ -22,54 +20,6 @@ const HAND_BACK_CHECKS: u32 = 4;
 const YIELD_INTERVAL: Duration = Duration::from_millis(500);
 /// A planner that has been at one window for this long looks whether another has planned it.
 const STALE_AFTER: Duration = Duration::from_secs(1);
-/// A planner is stuck after waiting for this many times its patience with a collector, which is
-/// enough to get past a few silent ones.
-const STUCK_FACTOR: u32 = 3;
-
-/// Tells a planner that is cut off from streams or store from one that merely has nothing to do.
-#[derive(Default)]
-pub struct Pulse {
-    /// When each step that is under way began, oldest first.
-    steps: Mutex<Vec<Instant>>,
-    /// Another assembler has said that it is leaving, so a standby should look now.
-    pub senior_leaves: Notify,
-    beats: Notify,
-    has_beaten: AtomicBool,
-}
-
-/// A step's entry in the pulse, which goes when the step ends or is dropped.
-struct Step<'a>(&'a Pulse, Instant);
-
-impl Pulse {
-    /// Awaits something that the planner cannot go on without. Other steps' progress is no excuse
-    /// for this one, as a window needs them all.
-    pub async fn during<T>(&self, step: impl Future<Output = T>) -> T {
-        let entry = Step(self, Instant::now());
-        self.steps.lock().unwrap().push(entry.1);
-        let result = step.await;
-        self.beats.notify_waiters();
-        self.has_beaten.store(true, Relaxed);
-        result
-    }
-
-    /// Whether a step has ended since this was last asked.
-    pub fn has_beaten(&self) -> bool {
-        self.has_beaten.swap(false, Relaxed)
-    }
-
-    pub fn is_stuck(&self, patience: Duration) -> bool {
-        let oldest = self.steps.lock().unwrap().first().copied();
-        oldest.is_some_and(|since| since.elapsed() > patience * STUCK_FACTOR)
-    }
-}
-
-impl Drop for Step<'_> {
-    fn drop(&mut self) {
-        let mut steps = self.0.steps.lock().unwrap();
-        let place = steps.iter().position(|&since| since == self.1);
-        steps.remove(place.expect("only a step removes its entry"));
-    }
-}
 
 impl Planner {
     /// Runs for as long as the assembler does, and its collectors are the same.
@@ -150,7 +100,7 @@ impl Planner {
         loop {
             sleep(STALE_AFTER).await;
             // Starting afresh while still cut off would make it look fit.
-            self.assembler.pulse.beats.notified().await;
+            self.assembler.pulse.next_beat().await;
             if let Ok(true) = self.assembler.store.was_planned(window).await {
                 return;
             }

@@ -23,7 +23,6 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use tracing::{debug, warn};
 
-pub(crate) use self::duty::Pulse;
 pub use self::pace::Pace;
 use self::retention::Retainer;
 pub use self::retention::Retention;

@@ -7,7 +7,7 @@ use etg_core::{Position, StreamId};
 use etg_store::Manifest;
 use tokio::time::Instant;
 
-use super::ledger::Ledger;
+use super::arrears::Arrears;
 use super::verdict::Facts;
 use crate::report::{Note, Overview, now_millis};
 use crate::saved::{compare, extent_of, stream_at};
@@ -44,7 +44,7 @@ pub struct Books {
 }
 
 struct Account {
-    ledger: Ledger,
+    arrears: Arrears,
     grown_at: f64,
     /// The output position, since when it has stood, and whether a collector was asked about it.
     standing: (Position, f64, bool),
@@ -67,7 +67,7 @@ impl Books {
         }
     }
 
-    pub fn time_of(&self, instant: Instant) -> f64 {
+    fn time_of(&self, instant: Instant) -> f64 {
         let (after, before) = (instant - self.opened, self.opened - instant);
         after.as_secs_f64() - before.as_secs_f64()
     }
@@ -115,8 +115,9 @@ impl Books {
         let now = self.now();
         for (index, stream) in progress.streams.iter().enumerate() {
             if index == self.accounts.len() {
-                let (ledger, standing) = (Ledger::new(stream.settled), (stream.output, now, false));
-                self.accounts.push(Account { ledger, grown_at: now, standing });
+                let (arrears, standing) =
+                    (Arrears::new(stream.settled), (stream.output, now, false));
+                self.accounts.push(Account { arrears, grown_at: now, standing });
             }
             let caught_up_at = stream.caught_up_at.map(|at| self.time_of(at));
             let account = &mut self.accounts[index];
@@ -128,14 +129,14 @@ impl Books {
                 account.standing = (stream.output, now, false);
             }
             let extent = extent_of(manifest, &stream.scanned);
-            account.ledger.note_read(stream.scanned, extent, caught_up_at);
-            account.ledger.note_output(stream.output);
+            account.arrears.note_read(stream.scanned, extent, caught_up_at);
+            account.arrears.note_output(stream.output);
         }
         // A new term counts the unfinished windows again.
         self.counts.traces = self.counts.traces.max(progress.tally.traces);
         self.counts.late_spans = self.counts.late_spans.max(progress.tally.late_spans);
         (self.progress, self.is_stuck) = (progress, is_stuck);
-        let until = self.accounts.iter().map(|account| account.ledger.output_until());
+        let until = self.accounts.iter().map(|account| account.arrears.output_until());
         if let Some(until) = until.reduce(f64::min) {
             self.output_until = self.output_until.max(until.min(now));
             // It also reads again from the saved positions, which is no news.
@@ -189,7 +190,7 @@ impl Books {
         let (now, is_idle) = (self.now(), self.progress.unfinished.is_empty());
         let doubts = (0..).map(StreamId).zip(&self.accounts).filter_map(|(id, account)| {
             let (output, since, is_checked) = account.standing;
-            let end = account.ledger.in_doubt(output)?;
+            let end = account.arrears.in_doubt(output)?;
             (is_idle && !is_checked && now - since >= DOUBT_SECONDS).then_some((id, end))
         });
         doubts.collect()
@@ -198,14 +199,14 @@ impl Books {
     pub fn note_end(&mut self, stream: StreamId, extent: u64, asked: Instant) {
         let time = self.time_of(asked);
         if let Some(account) = self.accounts.get_mut(stream.index()) {
-            account.ledger.note_end(extent, time);
+            account.arrears.note_end(extent, time);
         }
     }
 
     pub fn note_checked(&mut self, stream: StreamId, end: Position, has_errors: bool) {
         match self.accounts.get_mut(stream.index()) {
             Some(account) if has_errors => account.standing.2 = true,
-            Some(account) => account.ledger.note_output(end),
+            Some(account) => account.arrears.note_output(end),
             None => {}
         }
     }
@@ -214,11 +215,11 @@ impl Books {
     pub fn streams(&self, manifest: &Manifest) -> Vec<StreamStatus> {
         let now = self.now();
         let streams = (0..).map(StreamId).zip(&self.progress.streams).zip(&self.accounts);
-        let streams = streams.map(|((id, stream), Account { ledger, grown_at, .. })| {
+        let streams = streams.map(|((id, stream), Account { arrears, grown_at, .. })| {
             let known = stream_at(manifest, id, &stream.scanned, stream.output);
-            let lag_seconds = (now - ledger.unread_since().max(self.output_until)).max(0.0);
+            let lag_seconds = (now - arrears.unread_since().max(self.output_until)).max(0.0);
             let is_behind = lag_seconds > 2.0 * BEHIND_SECONDS
-                || ledger.end().is_some() && self.is_unseen(stream);
+                || arrears.end().is_some() && self.is_unseen(stream);
             let awaited_seconds = stream.asked_at.map_or(0.0, |at| at.elapsed().as_secs_f64());
             let state = match () {
                 () if stream.scanned.has_ended() => StreamState::Ended,
@@ -228,8 +229,8 @@ impl Books {
                 () if now - grown_at > SILENT_SECONDS => StreamState::Silent,
                 () => StreamState::Live,
             };
-            let is_all_read = now - ledger.unread_since() <= 2.0 * BEHIND_SECONDS;
-            let unread = ledger.end().map(|end| end.saturating_sub(known.read));
+            let is_all_read = now - arrears.unread_since() <= 2.0 * BEHIND_SECONDS;
+            let unread = arrears.end().map(|end| end.saturating_sub(known.read));
             let unread = unread.or(is_all_read.then_some(0));
             StreamStatus { state, unread, lag_seconds, silent_seconds: now - grown_at, ..known }
         });

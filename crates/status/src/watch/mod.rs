@@ -2,8 +2,8 @@
 //!
 //! It runs beside the work and only reads the planner's board, so the work never waits for it.
 
+mod arrears;
 mod books;
-mod ledger;
 mod verdict;
 
 use std::convert::Infallible;

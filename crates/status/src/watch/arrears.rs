@@ -11,7 +11,7 @@ use etg_core::{Cursor, Position, Positions};
 const ENTRIES_MAX: usize = 512;
 const NEVER_SEEN: f64 = f64::NEG_INFINITY;
 
-pub struct Ledger {
+pub struct Arrears {
     /// How far the books go.
     seen: Cursor,
     /// What lies beyond `seen` entered after this.
@@ -22,7 +22,7 @@ pub struct Ledger {
     waiting: VecDeque<(Positions, f64)>,
 }
 
-impl Ledger {
+impl Arrears {
     /// For a stream that is output at least up to `settled`.
     pub fn new(settled: Cursor) -> Self {
         let (ends, waiting) = Default::default();
@@ -97,38 +97,38 @@ mod tests {
 
     #[test]
     fn an_error_waits_from_the_last_look_before_it_until_it_is_output() {
-        let mut ledger = Ledger::new(at(0, 0));
-        ledger.note_read(at(10, 0), 10, Some(1.0));
-        ledger.note_read(at(20, 1), 20, Some(2.0));
-        ledger.note_read(at(30, 1), 30, Some(3.0));
-        ledger.note_output(Position(15));
-        assert_eq!(ledger.output_until(), 1.0);
-        assert_eq!(ledger.in_doubt(Position(15)), Some(Position(20)));
-        ledger.note_output(Position(20));
-        assert_eq!(ledger.output_until(), 3.0);
+        let mut arrears = Arrears::new(at(0, 0));
+        arrears.note_read(at(10, 0), 10, Some(1.0));
+        arrears.note_read(at(20, 1), 20, Some(2.0));
+        arrears.note_read(at(30, 1), 30, Some(3.0));
+        arrears.note_output(Position(15));
+        assert_eq!(arrears.output_until(), 1.0);
+        assert_eq!(arrears.in_doubt(Position(15)), Some(Position(20)));
+        arrears.note_output(Position(20));
+        assert_eq!(arrears.output_until(), 3.0);
     }
 
     #[test]
     fn a_reader_that_is_always_ten_seconds_behind_is_so_for_ever() {
-        let mut ledger = Ledger::new(at(0, 0));
+        let mut arrears = Arrears::new(at(0, 0));
         for second in 0..5000_u64 {
-            ledger.note_end(second * 100, second as f64);
+            arrears.note_end(second * 100, second as f64);
             let read = second.saturating_sub(10) * 100;
-            ledger.note_read(at(read, read), read, None);
-            ledger.note_output(Position(read));
-            assert_eq!(ledger.output_until(), second.saturating_sub(10) as f64);
+            arrears.note_read(at(read, read), read, None);
+            arrears.note_output(Position(read));
+            assert_eq!(arrears.output_until(), second.saturating_sub(10) as f64);
         }
     }
 
     #[test]
     fn a_long_outage_keeps_the_books_short_and_the_age_high_enough() {
-        let mut ledger = Ledger::new(at(0, 0));
+        let mut arrears = Arrears::new(at(0, 0));
         for second in 0..100_000 {
-            ledger.note_read(at(second + 1, second), second + 1, Some(second as f64));
-            ledger.note_end(u64::MAX / 2 + second, second as f64 + 0.5);
+            arrears.note_read(at(second + 1, second), second + 1, Some(second as f64));
+            arrears.note_end(u64::MAX / 2 + second, second as f64 + 0.5);
         }
-        assert!(ledger.waiting.len().max(ledger.ends.len()) <= ENTRIES_MAX);
-        ledger.note_output(Position(99_990));
-        assert!((90_000.0..99_990.0).contains(&ledger.output_until()));
+        assert!(arrears.waiting.len().max(arrears.ends.len()) <= ENTRIES_MAX);
+        arrears.note_output(Position(99_990));
+        assert!((90_000.0..99_990.0).contains(&arrears.output_until()));
     }
 }
