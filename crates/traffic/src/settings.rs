@@ -142,7 +142,7 @@ impl Settings {
     }
 
     /// The position that the streams are due to reach `elapsed` after the start.
-    pub(crate) fn position_at(&self, elapsed: Duration) -> u64 {
+    pub fn position_at(&self, elapsed: Duration) -> u64 {
         (elapsed.as_secs_f64() * self.rate as f64 / self.streams as f64) as u64
     }
 
