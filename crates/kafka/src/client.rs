@@ -20,6 +20,8 @@ use crate::{Address, Properties, failure};
 
 /// For this long after a broker has failed, requests for it fail at once.
 const REST_MIN: Duration = Duration::from_millis(250);
+/// Longer than Kafka takes by default to replace a leader that has died.
+const ELECTION_MAX: Duration = Duration::from_secs(30);
 const READ_COMMITTED: i8 = 1;
 /// The first version that names the topic by its ID, which a topic made anew does not share.
 const FETCH_VERSION: i16 = 13;
@@ -99,6 +101,18 @@ impl Client {
         let found = found.ok_or_else(|| failure("no offset was listed"))?;
         check(found.error_code).inspect_err(|_| self.leaders.clear())?;
         Ok(found.offset as u64)
+    }
+
+    /// The same, but it waits while the partition gets a leader: that of a new topic, or one for a
+    /// broker that has died. For commands, which unlike nodes have nobody to ask them again.
+    pub fn offset_once_led(&mut self, partition: u32, edge: Edge) -> io::Result<u64> {
+        let started = Instant::now();
+        loop {
+            match self.offset(partition, edge) {
+                Err(_) if started.elapsed() < ELECTION_MAX => std::thread::sleep(REST_MIN),
+                answer => return answer,
+            }
+        }
     }
 
     /// The batch that holds `from`, and more up to `bytes`. It does not wait for any to come.

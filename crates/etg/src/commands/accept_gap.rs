@@ -33,7 +33,7 @@ pub async fn run(args: Args) -> Result<()> {
     for stream in (0..partitions).map(StreamId) {
         let needed = offsets.needed.get(stream.index()).map_or(0, |&offset| offset);
         let needed = needed.max(accepted.floor(stream));
-        let oldest = client.offset(stream.0, Edge::Start).with_context(unreadable)?;
+        let oldest = client.offset_once_led(stream.0, Edge::Start).with_context(unreadable)?;
         if needed < oldest {
             println!("partition {} has lost offsets {needed} to {}", stream.0, oldest - 1);
             floors[stream.index()] = oldest;

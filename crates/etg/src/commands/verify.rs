@@ -100,7 +100,7 @@ async fn offsets(
         None => {
             let partitions = 0..client.count_partitions()?;
             partitions
-                .map(|partition| client.offset(partition, Edge::End))
+                .map(|partition| client.offset_once_led(partition, Edge::End))
                 .collect::<Result<_, _>>()?
         }
     };

@@ -97,7 +97,8 @@ impl StreamsFlags {
                 let mut client = self.config.client(address)?;
                 let unreadable = || format!("cannot read {address}");
                 let partitions = 0..client.count_partitions().with_context(unreadable)?;
-                let starts = partitions.clone().map(|partition| client.offset(partition, start));
+                let starts =
+                    partitions.clone().map(|partition| client.offset_once_led(partition, start));
                 let starts = starts.collect::<Result<_, _>>().with_context(unreadable)?;
                 Ok(Manifest {
                     streams: partitions

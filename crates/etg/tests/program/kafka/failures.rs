@@ -39,6 +39,15 @@ fn each_of_three_brokers_is_killed_in_turn() {
 }
 
 #[test]
+fn a_store_can_be_made_while_a_partition_is_between_leaders() {
+    let mut site = Site::with(3, &KafkaOptions { brokers: 3, ..KafkaOptions::default() });
+    Traffic::SMALL.append(&site.world, 0..1_000);
+    site.send();
+    site.kafka.kill(1);
+    site.finish(&mut site.up_live(BY_LINES));
+}
+
+#[test]
 fn a_topic_that_is_made_anew_halts_the_cluster_and_is_refused() {
     let mut site = Site::new(1);
     Traffic::SMALL.append(&site.world, 0..1_000);
