@@ -89,7 +89,10 @@ impl Bucket {
             (true, Ok(_)) => state.record.changed_objects.push(name.to_string()),
             (true, Err(_)) => state.record.lost_races.push(name.to_string()),
             (false, _) => {
-                state.excused_until = state.excused_until.max(now);
+                // Plans and floors can be made for ever without getting anywhere.
+                if matches!(name.extension(), Some("part" | "page")) {
+                    state.excused_until = state.excused_until.max(now);
+                }
                 self.sim.object_created.notify_one();
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use etg_reference::{Expected, Flaw, Report, Rules};
 
-use crate::run::STANDSTILL_MAX;
+use crate::run::{HALTS_MAX, STANDSTILL_MAX};
 use crate::{Fault, Record, Scenario, retention, run, timed};
 
 type Checker = fn(&Evidence) -> Result<(), String>;
@@ -164,12 +164,13 @@ fn no_needless_halt(Evidence { scenario, record, .. }: &Evidence) -> Result<(), 
         |stream| faults().any(|f| matches!(f, Fault::CopyMissing(_, s) if s == stream));
     let is_excused =
         faults().any(|f| matches!(f, Fault::CopyLags(_, stream) if is_missing(stream)));
-    ensure(record.halts.is_empty() || is_excused, || record.halts.join(", "))
+    let halts_max = if is_excused { HALTS_MAX } else { 0 };
+    ensure(record.halts.len() <= halts_max, || record.halts.join(", "))
 }
 
 fn progress_after_faults(Evidence { record, .. }: &Evidence) -> Result<(), String> {
     ensure(record.saw_end && record.store_has_ended, || {
-        format!("at {:?} the store had gained nothing for {STANDSTILL_MAX:?}", record.took)
+        format!("at {:?} the work had got no further for {STANDSTILL_MAX:?}", record.took)
     })
 }
 

@@ -11,10 +11,11 @@ use tokio::time::sleep;
 use crate::sim::Sim;
 use crate::{Deletions, Scenario, bucket, retention};
 
-/// With no fault left and the streams ended, the store must gain an object this often.
+/// With no fault left and the streams ended, the store must gain output, or a plan that gets further
+/// in some stream, this often.
 pub const STANDSTILL_MAX: Duration = Duration::from_secs(30);
 /// Each halt excuses a standstill, so one that keeps coming back would never end the run.
-const HALTS_MAX: usize = 100;
+pub const HALTS_MAX: usize = 100;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What happened in a run.
@@ -92,8 +93,10 @@ async fn play(scenario: Scenario) -> Record {
     let follower = tokio::spawn(follow(sim.clone()));
     let slow =
         sim.scenario.layout.retains().then(|| tokio::spawn(retention::read_slowly(sim.clone())));
+    let mut planned = 0;
     let store_has_ended = loop {
         sleep(Duration::from_secs(1)).await;
+        note_planning(&sim, &faultless, &mut planned).await;
         let has_ended = faultless.has_ended().await.expect("memory does not fail");
         // Faults are seen out, as a node that wakes or a write that lands late could still do harm.
         let quiet_for = sim.now().saturating_sub(sim.state().excused_until);
@@ -113,6 +116,18 @@ async fn play(scenario: Scenario) -> Record {
     state.processes.clear();
     let (took, history) = (sim.now(), state.history.finish());
     Record { second_reading, store_has_ended, took, history, ..state.record.clone() }
+}
+
+/// A plan is progress only if more positions are scanned or owned than the `planned` ones so far.
+async fn note_planning(sim: &Sim, store: &Store, planned: &mut u64) {
+    let Ok(Some(plan)) = store.latest_plan().await else { return };
+    let positions = plan.streams.iter().map(|it| it.own.end.0 + it.scanned().position.0).sum();
+    if positions > *planned {
+        *planned = positions;
+        let (now, mut state) = (sim.now(), sim.state());
+        state.excused_until = state.excused_until.max(now);
+        tracing::debug!("window {} brings the positions to {positions}", plan.window);
+    }
 }
 
 /// Reads the output as `etg cat --follow` does.
