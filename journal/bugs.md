@@ -73,6 +73,33 @@ Each was checked by a second reader, who had written neither the test nor its ch
 - **333b84c, the same test.** It damaged a page that a repair had left unused, so it was wrong. But the replacement no
   longer damaged a rebuilt part, so it was weaker in that. Tightened: every page in turn, of the first part and of a
   rebuilt one, and not a byte may be shown.
+- **0f88add, that tightening.** Stricter in every respect: both parts, all pages, and no output where a prefix was allowed.
+- **`stream-stalled` counts waits from the stall's end.** Right for a trace within the reach of the stall, which nothing
+  could output sooner. But it excused all other traces too, and gave all 10 s on top of the stall: weaker. Tightened: a
+  trace is excused only until every stream is a reach past it, and the limit is 2 s, which is 10 s with the usual stall.
+- **591ddeb, the simulation ends a run after 100 halts.** Such a run used to have no verdict, and now fails. As strict.
+  Tightened so that it also fails where halts are excused and the store has ended.
+- **The exporter's giant trace: the exporter must exit before leftovers are looked for.** It counted its own process.
+  Stricter: the exporter must now succeed by itself.
+- **The exporter's unknown commit: a good commit between the rounds.** That keeps the documented doubling of the stand-by
+  out of the test, but gave up two failed terms in a row: weaker. Tightened: a lost request and a lost reply each strike
+  twice running.
+- **988a06e, `nothing_in_the_rule_is_spare`.** It wants a rule that is one line short to fail in over 100 of 1,000 worlds,
+  and got 100. It judges the worlds, not the system: the new frontier also gathers around streams that own nothing in a
+  window, which hides a missing line more often. The limit stayed, every old world can still be drawn, and the tests of the
+  rule get the harder ones too. Stricter.
+- **ac767e5, `repair_deletes_what_writers_left_behind`** removes all parts, not the first, which need not be the one with
+  the pages. No assertion changed. As strict.
+- **5aeae82 and 6086cc4** changed assertions on counts and on the exporter's log. Both ask for more. Up to 656ea2e, no
+  other commit changed a test's limit, timing or seeds, but to add to them.
+
+## Found by running all tests together
+
+- **`etg up` gave up on a topic whose partition was between leaders**, as a new one is for a moment on a busy broker. So
+  did `init`, `verify` and `accept-gap`. They now wait up to 30 s. One failure of `the_only_broker_and_the_collectors_*`;
+  `a_store_can_be_made_while_a_partition_is_between_leaders` brings it about on purpose.
+- **Five tests passed without a word when they could not run.** They now print `SKIPPED`, and `./test` repeats it at its end.
+
 ## Found by the tests and benchmarks of Kafka
 
 - **The offsets still needed stayed at the start of the last window's gather** after that window was finished, so after a

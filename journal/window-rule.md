@@ -41,4 +41,5 @@ Two refinements:
 
 `crates/core/tests/window_rule.rs` holds the rule against a model without windows: 3,000 worlds with a reach of 0 to 4
 lines and each stream cut at random, and 3,000 cut by the real frontier as the streams grow. It also checks that those
-worlds can tell: of 1,000, gathering one line less made 110 wrong, and not ceding made 263 wrong.
+worlds can tell: of 1,000, gathering one line less made 175 wrong, and not ceding made 311 wrong. Two spans in
+three lie at one end of their trace's reach, where such a mistake shows.

@@ -1,6 +1,5 @@
 //! One run of one scenario, from an empty folder to its figures.
 
-use std::ops::Range;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -73,9 +72,9 @@ pub fn run_in(setup: &Setup, scratch: &Scratch) -> Result<Figures> {
         let findings = std::mem::take(&mut running.findings);
         Ok((running.finish()?, findings))
     });
-    let ((mut figures, followed, timeline), Findings { checks, outage }) =
+    let ((mut figures, followed, timeline), mut findings) =
         ran.map_err(|error| with_log(error, scratch))?;
-    figures.checks = checks;
+    figures.checks = std::mem::take(&mut findings.checks);
     scratch.broker.iter().try_for_each(|broker| broker.measure(&mut figures))?;
     if let Some(times_max) = setup.fault.reads_max {
         figures.check_reads(times_max);
@@ -97,7 +96,7 @@ pub fn run_in(setup: &Setup, scratch: &Scratch) -> Result<Figures> {
     let (report, digest) = check_store(&setup.program, scratch, &expected)?;
     figures.add_answer(&expected, &report, digest == followed.digest);
     figures.wait =
-        timeline.and_then(|timeline| waits(setup, &followed, &expected, &timeline, outage));
+        timeline.and_then(|timeline| waits(setup, &followed, &expected, &timeline, &findings));
     if setup.has_late_spans {
         let text = format!("{} spans are in late records", report.late_spans());
         figures.checks.push(Check { name: "lateness", holds: report.late_spans() > 0, text });
@@ -251,7 +250,7 @@ fn waits(
     followed: &Followed,
     expected: &Expected,
     timeline: &Timeline,
-    outage: Option<Range<Instant>>,
+    findings: &Findings,
 ) -> Option<Waits> {
     let waits = followed.traces().filter_map(|(id, arrival)| {
         let entered = |(stream, position)| timeline.stream_reached(stream, position);
@@ -260,8 +259,13 @@ fn waits(
             Some(_) => expected.places(id).filter_map(entered).filter(|&at| at < arrival).max()?,
             None => timeline.all_reached(expected.highest_position(id)?),
         };
-        let spanned = outage.as_ref().filter(|outage| outage.start < arrival);
-        let due = spanned.map_or(passed, |outage| outage.end.max(passed));
+        let spanned = findings.outage.as_ref().filter(|outage| outage.start < arrival);
+        let mut excused_until = spanned.map_or(passed, |outage| outage.end);
+        if findings.is_stall && setup.reach_time.is_none() {
+            let proven = timeline.all_reached(expected.highest_position(id)? + setup.traffic.reach);
+            excused_until = excused_until.min(proven);
+        }
+        let due = passed.max(excused_until);
         Some(arrival.saturating_duration_since(due))
     });
     Waits::of(waits.collect())

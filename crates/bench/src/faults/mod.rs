@@ -51,6 +51,8 @@ pub struct Findings {
     pub checks: Vec<Check>,
     /// A time in which no output can be expected. Waits that span it count from its end.
     pub outage: Option<Range<Instant>>,
+    /// The outage excuses only those traces that some stream was not yet a reach past.
+    pub is_stall: bool,
 }
 
 /// This machine does not let a scenario be set up, which says nothing about the cluster.

@@ -16,10 +16,11 @@ const FIRST_STREAM: &str = "stream-000.log";
 const HOGS: usize = 30;
 
 /// A trace within the reach of the stall may have a span yet to come, so nothing could output it
-/// before the stall ends. That makes this an outage.
+/// before the stall ends. That makes this an outage, but for those traces alone.
 pub fn stall_stream(running: &mut Running) -> Result<()> {
     running.pass(LEAD)?;
     running.feed.as_ref().context("nothing is live")?.stall(0, running.setup.fault.length);
+    running.findings.is_stall = true;
     running.outage(Running::pass_fault)?;
     checks::log_says(running, &["waiting for stream", FIRST_STREAM])
 }

@@ -19,6 +19,8 @@ const AN_ASSEMBLER: Victim = (ASSEMBLER, 1);
 const THE_PLANNER: Victim = (ASSEMBLER, 0);
 /// The longest wait that the loss of one node may cause.
 const TAKEOVER_WAIT_LIMIT: Duration = Duration::from_secs(3);
+/// From the end of a stall. With its usual 8 s, that makes the 10 s of a healthy cluster.
+const STALL_WAIT_LIMIT: Duration = Duration::from_secs(2);
 /// The healthy time after a fault, in which a node can take its share back.
 const TAIL: Duration = Duration::from_secs(5);
 
@@ -97,7 +99,8 @@ pub const FAULTS: &[Scenario] = &[
         s.up_args.clear();
     }),
     row("stream-stalled", "One stream is silent while the others run on", |s| {
-        many(s, surroundings::stall_stream)
+        many(s, surroundings::stall_stream);
+        s.wait_limit = STALL_WAIT_LIMIT;
     }),
     row("stream-away", "No node can read one stream", |s| many(s, surroundings::hide_stream)),
     row("store-away", "The store is gone", |s| many(s, surroundings::hide_store)),

@@ -173,6 +173,11 @@ fn a_commit_of_unknown_outcome_neither_repeats_nor_loses_a_trace() {
         proxy.lose(loss);
         exporter.signal(Signal::CONT);
         exporter.runs_until("a fresh start", || proxy.is_done());
+        // Twice in a row, so that a term is also hit while it makes up for the last.
+        if round < 2 {
+            proxy.lose(loss);
+            exporter.runs_until("a second fresh start", || proxy.is_done());
+        }
     }
     world.end_streams();
     exporter.succeeds();
