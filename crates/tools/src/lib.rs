@@ -18,6 +18,7 @@ mod proxy;
 mod s3;
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -56,6 +57,13 @@ pub fn run(command: &mut Command) -> Result<String> {
     let [stdout, stderr] = [&output.stdout, &output.stderr].map(|out| String::from_utf8_lossy(out));
     ensure!(output.status.success(), "{command:?} failed: {stdout}{stderr}");
     Ok(stdout.into_owned())
+}
+
+/// Says that this test cannot run here. The test harness would hide what `eprintln!` prints.
+pub fn skip(reason: &str) {
+    let notice =
+        format!("SKIPPED {}: {reason}\n", std::thread::current().name().unwrap_or("a test"));
+    std::io::stderr().write_all(notice.as_bytes()).expect("the standard error is open");
 }
 
 /// A free port on loopback. It lies below those that the system hands out by itself, so that no

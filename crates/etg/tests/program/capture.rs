@@ -58,7 +58,7 @@ fn play(records: &[u8], kafka: &Kafka) {
 #[test]
 fn each_error_trace_comes_out_once_and_late_records_hold_the_rest() {
     let Some(path) = capture() else {
-        return eprintln!("skipped: set ETG_OTLP_CAPTURE to the path of astronomy-oteltraces.zst");
+        return etg_tools::skip("set ETG_OTLP_CAPTURE to the path of astronomy-oteltraces.zst");
     };
     let records = zstd::decode_all(File::open(path).unwrap()).unwrap();
     let (world, kafka) = (World::new(0), Kafka::start().unwrap());

@@ -130,7 +130,7 @@ struct Terminal<'a>(&'a World);
 impl<'a> Terminal<'a> {
     fn open(world: &'a World, line: &str) -> Option<Self> {
         if run(Command::new("tmux").arg("-V")).is_err() {
-            eprintln!("skipped: there is no tmux");
+            etg_tools::skip("there is no tmux");
             return None;
         }
         let line = line.replace("etg ", &format!("{} ", env!("CARGO_BIN_EXE_etg")));
