@@ -129,3 +129,9 @@ Each was checked by a second reader, who had written neither the test nor its ch
 - **Jaeger's search by service and duration ran for minutes in the benchmark**, opening every long trace for a long span
   of that service. There are now terms for that.
 - **With a password in its address, the page could not open a trace.** `query::browser::events_and_missing_parents_*`.
+
+## Found by running the whole suite on a busy machine
+
+- **Two OTLP records of 16 MiB took a 64MiB collector to 72.6 MB**, in one run of several. The first record's index
+  stayed beside the second record and its index, and the program had grown by 5 MB since the margin was last measured.
+  The smallest budgets now keep 20 MiB free of indexes where the input is OTLP.

@@ -24,6 +24,8 @@ const CALL_READ_BYTES_MAX: u64 = 32 << 20;
 
 /// Room to read the longest record, and to index it.
 const READING_BYTES: usize = 40 << 20;
+/// Kept free for the largest OTLP record and its index, beyond the slack that any budget has.
+const GIANT_RECORD_BYTES: usize = 20 << 20;
 /// With a longer reach, a topic's bytes are no longer in memory when their spans are pulled.
 const RECENT_MILLIS_MAX: u64 = 60_000;
 
@@ -55,12 +57,15 @@ impl CollectorLimits {
         };
         let spare_bytes = (data_bytes / 2).saturating_sub(READING_BYTES);
         let more_bytes = if is_room_unused { spare_bytes } else { 0 };
-        Self { index_bytes: limits.index_bytes + more_bytes, ..limits }
+        let index_bytes = limits.index_bytes + more_bytes;
+        let record_bytes = if manifest.input == Format::Lines { 0 } else { GIANT_RECORD_BYTES };
+        Self { index_bytes: index_bytes.min(data_bytes - record_bytes), ..limits }
     }
 
     /// What those limits leave a topic for its newest bytes, after a fetch and its unpacking.
     pub fn recent_bytes(memory_bytes: u64, manifest: &Manifest) -> usize {
         let index_bytes = Self::for_store(memory_bytes, manifest).index_bytes;
+        let index_bytes = index_bytes.max(Self::within(memory_bytes).index_bytes);
         crate::data_bytes(memory_bytes) - index_bytes - (6 << 20)
     }
 }
