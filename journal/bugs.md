@@ -135,3 +135,11 @@ Each was checked by a second reader, who had written neither the test nor its ch
 - **Two OTLP records of 16 MiB took a 64MiB collector to 72.6 MB**, in one run of several. The first record's index
   stayed beside the second record and its index, and the program had grown by 5 MB since the margin was last measured.
   The smallest budgets now keep 20 MiB free of indexes where the input is OTLP.
+
+## Found by the independent check
+
+- **A second `etg up` without `--follow` ended a live store for good**, and cut a trace short. A run that follows now
+  holds a lock on the store's folder, and one that does not refuses to start beside it. A bucket has no such guard.
+- **A lost plan was made anew, differently.** The search for the newest plan took the hole for the end. A planner now looks
+  for any later object before its first plan, and halts if there is one.
+- **A stream that grew after its `.done` was noticed only by the next run.** `etg up` now looks again before it exits.

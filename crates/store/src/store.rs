@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use etg_core::{Plan, Receipt, Shard, WindowId};
+use futures::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
@@ -182,6 +183,20 @@ impl Store {
             self.known_plans.fetch_max(planned, Ordering::Relaxed);
             return Ok(plan);
         }
+    }
+
+    /// Fails if `window`, which seems to be the next, had a plan that was lost. To plan it anew would
+    /// contradict what was output.
+    pub async fn check_unplanned(&self, window: WindowId) -> Result<(), StoreError> {
+        let (name, before_all) = (plan_name(window), window_object(window, ""));
+        let mut later = self.objects.list_with_offset(name.parent().as_ref(), &before_all);
+        let was_used =
+            later.try_next().await?.is_some() || self.is_visible(&plan_name(window.next())).await?;
+        // In this order: another planner may be at work, and retention behind it.
+        if was_used && !self.is_visible(&name).await? && self.floor().await?.window <= window {
+            return Err(StoreError::damaged(&name, "missing"));
+        }
+        Ok(())
     }
 
     /// Where a series of objects ends that is numbered without gaps, and has all below `known`. It

@@ -37,6 +37,11 @@ impl Folder {
     pub fn new(folder: &Path, names: &[String], follow: bool) -> Self {
         Self { files: names.iter().map(|name| folder.join(name)).collect(), follow }
     }
+
+    /// Whether none of the streams will grow again.
+    pub fn have_ended(&self) -> io::Result<bool> {
+        self.files.iter().try_fold(true, |all, path| Ok(all && has_ended(path, self.follow)?))
+    }
 }
 
 impl Streams for Folder {
@@ -50,6 +55,10 @@ impl Streams for Folder {
     }
 }
 
+fn has_ended(path: &Path, follow: bool) -> io::Result<bool> {
+    Ok(!follow || path.with_added_extension("done").try_exists()?)
+}
+
 struct OpenFile<'a> {
     file: File,
     path: &'a Path,
@@ -59,7 +68,7 @@ struct OpenFile<'a> {
 impl ByteStream for OpenFile<'_> {
     fn extent(&self) -> io::Result<Extent> {
         // The marker first: a size taken before it could miss the last write.
-        let has_ended = !self.follow || self.path.with_added_extension("done").try_exists()?;
+        let has_ended = has_ended(self.path, self.follow)?;
         Ok(Extent { bytes: self.file.metadata()?.len(), has_ended })
     }
 

@@ -157,6 +157,8 @@ impl Planner {
             Some(latest) => self.resume_after(latest).await?,
             None => (Frontier::new(manifest.streams.len(), manifest.bounds), Unfinished::default()),
         };
+        let unplanned = || store.check_unplanned(frontier.window());
+        pulse.during(self.persist(unplanned)).await?;
         let mut scanner = Scanner::new(self, frontier.now());
         let mut last = latest.filter(|latest| latest.is_last());
         let last = loop {

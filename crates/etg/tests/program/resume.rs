@@ -127,3 +127,47 @@ fn a_second_up_on_the_same_store_does_no_harm() {
         assert!(world.assert_completes(winner) == followed);
     }
 }
+
+#[test]
+fn a_run_without_follow_does_not_end_a_store_that_is_being_followed() {
+    let world = World::new(2);
+    let mut first = world.up_live("--collectors 2 --reach 100");
+    Traffic::SMALL.append(&world, 0..1_000);
+    let second = "up --streams streams --store store --run-dir other --collectors 2 --reach 100";
+    assert!(world.etg(second).fails().contains("--follow"));
+    Traffic::SMALL.append(&world, 1_000..2_000);
+    world.finish(&mut first);
+}
+
+#[test]
+fn a_window_whose_plan_was_lost_is_not_planned_anew() {
+    let world = World::new(1);
+    let mut up = world.up_live("--collectors 1 --reach 0");
+    for traces in 1..=12 {
+        world.append(0, span(&traces.to_string(), 1, "op", "error=1"));
+        world.await_traces(&mut up, traces);
+    }
+    world.kill_everything();
+    let (output, plans) = (world.cat(), world.stored("plan"));
+    // The search for the newest plan looks at this one, and at the last.
+    for plan in [&plans[8], &plans[11]] {
+        std::fs::rename(plan, world.path("backup")).unwrap();
+        assert!(world.up("--collectors 1 --reach 0").fails().contains("missing"));
+        assert!(!plan.exists());
+        std::fs::rename(world.path("backup"), plan).unwrap();
+    }
+    assert_eq!(world.run("--collectors 1 --reach 0"), output);
+}
+
+#[test]
+fn a_stream_that_grows_after_its_end_fails_the_run_that_ended_it() {
+    let world = World::new(2);
+    let mut up = world.up_live("--collectors 2 --reach 5");
+    world.append(0, span("a", 1, "op", "error=1"));
+    world.end_stream(0);
+    world.append(1, "\n".repeat(10));
+    world.await_traces(&mut up, 1);
+    world.append(0, span("b", 1, "op", "error=1"));
+    world.end_stream(1);
+    assert!(!up.exits().success() && up.stderr().contains("grown after its end"));
+}

@@ -2,6 +2,7 @@
 //!
 //! It takes no part in the work. On many machines, Kubernetes or systemd stands in its place.
 
+mod following;
 mod process;
 mod progress;
 mod supervisor;
@@ -74,6 +75,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         )
     })?;
     let (store, manifest) = init::run(&args.init).await?;
+    let _following = following::guard(&args, &manifest).await?;
     let observer = log::is_for_eyes()
         .then(|| etg_status::Observer::new(store.clone(), manifest, None).without_collectors());
 
@@ -87,7 +89,13 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     };
     supervisor.stop_all().await;
     match ending? {
-        Ending::Done => report_totals(&store).await.map(|()| ExitCode::SUCCESS),
+        Ending::Done => {
+            // No one reads a stream after its end, so look once more before calling it all done.
+            if args.end.follow && matches!(args.init.streams.source, Source::Folder(_)) {
+                init::run(&args.init).await?;
+            }
+            report_totals(&store).await.map(|()| ExitCode::SUCCESS)
+        }
         // The node has said why.
         Ending::Halted => Ok(ExitCode::FAILURE),
         Ending::Signal(kind) => {
