@@ -15,6 +15,7 @@
 //! all that OTLP defines is kept. Nothing here fails: a collector does not look at most of a span,
 //! so it may be broken, and then as much of it is converted as can be read.
 
+mod bulk;
 mod from_json;
 mod from_line;
 mod request;
@@ -30,6 +31,7 @@ pub use opentelemetry_proto::tonic as proto;
 use prost::Message;
 pub use proto::collector::trace::v1::ExportTraceServiceRequest;
 
+pub use self::bulk::bulk_bytes;
 pub use self::request::JsonWriter;
 use self::request::ProtobufWriter;
 

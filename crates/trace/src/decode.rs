@@ -36,6 +36,11 @@ impl Decoder {
         Trace::new(id, items.filter_map(|item| self.span(item)).collect())
     }
 
+    /// Whether `item` is an error span. This decodes nothing else of it.
+    pub fn is_error(&self, item: &[u8]) -> bool {
+        self.encoder.is_error(item)
+    }
+
     /// The span in `item`.
     pub fn span<'a>(&self, item: &'a [u8]) -> Option<Span<'a>> {
         let mut span = match self.format {

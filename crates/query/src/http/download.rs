@@ -26,7 +26,7 @@ pub async fn download(
     asked: Parameters,
 ) -> Result<Response, Refusal> {
     let id = trace_id(&id)?;
-    let loaded = app.read(move |_, reader| reader.load(id, 0)).await?;
+    let loaded = app.read(move |source, reader| reader.load(source.manifest.input, id, 0)).await?;
     let loaded = loaded.ok_or_else(|| Refusal::not_found("trace not found"))?;
     let source = app.source().context("the store was replaced")?;
     let as_lines = match asked.text("format").as_deref() {

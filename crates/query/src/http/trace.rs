@@ -23,7 +23,9 @@ pub async fn trace(
 ) -> Result<Response, Refusal> {
     let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
     let found = app.read(move |source, reader| {
-        let Some(loaded) = reader.load(id, bytes_max)? else { return Ok(None) };
+        let Some(loaded) = reader.load(source.manifest.input, id, bytes_max)? else {
+            return Ok(None);
+        };
         Ok(Some((loaded.records[0].bookmark.window, members(source, &loaded)?)))
     });
     let (window, mut json) = found.await?.ok_or_else(|| Refusal::not_found("trace not found"))?;

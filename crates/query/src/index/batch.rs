@@ -62,7 +62,7 @@ pub struct Batch {
 struct Held {
     bookmark: Option<Bookmark>,
     framed: Vec<u8>,
-    spans: usize,
+    weight: usize,
     /// The spans for which there was no room, and the errors among them.
     left_out: (usize, usize),
 }
@@ -105,12 +105,15 @@ impl Batcher {
     pub fn push(&mut self, piece: etg_store::Trace, decoder: &Decoder) -> Result<()> {
         let bookmark = *self.held.bookmark.get_or_insert(piece.start);
         for item in piece.items() {
-            let bytes = weight(self.held.framed.len() + item.len(), self.held.spans + 1);
-            let is_error = || decoder.span(item).is_some_and(|span| span.is_error);
-            let has_room = self.held.framed.is_empty() || bytes <= self.trace_bytes;
+            let bulk_bytes = etg_otlp::bulk_bytes(piece.format, item);
+            let bytes = self.held.weight + weight(bulk_bytes, 1);
+            let is_error = || decoder.is_error(item);
+            // A first span is kept however long it is, but not however dense.
+            let opens = self.held.framed.is_empty() && bulk_bytes - item.len() <= self.trace_bytes;
+            let has_room = opens || bytes <= self.trace_bytes;
             if has_room || (bytes <= self.trace_bytes / 8 * 9 && is_error()) {
                 piece.format.frame(item, |bytes| self.held.framed.extend(bytes));
-                self.held.spans += 1;
+                self.held.weight = bytes;
             } else {
                 self.held.left_out.0 += 1;
                 self.held.left_out.1 += usize::from(is_error());

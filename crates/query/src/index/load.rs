@@ -40,6 +40,7 @@ pub struct Loaded {
     pub records: Vec<Record>,
     /// Whether records near it were lost from a stream.
     pub is_unproven: bool,
+    weight: usize,
 }
 
 #[derive(Debug)]
@@ -58,7 +59,7 @@ impl Loaded {
 
     /// Its weight.
     pub fn bytes(&self) -> usize {
-        self.records.iter().map(|record| weight(record.framed.len(), record.spans)).sum()
+        self.weight
     }
 
     /// The spans that the store has, and this does not.
@@ -80,7 +81,7 @@ impl fmt::Display for DamagedCopy {
 impl Reader {
     /// The trace with this ID, or else with other zeros in front of it, as Jaeger's clients add and
     /// drop them. Records are left empty once there are `bytes_max`.
-    pub fn load(&self, id: TraceId, bytes_max: usize) -> Result<Option<Loaded>> {
+    pub fn load(&self, format: Format, id: TraceId, bytes_max: usize) -> Result<Option<Loaded>> {
         type Row = (String, i64, u64, u32, u64, bool, bool, usize, usize, usize);
         let rows: Vec<Row> = self.rows(
             "SELECT id, row, window, shard, spans_before, grp IS NULL, is_unproven, spans,
@@ -103,6 +104,10 @@ impl Reader {
                 self.burden.add(weight(bytes, spans), bytes_max);
                 framed = self.copy(row, offset, bytes)?;
             }
+            let bulks = format.items(&framed).map(|item| etg_otlp::bulk_bytes(format, item));
+            let bulk_bytes: usize = bulks.sum();
+            self.burden.add(bulk_bytes.saturating_sub(bytes), bytes_max);
+            loaded.weight += weight(bulk_bytes, spans);
             loaded.is_unproven |= is_unproven;
             loaded.records.push(Record { bookmark, is_late, spans, framed });
         }

@@ -77,7 +77,10 @@ pub async fn trace(
 ) -> Result<Response, Refusal> {
     let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
     let reply = app.read(move |source, reader| {
-        reader.load(id, bytes_max)?.map(|loaded| traces(source, &[loaded], &[])).transpose()
+        reader
+            .load(source.manifest.input, id, bytes_max)?
+            .map(|loaded| traces(source, &[loaded], &[]))
+            .transpose()
     });
     reply.await?.map(json_bytes).ok_or_else(|| Refusal::not_found("trace not found"))
 }
@@ -97,7 +100,7 @@ pub async fn search(State(app): State<Arc<App>>, asked: Parameters) -> Result<Re
             if is_cut_short {
                 break;
             }
-            match reader.load(id, bytes_max)? {
+            match reader.load(source.manifest.input, id, bytes_max)? {
                 Some(loaded) => found.push(loaded),
                 None => errors.push(json!({"msg": "trace not found", "traceID": model::id(id)})),
             }

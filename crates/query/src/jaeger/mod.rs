@@ -66,7 +66,10 @@ impl Query {
         let (mut found, mut ids, mut bytes) = (Vec::new(), HashSet::new(), 0);
         let stopped_at = reader.search(&search, |summary| {
             let id = TraceId::parse(summary.id.as_bytes()).filter(|id| !ids.contains(id));
-            let loaded = id.map(|id| reader.load(id, bytes_max)).transpose()?.flatten();
+            let loaded = id
+                .map(|id| reader.load(source.manifest.input, id, bytes_max))
+                .transpose()?
+                .flatten();
             let is_match = |loaded: &Loaded| {
                 let items = loaded.items(source.manifest.input);
                 let mut spans = items.filter_map(|item| source.decoder.span(item));

@@ -54,8 +54,9 @@ pub async fn trace(
     Path(id): Path<String>,
 ) -> Result<Response, Failure> {
     let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
-    let read =
-        app.read(move |source, reader| Ok(otlp(source, reader.load(id, bytes_max)?.as_slice())));
+    let read = app.read(move |source, reader| {
+        Ok(otlp(source, reader.load(source.manifest.input, id, bytes_max)?.as_slice()))
+    });
     found(read.await?)
 }
 
