@@ -2,6 +2,8 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::extract::{Request, State};
 use axum::http::header::{self, HeaderName, HeaderValue};
@@ -24,6 +26,16 @@ const HEADERS: [(HeaderName, &str); 5] = [
     (HeaderName::from_static("cross-origin-resource-policy"), "same-origin"),
 ];
 
+/// Whether any request of one connection has passed.
+#[derive(Clone, Default)]
+pub struct Admitted(Arc<AtomicBool>);
+
+impl Admitted {
+    pub fn get(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
 #[derive(Clone)]
 pub struct Guard {
     token: Option<Arc<str>>,
@@ -36,6 +48,14 @@ impl Guard {
 
     fn refusal(&self, headers: &HeaderMap) -> Option<Response> {
         let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
+        // It could not read the reply, but it could time a search, with the browser's saved password.
+        let site = header(HeaderName::from_static("sec-fetch-site"));
+        let is_link = header(HeaderName::from_static("sec-fetch-dest")) == Some("document");
+        if matches!(site, Some("cross-site" | "same-site")) && !is_link {
+            return Some(
+                (StatusCode::FORBIDDEN, "Other sites may only link here.\n").into_response(),
+            );
+        }
         match &self.token {
             Some(token) => {
                 let given = header(header::AUTHORIZATION).and_then(token_in).unwrap_or_default();
@@ -57,7 +77,12 @@ impl Guard {
 pub async fn check(State(guard): State<Guard>, request: Request, next: Next) -> Response {
     let mut response = match guard.refusal(request.headers()) {
         Some(refusal) => refusal,
-        None => next.run(request).await,
+        None => {
+            if let Some(Admitted(flag)) = request.extensions().get() {
+                flag.store(true, Relaxed);
+            }
+            next.run(request).await
+        }
     };
     for (name, value) in HEADERS {
         response.headers_mut().insert(name, HeaderValue::from_static(value));

@@ -1,5 +1,6 @@
 //! The socket, TLS, and the bounds on connections.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,18 +9,20 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use axum::Router;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
-use super::guard::Guard;
+use super::guard::{Admitted, Guard};
 use crate::App;
 
 const CONNECTIONS_MAX: usize = 512;
@@ -71,31 +74,47 @@ impl Listener {
     pub(crate) async fn serve(self, app: Arc<App>) -> Result<()> {
         let router = super::router(app, self.guard);
         let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+        let mut strangers = VecDeque::<(JoinHandle<()>, Admitted)>::new();
         loop {
-            let place = Arc::clone(&places).acquire_owned().await?;
             let Ok((stream, _)) = self.socket.accept().await else {
                 // Out of descriptors, or the client left. Both pass.
                 sleep(Duration::from_millis(50)).await;
                 continue;
             };
             _ = stream.set_nodelay(true);
+            // The oldest stranger makes way, or those with no token could keep everyone out.
+            strangers.retain(|(task, admitted)| !task.is_finished() && !admitted.get());
+            if places.available_permits() == 0
+                && let Some((oldest, _)) = strangers.pop_front()
+            {
+                oldest.abort();
+            }
+            let place = Arc::clone(&places).acquire_owned().await?;
+            let admitted = Admitted::default();
             let (router, tls) = (router.clone(), self.tls.clone());
-            tokio::spawn(async move {
+            let connection = admitted.clone();
+            let task = tokio::spawn(async move {
                 let _place = place;
-                let Some(tls) = tls else { return converse(stream, router).await };
+                let Some(tls) = tls else { return converse(stream, router, connection).await };
                 if let Ok(Ok(stream)) = timeout(PATIENCE, tls.accept(stream)).await {
-                    converse(stream, router).await;
+                    converse(stream, router, connection).await;
                 }
             });
+            strangers.push_back((task, admitted));
         }
     }
 }
 
 /// What goes wrong with one connection is its client's business.
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, admitted: Admitted) {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request| {
+        request.extensions_mut().insert(admitted.clone());
+        router.call(request)
+    });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(HEAD_BYTES_MAX);
-    let connection = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    let connection = http.serve_connection(TokioIo::new(stream), service);
     let mut connection = std::pin::pin!(connection);
     if timeout(CONNECTION_TIME_MAX / 2, connection.as_mut()).await.is_err() {
         connection.as_mut().graceful_shutdown();

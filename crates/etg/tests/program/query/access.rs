@@ -1,9 +1,12 @@
 //! Who gets an answer, and what hostile requests get.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::time::Duration;
 
 use super::{Query, agent, escape, get_bytes};
-use crate::harness::{World, span};
+use crate::harness::{World, span, wait_for};
 
 pub const TOKEN: &str = "correct-horse-battery-staple";
 pub const SECURE: &str = "--tls-cert tls/tls.crt --tls-key tls/tls.key --token-file token";
@@ -120,4 +123,41 @@ fn no_request_and_no_time_in_a_span_makes_it_fail() {
         assert!(!body.contains(&0x1b) || status == 400, "{path}");
     }
     assert!(!query.process.stderr().contains('\x1b'));
+}
+
+#[test]
+fn other_sites_may_link_to_it_and_no_more() {
+    let world = World::new(1);
+    let query = Query::start(&world, "");
+    for (site, destination, status) in [
+        ("cross-site", "image", 403),
+        ("cross-site", "iframe", 403),
+        ("same-site", "empty", 403),
+        ("cross-site", "document", 200),
+        ("same-origin", "empty", 200),
+    ] {
+        let request = agent().get(format!("{}/api/services", query.url));
+        let reply = request.header("sec-fetch-site", site).header("sec-fetch-dest", destination);
+        assert_eq!(reply.call().unwrap().status(), status, "{site} {destination}");
+    }
+}
+
+#[test]
+fn connections_without_the_token_keep_no_one_out() {
+    let world = World::new(1);
+    make_secrets(&world);
+    let query = Query::start(&world, "--token-file token");
+    let connect = || TcpStream::connect(query.url.trim_start_matches("http://")).unwrap();
+    let ask = |mut socket: &TcpStream, token: &str| {
+        write!(socket, "HEAD / HTTP/1.1\r\nauthorization: Bearer {token}\r\n\r\n").ok()?;
+        socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        let head = BufReader::new(socket).lines().map_while(Result::ok);
+        head.take_while(|line| !line.is_empty()).collect::<Vec<_>>().into_iter().next()
+    };
+    let strangers: Vec<_> = (0..512).map(|_| connect()).collect();
+    wait_for("an answer", || {
+        // Asking keeps them from being closed as idle.
+        strangers.iter().for_each(|stranger| _ = ask(stranger, "guess"));
+        ask(&connect(), TOKEN).filter(|status| status.contains("200"))
+    });
 }
