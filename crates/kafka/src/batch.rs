@@ -18,6 +18,8 @@ const CONTROL_BIT: u16 = 1 << 5;
 const UNPACK_BYTES: usize = 64 << 10;
 /// Java's clients frame snappy so, with two version numbers after it. Others do not frame it.
 const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
+/// At best, three bytes stand for 64.
+const SNAPPY_RATIO_MAX: usize = 22;
 
 /// A batch that is still packed.
 pub struct Batch {
@@ -92,16 +94,21 @@ impl Batch {
     }
 }
 
-/// Snappy shrinks nothing by more than about 20 times, so this is bounded.
 fn unpack_snappy(body: &[u8]) -> io::Result<Vec<u8>> {
-    let mut decoder = snap::raw::Decoder::new();
+    // Room is taken for the size that a piece claims, before any of it is read.
+    let unpack = |piece: &[u8]| {
+        if snap::raw::decompress_len(piece)? / SNAPPY_RATIO_MAX > piece.len() {
+            return Err(garbled());
+        }
+        Ok(snap::raw::Decoder::new().decompress_vec(piece)?)
+    };
     let Some(mut framed) = body.strip_prefix(SNAPPY_MAGIC).and_then(|rest| rest.get(8..)) else {
-        return Ok(decoder.decompress_vec(body)?);
+        return unpack(body);
     };
     let mut unpacked = Vec::new();
     while let Ok(bytes) = framed.try_get_u32() {
         let piece = framed.split_off(..bytes as usize).ok_or_else(garbled)?;
-        unpacked.extend(decoder.decompress_vec(piece)?);
+        unpacked.extend(unpack(piece)?);
     }
     Ok(unpacked)
 }
@@ -207,4 +214,18 @@ impl Body {
 
 fn garbled() -> io::Error {
     failure("a batch is garbled")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snappy_may_not_claim_more_than_it_could_hold() {
+        let zeros = vec![0; 1 << 20];
+        let packed = snap::raw::Encoder::new().compress_vec(&zeros).unwrap();
+        assert!(unpack_snappy(&packed).unwrap() == zeros);
+        let four_gigabytes = [0xff, 0xff, 0xff, 0xff, 0x0f, 0, 0];
+        assert_eq!(unpack_snappy(&four_gigabytes).unwrap_err().to_string(), garbled().to_string());
+    }
 }

@@ -1,16 +1,20 @@
 //! TLS and SASL, as [`Properties`] ask for them.
 
 use std::net::TcpStream;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::{fs, io};
 
 use openssl::pkey::PKey;
 use openssl::ssl::{SslConnector, SslMethod, SslStream, SslVerifyMode};
+use openssl::x509::store::X509StoreBuilder;
 use rsasl::prelude::{Mechname, SASLClient, SASLConfig};
 
 use crate::{Properties, failure};
 
 const MECHANISMS: [&str; 3] = ["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"];
+/// With fewer, the password is cheap to guess from our proof. With more, a login can take an hour.
+const SCRAM_ROUNDS: RangeInclusive<u32> = 4096..=1_000_000;
 /// Any other that starts with `ssl.` or `sasl.` is refused: to ignore it might be unsafe.
 const UNDERSTOOD: [&str; 8] = [
     "ssl.ca.location",
@@ -64,6 +68,10 @@ impl Tls {
         let mut builder = SslConnector::builder(SslMethod::tls_client())?;
         builder.set_verify(SslVerifyMode::PEER);
         let roots = properties.get("ssl.ca.location").map(Into::into);
+        if roots.is_some() {
+            // In place of the system's authorities, which the builder has loaded, not beside them.
+            builder.set_cert_store(X509StoreBuilder::new()?.build());
+        }
         if let Some(file) = roots.or_else(|| openssl_probe::probe().cert_file) {
             builder.set_ca_file(file).map_err(unusable("ssl.ca.location"))?;
         }
@@ -117,11 +125,42 @@ impl Sasl {
             let mut message = Vec::new();
             let state = session.step(reply.as_deref(), &mut message).map_err(failure)?;
             if !message.is_empty() {
-                reply = Some(exchange(message)?);
+                reply = Some(exchange(message).and_then(with_fair_rounds)?);
             }
             if state.is_finished() {
                 return Ok(());
             }
+        }
+    }
+}
+
+/// The broker says how often the password is hashed, before it has proved who it is.
+fn with_fair_rounds(reply: Vec<u8>) -> io::Result<Vec<u8>> {
+    let is_fair = |rounds: &str| rounds.parse().is_ok_and(|rounds| SCRAM_ROUNDS.contains(&rounds));
+    let text = String::from_utf8_lossy(&reply);
+    if !text.split(',').filter_map(|field| field.strip_prefix("i=")).all(is_fair) {
+        return Err(failure(format!("it asks for SCRAM iterations outside {SCRAM_ROUNDS:?}")));
+    }
+    Ok(reply)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_broker_gets_no_proof_for_too_few_or_too_many_rounds() {
+        let credentials = SASLConfig::with_credentials(None, "me".into(), "hush".into()).unwrap();
+        let sasl = Sasl { mechanism: "SCRAM-SHA-256", credentials };
+        for (rounds, messages) in [(1, 1), (4096, 2), (u32::MAX, 1)] {
+            let mut sent = Vec::new();
+            let login = sasl.log_in(|message| {
+                sent.push(String::from_utf8(message).unwrap());
+                let (_, nonce) = sent[0].split_once(",r=").unwrap();
+                Ok(format!("r={nonce}more,s=c2FsdA==,i={rounds}").into())
+            });
+            assert!(login.is_err(), "this broker never proves that it knows the password");
+            assert_eq!(sent.len(), messages, "{rounds}");
         }
     }
 }

@@ -64,6 +64,10 @@ impl Properties {
                 properties.set(&name.to_lowercase().replace('_', "."), &value.to_string_lossy());
             }
         }
+        let is_security = |name: &String| name.starts_with("ssl.") || name.starts_with("sasl.");
+        if properties.0.keys().any(is_security) && properties.get("security.protocol").is_none() {
+            return Err(failure("set security.protocol, or TLS and SASL would not be used"));
+        }
         Ok(properties)
     }
 
