@@ -25,7 +25,9 @@ impl Store {
             .with_bucket_name(bucket)
             .with_retry(RetryConfig { max_retries: 3, retry_timeout, ..RetryConfig::default() });
         let setting = |key| builder.get_config_value(&key).unwrap_or_default();
-        let endpoint = setting(AmazonS3ConfigKey::Endpoint);
+        // `AWS_ENDPOINT_URL_S3` wins over `AWS_ENDPOINT`.
+        let endpoint = builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint);
+        let endpoint = endpoint.unwrap_or_else(|| setting(AmazonS3ConfigKey::Endpoint));
         // Every failed request would put it in the log.
         if endpoint.contains('@') {
             return Err(StoreError::Unfit(

@@ -56,6 +56,7 @@ pub struct OtlpArgs {
     store: StoreFlag,
     /// The receiver, such as http://jaeger:4317. https means TLS
     #[arg(long, value_name = "URL", env = "OTEL_EXPORTER_OTLP_ENDPOINT", value_parser = url)]
+    #[arg(hide_env_values = true)]
     to: String,
     /// How to speak to it
     #[arg(long, value_enum, default_value_t = Protocol::Grpc, env = "OTEL_EXPORTER_OTLP_PROTOCOL")]
@@ -167,6 +168,9 @@ fn size_bytes(text: &str) -> Result<usize, &'static str> {
 }
 
 fn url(text: &str) -> Result<String, &'static str> {
+    if text.contains('@') {
+        return Err("give credentials in OTEL_EXPORTER_OTLP_HEADERS, not in the URL");
+    }
     let is_url = text.starts_with("http://") || text.starts_with("https://");
     is_url.then(|| text.into()).ok_or("write http://HOST:PORT or https://HOST:PORT")
 }
@@ -182,7 +186,6 @@ fn is_of_name(character: char) -> bool {
 }
 
 fn host_and_port(url: &str) -> String {
-    let authority = url.split('/').nth(2).unwrap_or_default();
-    let without_password = authority.rsplit('@').next().unwrap_or_default();
-    without_password.replace(|character| !is_of_name(character), "-")
+    let authority = url.split(['/', '?']).nth(2).unwrap_or_default();
+    authority.replace(|character| !is_of_name(character), "-")
 }

@@ -16,6 +16,7 @@ use etg_core::Format;
 use etg_store::{Bookmark, Manifest, Store, StoreError};
 pub use rdkafka::ClientConfig;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::types::RDKafkaConfRes;
 use tracing::{info, warn};
 
 use self::bookmarks::Bookmarks;
@@ -92,9 +93,13 @@ pub async fn run(
         match exporter.serve_a_term().await {
             Ok(()) => return Ok(()),
             Err(Failure::Fatal(error)) => return Err(error),
-            Err(Failure::Kafka(
-                error @ (KafkaError::ClientConfig(..) | KafkaError::ClientCreation(_)),
-            )) => {
+            // The library would quote the value, which may be a password under a misspelt name.
+            Err(Failure::Kafka(KafkaError::ClientConfig(code, _, name, _))) => {
+                let is_unknown = code == RDKafkaConfRes::RD_KAFKA_CONF_UNKNOWN;
+                let fault = if is_unknown { "is unknown" } else { "cannot have this value" };
+                return Err(ExportError::Refused(format!("the Kafka setting {name} {fault}")));
+            }
+            Err(Failure::Kafka(error @ KafkaError::ClientCreation(_))) => {
                 return Err(ExportError::Refused(error.to_string()));
             }
             Err(Failure::Kafka(error)) if is_too_large(&error) => exporter.halve_records()?,
