@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use etg_core::StreamId;
 
@@ -12,7 +12,7 @@ use crate::{ByteStream, Extent, Opened, Streams};
 /// A folder with a file for each stream.
 #[derive(Debug)]
 pub struct Folder {
-    files: Vec<PathBuf>,
+    files: Vec<Option<PathBuf>>,
     follow: bool,
 }
 
@@ -35,7 +35,12 @@ impl Folder {
     /// The streams `names` in `folder`. When followed, a stream ends once `NAME.done` exists;
     /// otherwise where its file ends.
     pub fn new(folder: &Path, names: &[String], follow: bool) -> Self {
-        Self { files: names.iter().map(|name| folder.join(name)).collect(), follow }
+        // The names come from the store, whose writers must not choose what else is read.
+        let is_within = |name: &&String| {
+            Path::new(name).components().all(|part| matches!(part, Component::Normal(_)))
+        };
+        let file = |name| Some(name).filter(is_within).map(|name| folder.join(name));
+        Self { files: names.iter().map(file).collect(), follow }
     }
 
     /// Whether none of the streams will grow again.
@@ -51,6 +56,7 @@ impl Streams for Folder {
 
     fn open(&self, stream: StreamId) -> io::Result<Opened<'_>> {
         let path = self.files.get(stream.index()).ok_or(io::ErrorKind::NotFound)?;
+        let path = path.as_ref().ok_or_else(|| io::Error::other("its name leaves the folder"))?;
         Ok(Opened::bytes(OpenFile { file: File::open(path)?, path, follow: self.follow }))
     }
 }

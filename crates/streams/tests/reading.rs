@@ -99,3 +99,14 @@ fn a_changed_stream_is_noticed() {
     assert!(matches!(scan_of("a|2|||||||\n"), Err(ReadError::Replaced)));
     assert!(matches!(scan_of("a|1|||||||\n\n"), Err(ReadError::GrownAfterEnd)));
 }
+
+#[test]
+fn no_name_leads_out_of_the_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    let (streams, private) = (dir.path().join("streams"), dir.path().join("private.log"));
+    fs::create_dir(&streams).unwrap();
+    fs::write(&private, "").unwrap();
+    for name in ["../private.log".into(), private.display().to_string()] {
+        assert!(Folder::new(&streams, &[name], false).open(StreamId(0)).is_err());
+    }
+}
