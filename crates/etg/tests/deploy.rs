@@ -40,6 +40,9 @@ fn the_chart_gives_valid_manifests_and_a_configuration_that_etg_accepts() {
     fs::write(&manifests, &rendered).unwrap();
     run(validate_manifests().unwrap().arg(&manifests)).unwrap();
 
+    let exporter = rendered.split("\n---").find(|one| one.contains("sale-export-jaeger")).unwrap();
+    assert!(!exporter.contains("etg-tls"), "that key opens every stream");
+
     fs::write(&manifests, rendered.replace("readinessProbe", "readynessProbe")).unwrap();
     assert!(run(validate_manifests().unwrap().arg(&manifests)).is_err(), "it notices nothing");
 

@@ -21,7 +21,7 @@ app.kubernetes.io/component: {{ .role }}
 {{- end }}
 {{- end }}
 
-{{/* What all pods share. Takes the root, and perhaps a secret to mount. */}}
+{{/* What all pods share. Takes the root, and perhaps a secret to mount and callsNoNode. */}}
 {{- define "etg.pod" -}}
 serviceAccountName: {{ include "etg.name" .root }}
 automountServiceAccountToken: false
@@ -36,7 +36,9 @@ nodeSelector: {{ toJson .root.Values.nodeSelector }}
 tolerations: {{ toJson .root.Values.tolerations }}
 volumes:
   - {name: config, configMap: {name: {{ include "etg.name" .root }}}}
+  {{- if not .callsNoNode }}
   - {name: tls, secret: {secretName: {{ .root.Values.secrets.tls }}, defaultMode: 288}}
+  {{- end }}
   - {name: scratch, emptyDir: {}}
   {{- with .secret }}
   - {name: own, secret: {secretName: {{ . }}, defaultMode: 288}}
@@ -65,7 +67,9 @@ securityContext:
   capabilities: {drop: [ALL]}
 volumeMounts:
   - {name: config, mountPath: /etc/etg/config, readOnly: true}
+  {{- if not .callsNoNode }}
   - {name: tls, mountPath: /etc/etg/tls, readOnly: true}
+  {{- end }}
   - {name: scratch, mountPath: /tmp}
   {{- if .secret }}
   - {name: own, mountPath: /etc/etg/own, readOnly: true}

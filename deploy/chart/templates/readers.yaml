@@ -32,7 +32,7 @@ spec:
             tcpSocket: {port: https}
 {{- end }}
 {{- range $name, $arguments := .Values.exporters }}
-{{- $context := dict "root" $ "role" (printf "export-%s" $name) "memoryMi" 448 "cpu" "100m" }}
+{{- $context := dict "root" $ "role" (printf "export-%s" $name) "memoryMi" 448 "cpu" "100m" "callsNoNode" true }}
 ---
 apiVersion: apps/v1
 kind: Deployment
