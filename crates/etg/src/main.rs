@@ -3,10 +3,11 @@
 //! - `cli` turns the arguments and the configuration file into a `Command`.
 //! - `commands` has a module for each, with its `Args` and a `run`. `flags` are those that they share.
 //! - `node` is what the processes of collectors and assemblers have in common.
-//! - `log` writes to standard error, and `terminal` to standard output.
+//! - `log` writes to standard error, and `terminal` to standard output. `files` makes drafts safely.
 
 mod cli;
 mod commands;
+mod files;
 mod flags;
 mod log;
 mod node;

@@ -1,7 +1,8 @@
 //! What a local folder needs, beyond `object_store`, to behave like a bucket.
 
-use std::fs::File;
+use std::fs::{DirBuilder, File};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
@@ -21,7 +22,9 @@ pub struct Folder {
 
 /// Makes `root` and the folders above it, so that they survive a loss of power.
 pub fn create_durably(root: &std::path::Path) -> io::Result<()> {
-    std::fs::create_dir_all(root)?;
+    root.parent().map_or(Ok(()), std::fs::create_dir_all)?;
+    // It holds spans, and the ID that nodes ask of their callers. One that exists keeps its mode.
+    DirBuilder::new().recursive(true).mode(0o750).create(root)?;
     let root = root.canonicalize()?;
     // A folder that we may not read is not one that we made.
     let mut above = root.ancestors().skip(1).filter_map(|folder| File::open(folder).ok());

@@ -58,7 +58,9 @@ impl Args {
         let is_topic = matches!(self.streams.source, Source::Topic(_));
         let (bounds, rules) = (self.bounds.resolve(is_topic)?, self.error_rules.clone());
         let input = self.input.unwrap_or(if is_topic { Format::OtlpProto } else { Format::Lines });
-        Ok(Manifest { input, ..Manifest::new(fastrand::u64(..), Vec::new(), bounds, rules) })
+        // Without TLS, knowing it is all that a caller needs. So it must not follow from the time.
+        let id = getrandom::u64().context("the system gives no random numbers")?;
+        Ok(Manifest { input, ..Manifest::new(id, Vec::new(), bounds, rules) })
     }
 
     /// The manifest of a new store, with the streams as they are now.

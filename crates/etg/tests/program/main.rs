@@ -24,6 +24,8 @@ mod query;
 mod refusals;
 mod resume;
 mod retention;
+mod secrets;
+mod shared_machine;
 mod status;
 mod storage;
 mod terminal;

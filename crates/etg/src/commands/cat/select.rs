@@ -91,7 +91,7 @@ impl Place {
 
     fn save(self, path: &Path) -> Result<()> {
         let draft = path.with_added_extension("new");
-        let mut file = std::fs::File::create(&draft)?;
+        let mut file = crate::files::create_anew(&draft)?;
         writeln!(file, "{}", serde_json::to_string(&self)?)?;
         file.sync_data()?;
         Ok(std::fs::rename(&draft, path)?)

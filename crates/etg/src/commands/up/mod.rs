@@ -21,7 +21,8 @@ use self::process::{Port, Process};
 use self::supervisor::{Ending, Supervisor};
 use super::init;
 use crate::flags::{
-    EndFlags, MEMORY_DEFAULT, RetentionFlags, Source, memory_after_connections, memory_bytes,
+    EndFlags, MEMORY_DEFAULT, RetentionFlags, Source, TlsFlags, memory_after_connections,
+    memory_bytes,
 };
 use crate::log::{self, LogFlags};
 use crate::node::topic;
@@ -50,6 +51,9 @@ pub struct Args {
     /// The consumer group whose offsets show the progress in a topic
     #[arg(long, value_name = "NAME", default_value = topic::GROUP_DEFAULT)]
     group: String,
+    /// Use mutual TLS between the nodes, to keep this machine's other users out. See `etg certs`
+    #[arg(long, value_name = "DIR")]
+    tls: Option<PathBuf>,
     /// Leave a node dead when it dies. The others take over its work
     #[arg(long)]
     no_restart: bool,
@@ -65,6 +69,7 @@ fn node_count() -> clap::builder::RangedI64ValueParser<u16> {
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     memory_after_connections(args.assembler_memory, args.collectors.into(), "--assembler-memory")?;
+    let tls = args.tls.as_deref().map(TlsFlags::read).transpose()?;
     args.log.start("up".into());
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
@@ -77,7 +82,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let (store, manifest) = init::run(&args.init).await?;
     let _following = following::guard(&args, &manifest).await?;
     let observer = log::is_for_eyes()
-        .then(|| etg_status::Observer::new(store.clone(), manifest, None).without_collectors());
+        .then(|| etg_status::Observer::new(store.clone(), manifest, tls).without_collectors());
 
     let mut supervisor = Supervisor::new(args.processes()?, &args.run_dir, !args.no_restart);
     let ending = tokio::select! {
@@ -118,8 +123,9 @@ impl Args {
             bucket => bucket.to_string(),
         };
         let retention = self.retention.words();
+        let for_all = [self.log.words(), file_flag("--tls", &self.tls)?].concat();
         let [for_collectors, for_assemblers] =
-            self.streams_flags()?.map(|flags| [flags, self.log.words()].concat());
+            self.streams_flags()?.map(|flags| [flags, for_all.clone()].concat());
 
         let mut processes = Vec::new();
         for (id, port) in collectors.into_iter().enumerate() {
@@ -140,10 +146,6 @@ impl Args {
 
     /// What collectors and assemblers are told of the streams. Secrets stay in their file.
     fn streams_flags(&self) -> Result<[Vec<String>; 2]> {
-        let file_flag = |name: &str, file: &Option<PathBuf>| match file {
-            Some(file) => process::path_text(file).map(|file| vec![name.to_owned(), file]),
-            None => Ok(Vec::new()),
-        };
         let (streams, mut for_assemblers) = match &self.init.streams.source {
             Source::Folder(folder) => (process::path_text(folder)?, Vec::new()),
             Source::Topic(address) => {
@@ -159,6 +161,13 @@ impl Args {
         flags.extend(self.end.stop_at_end.then(|| "--stop-at-end".into()));
         flags.extend(file_flag("--stop-file", &self.end.stop_file)?);
         Ok([flags, for_assemblers])
+    }
+}
+
+fn file_flag(name: &str, file: &Option<PathBuf>) -> Result<Vec<String>> {
+    match file {
+        Some(file) => process::path_text(file).map(|file| vec![name.to_owned(), file]),
+        None => Ok(Vec::new()),
     }
 }
 

@@ -1,5 +1,6 @@
 //! Starts the nodes, restarts them, and knows when it is over.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -118,7 +119,7 @@ impl Supervisor {
         let draft = self.run_dir.join(format!(".{name}.{}", std::process::id()));
         let (text, path) = (serde_json::to_string_pretty(content)? + "\n", self.run_dir.join(name));
         std::fs::create_dir_all(&self.run_dir)
-            .and_then(|()| std::fs::write(&draft, text))
+            .and_then(|()| crate::files::create_anew(&draft)?.write_all(text.as_bytes()))
             .and_then(|()| std::fs::rename(&draft, &path))
             .with_context(|| format!("cannot write {}", path.display()))
     }
