@@ -143,3 +143,9 @@ Each was checked by a second reader, who had written neither the test nor its ch
 - **A lost plan was made anew, differently.** The search for the newest plan took the hole for the end. A planner now looks
   for any later object before its first plan, and halts if there is one.
 - **A stream that grew after its `.done` was noticed only by the next run.** `etg up` now looks again before it exits.
+
+## Found by the security review
+
+- Thirteen findings, each with its test, are in [security-review.md](security-review.md).
+- **After a halt, another node could log last**, so `etg up` did not end with the reason. It now repeats it from the store once all
+  nodes are dead. `refusals::a_stream_truncated_in_mid_run_stops_the_work`, on a busy machine.

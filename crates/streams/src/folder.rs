@@ -45,7 +45,10 @@ impl Folder {
 
     /// Whether none of the streams will grow again.
     pub fn have_ended(&self) -> io::Result<bool> {
-        self.files.iter().try_fold(true, |all, path| Ok(all && has_ended(path, self.follow)?))
+        self.files
+            .iter()
+            .flatten()
+            .try_fold(true, |all, path| Ok(all && has_ended(path, self.follow)?))
     }
 }
 

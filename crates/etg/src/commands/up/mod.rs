@@ -10,9 +10,10 @@ mod supervisor;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use etg_core::Cursor;
 use etg_status::Role;
+use etg_status::{Condition, Observer};
 use etg_store::{Location, Store};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::info;
@@ -81,8 +82,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     })?;
     let (store, manifest) = init::run(&args.init).await?;
     let _following = following::guard(&args, &manifest).await?;
-    let observer = log::is_for_eyes()
-        .then(|| etg_status::Observer::new(store.clone(), manifest, tls).without_collectors());
+    let observer =
+        || Observer::new(store.clone(), manifest.clone(), tls.clone()).without_collectors();
 
     let mut supervisor = Supervisor::new(args.processes()?, &args.run_dir, !args.no_restart);
     let ending = tokio::select! {
@@ -90,7 +91,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         _ = interrupt.recv() => Ok(Ending::Signal(SignalKind::interrupt())),
         _ = terminate.recv() => Ok(Ending::Signal(SignalKind::terminate())),
         ending = supervisor.run(&store) => ending,
-        never = progress::show(observer) => match never {},
+        never = progress::show(log::is_for_eyes().then(observer)) => match never {},
     };
     supervisor.stop_all().await;
     match ending? {
@@ -101,8 +102,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             }
             report_totals(&store).await.map(|()| ExitCode::SUCCESS)
         }
-        // The node has said why.
-        Ending::Halted => Ok(ExitCode::FAILURE),
+        // The node has said why, but others may have logged since.
+        Ending::Halted => match observer().status().await.verdict {
+            verdict if verdict.condition == Condition::Halted => bail!(verdict.sentence),
+            _ => Ok(ExitCode::FAILURE),
+        },
         Ending::Signal(kind) => {
             info!("stopped; the same command goes on from here");
             Ok(ExitCode::from(128 + kind.as_raw_value() as u8))
