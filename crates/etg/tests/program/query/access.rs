@@ -149,7 +149,8 @@ fn connections_without_the_token_keep_no_one_out() {
     let query = Query::start(&world, "--token-file token");
     let connect = || TcpStream::connect(query.url.trim_start_matches("http://")).unwrap();
     let ask = |mut socket: &TcpStream, token: &str| {
-        write!(socket, "HEAD / HTTP/1.1\r\nauthorization: Bearer {token}\r\n\r\n").ok()?;
+        let request = format!("HEAD / HTTP/1.1\r\nauthorization: Bearer {token}\r\n\r\n");
+        socket.write_all(request.as_bytes()).ok()?;
         socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
         let head = BufReader::new(socket).lines().map_while(Result::ok);
         head.take_while(|line| !line.is_empty()).collect::<Vec<_>>().into_iter().next()

@@ -1,0 +1,49 @@
+# A security review
+
+By someone who had written none of the code: reading it, then attacking the real program on loopback with hand-made spans,
+a scripted broker, and a second user. What is a limit of the design went into [docs/security.md](../docs/security.md).
+
+## Found and fixed
+
+"Run" means that the attack, or its test, was seen to work on the program before the fix.
+
+| | Finding | Shown by | Test |
+|---|---|---|---|
+| High | Any service could take `etg query` past its budget, and again at each restart. 18 MB of lines with empty tags took 630 MB of 512, and one span of 8 MB took 465 MB. Now 107 and 38 MB: a span weighs by its elements too | Run | `query::dense` |
+| High | `ssl.ca.location` added to the system's authorities instead of replacing them, so any of those could vouch for a broker | Run | `secrets` |
+| High | A new store was readable by all users. Its manifest holds the ID that nodes on loopback ask for, so another user could call them. The ID came from a generator seeded by the clock. `etg up` had no `--tls` | Run; the seed was read | `shared_machine` |
+| Medium | The Kafka exporter printed a password whose name was misspelt | Run | `secrets` |
+| Medium | Credentials in `AWS_ENDPOINT_URL_S3` were printed, and those in the OTLP URL appeared in `--help` | Run | `secrets` |
+| Medium | A stream named `../x` in the manifest made collectors read outside their folder, into the store | Run | `streams`: `no_name_leads_out_of_the_folder` |
+| Medium | 512 connections with no token kept everyone out of `etg query` | Run | `query::access` |
+| Medium | `ssl.` and `sasl.` settings without `security.protocol` silently meant plain text | Read | `secrets` |
+| Low | Other sites could make a browser send searches to `etg query`, and time them | Run, with a browser's headers | `query::access` |
+| Low | A broker chose SCRAM's rounds, from 1 to four billion | Read | `kafka`: `security` |
+| Low | Seven bytes of snappy reserved 4 GB of address space | Run | `kafka`: `batch` |
+| Low | Drafts of the bookmark and of `nodes.json` were written through links | Run, for the bookmark | `shared_machine` |
+| Low | The chart gave exporters the nodes' key. The guide's `tls` folder could reach git or the image's build stage | Read | `deploy`, for the chart |
+
+## Found and left
+
+- A zstd batch of 33 kB that unpacks to 1 GiB took a collector to 27 MB with a window of 2 MiB, and to 156 MB, of 64 MiB, with one
+  of 128 MiB. Refusing large windows would let one lawful batch stop a stream for good, which is worse.
+- A fetch reply of 96 MB of empty topics took a collector to 1.6 GB. It takes the broker itself, which can stop the work anyway.
+- A 500 kB resource over 2,000 tiny error spans made 481 MB of parts. To drop such spans would break the first promise.
+- Another user could listen on a dead collector's port, and was called. `SO_REUSEADDR` is what lets a node be started by hand.
+- The metrics port answers to any `Host`, as scrapers use names that it cannot know.
+
+## What held
+
+- **Run:** protobuf nested 400,000 deep and groups 500,000 deep, through `up`, `cat` and `query`. JSON nested two million deep.
+  Licences and sources, with `cargo-deny`: all permissive.
+- **Read, with the tests that exist:** mutual TLS, and the bounds on strangers and messages. The token's comparison, the check of
+  `Host`, the CSP. The page makes only text nodes, and its files are compiled in, so there is no path to traverse. SQL takes
+  parameters, and search terms are hashes. Logs and terminals get defused text. Stored objects unpack to 256 MiB at most. Spill
+  files have no name, the index has mode 700, keys 600. The types that hold Kafka's and OTLP's secrets have no `Debug`. The OTLP
+  exporter follows no redirect. Pods run without root or capabilities, on a read-only root.
+- **A wrong guess:** that a list's length in a broker's reply could abort a collector with a few bytes. The library checks it.
+
+## Not done
+
+No check against an advisory database, no new fuzzing, and no look inside librdkafka or OpenSSL. The image was not built,
+and its base images are named by tag, not by digest.
