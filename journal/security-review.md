@@ -35,7 +35,8 @@ a scripted broker, and a second user. What is a limit of the design went into [d
 ## What held
 
 - **Run:** protobuf nested 400,000 deep and groups 500,000 deep, through `up`, `cat` and `query`. JSON nested two million deep.
-  Licences and sources, with `cargo-deny`: all permissive.
+  Licences and sources, with `cargo-deny`: all permissive. No locked version is affected by an advisory in RustSec's
+  database as of August 2026, by a script's comparison; newer advisories were not at hand.
 - **Read, with the tests that exist:** mutual TLS, and the bounds on strangers and messages. The token's comparison, the check of
   `Host`, the CSP. The page makes only text nodes, and its files are compiled in, so there is no path to traverse. SQL takes
   parameters, and search terms are hashes. Logs and terminals get defused text. Stored objects unpack to 256 MiB at most. Spill
@@ -45,5 +46,5 @@ a scripted broker, and a second user. What is a limit of the design went into [d
 
 ## Not done
 
-No check against an advisory database, no new fuzzing, and no look inside librdkafka or OpenSSL. The image was not built,
+No new fuzzing, and no look inside librdkafka or OpenSSL. The image was not built,
 and its base images are named by tag, not by digest.
