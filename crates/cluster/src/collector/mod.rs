@@ -1,6 +1,7 @@
 //! The collector: scans blocks, and answers questions about them.
 
 mod cache;
+mod limits;
 mod pull;
 mod pull_records;
 
@@ -11,64 +12,19 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_core::{Block, Filter, Format, Position, Positions, Rules, Slice, StreamId};
-use etg_store::Manifest;
 use etg_streams::{BlockReader, LoadedBlock, Opened, ReadError, ScanEnd, Streams};
 
 use self::cache::Cache;
+pub use self::limits::CollectorLimits;
 use crate::protocol::{
-    Answer, Call, CallError, Node, REPLY_BYTES_MAX, decode_block, decode_shard, decode_slice, wire,
+    Answer, Call, CallError, Node, decode_block, decode_shard, decode_slice, wire,
 };
 
 /// A call is answered in part once it has made the collector read this much.
 const CALL_READ_BYTES_MAX: u64 = 32 << 20;
 
-/// Room to read the longest record, and to index it.
-const READING_BYTES: usize = 40 << 20;
-/// Kept free for the largest OTLP record and its index, beyond the slack that any budget has.
-const GIANT_RECORD_BYTES: usize = 20 << 20;
-/// With a longer reach, a topic's bytes are no longer in memory when their spans are pulled.
-const RECENT_MILLIS_MAX: u64 = 60_000;
-
 /// Longer than the time between two windows.
 const UNASKED_FOR: Duration = Duration::from_millis(1500);
-
-/// How a collector spends its memory.
-#[derive(Clone, Copy, Debug)]
-pub struct CollectorLimits {
-    /// Beyond this, indexes are dropped, and their blocks scanned again when asked about.
-    pub index_bytes: usize,
-    /// A reply takes no more spans once it has this many bytes.
-    pub reply_bytes: usize,
-}
-
-impl CollectorLimits {
-    /// Limits that keep the whole process within `memory_bytes`.
-    pub fn within(memory_bytes: u64) -> Self {
-        let data_bytes = crate::data_bytes(memory_bytes);
-        Self { index_bytes: data_bytes / 2, reply_bytes: (data_bytes / 128).min(REPLY_BYTES_MAX) }
-    }
-
-    /// The same, with more room for indexes where a store looks far back and nothing else needs it.
-    pub fn for_store(memory_bytes: u64, manifest: &Manifest) -> Self {
-        let (limits, data_bytes) = (Self::within(memory_bytes), crate::data_bytes(memory_bytes));
-        let is_room_unused = match manifest.topic {
-            Some(_) => manifest.bounds.reach.millis >= Some(RECENT_MILLIS_MAX),
-            None => manifest.bounds.needs_time(),
-        };
-        let spare_bytes = (data_bytes / 2).saturating_sub(READING_BYTES);
-        let more_bytes = if is_room_unused { spare_bytes } else { 0 };
-        let index_bytes = limits.index_bytes + more_bytes;
-        let record_bytes = if manifest.input == Format::Lines { 0 } else { GIANT_RECORD_BYTES };
-        Self { index_bytes: index_bytes.min(data_bytes - record_bytes), ..limits }
-    }
-
-    /// What those limits leave a topic for its newest bytes, after a fetch and its unpacking.
-    pub fn recent_bytes(memory_bytes: u64, manifest: &Manifest) -> usize {
-        let index_bytes = Self::for_store(memory_bytes, manifest).index_bytes;
-        let index_bytes = index_bytes.max(Self::within(memory_bytes).index_bytes);
-        crate::data_bytes(memory_bytes) - index_bytes - (6 << 20)
-    }
-}
 
 /// A cache of some blocks of the streams. Losing it costs only the time to read them again.
 pub struct Collector {
@@ -251,23 +207,6 @@ impl From<ReadError> for CallError {
         match error {
             ReadError::Io(_) | ReadError::NoSuchBlock => Self::Unable(error.to_string()),
             _ => Self::StreamChanged(error.with_remedy()),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use etg_core::{Bounds, Spread};
-
-    use super::*;
-
-    #[test]
-    fn the_default_budget_holds_five_minutes_each_way_of_a_sale_for_two_collectors() {
-        let bounds = Bounds { reach: Spread::millis(300_000), horizon: None };
-        for topic in [None, Some("spans".to_owned())] {
-            let manifest = Manifest { topic, ..Manifest::new(1, Vec::new(), bounds, Vec::new()) };
-            let limits = CollectorLimits::for_store(512_000_000, &manifest);
-            assert!(limits.index_bytes > 2 * 605 * 31_250 * 8);
         }
     }
 }
