@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use etg_core::{Format, Rules};
+use etg_core::Format;
 use etg_otlp::Encoder;
-use etg_store::{Bookmark, Manifest, NextTrace, Records, Store, StoreError, Trace, Traces};
+use etg_store::{Bookmark, Manifest, NextTrace, Piece, Records, Store, StoreError, Traces};
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
@@ -19,7 +19,7 @@ const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A trace, a late record, or a piece of a giant one.
 pub struct Found {
     pub id: String,
-    pub trace: Trace,
+    pub trace: Piece,
     encoder: Encoder,
     span_count: usize,
 }
@@ -78,7 +78,7 @@ impl Follower {
             traces: Traces::new(store.clone(), manifest.input, from)
                 .with_records(Records::All)
                 .with_piece_bytes(piece_bytes),
-            encoder: Encoder::new(manifest.input, Rules::new(&manifest.error_rules)),
+            encoder: Encoder::new(manifest.input, manifest.rules()),
             store: store.clone(),
             last_news: Instant::now(),
             has_caught_up: false,

@@ -20,7 +20,6 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use etg_cluster::grpc::Tls;
-use etg_core::Rules;
 use etg_otlp::Encoder;
 use etg_status::Observer;
 use etg_store::{Location, Manifest, Store};
@@ -109,7 +108,7 @@ struct Source {
 
 impl Source {
     fn new(store: Store, manifest: Manifest, index: Index, tls: Option<&Tls>) -> Self {
-        let rules = Rules::new(&manifest.error_rules);
+        let rules = manifest.rules();
         let observer = || Observer::new(store.clone(), manifest.clone(), tls.cloned());
         Self {
             decoder: Decoder::new(manifest.input, rules.clone()),

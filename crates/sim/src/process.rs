@@ -8,7 +8,6 @@ use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 
 use etg_cluster::{Assembler, Collector, Node, Planner};
-use etg_core::Rules;
 use futures::FutureExt;
 use tokio::task::{AbortHandle, JoinHandle};
 
@@ -40,7 +39,7 @@ impl Process {
         let (node, planner): (Arc<dyn Node>, _) = match host {
             Host::Collector(id) => {
                 let copies = Copies { sim: sim.clone(), host, unpaid_bytes: unpaid_bytes.clone() };
-                let rules = Rules::new(&manifest.error_rules);
+                let rules = manifest.rules();
                 let (copies, limits) = (Box::new(copies), layout.collectors[id]);
                 let collector = Collector::new(copies, manifest.input, rules, limits);
                 (Arc::new(WithBroker(collector, sim.clone())), None)

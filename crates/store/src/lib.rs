@@ -40,7 +40,7 @@ pub use output::{Next, Output};
 pub use part::{Page, PartWriter, Records};
 pub use receipts::Claim;
 pub use store::{Store, StoredPlan};
-pub use traces::{Bookmark, NextTrace, Trace, Traces};
+pub use traces::{Bookmark, NextTrace, Piece, Traces};
 
 /// Why the store could not do something.
 #[derive(Debug, thiserror::Error)]

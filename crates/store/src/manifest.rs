@@ -1,6 +1,6 @@
 //! The settings that a store keeps for life.
 
-use etg_core::{Bounds, Format, Rule, StreamId, TopicOrigin};
+use etg_core::{Bounds, Format, Rule, Rules, StreamId, TopicOrigin};
 use serde::{Deserialize, Serialize};
 
 /// All that the output depends on, besides the streams' bytes and the plans.
@@ -43,6 +43,11 @@ impl Manifest {
             bounds,
             error_rules,
         }
+    }
+
+    /// Which spans are errors in this store.
+    pub fn rules(&self) -> Rules {
+        Rules::new(&self.error_rules)
     }
 
     /// What to call a stream, also one that was added since the store was made.

@@ -62,7 +62,7 @@ impl From<Bookmark> for String {
 
 /// A trace, or one of the consecutive pieces of a giant one.
 #[derive(Clone, Debug)]
-pub struct Trace {
+pub struct Piece {
     /// Its ID.
     pub id: TraceId,
     /// Whether this is a late record: spans that came after the trace with this ID was output.
@@ -85,7 +85,7 @@ pub struct Trace {
     pub framed: Vec<u8>,
 }
 
-impl Trace {
+impl Piece {
     /// The spans of this piece in order, each as an item.
     pub fn items(&self) -> impl Iterator<Item = &[u8]> + Clone {
         self.format.items(&self.framed)
@@ -101,7 +101,7 @@ impl Trace {
 #[derive(Debug)]
 pub enum NextTrace {
     /// A trace, or a piece of one.
-    Trace(Trace),
+    Trace(Piece),
     /// Nothing yet. Never between the pieces of a trace.
     Pending,
     /// Nothing ever: the streams have ended, or the one part that was asked for has.
@@ -122,7 +122,7 @@ pub struct Traces {
     page_offset: usize,
     /// The spans of the current trace before `at`.
     trace_spans: u64,
-    piece: Option<Trace>,
+    piece: Option<Piece>,
 }
 
 impl Traces {
@@ -191,7 +191,7 @@ impl Traces {
         self.output.check_not_lost().await
     }
 
-    fn next_in_page(&mut self) -> Result<Option<Trace>, StoreError> {
+    fn next_in_page(&mut self) -> Result<Option<Piece>, StoreError> {
         while self.page_offset < self.page.len() {
             let unread = &self.page[self.page_offset..];
             let (item, rest) = self.format.split_first(unread).ok_or_else(|| self.damaged())?;
@@ -199,11 +199,11 @@ impl Traces {
             if item.is_empty() {
                 (self.page_offset, self.trace_spans) = (self.page_offset + framed.len(), 0);
                 match self.piece.take() {
-                    Some(piece) => return Ok(Some(Trace { is_last: true, ..piece })),
+                    Some(piece) => return Ok(Some(Piece { is_last: true, ..piece })),
                     None => continue,
                 }
             }
-            let is_full = |piece: &mut Trace| piece.framed.len() + framed.len() > self.piece_bytes;
+            let is_full = |piece: &mut Piece| piece.framed.len() + framed.len() > self.piece_bytes;
             if let Some(piece) = self.piece.take_if(is_full) {
                 return Ok(Some(piece));
             }
@@ -221,8 +221,8 @@ impl Traces {
         Ok(None)
     }
 
-    fn start_piece(&self, item: &[u8]) -> Result<Trace, StoreError> {
-        Ok(Trace {
+    fn start_piece(&self, item: &[u8]) -> Result<Piece, StoreError> {
+        Ok(Piece {
             id: self.format.sort_key(item).ok_or_else(|| self.damaged())?.0,
             is_late: self.output.is_late(),
             format: self.format,

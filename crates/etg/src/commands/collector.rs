@@ -5,7 +5,6 @@ use std::sync::Arc;
 use anyhow::Result;
 use etg_cluster::grpc::Intake;
 use etg_cluster::{Collector, CollectorLimits};
-use etg_core::Rules;
 use etg_status::{Monitor, Role};
 use tokio::time::timeout;
 
@@ -32,8 +31,7 @@ pub async fn run(args: Args) -> Result<()> {
     let OpenStreams { streams, topic } =
         args.streams.open(&store, &manifest, &args.end, args.node.memory).await?;
     let limits = CollectorLimits::for_store(args.node.memory, &manifest);
-    let collector =
-        Collector::new(streams, manifest.input, Rules::new(&manifest.error_rules), limits);
+    let collector = Collector::new(streams, manifest.input, manifest.rules(), limits);
     let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);
     let leave = async {
         terminated.await;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits};
-use etg_core::{Rules, Shard, StreamId, StreamPlan, WindowId};
+use etg_core::{Shard, StreamId, StreamPlan, WindowId};
 use etg_store::{Claim, Manifest, Store, StoreError, StoredPlan};
 
 use crate::flags::{EndFlags, StoreFlag, StreamsFlags};
@@ -34,12 +34,7 @@ pub async fn run(args: Args) -> Result<()> {
         .await?
         .streams;
     let limits = CollectorLimits::for_store(MEMORY_BYTES_PER_ROLE, &manifest);
-    let collector = Arc::new(Collector::new(
-        streams,
-        manifest.input,
-        Rules::new(&manifest.error_rules),
-        limits,
-    ));
+    let collector = Arc::new(Collector::new(streams, manifest.input, manifest.rules(), limits));
     let limits = AssemblerLimits::within(MEMORY_BYTES_PER_ROLE);
     let assembler = Assembler::new(store.clone(), manifest.clone(), vec![collector], limits);
 

@@ -39,10 +39,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     if manifest.bounds.horizon.is_some() {
         // These first, so that the trace of each is among those checked.
         let mut records = Output::new(store.clone()).with_records(Records::Late);
-        is_finished = cat::copy(&mut records, false, &mut late).await?;
+        is_finished = cat::copy(&mut records, &mut late).await?;
     }
     if !is_finished {
-        let is_all = cat::copy(&mut Output::new(store.clone()), false, &mut so_far).await?;
+        let is_all = cat::copy(&mut Output::new(store.clone()), &mut so_far).await?;
         is_finished = is_all && manifest.bounds.horizon.is_none();
     }
     let output_bytes = if is_finished { u64::MAX } else { so_far.0 };
@@ -118,7 +118,7 @@ async fn check(store: Store, output_bytes: u64, expected: Expected) -> Result<Re
         io::copy(&mut reader, &mut io::sink())?;
         Ok(report)
     });
-    cat::copy(&mut Output::new(store), false, &mut writer).await?;
+    cat::copy(&mut Output::new(store), &mut writer).await?;
     drop(writer);
     checker.await?
 }

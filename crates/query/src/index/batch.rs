@@ -102,7 +102,7 @@ impl Batcher {
         Ok(())
     }
 
-    pub fn push(&mut self, piece: etg_store::Trace, decoder: &Decoder) -> Result<()> {
+    pub fn push(&mut self, piece: etg_store::Piece, decoder: &Decoder) -> Result<()> {
         let bookmark = *self.held.bookmark.get_or_insert(piece.start);
         for item in piece.items() {
             let bulk_bytes = etg_otlp::bulk_bytes(piece.format, item);
@@ -155,7 +155,7 @@ impl Batcher {
         Ok(())
     }
 
-    fn row(&mut self, trace: &Trace, bookmark: Bookmark, piece: &etg_store::Trace) -> Row {
+    fn row(&mut self, trace: &Trace, bookmark: Bookmark, piece: &etg_store::Piece) -> Row {
         let group = (!piece.is_late).then(|| self.group(trace.origin()));
         let terms = match group {
             Some(group) => self.terms.of_trace(trace, group),

@@ -3,12 +3,11 @@
 mod printer;
 mod select;
 mod tree;
+mod waiting;
 
 use std::io::Write;
-use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use etg_core::Rules;
 use etg_otlp::{Encoder, JsonWriter};
 use etg_store::{Next, Output, Page, Records, StoreError};
 use tracing::warn;
@@ -17,11 +16,9 @@ use self::printer::{Lines, Printer};
 use self::select::Selection;
 pub use self::select::trace_id;
 use self::tree::Tree;
+use self::waiting::Waiting;
 use crate::flags::StoreFlag;
 use crate::{log, terminal};
-
-/// How often a follower that gets nothing checks that what it awaits was not lost.
-const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -57,7 +54,7 @@ pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) =
         if args.follow { args.store.wait().await? } else { args.store.open().await? };
     let (input, out) = (manifest.input, terminal::raw_stdout());
-    let encoder = Encoder::new(input, Rules::new(&manifest.error_rules));
+    let encoder = Encoder::new(input, manifest.rules());
     let mut out: Box<dyn Write> = match (args.format, input) {
         (Format::Items, _) | (Format::Lines, etg_core::Format::Lines) => Box::new(out),
         (Format::Lines, _) => Box::new(Printer { input, encoder, style: Lines, out }),
@@ -82,28 +79,25 @@ pub async fn run(args: Args) -> Result<()> {
     terminal::ignore_closed(printed.map(drop))
 }
 
-/// Writes the output to `out` as items, a page at a time. Returns whether that was all there will
-/// ever be.
-pub async fn copy(output: &mut Output, follow: bool, out: &mut impl Write) -> Result<bool> {
-    copy_naming(output, follow, out, None).await
+/// Writes the output so far to `out` as items, a page at a time. Returns whether that was all there
+/// will ever be.
+pub async fn copy(output: &mut Output, out: &mut impl Write) -> Result<bool> {
+    copy_naming(output, false, out, None).await
 }
 
-/// The same. Given the store's `input`, it also names the traces that are unproven.
+/// The same, or all that is to come if it should `follow`.
+/// Given the store's `input`, it also names the traces that are unproven.
 async fn copy_naming(
     output: &mut Output,
     follow: bool,
     out: &mut impl Write,
     input: Option<etg_core::Format>,
 ) -> Result<bool> {
-    let (mut last_news, mut last_check) = (Instant::now(), Instant::now());
-    let mut has_warned = false;
+    let mut waiting = Waiting::new(follow);
     loop {
         let mut next = output.next().await;
-        if matches!(next, Ok(Next::Pending))
-            && (!follow || last_news.max(last_check).elapsed() > LOSS_CHECK_INTERVAL)
-        {
-            next = output.check_not_lost().await.map(|()| Next::Pending);
-            last_check = Instant::now();
+        if matches!(next, Ok(Next::Pending)) {
+            next = waiting.check_if_due(output.check_not_lost()).await.map(|()| Next::Pending);
         }
         match next {
             Ok(Next::Page(Page(text))) => {
@@ -112,7 +106,7 @@ async fn copy_naming(
                 }
                 out.write_all(&text)?;
                 out.flush()?;
-                (last_news, has_warned) = (Instant::now(), false);
+                waiting.note_news();
                 continue;
             }
             Ok(Next::End) => return Ok(true),
@@ -123,14 +117,9 @@ async fn copy_naming(
                 output.skip_to(floor);
                 continue;
             }
-            Err(error @ StoreError::Unavailable(_)) if follow => {
-                if !std::mem::replace(&mut has_warned, true) {
-                    warn!("waiting: {error}");
-                }
-            }
-            Err(error) => return Err(error.into()),
+            Err(error) => waiting.endure(error)?,
         }
-        tokio::time::sleep(output.store().poll_interval(last_news.elapsed())).await;
+        waiting.rest(output.store()).await;
     }
 }
 

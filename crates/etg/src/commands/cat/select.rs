@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use etg_core::{Rules, TraceId};
-use etg_store::{Bookmark, Manifest, NextTrace, Records, Store, StoreError, Trace, Traces};
+use etg_core::TraceId;
+use etg_store::{Bookmark, Manifest, NextTrace, Piece, Records, Store, StoreError, Traces};
 use etg_trace::{Decoder, Filter, parse_duration_nanos};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::LOSS_CHECK_INTERVAL;
+use super::waiting::Waiting;
 
 /// A giant trace is judged by this much of its beginning, and then printed whole or not at all.
 const JUDGED_BYTES_MAX: usize = 64 << 20;
@@ -128,20 +128,18 @@ impl Selection {
         let mut at = self.start(&store, &manifest).await?;
         let open = |from| Traces::new(store.clone(), manifest.input, from).with_records(records);
         let (mut traces, mut sieve) = (open(at), Sieve::new(self.filter(), &manifest));
-        let (mut saved, mut has_warned) = ((None, Instant::now()), false);
-        let (mut last_news, mut last_check) = (Instant::now(), Instant::now());
+        let (mut saved, mut waiting) = ((None, Instant::now()), Waiting::new(follow));
         loop {
             let mut next = traces.next().await;
-            let is_check_due = !follow || last_news.max(last_check).elapsed() > LOSS_CHECK_INTERVAL;
-            if matches!(next, Ok(NextTrace::Pending)) && is_check_due {
-                next = traces.check_not_lost().await.map(|()| NextTrace::Pending);
-                last_check = Instant::now();
+            if matches!(next, Ok(NextTrace::Pending)) {
+                let checked = waiting.check_if_due(traces.check_not_lost()).await;
+                next = checked.map(|()| NextTrace::Pending);
             }
             let (is_idle, is_over) = match next {
                 Ok(NextTrace::Trace(piece)) => {
                     at = if piece.is_last { piece.end } else { at };
                     sieve.take(piece, out)?;
-                    (last_news, has_warned) = (Instant::now(), false);
+                    waiting.note_news();
                     (false, false)
                 }
                 Ok(next) => {
@@ -153,13 +151,10 @@ impl Selection {
                     traces = open(Bookmark { window: floor, ..Bookmark::default() });
                     continue;
                 }
-                Err(error @ StoreError::Unavailable(_)) if follow => {
-                    if !std::mem::replace(&mut has_warned, true) {
-                        warn!("waiting: {error}");
-                    }
+                Err(error) => {
+                    waiting.endure(error)?;
                     (true, false)
                 }
-                Err(error) => return Err(error.into()),
             };
             if is_idle || saved.1.elapsed() >= SAVE_INTERVAL {
                 out.flush()?;
@@ -172,7 +167,7 @@ impl Selection {
             if is_over {
                 return Ok(());
             } else if is_idle {
-                tokio::time::sleep(store.poll_interval(last_news.elapsed())).await;
+                waiting.rest(&store).await;
             }
         }
     }
@@ -200,11 +195,11 @@ struct Sieve {
 
 impl Sieve {
     fn new(filter: Filter, manifest: &Manifest) -> Self {
-        let decoder = Decoder::new(manifest.input, Rules::new(&manifest.error_rules));
+        let decoder = Decoder::new(manifest.input, manifest.rules());
         Self { filter, decoder, held: Vec::new(), passes: None }
     }
 
-    fn take(&mut self, piece: Trace, out: &mut impl Write) -> std::io::Result<()> {
+    fn take(&mut self, piece: Piece, out: &mut impl Write) -> std::io::Result<()> {
         self.held.extend(&piece.framed);
         if self.passes.is_none() {
             self.passes = self.judge(&piece);
@@ -224,7 +219,7 @@ impl Sieve {
     }
 
     /// `None` until enough of the trace is held.
-    fn judge(&self, piece: &Trace) -> Option<bool> {
+    fn judge(&self, piece: &Piece) -> Option<bool> {
         if self.filter.id.is_some_and(|id| id.to_otlp() != piece.id.to_otlp()) {
             return Some(false);
         }

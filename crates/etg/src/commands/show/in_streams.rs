@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail};
 use etg_cluster::protocol::{Answer, Call, wire};
 use etg_cluster::{Collector, CollectorLimits, Node};
-use etg_core::{Filter, Rules, StreamId, TraceId};
+use etg_core::{Filter, StreamId, TraceId};
 use etg_otlp::Encoder;
 use etg_status::Saved;
 use etg_store::{Manifest, Store};
@@ -51,8 +51,7 @@ pub async fn find(
         let check = || anyhow::Ok(streams.open(id)?.check(scanned)?);
         check().with_context(|| format!("stream {}", manifest.stream_name(id)))?;
     }
-    let (rules, limits) =
-        (Rules::new(&manifest.error_rules), CollectorLimits::within(MEMORY_BYTES));
+    let (rules, limits) = (manifest.rules(), CollectorLimits::within(MEMORY_BYTES));
     let collector = Collector::new(streams, manifest.input, rules, limits);
     let mut search = Search { collector, manifest, ids, saved, found: Traceable::default() };
     let positions = saved.scanned.iter().map(|cursor| cursor.position.0).sum();
@@ -122,9 +121,7 @@ impl Search<'_> {
             found.lowest = Some(found.lowest.map_or(position, |lowest| lowest.min(position)));
             found.is_passed |= position < self.saved.output[stream.index()].0;
             let is_first = found.errors.last().is_none_or(|&(last, _)| last != stream);
-            if is_first
-                && Encoder::new(input, Rules::new(&self.manifest.error_rules)).is_error(item)
-            {
+            if is_first && Encoder::new(input, self.manifest.rules()).is_error(item) {
                 found.errors.push((stream, position));
             }
         }
