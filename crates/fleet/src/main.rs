@@ -63,7 +63,12 @@ enum Command {
 
 fn main() -> Result<()> {
     match Command::parse() {
-        Command::Watch { shown } => save(&shown, &watch::watch(io::stdin())?),
+        Command::Watch { shown } => {
+            // A wider pipe saves context switches, but the usual one works too.
+            #[cfg(target_os = "linux")]
+            let _ = nix::fcntl::fcntl(io::stdin(), nix::fcntl::F_SETPIPE_SZ(1 << 20));
+            save(&shown, &watch::watch(io::stdin())?)
+        }
         Command::Tally { shown, tally, streams } => {
             let open = |path| File::open(path).with_context(|| format!("cannot open {path:?}"));
             let files = streams.iter().map(open).collect::<Result<Vec<_>>>()?;

@@ -9,6 +9,9 @@ use rayon::prelude::*;
 
 use crate::record::Shown;
 
+/// Traffic leaps from nothing to its full rate, so the start is also shown apart.
+const START_US: u64 = 5_000_000;
+
 /// A stream's length after a write, and the Unix time in microseconds.
 type Mark = (u64, u64);
 
@@ -28,20 +31,26 @@ pub fn print(shown: &[Shown], last_positions: &[u64], timelines: &[PathBuf]) -> 
 
     let due_us: Vec<_> = last_positions.par_iter().map(|&position| all_reached(position)).collect();
     let mut longest_by_second = vec![0.0f64; seconds as usize + 1];
-    let mut waits = Vec::new();
+    let (mut waits, mut later_waits) = (Vec::new(), Vec::new());
     for (trace, due_us) in shown.iter().zip(due_us) {
         let wait = (trace.unix_us as f64 - due_us as f64) / 1e6;
         let longest = &mut longest_by_second[((due_us - first_us) / 1_000_000) as usize];
         *longest = longest.max(wait);
         waits.push(wait);
+        later_waits.extend((due_us - first_us >= START_US).then_some(wait));
     }
-    waits.sort_by(f64::total_cmp);
-    let last = waits.len().checked_sub(1).context("no trace was shown")?;
-    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| waits[(last as f64 * share) as usize]);
-    println!("wait: p50 {p50:.2} s, p99 {p99:.2} s, longest {max:.2} s");
+    print_quantiles("wait", waits);
+    print_quantiles("without the first 5 s", later_waits);
     let longest: Vec<_> = longest_by_second.iter().map(|wait| format!("{wait:.1}")).collect();
     println!("longest in each second from {}: {}", first_us / 1_000_000, longest.join(" "));
     Ok(())
+}
+
+fn print_quantiles(label: &str, mut waits: Vec<f64>) {
+    waits.sort_by(f64::total_cmp);
+    let Some(last) = waits.len().checked_sub(1) else { return };
+    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| waits[(last as f64 * share) as usize]);
+    println!("{label}: p50 {p50:.2} s, p99 {p99:.2} s, longest {max:.2} s");
 }
 
 fn read_timelines(paths: &[PathBuf]) -> Result<BTreeMap<u64, Vec<Mark>>> {

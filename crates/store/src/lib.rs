@@ -15,6 +15,7 @@
 //! Each is a checksummed zstd file. [`Output`] reads the traces back, in an order that is fixed,
 //! a page at a time. [`Traces`] does so a trace at a time, from any [`Bookmark`].
 
+mod ahead;
 mod bucket;
 mod envelope;
 mod floor;

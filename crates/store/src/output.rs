@@ -5,6 +5,7 @@ use std::sync::Arc;
 use etg_core::{Shard, Strays, WindowId};
 use futures::future::{OptionFuture, join3};
 
+use crate::ahead::Ahead;
 use crate::part::PartReader;
 use crate::store::{part_name, plan_name};
 use crate::{Page, Records, Store, StoreError, StoredPlan};
@@ -24,6 +25,7 @@ pub struct Output {
     next_plan: Option<Arc<StoredPlan>>,
     shard: u32,
     part: Option<PartReader>,
+    ahead: Ahead,
     /// The shard after which to stop, in the first window.
     last_shard: Option<u32>,
     records: Records,
@@ -58,6 +60,7 @@ impl Output {
             next_plan: None,
             shard,
             part: None,
+            ahead: Ahead::default(),
             last_shard: None,
             records: Records::default(),
             strays: Strays::default(),
@@ -83,6 +86,11 @@ impl Output {
     /// Reads these records, rather than the traces.
     pub fn with_records(self, records: Records) -> Self {
         Self { records, ..self }
+    }
+
+    /// Fetches and unpacks so many parts ahead, at up to 80 MB each.
+    pub fn with_parts_ahead(self, parts: usize) -> Self {
+        Self { ahead: Ahead::new(parts), ..self }
     }
 
     /// The traces that broke the reach, in all parts that were read to their end.
@@ -147,7 +155,7 @@ impl Output {
             self.part = self.open_part(&plan, shard).await?;
             match shard {
                 Some(_) if self.part.is_none() => return Ok(Next::Pending),
-                Some(_) => {}
+                Some(_) => self.fetch_ahead(&plan),
                 None if plan.is_last() || self.last_shard.is_some() => return Ok(Next::End),
                 None => {
                     (self.window, self.shard) = (self.window.next(), 0);
@@ -157,19 +165,31 @@ impl Output {
         }
     }
 
+    fn fetch_ahead(&mut self, plan: &Arc<StoredPlan>) {
+        let plans = std::iter::once(plan).chain(&self.next_plan);
+        let parts = plans.flat_map(|plan| plan.shards().map(move |shard| (plan, shard)));
+        self.ahead.fetch(&self.store, parts.skip(self.shard as usize + 1));
+    }
+
     /// Looks at the floor and for the next plan meanwhile, so that a window takes one round trip.
     async fn open_part(
         &mut self,
         plan: &StoredPlan,
         shard: Option<Shard>,
     ) -> Result<Option<PartReader>, StoreError> {
-        let store = &self.store;
+        let (store, ahead) = (&self.store, &mut self.ahead);
+        let open = |shard| async move {
+            match ahead.take(plan, shard).await {
+                Some(part) => Ok(Some(part)),
+                None => PartReader::open(store, plan, shard).await,
+            }
+        };
         let looks_ahead = self.next_plan.is_none()
             && self.last_shard.is_none()
             && (shard.is_some() || !self.is_plan_retained);
         let (retained, part, next_plan) = join3(
             OptionFuture::from((!self.is_plan_retained).then(|| store.check_retained(plan.window))),
-            OptionFuture::from(shard.map(|shard| PartReader::open(store, plan, shard))),
+            OptionFuture::from(shard.map(open)),
             OptionFuture::from(looks_ahead.then(|| store.plan(plan.window.next()))),
         )
         .await;

@@ -177,6 +177,8 @@ pub(crate) struct PartReader {
     spool: SpooledTempFile,
     earlier_pages: Vec<(u64, u64)>,
     last_page: Envelope,
+    /// The text of the first pages, until it is read.
+    unpacked: [Option<Vec<u8>>; 2],
     pages_read: usize,
     pub is_unproven: bool,
     late_pages: usize,
@@ -212,6 +214,7 @@ impl PartReader {
             spool,
             earlier_pages,
             last_page,
+            unpacked: Default::default(),
             pages_read: 0,
             is_unproven,
             late_pages,
@@ -226,19 +229,32 @@ impl PartReader {
             Records::Late if self.pages_read >= self.late_pages => return Ok(None),
             Records::Late | Records::All => {}
         }
-        let text = match self.earlier_pages.get(self.pages_read) {
+        let text = match self.unpacked.get_mut(self.pages_read).and_then(Option::take) {
+            Some(text) => Some(text),
+            None => self.unpack(self.pages_read)?,
+        };
+        self.pages_read += usize::from(text.is_some());
+        Ok(text.map(Page))
+    }
+
+    /// Does now what reading would do later. Only a giant part has more pages than those.
+    pub fn with_first_pages_unpacked(mut self) -> Self {
+        self.unpacked = std::array::from_fn(|page| self.unpack(page).ok().flatten());
+        self
+    }
+
+    fn unpack(&mut self, page: usize) -> Result<Option<Vec<u8>>, StoreError> {
+        let text = match self.earlier_pages.get(page) {
             Some(&(start, end)) => {
                 let mut page = vec![0; (end - start) as usize];
                 self.spool.seek(SeekFrom::Start(start))?;
                 self.spool.read_exact(&mut page)?;
                 Envelope::open(page.into()).and_then(|page| page.content())
             }
-            None if self.pages_read == self.earlier_pages.len() => self.last_page.content(),
+            None if page == self.earlier_pages.len() => self.last_page.content(),
             None => return Ok(None),
         };
-        let text = text.ok_or_else(|| StoreError::damaged(&self.name, "damaged"))?;
-        self.pages_read += 1;
-        Ok(Some(Page(text)))
+        text.ok_or_else(|| StoreError::damaged(&self.name, "damaged")).map(Some)
     }
 
     /// Whether the page just read holds late records.

@@ -109,7 +109,7 @@ impl Store {
     /// How long a follower should rest before it asks again, after `quiet` without news.
     pub fn poll_interval(&self, quiet: Duration) -> Duration {
         match self.is_billed {
-            true => (quiet / 8).clamp(Duration::from_millis(50), Duration::from_secs(1)),
+            true => (quiet / 32).clamp(Duration::from_millis(50), Duration::from_secs(1)),
             false => Duration::from_millis(10),
         }
     }

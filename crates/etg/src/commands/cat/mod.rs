@@ -20,6 +20,9 @@ use self::waiting::Waiting;
 use crate::flags::StoreFlag;
 use crate::{log, terminal};
 
+/// So many connections to a bucket carry a large cluster's burst.
+const PARTS_AHEAD: usize = 12;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -71,7 +74,9 @@ pub async fn run(args: Args) -> Result<()> {
         let copy = args.selection.copy((store, manifest), records, args.follow, &mut out);
         return terminal::ignore_closed(copy.await);
     }
-    let mut output = Output::new(store).with_records(records);
+    // Late records are a sliver of their parts, which would be unpacked in vain.
+    let parts_ahead = if store.is_billed() && !args.late { PARTS_AHEAD } else { 0 };
+    let mut output = Output::new(store).with_records(records).with_parts_ahead(parts_ahead);
     let printed = copy_naming(&mut output, args.follow, &mut out, Some(input)).await;
     if !output.strays().is_empty() {
         warn!("producers broke the reach of {}: {}", manifest.bounds.reach, output.strays());
