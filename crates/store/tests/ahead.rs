@@ -1,0 +1,41 @@
+//! Fetching parts ahead changes nothing that a reader sees.
+
+use std::sync::Arc;
+
+use etg_core::{Bounds, Format, Frontier, Plan, Shard, Strays};
+use etg_store::{Next, Output, PartWriter, Store, StoredPlan};
+
+/// A part of one trace with `shard + 1` spans, and a page for each.
+async fn write(store: &Store, plan: &StoredPlan, shard: u32) {
+    let shard = Shard::new(shard, plan.shards).unwrap();
+    let mut part = PartWriter::new(store, plan, shard, Format::Lines, 1);
+    for span in 0..=shard.index() {
+        assert!(part.push_span(format!("{}{span}", shard.index()).as_bytes()));
+        part.flush_page().await.unwrap();
+    }
+    part.end_trace();
+    part.finish(Strays::default()).await.unwrap();
+}
+
+async fn read(output: &mut Output) -> String {
+    let mut text = Vec::new();
+    while let Next::Page(page) = output.next().await.unwrap() {
+        text.extend(page.0);
+    }
+    String::from_utf8(text).unwrap().replace('\n', " ")
+}
+
+#[tokio::test]
+async fn parts_come_in_order_and_never_past_one_that_is_missing() {
+    let store = Store::new(Arc::new(object_store::memory::InMemory::new()));
+    let frontier = Frontier::new(1, Bounds::lines(0));
+    let plan = Plan { shards: 4, ..frontier.plan(&frontier.provable_end()) };
+    let plan = store.create_plan(plan).await.unwrap().unwrap();
+    for shard in [0, 1, 3] {
+        write(&store, &plan, shard).await;
+    }
+    let mut output = Output::new(store.clone()).with_parts_ahead(3);
+    assert_eq!(read(&mut output).await, "00  10 11  ");
+    write(&store, &plan, 2).await;
+    assert_eq!(read(&mut output).await, "20 21 22  30 31 32 33  ");
+}
