@@ -26,13 +26,22 @@ pub struct Scanner<'a> {
     next_round: Instant,
     /// In the last round some collector was short of memory.
     is_crowded: bool,
+    /// The last window grew to a reach in a single round.
+    is_brisk: bool,
 }
 
 impl<'a> Scanner<'a> {
     /// Goes on from `now` on the store's clock.
     pub fn new(planner: &'a Planner, now: Moment) -> Self {
         let (rounds, clock) = (Rounds::new(planner), Clock::resume_from(now));
-        Self { planner, rounds, clock, next_round: Instant::now(), is_crowded: false }
+        Self {
+            planner,
+            rounds,
+            clock,
+            next_round: Instant::now(),
+            is_crowded: false,
+            is_brisk: false,
+        }
     }
 
     /// Returns where the next window ends.
@@ -45,6 +54,7 @@ impl<'a> Scanner<'a> {
         let bounds = assembler.manifest.bounds;
         let saved = scanned_by(frontier);
         let (started, mut notice_after) = (Instant::now(), STALL_NOTICE);
+        let mut is_first_round = true;
         loop {
             // Where memory is short: one window at a time.
             let others_max = if self.is_crowded { 0 } else { pace.unfinished_max - 1 };
@@ -56,9 +66,13 @@ impl<'a> Scanner<'a> {
             let (start, end) = (frontier.start(), frontier.provable_end());
             let lines = start.iter().zip(&end).map(|(&start, &end)| end - start).max().unwrap_or(0);
             let is_old = started.elapsed() >= pace.short_window_interval;
-            let is_ripe = |reach| lines > 0 && (is_behind || lines >= reach || is_old);
+            let is_long = bounds.reach.lines.is_some_and(|reach| lines >= reach);
+            // Of hundreds of brisk streams, one is often a moment late. That is not worth a round.
+            let is_long_enough = is_long || self.is_brisk;
+            self.is_brisk = std::mem::take(&mut is_first_round) && is_long;
+            let is_ripe = lines > 0 && (is_behind || is_long_enough || is_old);
             // Cuts are made no more often than windows should be.
-            let is_due = frontier.is_due_by_time() || bounds.reach.lines.is_some_and(is_ripe);
+            let is_due = frontier.is_due_by_time() || (bounds.reach.lines.is_some() && is_ripe);
             let is_unsaved = self.is_worth_saving(frontier, &saved, started.elapsed());
             if is_due || is_unsaved || frontier.has_ended() {
                 self.planner.is_taking_over.store(false, Relaxed);
