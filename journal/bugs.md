@@ -142,6 +142,10 @@ Each was checked by a second reader, who had written neither the test nor its ch
   holds a lock on the store's folder, and one that does not refuses to start beside it. A bucket has no such guard.
 - **A lost plan was made anew, differently.** The search for the newest plan took the hole for the end. A planner now looks
   for any later object before its first plan, and halts if there is one.
+- **An assembler that hung on the store passed for fit**, so with its seniors cut off no one planned: a wait of 27 s. One
+  look at the store lay outside the pulse. The simulation's absent store fails at once and so had never shown it; it now
+  has this case, with a wait of 40 s before the fix.
+- **`etg cat` took the loss of the newest plan, or of two in a row, for the end of the output.** It now makes the planner's check.
 - **A stream that grew after its `.done` was noticed only by the next run.** `etg up` now looks again before it exits.
 
 ## Found by the security review

@@ -184,3 +184,22 @@ fn a_copy_that_stops_growing_holds_up_no_trace() {
         checked(&scenario);
     }
 }
+
+/// An assembler that hangs on the store still answers probes, and must not pass for fit.
+#[test]
+fn the_last_fit_assembler_plans() {
+    for seed in 0..10 {
+        let mut scenario = Scenario::draw_in(Weather::Calm, seed);
+        scenario.layout.assemblers = vec![scenario.layout.assemblers[0]; 4];
+        let collectors = (0..scenario.layout.collectors.len()).map(Host::Collector).collect();
+        let hang = Fault::StoreSlow(vec![Host::Assembler(1)], Duration::from_secs(3_600));
+        let cut = Fault::Cut(vec![PLANNER, Host::Assembler(2)], collectors);
+        let episodes = [(hang, 1), (cut, 2)].map(|(fault, second)| Episode {
+            fault,
+            at: Duration::from_secs(second),
+            lasts: Some(Duration::from_secs(40)),
+        });
+        (scenario.episodes, scenario.wait_max) = (episodes.into(), Some(Duration::from_secs(10)));
+        checked(&scenario);
+    }
+}

@@ -1,6 +1,7 @@
 //! Reading the traces back: window by window, part by part, never skipping one in silence.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use etg_core::{Shard, Strays, WindowId};
 use futures::future::{OptionFuture, join3};
@@ -28,6 +29,8 @@ pub struct Output {
     ahead: Ahead,
     /// The shard after which to stop, in the first window.
     last_shard: Option<u32>,
+    /// Windows below this were found to have left nothing in the store while they had no plan.
+    listed_below: AtomicU64,
     records: Records,
     strays: Strays,
 }
@@ -62,6 +65,7 @@ impl Output {
             part: None,
             ahead: Ahead::default(),
             last_shard: None,
+            listed_below: AtomicU64::new(0),
             records: Records::default(),
             strays: Strays::default(),
         }
@@ -218,6 +222,11 @@ impl Output {
                 (part_name(self.window, shard), is_passed)
             }
             None => {
+                // It takes a listing, so once for each window that is waited for.
+                if self.listed_below.load(Relaxed) <= self.window.0 {
+                    store.check_unplanned(self.window).await?;
+                    self.listed_below.store(self.window.next().0, Relaxed);
+                }
                 (plan_name(self.window), store.is_visible(&plan_name(self.window.next())).await?)
             }
         };

@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use tracing::info;
 
 use super::{Halt, Outcome, Planner};
+use crate::Assembler;
 use crate::protocol::{Call, wire};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -56,7 +57,8 @@ impl Planner {
                     senior = self.fit_senior_besides(Some(known)).await;
                 }
             }
-            if let Ok(true) = self.assembler.store.has_ended().await {
+            let Assembler { store, pulse, .. } = &*self.assembler;
+            if let Ok(true) = pulse.during(store.has_ended()).await {
                 return Ok(());
             }
             info!("this assembler plans now, as none before it is fit to");
@@ -83,9 +85,10 @@ impl Planner {
     async fn stand_in(&self) -> Result<(), Halt> {
         // One that answers, but is stuck, may well have seen a real outage.
         self.is_taking_over.store(self.was_senior_silent.load(Relaxed), Relaxed);
+        let Assembler { store, pulse, .. } = &*self.assembler;
         while let Outcome::Overtaken = self.plan_from_latest().await? {
             let mut seen = None;
-            while let Ok(Some(latest)) = self.assembler.store.latest_plan().await
+            while let Ok(Some(latest)) = pulse.during(store.latest_plan()).await
                 && seen.replace(latest.window) != Some(latest.window)
             {
                 sleep(YIELD_INTERVAL).await;

@@ -195,7 +195,7 @@ impl Planner {
         let receipts = unfinished.take_receipts();
         // Best effort, and before `end`, at which the nodes stop.
         _ = self.retainer.enforce(store).await;
-        self.persist(|| store.end(&last, &receipts)).await?;
+        pulse.during(self.persist(|| store.end(&last, &receipts))).await?;
         Ok(Outcome::AllDone)
     }
 
@@ -237,7 +237,8 @@ impl Planner {
         author: Author,
     ) -> Result<Option<Receipt>, Halt> {
         if author == Author::Another {
-            match self.persist(|| self.assembler.store.claim(window, shard)).await? {
+            let claim = self.persist(|| self.assembler.store.claim(window, shard));
+            match self.assembler.pulse.during(claim).await? {
                 Claim::Written(receipt) => return Ok(Some(receipt)),
                 Claim::Illegible => return Ok(None),
                 Claim::Absent => {}
@@ -263,10 +264,11 @@ impl Planner {
         let order = (first..count).chain(0..first);
         let order = order.clone().filter(|node| !is_spared(node)).chain(order.filter(is_spared));
         let call = Call::Assemble(wire::Assemble { window: window.0, shard: shard.index() });
+        let Assembler { store, pulse, .. } = &*self.assembler;
         match self.assemblers.ask(order, call).await {
             Ok(Answer::Assembled(assembled)) => Ok(assembled),
             Ok(_) => Err(Setback::Passing("an assembler's answer is garbled".into())),
-            Err(error) => match self.assembler.store.check_retained(window).await {
+            Err(error) => match pulse.during(store.check_retained(window)).await {
                 Err(expired @ StoreError::Expired { .. }) => Err(expired.into()),
                 _ => Err(error.into()),
             },

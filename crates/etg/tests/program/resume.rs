@@ -154,6 +154,7 @@ fn a_window_whose_plan_was_lost_is_not_planned_anew() {
         std::fs::rename(plan, world.path("backup")).unwrap();
         assert!(world.up("--collectors 1 --reach 0").fails().contains("missing"));
         assert!(!plan.exists());
+        assert!(world.etg("cat --store store").fails().contains("missing"));
         std::fs::rename(world.path("backup"), plan).unwrap();
     }
     assert_eq!(world.run("--collectors 1 --reach 0"), output);
