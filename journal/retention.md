@@ -38,10 +38,13 @@ Seeds from 2,000,000,000 keep windows for 1 ms to 2 s, or 1 to 5,000 bytes, and 
 An archive holds the first version of every object. The usual checkers judge that, and a napping reader of the real
 store must agree with it or be told that it skips.
 
-Of the first 16,000 seeds, 15,999 pass; the first 1,000 created 90 plans a second time and made the reader skip 3,635
-times. The aim of 20,000 was not reached. **Open: seed 2,000,010,465 has no verdict.** It was stopped after 1,234 simulated
-seconds, still making plans and floors. Its blocks have 16 bytes and each error a shard, so it may only be slow: seed
-2,000,010,367 is like it, and passes after 741 s.
+The counts of seeds are in [simulation.md](simulation.md). The first 1,000 created 90 plans a second time and made the
+reader skip 3,635 times.
+
+Seed 2,000,010,465 looked like a livelock, and is none: it passes after 4,460 simulated seconds. A backlog has no times, so
+a horizon in time looks back on all of it, and each window has more to ask about than the last. That seed's limits make
+it 700 windows of mostly one line a stream, with a shard for every error behind them, one call at a time. The growth is real with
+both reaches and a horizon in time, though real windows are far longer. It was not measured there.
 
 | Planted bug | Caught by |
 |---|---|

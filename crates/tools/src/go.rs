@@ -32,6 +32,13 @@ pub const JAEGER: GoProgram =
 pub const VERSITYGW: GoProgram =
     go_program!("versitygw", "github.com/versity/versitygw/cmd/versitygw", "go.mod", "go.sum");
 
+/// `go build` or `go install`. Debug information would add a third to gigabytes of Go's cache.
+pub fn go(verb: &str) -> Command {
+    let mut go = Command::new("nice");
+    go.args(["go", verb, "-gcflags=all=-dwarf=false", "-ldflags=-w"]).env("CGO_ENABLED", "0");
+    go
+}
+
 impl GoProgram {
     /// A command that runs the program, which is built first if it has not been.
     pub fn command(&self) -> Result<Command> {
@@ -39,8 +46,8 @@ impl GoProgram {
         let folder =
             cached(&format!("{}-{:016x}", self.name, xxh3_64(sources.as_bytes())), |to| {
                 self.files.iter().try_for_each(|(name, text)| fs::write(to.join(name), text))?;
-                let mut go = Command::new("nice");
-                go.args(["go", "build", "-o", self.name, self.package]).env("CGO_ENABLED", "0");
+                let mut go = go("build");
+                go.args(["-o", self.name, self.package]);
                 run(go.current_dir(to)).map(drop).context("it takes Go 1.21 or later")
             })?;
         Ok(Command::new(folder.join(self.name)))

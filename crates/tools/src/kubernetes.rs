@@ -4,14 +4,15 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
+use crate::go::go;
 use crate::{cached, run};
 
 /// A command that runs Helm.
 pub fn helm() -> Result<Command> {
     let folder = cached("helm-4.3.2", |to| {
-        let mut go = Command::new("nice");
-        go.args(["go", "install", "helm.sh/helm/v4/cmd/helm@v4.3.2"]);
-        run(go.env("GOBIN", to).env("CGO_ENABLED", "0")).map(drop).context("it takes Go")
+        let mut install = go("install");
+        install.arg("helm.sh/helm/v4/cmd/helm@v4.3.2").env("GOBIN", to);
+        run(&mut install).map(drop).context("it takes Go")
     })?;
     Ok(Command::new(folder.join("helm")))
 }
