@@ -151,5 +151,5 @@ Each was checked by a second reader, who had written neither the test nor its ch
 ## Found by the security review
 
 - Thirteen findings, each with its test, are in [security-review.md](security-review.md).
-- **After a halt, another node could log last**, so `etg up` did not end with the reason. It now repeats it from the store once all
-  nodes are dead. `refusals::a_stream_truncated_in_mid_run_stops_the_work`, on a busy machine.
+- **After a halt, another node could log last**, so `etg up` did not end with the reason. It now repeats it once all
+  nodes are dead. It has it from the node itself, as a stand-in can replace the note in the store. `refusals::a_stream_truncated_in_mid_run_stops_the_work`, on a busy machine.

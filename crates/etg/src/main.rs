@@ -25,7 +25,9 @@ fn main() -> ExitCode {
         Err(ref error) if let Some(error) = error.downcast_ref() => cli::refuse_flags(error),
         Err(error) => {
             log::last_words(&format!("error: {error:#}"));
-            ExitCode::from(if error.is::<etg_cluster::Halt>() { EXIT_HALTED } else { 1 })
+            let halt = error.downcast_ref::<etg_cluster::Halt>();
+            halt.inspect(|halt| node::supervised::tell_supervisor(halt));
+            ExitCode::from(if halt.is_some() { EXIT_HALTED } else { 1 })
         }
     }
 }

@@ -1,5 +1,7 @@
 //! A node's tie to the `etg up` that started it, if one did.
 
+use std::io::Write;
+
 use anyhow::Result;
 
 /// Set for the supervisor's own children, and so not for a node that is run by hand.
@@ -18,4 +20,12 @@ pub fn die_with_supervisor() -> Result<()> {
     let parent = std::os::unix::process::parent_id();
     anyhow::ensure!(parent.to_string() == supervisor, "`etg up` is gone");
     Ok(())
+}
+
+/// Gives `etg up` the reason for a halt. The note in the store will not do: a stand-in may replace it.
+pub fn tell_supervisor(halt: &etg_cluster::Halt) {
+    if is_supervised() {
+        // Cut short, so that it fits the pipe, which is read only after we have exited.
+        _ = write!(std::io::stdout(), "{:.1000}", halt.to_string());
+    }
 }

@@ -12,8 +12,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use etg_core::Cursor;
+use etg_status::Observer;
 use etg_status::Role;
-use etg_status::{Condition, Observer};
 use etg_store::{Location, Store};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::info;
@@ -103,10 +103,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             report_totals(&store).await.map(|()| ExitCode::SUCCESS)
         }
         // The node has said why, but others may have logged since.
-        Ending::Halted => match observer().status().await.verdict {
-            verdict if verdict.condition == Condition::Halted => bail!(verdict.sentence),
-            _ => Ok(ExitCode::FAILURE),
-        },
+        Ending::Halted(reason) => bail!("the cluster has halted: {reason}"),
         Ending::Signal(kind) => {
             info!("stopped; the same command goes on from here");
             Ok(ExitCode::from(128 + kind.as_raw_value() as u8))

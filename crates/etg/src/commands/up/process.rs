@@ -1,6 +1,8 @@
 //! One node as a child process.
 
 use std::fmt;
+use std::fs::File;
+use std::io::read_to_string;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::process::{ExitStatus, Stdio};
@@ -13,6 +15,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::{Child, Command};
 use tokio::time::Instant;
 
+use crate::EXIT_HALTED;
 use crate::cli::config;
 use crate::node::supervised::SUPERVISOR_PID;
 
@@ -76,6 +79,8 @@ pub struct Process {
 /// What the supervisor must react to.
 pub enum Event {
     Exited(ExitStatus),
+    /// With the reason that the node gave.
+    Halted(String),
     RestartIsDue,
 }
 
@@ -104,7 +109,7 @@ impl Process {
             // Its command line is all of its configuration.
             .env_remove(config::VARIABLE)
             .stdin(Stdio::null())
-            .stdout(Stdio::null())
+            .stdout(if self.entry.role == Role::Assembler { Stdio::piped() } else { Stdio::null() })
             .spawn()
             .with_context(|| format!("cannot start {self}"))?;
         self.entry.pid = child.id().unwrap_or_default();
@@ -133,7 +138,11 @@ impl Process {
     pub async fn next_event(&mut self) -> Result<Event> {
         if let Some(child) = &mut self.child {
             let status = child.wait().await?;
-            self.child = None;
+            // Read without yielding, as this future may be dropped. The pipe's writer is gone.
+            let pipe = self.child.take().and_then(|child| child.stdout);
+            if let Some(pipe) = pipe.filter(|_| status.code() == Some(EXIT_HALTED.into())) {
+                return Ok(Event::Halted(read_to_string(File::from(pipe.into_owned_fd()?))?));
+            }
             return Ok(Event::Exited(status));
         }
         match self.restart_at {

@@ -13,7 +13,6 @@ use tokio::signal::unix::SignalKind;
 use tracing::{info, warn};
 
 use super::process::{Entry, Event, Process};
-use crate::EXIT_HALTED;
 use crate::node::ending;
 
 const NODES_JSON: &str = "nodes.json";
@@ -22,7 +21,7 @@ pub enum Ending {
     /// Every stream has ended and every trace is in the store.
     Done,
     /// A node found something that only an operator can put right.
-    Halted,
+    Halted(String),
     Signal(SignalKind),
 }
 
@@ -53,9 +52,7 @@ impl Supervisor {
                 {
                     return Ok(Ending::Done);
                 }
-                Event::Exited(status) if status.code() == Some(EXIT_HALTED.into()) => {
-                    return Ok(Ending::Halted);
-                }
+                Event::Halted(reason) => return Ok(Ending::Halted(reason)),
                 Event::Exited(status) => {
                     let peer = self.processes[index].to_string();
                     warn!(peer, "{peer} has died ({status})");
