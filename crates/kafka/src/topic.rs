@@ -18,6 +18,10 @@ use crate::{Client, Delimiter, Edge, failure};
 /// at least [`BATCHES_PER_FETCH_MIN`] fit into what is wanted.
 const FETCH_BYTES_MAX: usize = 2 << 20;
 const BATCHES_PER_FETCH_MIN: usize = 8;
+/// Where so many fetches in a row are this slow, a round trip for each batch could not keep up with
+/// a busy partition. Two batches are then worth the waste.
+const SLOW_FETCHES: u8 = 4;
+const SLOW_FETCH: Duration = Duration::from_millis(5);
 /// How long an open transaction may hold up a partition before the planner is told.
 const HELD_BACK_AFTER: Duration = Duration::from_secs(1);
 
@@ -65,6 +69,8 @@ struct End {
 /// What earlier fetches have shown of a partition.
 #[derive(Default)]
 struct Shape {
+    /// How many of the last fetches were slow, in a row.
+    slow_fetches: u8,
     batch_bytes: Option<usize>,
     /// Both fade with each fetch. Their ratio is that of compression.
     wire_bytes: usize,
@@ -203,12 +209,14 @@ impl Reader {
             Ending::Once(file) => file.exists(),
         };
         let bytes = self.shapes.entry(self.partition).or_default().fetch_bytes(wanted_bytes);
+        let started = Instant::now();
         let data = self.client.fetch(self.partition, self.fetched.anchor, bytes);
         let data = data.map_err(ReadError::Io)?;
         self.check(&data)?;
         self.fetched_bytes += data.records.as_ref().map_or(0, |records| records.len() as u64);
         let shape = self.shapes.entry(self.partition).or_default();
         let is_held_back = shape.note(&data);
+        shape.note_time(started.elapsed());
         let offset = data.last_stable_offset as u64;
         self.end.get_or_insert(End { offset, is_final: is_ending, is_held_back });
         self.fetched.refill(data);
@@ -242,8 +250,14 @@ impl Shape {
     fn fetch_bytes(&self, wanted_bytes: usize) -> usize {
         let ratio = (self.wire_bytes + 1) as f64 / (self.stream_bytes + 1) as f64;
         let bytes = FETCH_BYTES_MAX.min((wanted_bytes as f64 * ratio) as usize);
-        let is_worth_it = self.batch_bytes.is_some_and(|b| b * BATCHES_PER_FETCH_MIN <= bytes);
+        let batches_min = if self.slow_fetches >= SLOW_FETCHES { 2 } else { BATCHES_PER_FETCH_MIN };
+        let is_worth_it = self.batch_bytes.is_some_and(|b| b * batches_min <= bytes);
         if is_worth_it { bytes } else { 1 }
+    }
+
+    fn note_time(&mut self, fetch: Duration) {
+        self.slow_fetches =
+            if fetch < SLOW_FETCH { 0 } else { self.slow_fetches.saturating_add(1) };
     }
 
     /// Takes note of a fetch. Returns whether the partition is held back.
@@ -257,5 +271,20 @@ impl Shape {
         self.held =
             (stable < data.high_watermark).then(|| same.unwrap_or((stable, Instant::now())));
         self.held.is_some_and(|(_, since)| since.elapsed() > HELD_BACK_AFTER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_batches_come_several_at_a_time_only_from_a_distant_broker() {
+        let mut shape = Shape { batch_bytes: Some(400_000), ..Shape::default() };
+        assert_eq!(shape.fetch_bytes(8 << 20), 1);
+        (0..SLOW_FETCHES).for_each(|_| shape.note_time(Duration::from_millis(80)));
+        assert_eq!(shape.fetch_bytes(8 << 20), FETCH_BYTES_MAX);
+        shape.note_time(Duration::from_millis(1));
+        assert_eq!(shape.fetch_bytes(8 << 20), 1);
     }
 }
