@@ -153,3 +153,17 @@ Each was checked by a second reader, who had written neither the test nor its ch
 - Thirteen findings, each with its test, are in [security-review.md](security-review.md).
 - **After a halt, another node could log last**, so `etg up` did not end with the reason. It now repeats it once all
   nodes are dead. It has it from the node itself, as a stand-in can replace the note in the store. `refusals::a_stream_truncated_in_mid_run_stops_the_work`, on a busy machine.
+
+- **After a halt, another node could log last**, so `etg up` did not end with the reason. It now repeats it from the store once all
+  nodes are dead. `refusals::a_stream_truncated_in_mid_run_stops_the_work`, on a busy machine.
+
+## Found on many machines
+
+The figures are in [many-machines.md](many-machines.md).
+
+- **At 1,024 collectors a part took up to 2.5 s**, for handshakes and for pulling from 14 collectors at a time. `assembler::fan`.
+- **A burst's windows went to the same few assemblers**, the planner's among them. Found by reading; only the runs guard it.
+- **`etg cat` fell 37 s behind a burst**, on one connection to the bucket. `store/tests/ahead.rs`.
+- **A collector 80 ms from its broker read slower than the sale writes**, as each large batch took a round trip.
+  `large_batches_come_several_at_a_time_only_from_a_distant_broker`.
+- **Not fixed: with Kafka and a reach in time, a few faults in a row left the sale 148 s behind**, and it did not catch up.

@@ -15,7 +15,8 @@ librdkafka stays in the generator and the reference, so our reading is checked a
 
 A broker cuts a reply in the middle of a batch, but always sends the first whole. So large batches are fetched one at a time.
 Four collectors on one partition, counted at the broker: **1.004** times its bytes with batches of 16 KB, **1.000** with
-600 KB, **1.029** with zstd.
+600 KB, **1.029** with zstd. Where fetches take over 5 ms, several come at a time all the same
+([why](many-machines.md#the-sale-on-kafka)); the waste of that was not measured.
 
 ## Other choices
 
