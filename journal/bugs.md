@@ -166,4 +166,8 @@ The figures are in [many-machines.md](many-machines.md).
 - **`etg cat` fell 37 s behind a burst**, on one connection to the bucket. `store/tests/ahead.rs`.
 - **A collector 80 ms from its broker read slower than the sale writes**, as each large batch took a round trip.
   `large_batches_come_several_at_a_time_only_from_a_distant_broker`.
+- **A store that was finished just after a broker died lacked spans.** One failure of
+  `a_store_can_be_made_while_a_partition_is_between_leaders`, not reproduced. The likely cause: a new leader can answer a fetch
+  with an end that is too low, and `--stop-file` took that as final. A final end is now confirmed by listing it. Such an
+  end could also make a partition look caught up for a moment, which is not guarded against.
 - **Not fixed: with Kafka and a reach in time, a few faults in a row left the sale 148 s behind**, and it did not catch up.
