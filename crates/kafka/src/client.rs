@@ -48,6 +48,8 @@ pub struct Client {
     brokers: BTreeMap<i32, String>,
     /// Each partition's leader and its epoch. Empty when they are in doubt.
     leaders: BTreeMap<u32, (i32, i32)>,
+    /// For each partition, the epoch whose leader is known to show all that was committed.
+    caught_up_epochs: HashMap<u32, i32>,
     topic_id: Uuid,
 }
 
@@ -56,7 +58,17 @@ impl Client {
     pub fn new(address: Address, properties: &Properties) -> io::Result<Self> {
         let security = Security::new(properties)?;
         let (connections, resting, brokers, leaders, topic_id) = Default::default();
-        Ok(Self { address, security, connections, resting, brokers, leaders, topic_id })
+        let caught_up_epochs = HashMap::new();
+        Ok(Self {
+            address,
+            security,
+            connections,
+            resting,
+            brokers,
+            leaders,
+            caught_up_epochs,
+            topic_id,
+        })
     }
 
     /// Asks afresh how many partitions there are, and who leads them.
@@ -129,6 +141,12 @@ impl Client {
 
     fn try_fetch(&mut self, index: u32, from: Anchor, bytes: usize) -> io::Result<PartitionData> {
         let (leader, epoch) = self.leader(index)?;
+        if self.caught_up_epochs.get(&index) != Some(&epoch) {
+            // For a moment, a new leader's fetches name an end before records that were committed.
+            // It refuses to list its end for just as long (KIP-207).
+            self.offset(index, Edge::End)?;
+            self.caught_up_epochs.insert(index, epoch);
+        }
         let topic = FetchTopic::default().with_topic(self.name()).with_topic_id(self.topic_id);
         let reply = self.ask(&leader, FETCH_VERSION, |version| {
             let read_epoch = if version >= FETCH_VERSION_WITH_EPOCH { from.epochs } else { 0 };
