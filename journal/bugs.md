@@ -98,6 +98,13 @@ Each was checked by a second reader, who had written neither the test nor its ch
 - **`etg up` gave up on a topic whose partition was between leaders**, as a new one is for a moment on a busy broker. So
   did `init`, `verify` and `accept-gap`. They now wait up to 30 s. One failure of `the_only_broker_and_the_collectors_*`;
   `a_store_can_be_made_while_a_partition_is_between_leaders` brings it about on purpose.
+- **Just after an election, a partition could seem to end before records that were committed.** A new leader's high
+  watermark lags for a moment. With `--stop-file` a whole partition was lost; with a reach in time a cut could have come too
+  early. A collector now has each new leader list its end first, which Kafka refuses until it is right. One failure of
+  that new test.
+- **`monitoring::hostile_clients_*` counted 69 open files of 64.** The test was wrong: librdkafka's pipes in other tests
+  are inherited by every process that it starts. It now leaves out the pipes that `etg up` holds too; the limit is the
+  same. Awaits a second reader.
 - **Five tests passed without a word when they could not run.** They now print `SKIPPED`, and `./test` repeats it at its end.
 
 ## Found by the tests and benchmarks of Kafka

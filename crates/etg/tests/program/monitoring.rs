@@ -87,6 +87,11 @@ fn a_node_is_alive_at_once_and_ready_when_it_has_its_store() {
     collector.runs_until("readiness", || code("/readyz") == Some(200));
 }
 
+fn open_files(pid: u32) -> Vec<String> {
+    let links = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
+    links.map(|link| fs::read_link(link.path()).unwrap_or_default().display().to_string()).collect()
+}
+
 #[test]
 fn hostile_clients_neither_swell_a_node_nor_keep_others_out() {
     let world = World::new(1);
@@ -107,8 +112,10 @@ fn hostile_clients_neither_swell_a_node_nor_keep_others_out() {
     world.await_traces(&mut up, 1);
     assert_eq!(http_get(&collector.metrics, "/healthz").unwrap().0, 200);
     assert!(collector.peak_memory_bytes().unwrap() < SMALL_BUDGET_BYTES);
-    let open_files = fs::read_dir(format!("/proc/{}/fd", collector.pid)).unwrap().count();
-    assert!(open_files < 64, "it holds {open_files} files");
+    // The Kafka clients of other tests leave pipes open for all our children, and for theirs.
+    let (mut files, inherited) = (open_files(collector.pid), open_files(up.pid()));
+    files.retain(|file| !(file.starts_with("pipe:") && inherited.contains(file)));
+    assert!(files.len() < 64, "it holds {files:?}");
     world.finish(&mut up);
 }
 
