@@ -153,6 +153,8 @@ Each was checked by a second reader, who had written neither the test nor its ch
   look at the store lay outside the pulse. The simulation's absent store fails at once and so had never shown it; it now
   has this case, with a wait of 40 s before the fix.
 - **`etg cat` took the loss of the newest plan, or of two in a row, for the end of the output.** It now makes the planner's check.
+- **Spans of 15 MiB took a 64MiB assembler to 80 MB.** Each was copied whole on its way into the compressor, beside room
+  for its worst case. It now goes through in pieces: 50 MiB. Found by the second check.
 - **A stream that grew after its `.done` was noticed only by the next run.** `etg up` now looks again before it exits.
 
 ## Found by the security review

@@ -48,11 +48,14 @@ impl Default for Content {
 
 impl Content {
     pub fn push(&mut self, bytes: &[u8]) {
-        if self.pending.len() + bytes.len() > FRAME_BYTES {
-            self.end_frame();
-        }
         self.bytes += bytes.len();
-        self.pending.extend_from_slice(bytes);
+        // A giant span goes through in pieces, or it would be held twice more.
+        for piece in bytes.chunks(FRAME_BYTES) {
+            if self.pending.len() + piece.len() > FRAME_BYTES {
+                self.end_frame();
+            }
+            self.pending.extend_from_slice(piece);
+        }
     }
 
     fn end_frame(&mut self) {

@@ -192,6 +192,16 @@ fn spans_of_16_mib_within_the_smallest_budget() {
 }
 
 #[test]
+fn giant_spans_one_after_another_in_a_part_within_the_smallest_budget() {
+    let (world, format) = (World::new(4), Format::OtlpJson);
+    for (stream, trace) in (0..4).flat_map(|stream| [1, 2, 3].map(|trace| (stream, trace))) {
+        world.append(stream, giant_record(format, trace, 15 << 20));
+    }
+    finish_within_budget(&world, &mut up_small(&world, format));
+    world.etg("verify --streams streams --store store").succeeds();
+}
+
+#[test]
 fn records_of_16_mib_full_of_wanted_spans_within_the_smallest_budget() {
     for (format, count) in BOTH.into_iter().zip([280_000, 120_000]) {
         let world = World::new(1);
