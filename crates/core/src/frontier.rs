@@ -256,6 +256,7 @@ impl Frontier {
             stored_bytes: 0,
             tally: Default::default(),
             shards: 0,
+            is_backlog: false,
             inherits: self.inherited.iter().map(|plan| plan.window).collect(),
             timeline: self.timeline.clone(),
             streams: streams.collect(),

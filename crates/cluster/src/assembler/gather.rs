@@ -137,8 +137,11 @@ impl Gathering<'_> {
             if !is_brief && room.is_none() {
                 room = Some(pulling.fan.room_for_full_replies().await);
             }
-            let spans =
-                self.collectors.pull(&slice, filter.clone(), receiver.skip_bytes, is_brief).await?;
+            let (skip_bytes, is_backlog) = (receiver.skip_bytes, self.plan.is_backlog);
+            let spans = self
+                .collectors
+                .pull(&slice, filter.clone(), skip_bytes, is_brief, is_backlog)
+                .await?;
             if is_brief && had_no_room(&slice, &spans) {
                 continue;
             }

@@ -22,6 +22,8 @@ const SILENCE_NOTICE: Duration = Duration::from_secs(3);
 /// Keeps a request small, and its work short.
 const CALL_BLOCKS_MAX: usize = 256;
 const STREAMS_MAX: u32 = 100_000;
+/// A collector that fetches a backlog's spans again is slow, but a stand-in would fetch every byte.
+const BACKLOG_GRACE: Duration = Duration::from_secs(5);
 const WRONG_ANSWER: Garbled = Garbled("answer");
 
 /// What the planner wants scanned.
@@ -163,10 +165,12 @@ impl Collectors {
         filter: Bytes,
         skip_bytes: u64,
         is_brief: bool,
+        is_backlog: bool,
     ) -> Result<wire::Spans, CallError> {
         let call =
             Call::Pull(wire::Pull { slice: Some(slice.into()), filter, skip_bytes, is_brief });
-        match self.ask(slice.stream, &slice.blocks[0], 0, call).await? {
+        let grace = BACKLOG_GRACE * is_backlog.into();
+        match self.ask_with_grace(slice.stream, &slice.blocks[0], 0, call, grace).await? {
             Answer::Spans(spans) => Ok(spans),
             _ => Err(WRONG_ANSWER.into()),
         }
@@ -179,11 +183,22 @@ impl Collectors {
         passed_over: usize,
         call: Call,
     ) -> Result<Answer, CallError> {
+        self.ask_with_grace(stream, block, passed_over, call, Duration::ZERO).await
+    }
+
+    async fn ask_with_grace(
+        &self,
+        stream: StreamId,
+        block: &Block,
+        passed_over: usize,
+        call: Call,
+        grace: Duration,
+    ) -> Result<Answer, CallError> {
         let roster = self.roster();
         let order = roster.placement.preference(stream, block.turn);
         let order = order.clone().skip(passed_over).chain(order.take(passed_over));
         let name = self.manifest.stream_name(stream);
-        let mut answer = std::pin::pin!(roster.peers.ask(order, call));
+        let mut answer = std::pin::pin!(roster.peers.ask(order, call, grace));
         let answer = match timeout(SILENCE_NOTICE, &mut answer).await {
             Ok(answer) => answer,
             Err(_) => {

@@ -79,7 +79,8 @@ impl Peers {
     }
 
     /// The first answer of any node. They are tried in the order of `preference`, suspects last,
-    /// and a late one keeps its chance while the next is asked.
+    /// and a late one keeps its chance while the next is asked. Work that is known to be slow is
+    /// late only after some more `grace`.
     ///
     /// Fails with [`CallError::StreamChanged`] only if no node answers, and most of those that might
     /// have the stream say so. One node's copy may merely be behind.
@@ -87,11 +88,12 @@ impl Peers {
         &self,
         preference: impl Iterator<Item = usize> + Clone,
         call: Call,
+        grace: Duration,
     ) -> Result<Answer, CallError> {
         let mut race = Race::new(self.count(), preference.clone().count());
         let mut attempts = FuturesUnordered::new();
         loop {
-            if race.needs_attempt(self) {
+            if race.needs_attempt(self, grace) {
                 match race.start_next(self, preference.clone()) {
                     Some(node) => attempts.push(self.attempt(node, call.clone())),
                     None if attempts.is_empty() => return Err(race.verdict()),
@@ -261,7 +263,7 @@ impl Race {
         }
     }
 
-    fn needs_attempt(&mut self, peers: &Peers) -> bool {
+    fn needs_attempt(&mut self, peers: &Peers, grace: Duration) -> bool {
         let Some(&(newest, since)) = self.running.last() else { return true };
         if std::mem::take(&mut self.has_vacancy) {
             return true;
@@ -273,7 +275,7 @@ impl Race {
             // Beyond that it is not the nodes.
             silent => peers.patience() * (1 << (silent / 4).min(8)),
         };
-        since.elapsed() >= patience
+        since.elapsed() >= patience + grace
             && self.untried > 0
             && (peers.is_suspect(newest) || peers.hedges.allows())
     }

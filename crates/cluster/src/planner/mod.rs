@@ -38,6 +38,8 @@ use crate::throttle::Throttle;
 const ASSEMBLER_PATIENCE_MIN: Duration = Duration::from_millis(600);
 /// Among so many assemblers, the planner's own is asked last: a part would hold up its rounds.
 const SPARED_AMONG: usize = 8;
+/// A backlog's part takes long, and a second assembler on it would double the fetching.
+const BACKLOG_GRACE: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Work cannot go on until an operator has acted. Restarting will not help.
@@ -172,7 +174,9 @@ impl Planner {
                 () = self.await_overtaking(window) => return Ok(Outcome::Overtaken),
             };
             let mut plan = frontier.plan(&end);
-            let whole = plan.with_inherited(frontier.inherited());
+            let mut whole = plan.with_inherited(frontier.inherited());
+            whole.is_backlog = manifest.topic.is_some() && self.pace.is_backlog(&whole);
+            plan.is_backlog = whole.is_backlog;
             plan.shards = self.pace.shards(&whole, &manifest.bounds, self.assemblers.count());
             plan.finished_below = unfinished.oldest_window().unwrap_or(plan.window);
             plan.receipts = unfinished.take_receipts();
@@ -220,7 +224,7 @@ impl Planner {
 
     /// Returns once every part of the window is in the store.
     async fn finish(&self, plan: Arc<Plan>, author: Author) -> Result<Vec<Receipt>, Halt> {
-        let parts = plan.shards().map(|shard| self.finish_part(plan.window, shard, author));
+        let parts = plan.shards().map(|shard| self.finish_part(&plan, shard, author));
         let parts = stream::iter(parts).buffer_unordered(self.assemblers.count()).boxed();
         let receipts: Vec<_> = parts.try_collect().await?;
         let receipts: Vec<_> = receipts.into_iter().flatten().collect();
@@ -232,10 +236,11 @@ impl Planner {
     /// A part that is found damaged has no receipt. It holds up readers, but not later windows.
     async fn finish_part(
         &self,
-        window: WindowId,
+        plan: &Plan,
         shard: Shard,
         author: Author,
     ) -> Result<Option<Receipt>, Halt> {
+        let window = plan.window;
         if author == Author::Another {
             let claim = self.persist(|| self.assembler.store.claim(window, shard));
             match self.assembler.pulse.during(claim).await? {
@@ -245,18 +250,15 @@ impl Planner {
             }
         }
         let wire::Assembled { strays, digest, bytes, traces } =
-            self.persist(|| self.have_assembled(window, shard)).await?;
+            self.persist(|| self.have_assembled(plan, shard)).await?;
         let strays = strays.unwrap_or_default();
         self.strays.add(&strays.into(), self.assembler.manifest.bounds.reach);
         let tally = Tally { traces, late_spans: strays.late_spans };
         Ok(Some(Receipt { window, shard: shard.index(), digest, bytes, tally }))
     }
 
-    async fn have_assembled(
-        &self,
-        window: WindowId,
-        shard: Shard,
-    ) -> Result<wire::Assembled, Setback> {
+    async fn have_assembled(&self, plan: &Plan, shard: Shard) -> Result<wire::Assembled, Setback> {
+        let (window, grace) = (plan.window, BACKLOG_GRACE * plan.is_backlog.into());
         let count = self.assemblers.count();
         let turn = window.0.wrapping_mul(shard.count().into()).wrapping_add(shard.index().into());
         let first = turn as usize % count;
@@ -265,7 +267,7 @@ impl Planner {
         let order = order.clone().filter(|node| !is_spared(node)).chain(order.filter(is_spared));
         let call = Call::Assemble(wire::Assemble { window: window.0, shard: shard.index() });
         let Assembler { store, pulse, .. } = &*self.assembler;
-        match self.assemblers.ask(order, call).await {
+        match self.assemblers.ask(order, call, grace).await {
             Ok(Answer::Assembled(assembled)) => Ok(assembled),
             Ok(_) => Err(Setback::Passing("an assembler's answer is garbled".into())),
             Err(error) => match pulse.during(store.check_retained(window)).await {

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use etg_core::{Block, Bounds, Format, Frontier, Plan, Spread, StreamPlan};
 
+/// Seven seconds of a stream of the sale. With the reach, that is about what its collectors keep.
+const BACKLOG_TURNS: u64 = 8;
 /// A guess at how many spans are output for each error span. Only speed depends on it.
 const SPANS_PER_ERROR: u64 = 5;
 /// A guess at the spans in a record, until one was read. The Collector's batches are this large.
@@ -62,6 +64,12 @@ fn spans_per_position(frontier: &Frontier, input: Format) -> u64 {
 }
 
 impl Pace {
+    /// Whether a window of a topic is a [backlog](Plan::is_backlog), as after an outage.
+    pub(super) fn is_backlog(&self, plan: &Plan) -> bool {
+        let mut own = plan.slices(|stream| stream.own.clone());
+        own.any(|own| own.bytes() > BACKLOG_TURNS * self.turn_bytes)
+    }
+
     /// Each shard calls every collector, so there are no more than time or memory calls for.
     pub(super) fn shards(&self, plan: &Plan, bounds: &Bounds, assemblers: usize) -> u32 {
         let own = || plan.slices(|stream| stream.own.clone());
@@ -77,7 +85,8 @@ impl Pace {
             return 0;
         }
         let errors = plan.errors_max();
-        for_time.min(8 * assemblers as u64).clamp(errors.div_ceil(self.shard_errors), errors) as u32
+        let sharers = if plan.is_backlog { 1 } else { 8 * assemblers as u64 };
+        for_time.min(sharers).clamp(errors.div_ceil(self.shard_errors), errors) as u32
     }
 
     /// How many lines of each stream one round may add to a window. Where memory is short, as few as
