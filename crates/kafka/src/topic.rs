@@ -209,7 +209,8 @@ impl Reader {
             Ending::Once(file) => file.exists(),
         };
         // A new leader may answer a fetch with an end that is too low, but it refuses to list one.
-        let listed_end = match is_ending && self.end.is_none() {
+        // Such an end would finish a store early, or pass for silence under a reach in time.
+        let listed_end = match self.end.is_none() {
             true => self.client.offset(self.partition, Edge::End).map_err(ReadError::Io)?,
             false => 0,
         };
