@@ -90,7 +90,7 @@ Each was checked by a second reader, who had written neither the test nor its ch
   rule get the harder ones too. Stricter.
 - **ac767e5, `repair_deletes_what_writers_left_behind`** removes all parts, not the first, which need not be the one with
   the pages. No assertion changed. As strict.
-- **5aeae82 and 6086cc4** changed assertions on counts and on the exporter's log. Both ask for more. Up to 656ea2e, no
+- **5aeae82 and 6086cc4** changed assertions on counts and on the exporter's log. Both ask for more. Up to cebdaa9, no
   other commit changed a test's limit, timing or seeds, but to add to them.
 
 ## Found by running all tests together

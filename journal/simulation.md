@@ -26,14 +26,17 @@ timeouts, not the machine. A seed's meaning changes whenever the code or the dra
 
 ## Numbers
 
-100,000 seeds pass, in 19 ms of CPU each: 846 simulated hours, 65 million calls and 171,000 lost races to create an
-object. That run was made before calls were merged into slices of several blocks; 30,000 seeds pass since, with a
-worst wait of 2.73 s under one fault (seed 4,722).
+The first 20,000 seeds of each range pass, on the code of b85c268 or shortly before. Many were run again on cebdaa9, and
+none failed. Earlier, 100,000 from 0 passed, in 19 ms of CPU each: 846 simulated hours and 65 million calls.
 
-| A run's longest wait | Median | Worst | Checked against |
-|---|---|---|---|
-| No fault (10,000 runs) | 0.28 s | 0.66 s | 1 s |
-| One fault (20,000 runs) | 0.47 s | 1.95 s | 3 s |
+| Seeds from | Passed | Again on cebdaa9 | Worst wait, no fault | Worst wait, one fault |
+|---|---|---|---|---|
+| 0 | 20,000 | 20,000 | 0.58 s, of 1 s allowed | 2.16 s, of 3 s allowed |
+| 1,000,000,000 (time) | 20,000 | 16,000 | 6.3 s, with a reach of up to 5 s | 8.8 s |
+| 2,000,000,000 (retention) | 20,000 | 16,000 | 6.6 s, likewise | 8.7 s |
+
+A run fails if for 30 s it gains neither output nor a plan that gets further, so a livelock ends too. A few seeds with a
+backlog take minutes of CPU; [retention.md](retention.md) says why.
 
 `tests/moments.rs` kills or pauses a node at every moment of a kind, one run for each, about 550 in all. With every
 node 10 to 50 times slower, collectors read at most 1.02 times the bytes of a calm run; the test allows 1.25.
@@ -49,18 +52,19 @@ the code.
 | Gather one line too few ahead | `whole_and_sorted` | 0 |
 | Keep a trace that an earlier window owns | `at_most_once` | 0 |
 | Overwrite, instead of create if absent | `objects_never_change` | 3 |
-| A planner that lost goes on from its own plan | `nothing_looks_damaged` | 42 |
-| A failed write of a page counts as done | `nothing_looks_damaged` | 634 |
+| A planner that lost goes on from its own plan | `progress_after_faults` | 16 |
+| A failed write of a page counts as done | `nothing_looks_damaged` | 37 |
 | A reader skips a missing part | `always_a_prefix` | 2 |
-| A failed pull counts as empty | `whole_and_sorted` | 169 |
+| A failed pull counts as empty | `whole_and_sorted` | 68 |
 | The next page of a pull starts a line late | `whole_and_sorted` | 3 |
 | Fingerprints are trusted as IDs | `at_most_once` | 0 |
-| A new planner adopts only the latest window | `nothing_looks_damaged` | 69 |
-| One short copy of a stream halts the work | `no_needless_halt` | 287 |
+| A new planner adopts only the latest window | `nothing_looks_damaged` | 9 |
+| One short copy of a stream halts the work | `no_needless_halt` | 373 |
 | A late call is never hedged | `wait_is_bounded` | 2 |
-| Every call is hedged after 50 ms | the overload test, with 1.64 times the bytes | 1 |
+| Every call is hedged after 50 ms | the overload test, with 1.30 times the bytes | 0 |
 
-The 500 seeds of `./test` miss the sixth, and on earlier code the twelfth took 5,687. Run 20,000 after a change to the
+All 25, with those of time and retention, were caught at 656ea2e. On earlier code the sixth took 634 seeds and the twelfth
+5,687, and `./test` runs only 500. Run 20,000 after a change to the
 protocol.
 
 ## The reach in time and the horizon
@@ -70,7 +74,7 @@ reach or stray, uneven and idle streams, silences, backlogs, added streams, and 
 Eleven more checkers judge each trace by when and where its spans entered. No node reads a wall clock, so a test with
 real processes jumps those. Copies that lag are left out: they break a reach in time by its definition.
 
-A seed takes about 0.1 s. 8,000 pass on the present code, after some 20,000 runs that found five bugs. With a
+A seed takes about 0.14 s. Some 20,000 runs found five bugs. With a
 reach of 5 s, the worst wait was 6.3 s with no fault and about 9 s with one. **Run more:** the rarest bug took 9,182 seeds.
 
 | Planted bug | Caught by | At seed, less 10^9 |
