@@ -91,6 +91,11 @@ not shown:
 To try: cuts from the topic's end offsets, which need no scan, so that a backlog keeps its times; and no second call while a
 collector is reading again. With a reach in lines a backlog is cut into short windows, and none of this happened.
 
+Since then, against 2 and 3: a window that owns over 256 MB of some partition is marked as a backlog. It gets no more shards than
+memory requires, and its part and pulls are given 30 s and 5 s more before another node is asked. On one busy machine, with
+1M spans/s of OTLP on 8 partitions for 80 s and all collectors paused for 25 s of them, single runs gave a median wait of 6.6 s for
+11.7, a longest of 41 s for 46, and fetched the topic 1.42 times for 1.83. **It was not run on separate machines**, and 1 is untouched.
+
 **SIGTERM**, with a reach in lines: the longest wait in a second was 0.8 to 1.4 s before, at most 1.1 s while a machine's 16
 collectors left, and 0.8 s while the planner did. Later in that run **a broker was killed** for 16 s. Two of the four producers
 then fell 57 s behind, and traces waited for their streams, up to 62 s. All were right.

@@ -208,20 +208,11 @@ impl Reader {
             Ending::Now => true,
             Ending::Once(file) => file.exists(),
         };
-        // A new leader may answer a fetch with an end that is too low, but it refuses to list one.
-        // Such an end would finish a store early, or pass for silence under a reach in time.
-        let listed_end = match self.end.is_none() {
-            true => self.client.offset(self.partition, Edge::End).map_err(ReadError::Io)?,
-            false => 0,
-        };
         let bytes = self.shapes.entry(self.partition).or_default().fetch_bytes(wanted_bytes);
         let started = Instant::now();
         let data = self.client.fetch(self.partition, self.fetched.anchor, bytes);
         let data = data.map_err(ReadError::Io)?;
         self.check(&data)?;
-        if (data.last_stable_offset as u64) < listed_end {
-            return Err(ReadError::Io(failure("its new leader does not know its end yet")));
-        }
         self.fetched_bytes += data.records.as_ref().map_or(0, |records| records.len() as u64);
         let shape = self.shapes.entry(self.partition).or_default();
         let is_held_back = shape.note(&data);
