@@ -105,6 +105,9 @@ Each was checked by a second reader, who had written neither the test nor its ch
 - **`monitoring::hostile_clients_*` counted 69 open files of 64.** The test was wrong: librdkafka's pipes in other tests
   are inherited by every process that it starts. It now leaves out the pipes that `etg up` holds too; the limit is the
   same. Awaits a second reader.
+- **Open: `bucket::a_bucket_that_fails_only_in_a_race_is_refused` failed once in five runs.** A dozen connections to the
+  test's proxy were reset at once, so `etg up` gave another reason than the one expected. The cause is not known. The proxy
+  resets a client whenever its own connection to the S3 server fails.
 - **Five tests passed without a word when they could not run.** They now print `SKIPPED`, and `./test` repeats it at its end.
 
 ## Found by the tests and benchmarks of Kafka
