@@ -142,6 +142,9 @@ Each was checked by a second reader, who had written neither the test nor its ch
 
 ## Found by running the whole suite on a busy machine
 
+- **A test's S3 server seemed ready before it was**, in one run of five, so `a_bucket_that_fails_only_in_a_race_is_refused`
+  got the wrong refusal. By inference: the search for a free port listened on it for a moment, and a process that another
+  test was starting held on to that listener. The search no longer listens. The test is unchanged.
 - **Two OTLP records of 16 MiB took a 64MiB collector to 72.6 MB**, in one run of several. The first record's index
   stayed beside the second record and its index, and the program had grown by 5 MB since the margin was last measured.
   The smallest budgets now keep 20 MiB free of indexes where the input is OTLP.
@@ -180,6 +183,6 @@ The figures are in [many-machines.md](many-machines.md).
   `large_batches_come_several_at_a_time_only_from_a_distant_broker`.
 - **A store that was finished just after a broker died lacked spans.** One failure of
   `a_store_can_be_made_while_a_partition_is_between_leaders`, not reproduced. The likely cause: a new leader can answer a fetch
-  with an end that is too low, and `--stop-file` took that as final. A final end is now confirmed by listing it. Such an
-  end could also make a partition look caught up for a moment, which is not guarded against.
+  with an end that is too low, and `--stop-file` took that as final. It failed once more on a slow machine before
+  the fix. Each new leader must now list its end, which it refuses while that lags, before anything is fetched from it.
 - **Not fixed: with Kafka and a reach in time, a few faults in a row left the sale 148 s behind**, and it did not catch up.

@@ -19,7 +19,7 @@ mod s3;
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::TcpListener;
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -72,5 +72,7 @@ pub fn free_port() -> Result<u16> {
     use std::hash::{BuildHasher, RandomState};
     let random = RandomState::new();
     let mut ports = (0..1_000).map(|n| 10_000 + (random.hash_one(n) % 22_000) as u16);
-    ports.find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok()).context("no port is free")
+    // Not by listening on it: a process that another thread is just starting would hold that listener
+    // for a moment, and the server would seem ready before it is.
+    ports.find(|&port| TcpStream::connect(("127.0.0.1", port)).is_err()).context("no port is free")
 }
