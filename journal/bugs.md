@@ -92,6 +92,20 @@ Each was checked by a second reader, who had written neither the test nor its ch
   the pages. No assertion changed. As strict.
 - **5aeae82 and 6086cc4** changed assertions on counts and on the exporter's log. Both ask for more. Up to cebdaa9, no
   other commit changed a test's limit, timing or seeds, but to add to them.
+- **61beca2, `hostile_clients_*` leaves out pipes that `etg up` holds too.** Clients can only cost sockets, which all still
+  count, and `etg up` gives a collector no pipe of its own. Same limit and load. As strict.
+- **`counts_are_exact_through_kills_*`, corrected twice before its first commit**, so only the result could be read. Either
+  assembler may plan, and counts may trail the output, so both corrections are right. It still wants exact numbers, and
+  a loss or a double count would last. But only its first kill is sure to strike a live planner: the later rounds wait for
+  too few traces, and not for the restart. After the stop it checks traces and a position, not spans or `malformed`.
+- **A withdrawn assertion that a gap in Kafka shows as `halted`.** Right for a gap that is there at the start: `etg up`
+  refuses before any node runs, so the status is `stopped`. The runbook now says so. No test has the status after a gap in
+  mid-run, which takes the same path as a truncated file, and that is tested.
+- **8d191fb, the search for a free port.** Plausible, not proven: readiness is a bare connect, a child holds our sockets until
+  its `exec`, and a proxy without its server resets its clients, as was seen. No assertion changed. As strict.
+- **7f98199, the two tightenings above.** Both stricter: no wait counts from later than before, and every old loss of a
+  commit remains. The 2 s bind only in `etg bench`, as tests judge no speed. That the second loss strikes the very next
+  commit is likely, but not asserted.
 
 ## Found by running all tests together
 
@@ -104,9 +118,9 @@ Each was checked by a second reader, who had written neither the test nor its ch
   that new test.
 - **`monitoring::hostile_clients_*` counted 69 open files of 64.** The test was wrong: librdkafka's pipes in other tests
   are inherited by every process that it starts. It now leaves out the pipes that `etg up` holds too; the limit is the
-  same. Awaits a second reader.
-- **Open: `bucket::a_bucket_that_fails_only_in_a_race_is_refused` failed once in five runs.** A dozen connections to the
-  test's proxy were reset at once, so `etg up` gave another reason than the one expected. The cause is not known. The proxy
+  same.
+- **`bucket::a_bucket_that_fails_only_in_a_race_is_refused` failed once in five runs.** A dozen connections to the
+  test's proxy were reset at once, so `etg up` gave another reason than the one expected. The likely cause, a port, is below. The proxy
   resets a client whenever its own connection to the S3 server fails.
 - **Five tests passed without a word when they could not run.** They now print `SKIPPED`, and `./test` repeats it at its end.
 
@@ -168,9 +182,6 @@ Each was checked by a second reader, who had written neither the test nor its ch
 - Thirteen findings, each with its test, are in [security-review.md](security-review.md).
 - **After a halt, another node could log last**, so `etg up` did not end with the reason. It now repeats it once all
   nodes are dead. It has it from the node itself, as a stand-in can replace the note in the store. `refusals::a_stream_truncated_in_mid_run_stops_the_work`, on a busy machine.
-
-- **After a halt, another node could log last**, so `etg up` did not end with the reason. It now repeats it from the store once all
-  nodes are dead. `refusals::a_stream_truncated_in_mid_run_stops_the_work`, on a busy machine.
 
 ## Found on many machines
 
