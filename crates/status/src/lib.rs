@@ -24,6 +24,7 @@ pub mod words;
 
 pub use node::{Monitor, serve_http};
 pub use observer::{Observer, Sighting};
+pub use report::note_halt;
 pub use saved::Saved;
 pub use snapshot::{
     ClusterStatus, Condition, Counts, NodeState, NodeStatus, Role, Sample, StreamState,

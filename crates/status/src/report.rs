@@ -76,6 +76,13 @@ pub struct Note {
     pub halt: Option<String>,
 }
 
+/// Puts the reason for a halt into the note, where a stand-in may have replaced it before it was
+/// stopped too. Nothing depends on the note, so a failure is let pass.
+pub async fn note_halt(store: &etg_store::Store, reason: &str) {
+    let note: Note = store.note().await.ok().flatten().unwrap_or_default();
+    _ = store.write_note(&Note { halt: Some(reason.into()), ..note }).await;
+}
+
 /// The report of `node`, or why there is none.
 pub async fn ask(
     node: &dyn Node,

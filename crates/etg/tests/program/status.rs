@@ -31,9 +31,12 @@ fn counts_are_exact_through_kills_and_with_no_cluster_running() {
 
     let mut up = world.up_live(FLAGS);
     for round in 0..4 {
+        let before = count_traces(&world.cat());
         Traffic::SMALL.append(&world, round * 5000..(round + 1) * 5000);
-        world.await_traces(&mut up, round * 50 + 1);
-        world.assemblers()[0].kill();
+        world.await_traces(&mut up, before + 1);
+        let planner = world.assemblers().remove(0);
+        planner.kill();
+        up.runs_until("its restart", || world.assemblers()[0].pid != planner.pid);
     }
     world.append(0, "malformed\n");
     world.pad_streams(200);

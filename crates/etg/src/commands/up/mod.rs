@@ -103,7 +103,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             report_totals(&store).await.map(|()| ExitCode::SUCCESS)
         }
         // The node has said why, but others may have logged since.
-        Ending::Halted(reason) => bail!("the cluster has halted: {reason}"),
+        Ending::Halted(reason) => {
+            etg_status::note_halt(&store, &reason).await;
+            bail!("the cluster has halted: {reason}")
+        }
         Ending::Signal(kind) => {
             info!("stopped; the same command goes on from here");
             Ok(ExitCode::from(128 + kind.as_raw_value() as u8))
