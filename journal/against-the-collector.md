@@ -1,7 +1,7 @@
 # Against the Collector's tail sampler
 
 **Problem.** We claim a small fraction of the usual cost, and aimed at 20 times less CPU a span than the OpenTelemetry
-Collector's `tail_sampling`. **We measured 13 times, so the aim is not met yet.**
+Collector's `tail_sampling`. **We measured 13 to 15 times, so the aim is not met yet.**
 
     cargo run --release -p etg-versus      # about 10 minutes and 16 GB; --help lists what can be varied
 
@@ -24,6 +24,20 @@ waited 6.4 s, at most 7.9 s. After the kill our longest wait was 8 s in one run 
 
 The broker took about 2 CPU-s a million spans with either, most likely for taking them in. That is more than we take
 ourselves. Someone who would add Kafka only for our sake saves about 4 times, not 13.
+
+## On an idle machine
+
+One run each, at c60a8c4 (the first two rows) and 0f47193. Each cell has `etg` first, then the Collector.
+
+| Spans a second | CPU-s a million | Times | Memory (GB) | Longest wait (s) | Traces missing |
+|---|---|---|---|---|---|
+| 200,000 for 15 s | 0.93, 14.0 | 15 | 1.0, 8.0 | 6.8, 7.1 | 0, 0 |
+| The same, all killed once | 1.36, 14.9 | 11 | 1.0, 4.4 | 7.2, 7.1 | 0, 221 and 3 cut short |
+| 200,000 for 40 s | 0.83, 11.6 | 14 | 1.2, 15.1 | 6.8, 7.0 | 0, 0 |
+| 800,000 for 20 s, with 16 threads and 8 shards | 0.87, 21.8 | 25 | 1.5, 31.8 | 7.8, 15.9 | 0, 0 |
+
+We do not claim the 25: the Collector fell behind there, and was not tuned for that rate. The highest that it holds was not
+found. The wait of 16 s after a kill did not recur, which does not explain it. The broker took 1.7 to 4.7 CPU-s a million.
 
 ## Giving the Collector its best
 

@@ -197,3 +197,15 @@ The figures are in [many-machines.md](many-machines.md).
   with an end that is too low, and `--stop-file` took that as final. It failed once more on a slow machine before
   the fix. Each new leader must now list its end, which it refuses while that lags, before anything is fetched from it.
 - **Not fixed: with Kafka and a reach in time, a few faults in a row left the sale 148 s behind**, and it did not catch up.
+
+## Found on an idle machine
+
+- **Not fixed: `etg bench collector-rerun --seed 529323271` failed its share check once**, with every answer right and no wait
+  over 0.44 s. The check is probably wrong. It watches for 2.5 s, meant as several turns of each collector, but since ccaac7a a
+  turn is 32 MB, or 1 s, and a stream's four collectors need 4 s. So a healthy one can have no turn in it: other runs read 0.79 and
+  1.90 times the usual share. The check is unchanged. A replacement should watch a whole cycle, and needs a second reader.
+
+## A slip
+
+- **ccaac7a dropped the limit on a filter's size** while removing the switches of the trade-offs, so a pull could be larger than
+  a collector accepts. 1c9a2b1 restored it.

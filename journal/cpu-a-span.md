@@ -1,7 +1,7 @@
 # Where a span's CPU goes
 
 The aim was 4 F live, 8 F in a burst and 2 F on a backlog, where F is `wc -l`. We halved the cost of the sale, and missed all
-three: 5.1, 12.3 and 4.6 F ([the table](../docs/performance.md)). All figures here are nanoseconds a span.
+three: 4.6, 12.5 and 4.4 F ([the table](../docs/performance.md)). All figures here are nanoseconds a span.
 
 ## Steps
 
@@ -21,6 +21,15 @@ The first and last rows alternated with each other, and so did the middle two. S
 | Scans staggered over 40 ms (which adds 0.03 s of wait) | sale 284, 304, 300 | 247, 287, 263 |
 | Near spans read again in one call (which reads 1.53 times for 1.20) | burst 761, 780, 776 | 712, 727, 729 |
 | Freed memory kept, and larger HTTP/2 frames | burst 803, 808, 757 | 712, 727, 729 |
+
+At the end, alternating again, with 30 s of the sale and 20 s of the burst:
+
+| Commit | Sale | Burst | Backlog |
+|---|---|---|---|
+| `baseline` | 418, 397, 409 | 949, 944, 905 | 441, 453, 435 |
+| 8f8dc2c | 208, 222, 206 | 610, 599, 548 | 207, 204, 204 |
+
+The backlog costs a tenth more than at 7cca97b. Those two did not alternate, so it may be the machine or the code.
 
 ## Profiles
 

@@ -42,10 +42,30 @@ All on 32 cores with a load of 90 to 150 from other programs, so waits and CPU a
 
 The long reaches ran at 31,250 spans/s a collector. One minute in 128 MB is five in 512 MB, to scale.
 
+## On an idle machine
+
+`kafka-otlp` holds the 10 s where machine and broker have room, and not otherwise. All runs from c60a8c4 on; every answer checked was right.
+
+| Machine | Traffic | Wait: p50, longest (s) | CPU-s a million | Fetched |
+|---|---|---|---|---|
+| Idle, its memory used once before; at 8f8dc2c | 30 s | 5.9, 7.4 | 0.94 | |
+| The same, at 0f47193 | 30 s | 5.8, 7.1 | 0.90 | 1.003 |
+| Idle, the first run on a new virtual machine | 20 s | 13.1, **22.6: failed** | 2.44 | 1.53 |
+| A load of about 50 | 15 s, 14 s | 9.2, **17.6: failed**; 5.6, 7.0 | 0.86, 0.93 | 1.00 |
+| That, held to 8 and to 12 cores, with the feed behind | 14 s | 5.8, 8.8; 6.0, **10.4: failed** | 0.79, 0.90 | 1.00 |
+
+`kafka`, with a line a record, waited at most 6.6 s in one run of 10 s, at 0.86 CPU-s a million. The generator keeps up on an idle machine.
+
+The run touches some 30 GB, half in the broker and half in the rings. On the new machine the processors waited 84 s for their
+host, against 3 s in the next run, so we take first use of memory for the cause. That is an inference.
+
+The suspicion was that a slow scan counts as an outage and starts the reach anew. In four runs that logged each round, none
+did, not even in the one that took 10.4 s. But there two rounds in a row stopped short of the end, and **no cut is made until a
+round catches up in every partition**, with the reach on top. The two worst runs had no such log.
+
 ## Open
 
-- **The sale's 10 s is not shown.** It needs a quiet machine. A suspicion from the overloaded runs: a slow scan counts as an
-  outage and starts the reach anew, windows then outgrow the ring, and fetching again slows the scans further.
+- **A cluster that is only a little behind outputs nothing until it has caught up**, as above.
 - **Five minutes of the generator's OTLP do not fit 512 MB.** The wrong guess was 12 bytes of index a span. With a resource
   for every few spans it is over 30, and once indexes are dropped, each window scans all of its gather again.
 - A reach longer than the ring costs a second fetch of nearly everything, as most batches hold a wanted span.
