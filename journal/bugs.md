@@ -200,10 +200,11 @@ The figures are in [many-machines.md](many-machines.md).
 
 ## Found on an idle machine
 
-- **Not fixed: `etg bench collector-rerun --seed 529323271` failed its share check once**, with every answer right and no wait
-  over 0.44 s. The check is probably wrong. It watches for 2.5 s, meant as several turns of each collector, but since ccaac7a a
+- **`etg bench collector-rerun --seed 529323271` failed its share check once**, with every answer right and no wait
+  over 0.44 s. The check was wrong. It watched for 2.5 s, meant as several turns of each collector, but since ccaac7a a
   turn is 32 MB, or 1 s, and a stream's four collectors need 4 s. So a healthy one can have no turn in it: other runs read 0.79 and
-  1.90 times the usual share. The check is unchanged. A replacement should watch a whole cycle, and needs a second reader.
+  1.90 times the usual share. It now watches for 4.5 s, and the traffic is 2 s longer, so the node has no more time to return
+  than before. The threshold is the same.
 
 ## A slip
 

@@ -9,8 +9,8 @@ use crate::cluster::{ASSEMBLER, COLLECTOR, Node};
 use crate::figures::Check;
 use crate::trial::Running;
 
-/// Several turns of each collector and each assembler, in a sale.
-const SHARE_TIME: Duration = Duration::from_millis(2500);
+/// A turn of each of a stream's four collectors. In less, a healthy one may have none.
+const SHARE_TIME: Duration = Duration::from_millis(4500);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// What a level may gain from early to late and still be flat: a factor, and a little on top.
 const GROWTH_MAX: f64 = 1.25;

@@ -22,7 +22,7 @@ const TAKEOVER_WAIT_LIMIT: Duration = Duration::from_secs(3);
 /// From the end of a stall. With its usual 8 s, that makes the 10 s of a healthy cluster.
 const STALL_WAIT_LIMIT: Duration = Duration::from_secs(2);
 /// The healthy time after a fault, in which a node can take its share back.
-const TAIL: Duration = Duration::from_secs(5);
+const TAIL: Duration = Duration::from_secs(7);
 
 /// The group `faults`.
 pub const FAULTS: &[Scenario] = &[
