@@ -51,5 +51,6 @@ was doing other work too. Every answer was right.
 - [Four trade-offs](trade-offs.md), built both ways: an index beats keeping bytes, and the smaller side's fingerprints travel.
 - [Against the Collector](against-the-collector.md): CPU, memory and lost traces beside OpenTelemetry's tail sampler.
 - [Many machines](many-machines.md): 32M spans a second, and the sale on Kafka through faults, with the runs that went badly.
+- [The independent checks](independent-check.md): every promise held against a record made from outside, twice over.
 - [A security review](security-review.md): what was attacked, what gave way, and what held.
 - [Bugs](bugs.md): each one, and what found it.
