@@ -203,8 +203,13 @@ The figures are in [many-machines.md](many-machines.md).
 - **`etg bench collector-rerun --seed 529323271` failed its share check once**, with every answer right and no wait
   over 0.44 s. The check was wrong. It watched for 2.5 s, meant as several turns of each collector, but since ccaac7a a
   turn is 32 MB, or 1 s, and a stream's four collectors need 4 s. So a healthy one can have no turn in it: other runs read 0.79 and
-  1.90 times the usual share. It now watches for 4.5 s, and the traffic is 2 s longer, so the node has no more time to return
-  than before. The threshold is the same.
+  1.90 times the usual share. It now watches for 4.5 s, and the traffic is 2 s longer, so it begins 2.25 s after the fault,
+  as before. The threshold is the same.
+- **A second reader, by reading alone: the old check was wrong, but the new one is not yet as strict.** It ends 2 s later, so an
+  assembler may return after 4.5 s (was 3.5) and a lucky collector after 6.2 s (was 4.4). The longer traffic also lets `overload`
+  read 8.5 s of the streams again (was 7.5). Only the share check of a collector needs the longer watch and traffic.
+- **The same reader: both corrections of the [second checker](independent-check.md) mend real faults of its own**, and loosen no
+  limit. It put spans in rows already written, so they came beyond the reach, and streams are ordered bytewise, not by number.
 
 ## A slip
 
