@@ -207,7 +207,8 @@ The figures are in [many-machines.md](many-machines.md).
   as before. The threshold is the same.
 - **A second reader, by reading alone: the old check was wrong, but the new one is not yet as strict.** It ends 2 s later, so an
   assembler may return after 4.5 s (was 3.5) and a lucky collector after 6.2 s (was 4.4). The longer traffic also lets `overload`
-  read 8.5 s of the streams again (was 7.5). Only the share check of a collector needs the longer watch and traffic.
+  read 8.5 s of the streams again (was 7.5). So the longer watch and traffic are now only for faults of one
+  collector. That such a collector may be seen back later than before comes with watching a whole cycle, and remains.
 - **The same reader: both corrections of the [second checker](independent-check.md) mend real faults of its own**, and loosen no
   limit. It put spans in rows already written, so they came beyond the reach, and streams are ordered bytewise, not by number.
 

@@ -9,8 +9,10 @@ use crate::cluster::{ASSEMBLER, COLLECTOR, Node};
 use crate::figures::Check;
 use crate::trial::Running;
 
-/// A turn of each of a stream's four collectors. In less, a healthy one may have none.
-const SHARE_TIME: Duration = Duration::from_millis(4500);
+/// Several turns of each assembler, in a sale.
+const SHARE_TIME: Duration = Duration::from_millis(2500);
+/// With this on top, a turn of each of a stream's four collectors. In less, a healthy one may have none.
+pub const MORE_FOR_A_COLLECTOR: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// What a level may gain from early to late and still be flat: a factor, and a little on top.
 const GROWTH_MAX: f64 = 1.25;
@@ -27,9 +29,11 @@ fn pass_until_left(running: &mut Running, left: Duration) -> Result<()> {
 /// At the end of the traffic, the victim reads at least half as much as others of its role. That
 /// is streams for a collector, and for an assembler the plans of its parts.
 pub fn share_is_back(running: &mut Running) -> Result<()> {
-    pass_until_left(running, SHARE_TIME + SAMPLE_INTERVAL)?;
+    let is_collector = running.victim()?.role == COLLECTOR;
+    let time = SHARE_TIME + MORE_FOR_A_COLLECTOR * is_collector.into();
+    pass_until_left(running, time + SAMPLE_INTERVAL)?;
     let (victim, before) = (running.victim()?, running.cluster.sample());
-    running.pass(SHARE_TIME)?;
+    running.pass(time)?;
     let after = running.cluster.sample();
     let read = |node| Some((after.get(node)?.read_bytes - before.get(node)?.read_bytes) as f64);
     let others = after.keys().filter(|&node| node.role == victim.role && *node != victim);

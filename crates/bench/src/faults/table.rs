@@ -22,7 +22,7 @@ const TAKEOVER_WAIT_LIMIT: Duration = Duration::from_secs(3);
 /// From the end of a stall. With its usual 8 s, that makes the 10 s of a healthy cluster.
 const STALL_WAIT_LIMIT: Duration = Duration::from_secs(2);
 /// The healthy time after a fault, in which a node can take its share back.
-const TAIL: Duration = Duration::from_secs(7);
+const TAIL: Duration = Duration::from_secs(5);
 
 /// The group `faults`.
 pub const FAULTS: &[Scenario] = &[
@@ -134,6 +134,9 @@ fn many(setup: &mut Setup, script: Script) {
 
 fn one(setup: &mut Setup, victim: Victim, script: Script) {
     many(setup, script);
+    if victim.0 == COLLECTOR {
+        setup.seconds += super::checks::MORE_FOR_A_COLLECTOR.as_secs();
+    }
     (setup.fault.victim, setup.wait_limit) = (victim, TAKEOVER_WAIT_LIMIT);
 }
 
