@@ -24,7 +24,7 @@ fn states(status: &Value) -> Vec<&str> {
 }
 
 #[test]
-fn counts_are_exact_through_kills_and_with_no_cluster_running() {
+fn counts_are_exact_through_kills_and_with_nothing_running() {
     let world = World::new(2);
     world.etg("init --streams streams --store store --reach 100").succeeds();
     assert!(sentence(&world.await_condition("stopped")).contains("etg up"));
