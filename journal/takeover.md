@@ -77,3 +77,12 @@ no node passed 28 MB. Over 20 minutes on one stream, collectors went from 29 to 
 - `planner-deaf` and `planner-mute` waited 3.7 and 3.2 s, in a run where the machine held up the feed itself by 3.4 s. They
   also showed a planner rereading old lines on its return, which is fixed; how much of the wait that caused is not known.
 - At a tenth of the rate the reach alone takes 1.6 s to pass, and takeover on top of it came to 3.1 to 4 s.
+
+## All faults again, after the last fixes
+
+`etg bench faults --seed 400231461` at f05daf8, at the sale's load on a nearly idle machine. All 41 answers were right. The loss of
+one node cost 0.4 to 1.4 s, all collectors of a stream paused 1.8 s, and half of all nodes paused 2.4 s.
+
+`burst-paused` failed its share check, with 0.07. That was still the old check, which watched for less than a cycle of turns
+([bugs](bugs.md#found-on-an-idle-machine)). With its replacement, run once each, the same seed gave 0.92, and the seed on which
+`collector-rerun` had failed gave 0.86.
