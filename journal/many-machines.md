@@ -12,7 +12,9 @@ stream's machine then sums what it holds of those traces, and names any other wi
 missing, repeated, partial, changed or healthy. Order is checked by start time only, not among equal times.
 
 A wait runs from when the last stream got the position of the trace's last span, until one `etg cat --follow` on another
-machine has printed it. For Kafka it starts when the producer is handed the span, so it includes the brokers.
+machine has printed it. For Kafka it starts when the producer is handed the span, so it includes the brokers. The judge now
+also prints the wait from when the last span entered its own stream, which is the one for a reach in time. It takes OTLP too
+(`--format otlp-proto` in `TRAFFIC`, and the same `--input` for `fleet begin`), where a hash covers a span's resource and scope.
 
 [`docs/performance/fleet`](../docs/performance/fleet) plays each machine's part. For 2M spans/s, on every machine:
 

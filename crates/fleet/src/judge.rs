@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
-use crate::record::{Held, Shown, Sum, TraceId};
+use crate::record::{Shown, Sum, Tally, TraceId};
+use crate::timelines::Timelines;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Flaw {
@@ -21,6 +22,9 @@ enum Flaw {
 pub struct Verdict {
     /// For each trace that was shown, the highest position of its spans.
     pub last_positions: Vec<u64>,
+    /// And when the last of them entered its stream.
+    pub entered_us: Vec<u64>,
+    pub fed_spans: u64,
     spans: u64,
     late_spans: u64,
     flaws: BTreeMap<Flaw, HashSet<TraceId>>,
@@ -29,9 +33,11 @@ pub struct Verdict {
 pub fn judge(
     shown: &[Shown],
     late: &[Shown],
-    tallies: impl Iterator<Item = Result<Vec<Held>>>,
+    tallies: impl Iterator<Item = Result<Vec<Tally>>>,
+    timelines: &Timelines,
 ) -> Result<Verdict> {
-    let mut verdict = Verdict { last_positions: vec![0; shown.len()], ..Verdict::default() };
+    let (last_positions, entered_us) = (vec![0; shown.len()], vec![0; shown.len()]);
+    let mut verdict = Verdict { last_positions, entered_us, ..Verdict::default() };
     let mut places = HashMap::with_capacity(shown.len());
     for (place, trace) in shown.iter().enumerate() {
         let is_first = *places.entry(trace.id).or_insert(place) == place;
@@ -47,14 +53,27 @@ pub fn judge(
         verdict.late_spans += record.sum.spans;
     }
     let mut input = vec![Sum::default(); shown.len()];
-    for tally in tallies {
-        for held in tally? {
-            verdict.blame_unless(places.contains_key(&held.id), Flaw::Missing, held.id);
-            let Some(&place) = places.get(&held.id) else { continue };
-            input[place].add(held.sum);
-            verdict.last_positions[place] = verdict.last_positions[place].max(held.last_position);
+    let mut untallied = timelines.lengths();
+    for tallies in tallies {
+        for Tally { stream, length, spans, held } in tallies? {
+            ensure!(
+                untallied.remove(&stream) == Some(length),
+                "stream {stream} is tallied twice, or not as it was fed; is --input right?"
+            );
+            verdict.fed_spans += spans;
+            for held in held {
+                verdict.blame_unless(places.contains_key(&held.id), Flaw::Missing, held.id);
+                let Some(&place) = places.get(&held.id) else { continue };
+                input[place].add(held.sum);
+                verdict.extend(
+                    place,
+                    held.last_position,
+                    timelines.reached_us(stream, held.last_position),
+                );
+            }
         }
     }
+    ensure!(untallied.is_empty(), "streams {:?} are in no tally", untallied.keys());
     for (id, place) in places {
         verdict.blame_unless(output[place] == input[place], Flaw::Partial, id);
     }
@@ -64,6 +83,11 @@ pub fn judge(
 impl Verdict {
     pub fn is_right(&self) -> bool {
         self.flaws.is_empty()
+    }
+
+    fn extend(&mut self, place: usize, position: u64, entered_us: u64) {
+        self.last_positions[place] = self.last_positions[place].max(position);
+        self.entered_us[place] = self.entered_us[place].max(entered_us);
     }
 
     fn blame_unless(&mut self, is_right: bool, flaw: Flaw, id: TraceId) {
@@ -88,51 +112,112 @@ impl fmt::Display for Verdict {
 
 #[cfg(test)]
 mod tests {
-    use rayon::prelude::*;
+    use etg_reference::Input;
+    use prost::encoding::{bytes, fixed64, uint64};
 
     use super::*;
     use crate::tally::tally;
     use crate::watch::watch;
 
-    const A_EARLY: &str = "a1|5|s|p|1|web|GET|h|\n";
-    const A_ERROR: &str = "a1|7|s|p|1|pay|POST|h|error=1\n";
-    const B_ERROR: &str = "b2|6|s|p|1|pay|POST|h|error=true\n";
-    const HEALTHY: &str = "c3|6|s|p|1|web|GET|h|\n";
+    /// A trace, a start time, a service, and whether the span failed.
+    type Span = (u8, u64, &'static str, bool);
 
-    /// Two machines with a stream each.
-    fn verdict(output: &[&str], late: &str) -> Verdict {
-        let shown = watch(output.concat().as_bytes()).unwrap();
-        let streams = [[A_ERROR, B_ERROR].concat(), [HEALTHY, HEALTHY, A_EARLY].concat()];
-        let tallies = streams.iter().map(|s| Ok(tally(&shown, [s.as_bytes()].into_par_iter())?));
-        judge(&shown, &watch(late.as_bytes()).unwrap(), tallies).unwrap()
+    const A_EARLY: Span = (0xa1, 5, "web", false);
+    const A_ERROR: Span = (0xa1, 7, "pay", true);
+    const B_ERROR: Span = (0xb2, 6, "pay", true);
+    const HEALTHY: Span = (0xc3, 6, "web", false);
+    /// Stands for what ends a trace.
+    const END: Span = (0, 0, "", false);
+    const INPUTS: [Input; 2] = [Input::Lines, Input::OtlpProto];
+
+    fn field(number: u32, content: &[u8]) -> Vec<u8> {
+        let mut field = Vec::new();
+        bytes::encode(number, &content.to_vec(), &mut field);
+        field
     }
 
-    fn flaws(output: &[&str]) -> Vec<Flaw> {
-        verdict(output, "").flaws.into_keys().collect()
+    /// A record of all `spans`, with the service as each one's resource, or a line for each.
+    fn record(input: Input, spans: &[Span]) -> Vec<u8> {
+        let line = |&(id, start, service, failed): &Span| match id {
+            0 => "\n".into(),
+            _ => format!("{id:x}|{start}|s|p|1|{service}|GET|h|error={failed}\n").into_bytes(),
+        };
+        let resource_spans = |&(id, start, service, failed): &Span| {
+            let (mut span, mut status) = (field(1, &[id; 16]), Vec::new());
+            fixed64::encode(7, &start, &mut span);
+            uint64::encode(3, &(2 * u64::from(failed)), &mut status);
+            span.extend(field(15, &status));
+            field(1, &[field(1, service.as_bytes()), field(2, &field(2, &span))].concat())
+        };
+        if input == Input::Lines {
+            return spans.iter().flat_map(line).collect();
+        }
+        let request: Vec<_> =
+            spans.iter().filter(|&&s| s != END).flat_map(resource_spans).collect();
+        [&(request.len() as u32).to_be_bytes(), &request[..]].concat()
+    }
+
+    /// Two machines with a stream each. The first is fed later, at 100 µs and 200 µs.
+    fn judged(input: Input, output: &[Span], late: &[Span], tallied: &[u64]) -> Result<Verdict> {
+        let watch = |spans: &[Span]| {
+            let items: Vec<_> = spans.iter().flat_map(|&span| record(input, &[span])).collect();
+            watch(input, &items[..]).unwrap()
+        };
+        let streams = [
+            [record(input, &[A_ERROR]), record(input, &[B_ERROR])].concat(),
+            [record(input, &[HEALTHY, HEALTHY]), record(input, &[A_EARLY])].concat(),
+        ];
+        let length = if input == Input::Lines { 3 } else { 2 };
+        let timelines = Timelines([(0, vec![(1, 100), (2, 200)]), (1, vec![(length, 50)])].into());
+        let shown = watch(output);
+        let ids = shown.iter().map(|trace| trace.id).collect();
+        let tally = |&n: &u64| Ok(vec![tally(input, n, &streams[n as usize][..], &ids)?]);
+        judge(&shown, &watch(late), tallied.iter().map(tally), &timelines)
     }
 
     #[test]
-    fn whole_traces_are_right_and_end_at_their_highest_position() {
-        let verdict = verdict(&[A_EARLY, A_ERROR, "\n", B_ERROR, "\n"], "");
-        assert!(verdict.is_right());
-        assert_eq!(verdict.last_positions, [2, 1]);
+    fn whole_traces_are_right_and_end_with_their_last_span() {
+        for (input, last_positions) in INPUTS.into_iter().zip([[2, 1], [1, 1]]) {
+            let verdict =
+                judged(input, &[A_EARLY, A_ERROR, END, B_ERROR, END], &[], &[0, 1]).unwrap();
+            assert!(verdict.is_right());
+            assert_eq!(verdict.last_positions, last_positions);
+            assert_eq!((verdict.entered_us, verdict.fed_spans), (vec![100, 200], 5));
+        }
     }
 
     #[test]
     fn a_late_record_completes_its_trace() {
-        assert!(verdict(&[A_ERROR, "\n", B_ERROR, "\n"], &[A_EARLY, "\n"].concat()).is_right());
+        for input in INPUTS {
+            let verdict = judged(input, &[A_ERROR, END, B_ERROR, END], &[A_EARLY, END], &[0, 1]);
+            assert!(verdict.unwrap().is_right());
+        }
+    }
+
+    #[test]
+    fn each_stream_must_be_tallied_once() {
+        for tallied in [&[0][..], &[0, 1, 1]] {
+            assert!(judged(Input::Lines, &[A_ERROR, END, B_ERROR, END], &[], tallied).is_err());
+        }
     }
 
     #[test]
     fn every_kind_of_wrong_output_is_caught() {
-        let (a, b) = (&*[A_EARLY, A_ERROR, "\n"].concat(), &*[B_ERROR, "\n"].concat());
-        assert_eq!(flaws(&[a]), [Flaw::Missing]);
-        assert_eq!(flaws(&[a, b, a]), [Flaw::Repeated]);
-        assert_eq!(flaws(&[A_ERROR, "\n", b]), [Flaw::Partial]);
-        assert_eq!(flaws(&[A_EARLY, a, b]), [Flaw::Partial]);
-        assert_eq!(flaws(&[&a.replace("web", "wed"), b]), [Flaw::Partial]);
-        assert_eq!(flaws(&[a, b, HEALTHY, HEALTHY, "\n"]), [Flaw::Healthy]);
-        assert_eq!(flaws(&[A_ERROR, A_EARLY, "\n", b]), [Flaw::Misshapen]);
-        assert_eq!(flaws(&[a, B_ERROR]), [Flaw::Misshapen]);
+        for input in INPUTS {
+            let flaws = |output: &[&[Span]]| {
+                Vec::from_iter(
+                    judged(input, &output.concat(), &[], &[0, 1]).unwrap().flaws.into_keys(),
+                )
+            };
+            let (a, b) = (&[A_EARLY, A_ERROR, END][..], &[B_ERROR, END][..]);
+            assert_eq!(flaws(&[a]), [Flaw::Missing]);
+            assert_eq!(flaws(&[a, b, a]), [Flaw::Repeated]);
+            assert_eq!(flaws(&[&[A_ERROR, END], b]), [Flaw::Partial]);
+            assert_eq!(flaws(&[&[A_EARLY], a, b]), [Flaw::Partial]);
+            assert_eq!(flaws(&[&[(0xa1, 5, "wed", false), A_ERROR, END], b]), [Flaw::Partial]);
+            assert_eq!(flaws(&[a, b, &[HEALTHY, HEALTHY, END]]), [Flaw::Healthy]);
+            assert_eq!(flaws(&[&[A_ERROR, A_EARLY, END], b]), [Flaw::Misshapen]);
+            assert_eq!(flaws(&[a, &[B_ERROR]]), [Flaw::Misshapen]);
+        }
     }
 }

@@ -14,29 +14,43 @@ mod judge;
 mod meter;
 mod record;
 mod tally;
+mod timelines;
 mod waits;
 mod watch;
 
 use std::fs::File;
 use std::io::{self, BufReader};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use rayon::prelude::*;
+use etg_reference::Input;
 
-use crate::record::{load, save};
+use crate::record::{Shown, Tally, load, load_tallies, save, save_tallies};
+use crate::timelines::Timelines;
 
 /// Checks and measures a run on many machines
 #[derive(Parser)]
 enum Command {
-    /// Record the output of `etg cat --follow --format lines`, from standard input
+    /// Record the output of `etg cat --follow --format items`, from standard input
     Watch {
         /// The record to write
         shown: PathBuf,
+        /// How the streams are encoded: lines, otlp-proto or otlp-json
+        #[arg(long, default_value = "lines")]
+        input: Input,
     },
     /// Sum what some stream files hold of the traces that were shown, and of any other that failed
-    Tally { shown: PathBuf, tally: PathBuf, streams: Vec<PathBuf> },
+    Tally {
+        shown: PathBuf,
+        tally: PathBuf,
+        /// Files or pipes, named as `etg generate` names them
+        streams: Vec<PathBuf>,
+        /// How the streams are encoded: lines, otlp-proto or otlp-json
+        #[arg(long, default_value = "lines")]
+        input: Input,
+    },
     /// Hold what was shown against the tallies of all streams, and print the waits
     Judge {
         shown: PathBuf,
@@ -63,28 +77,44 @@ enum Command {
 
 fn main() -> Result<()> {
     match Command::parse() {
-        Command::Watch { shown } => {
+        Command::Watch { shown, input } => {
             // A wider pipe saves context switches, but the usual one works too.
             #[cfg(target_os = "linux")]
             let _ = nix::fcntl::fcntl(io::stdin(), nix::fcntl::F_SETPIPE_SZ(1 << 20));
-            save(&shown, &watch::watch(io::stdin())?)
+            save(&shown, &watch::watch(input, io::stdin())?)
         }
-        Command::Tally { shown, tally, streams } => {
-            let open = |path| File::open(path).with_context(|| format!("cannot open {path:?}"));
-            let files = streams.iter().map(open).collect::<Result<Vec<_>>>()?;
-            let readers = files.into_par_iter().map(|file| BufReader::with_capacity(1 << 20, file));
-            save(&tally, &tally::tally(&load(&shown)?, readers)?)
+        Command::Tally { shown, tally, streams, input } => {
+            save_tallies(&tally, &tally_all(input, &streams, &load(&shown)?)?)
         }
         Command::Judge { shown, late, tallies, timelines } => {
             let (shown, late) = (load(&shown)?, late.as_deref().map(load).transpose()?);
-            let tallies = tallies.iter().map(|path| load(path));
-            let verdict = judge::judge(&shown, &late.unwrap_or_default(), tallies)?;
+            let tallies = tallies.iter().map(|path| load_tallies(path));
+            let timelines = Timelines::read(&timelines)?;
+            let verdict = judge::judge(&shown, &late.unwrap_or_default(), tallies, &timelines)?;
             print!("{verdict}");
-            waits::print(&shown, &verdict.last_positions, &timelines)?;
+            waits::print(&shown, &verdict, &timelines);
             ensure!(verdict.is_right(), "the output is wrong");
             Ok(())
         }
         Command::Meter(args) => meter::run(&args),
         Command::Cost { spans, meters } => cost::print(spans, &meters),
     }
+}
+
+/// With a thread for each stream, as one generator may be filling all their pipes in turn.
+fn tally_all(input: Input, streams: &[PathBuf], shown: &[Shown]) -> Result<Vec<Tally>> {
+    let ids = shown.iter().map(|trace| trace.id).collect();
+    let tally = |path: &Path| {
+        let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+        let number = stream_number(path).with_context(|| format!("{path:?} has no number"))?;
+        Ok(tally::tally(input, number, BufReader::with_capacity(1 << 20, file), &ids)?)
+    };
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(streams.iter().map(|path| scope.spawn(|| tally(path))));
+        threads.into_iter().map(|thread| thread.join().expect("reading does not panic")).collect()
+    })
+}
+
+fn stream_number(path: &Path) -> Option<u64> {
+    path.file_stem()?.to_str()?.strip_prefix("stream-")?.parse().ok()
 }

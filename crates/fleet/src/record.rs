@@ -38,17 +38,49 @@ pub struct Shown {
     /// When its last byte was read.
     pub unix_us: u64,
     pub errors: u32,
-    /// Lines that are malformed, of another trace or out of order, and a missing end.
+    /// Spans that are malformed, of another trace or out of order, and a missing end.
     pub misfits: u32,
 }
 
-/// What some streams hold of one trace.
+/// What one stream holds of one trace.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C)]
 pub struct Held {
     pub id: TraceId,
     pub sum: Sum,
     pub last_position: u64,
+}
+
+/// What one stream holds.
+#[derive(Default)]
+pub struct Tally {
+    pub stream: u64,
+    /// In lines or records.
+    pub length: u64,
+    pub spans: u64,
+    pub held: Vec<Held>,
+}
+
+pub fn save_tallies(path: &Path, tallies: &[Tally]) -> Result<()> {
+    let mut words = Vec::new();
+    for Tally { stream, length, spans, held } in tallies {
+        let held: &[u64] = bytemuck::cast_slice(held);
+        words.extend([*stream, *length, *spans, held.len() as u64]);
+        words.extend(held);
+    }
+    save::<u64>(path, &words)
+}
+
+pub fn load_tallies(path: &Path) -> Result<Vec<Tally>> {
+    let words = load::<u64>(path)?;
+    let (mut rest, mut tallies) = (&words[..], Vec::new());
+    while let Some((&[stream, length, spans, count], after)) = rest.split_first_chunk() {
+        let Some((held, after)) = after.split_at_checked(count as usize) else { break };
+        tallies.push(Tally { stream, length, spans, held: bytemuck::pod_collect_to_vec(held) });
+        rest = after;
+    }
+    ensure!(rest.is_empty(), "{path:?} is cut off");
+    Ok(tallies)
 }
 
 pub fn save<T: Pod>(path: &Path, records: &[T]) -> Result<()> {

@@ -1,34 +1,29 @@
-//! Reads some streams, for all their spans of the traces that were shown and for any other error.
+//! Reads a stream, for all its spans of the traces that were shown and for any other error.
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, BufRead};
 
-use etg_reference::{Rules, Seen};
-use rayon::prelude::*;
+use etg_reference::{Input, Rules, Seen};
 
-use crate::record::{Held, Shown, Sum, TraceId};
+use crate::record::{Held, Sum, Tally, TraceId};
 
 pub fn tally(
-    shown: &[Shown],
-    streams: impl ParallelIterator<Item: BufRead>,
-) -> io::Result<Vec<Held>> {
-    let ids = shown.iter().map(|trace| trace.id).collect();
-    let tallies: Vec<_> = streams.map(|stream| read(stream, &ids)).collect::<io::Result<_>>()?;
-    Ok(tallies.concat())
-}
-
-fn read(mut stream: impl BufRead, shown: &HashSet<TraceId>) -> io::Result<Vec<Held>> {
-    let (rules, mut traces) = (Rules::default(), HashMap::<TraceId, Held>::new());
-    let (mut line, mut position) = (Vec::new(), 0);
-    while stream.read_until(b'\n', &mut line)? > 0 {
-        let span = Seen::read(line.strip_suffix(b"\n").unwrap_or(&line), &rules);
-        if let Some(span) = span.filter(|span| span.is_error || shown.contains(&span.trace_id)) {
-            let held = traces.entry(span.trace_id).or_default();
-            (held.id, held.last_position) = (span.trace_id, position);
-            held.sum.add(Sum::of_span(span.digest));
+    input: Input,
+    stream: u64,
+    reader: impl BufRead,
+    shown: &HashSet<TraceId>,
+) -> io::Result<Tally> {
+    let mut tally = Tally { stream, ..Tally::default() };
+    let mut traces = HashMap::<TraceId, Held>::new();
+    Seen::for_each(input, reader, &Rules::default(), |position, seen| {
+        tally.length = position + 1;
+        let Seen::Span { trace_id, is_error, digest, .. } = seen else { return };
+        tally.spans += 1;
+        if is_error || shown.contains(&trace_id) {
+            let held = traces.entry(trace_id).or_default();
+            (held.id, held.last_position) = (trace_id, position);
+            held.sum.add(Sum::of_span(digest));
         }
-        line.clear();
-        position += 1;
-    }
-    Ok(traces.into_values().collect())
+    })?;
+    Ok(Tally { held: traces.into_values().collect(), ..tally })
 }

@@ -1,15 +1,16 @@
 //! Records the output. Reading has a thread of its own, so that checking never adds to a wait.
 
-use std::io::{self, Read};
-use std::sync::mpsc;
+use std::cell::Cell;
+use std::io::{self, BufRead, Cursor, Read};
+use std::sync::mpsc::{self, Receiver};
 use std::thread;
 
-use etg_reference::{Rules, Seen};
+use etg_reference::{Input, Rules, Seen};
 
 use crate::record::{Shown, Sum, unix_now_us};
 
-pub fn watch(mut output: impl Read + Send) -> io::Result<Vec<Shown>> {
-    let (send, chunks) = mpsc::channel();
+pub fn watch(input: Input, mut output: impl Read + Send) -> io::Result<Vec<Shown>> {
+    let (send, arrivals) = mpsc::channel();
     thread::scope(|scope| {
         let reader = scope.spawn(move || {
             let mut buffer = vec![0; 1 << 20];
@@ -18,46 +19,95 @@ pub fn watch(mut output: impl Read + Send) -> io::Result<Vec<Shown>> {
             }
             Ok(())
         });
-        let (mut watcher, mut text) = (Watcher::default(), Vec::new());
-        for (unix_us, chunk) in chunks {
-            text.extend(chunk);
-            let mut start = 0;
-            for end in memchr::memchr_iter(b'\n', &text) {
-                watcher.take(&text[start..end], unix_us);
-                start = end + 1;
-            }
-            text.drain(..start);
-        }
-        if watcher.trace.sum.spans > 0 || !text.is_empty() {
+        let (mut watcher, unix_us) = (Watcher::default(), Cell::new(0));
+        let chunks = Chunks { arrivals, chunk: Cursor::default(), unix_us: &unix_us };
+        let take = |_, seen| watcher.take(seen, unix_us.get());
+        Seen::for_each(input, chunks, &Rules::default(), take)?;
+        if watcher.trace.sum.spans > 0 || watcher.trace.misfits > 0 {
             watcher.trace.misfits += 1;
-            watcher.take(b"", unix_now_us());
+            watcher.take(Seen::Padding, unix_now_us());
         }
         reader.join().expect("reading does not panic").map(|()| watcher.shown)
     })
 }
 
+/// The output again, with the time at which the piece that is being read arrived.
+struct Chunks<'a> {
+    arrivals: Receiver<(u64, Vec<u8>)>,
+    chunk: Cursor<Vec<u8>>,
+    unix_us: &'a Cell<u64>,
+}
+
+impl BufRead for Chunks<'_> {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.chunk.fill_buf()?.is_empty()
+            && let Ok((unix_us, chunk)) = self.arrivals.recv()
+        {
+            self.unix_us.set(unix_us);
+            self.chunk = Cursor::new(chunk);
+        }
+        self.chunk.fill_buf()
+    }
+
+    fn consume(&mut self, bytes: usize) {
+        self.chunk.consume(bytes);
+    }
+}
+
+impl Read for Chunks<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.fill_buf()?;
+        self.chunk.read(buffer)
+    }
+}
+
 #[derive(Default)]
 struct Watcher {
-    rules: Rules,
     shown: Vec<Shown>,
     trace: Shown,
-    last_start_us: u64,
+    last_start: u64,
 }
 
 impl Watcher {
-    fn take(&mut self, line: &[u8], unix_us: u64) {
+    fn take(&mut self, seen: Seen, unix_us: u64) {
         let trace = &mut self.trace;
-        if line.is_empty() {
-            return self.shown.push(Shown { unix_us, ..std::mem::take(trace) });
+        match seen {
+            Seen::Padding => self.shown.push(Shown { unix_us, ..std::mem::take(trace) }),
+            Seen::Malformed => trace.misfits += 1,
+            Seen::Span { trace_id, start, is_error, digest } => {
+                if trace.sum.spans == 0 {
+                    trace.id = trace_id;
+                } else if trace_id != trace.id || start < self.last_start {
+                    trace.misfits += 1;
+                }
+                self.last_start = start;
+                trace.errors += u32::from(is_error);
+                trace.sum.add(Sum::of_span(digest));
+            }
         }
-        let Some(span) = Seen::read(line, &self.rules) else { return trace.misfits += 1 };
-        if trace.sum.spans == 0 {
-            trace.id = span.trace_id;
-        } else if span.trace_id != trace.id || span.start_us < self.last_start_us {
-            trace.misfits += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    struct Pause;
+
+    impl Read for Pause {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            thread::sleep(Duration::from_millis(50));
+            Ok(0)
         }
-        self.last_start_us = span.start_us;
-        trace.errors += u32::from(span.is_error);
-        trace.sum.add(Sum::of_span(span.digest));
+    }
+
+    #[test]
+    fn a_trace_is_shown_when_its_last_byte_arrives_and_not_when_the_next_does() {
+        for (input, end) in [(Input::Lines, &b"\n"[..]), (Input::OtlpProto, &[0; 4])] {
+            let shown = watch(input, end.chain(Pause).chain(end)).unwrap();
+            assert!(shown[1].unix_us - shown[0].unix_us >= 50_000);
+        }
     }
 }

@@ -1,25 +1,50 @@
-//! One line as the reference reads it, for checks that cannot have all streams in one place.
+//! Spans as the reference reads them, for checks that cannot have all streams in one place.
 
-use crate::Rules;
-use crate::line::{Span, digest};
+use std::io::{self, BufRead};
 
-/// What decides the answer about one span line.
-pub struct Seen {
-    /// The text of its trace's ID, padded with zero bytes.
-    pub trace_id: [u8; 32],
-    /// When the span started.
-    pub start_us: u64,
-    /// Whether it is an error under the rules.
-    pub is_error: bool,
-    /// A hash of all its bytes.
-    pub digest: u128,
+use crate::input::Entry;
+use crate::{Input, Rules};
+
+/// One thing in a stream, or in the output of `etg cat --format items`.
+pub enum Seen {
+    /// What decides the answer about a span.
+    Span {
+        /// The text of its trace's ID, padded with zero bytes.
+        trace_id: [u8; 32],
+        /// When it started, in the unit of its format.
+        start: u64,
+        /// Whether it is an error under the rules.
+        is_error: bool,
+        /// A hash of all its bytes, and in OTLP of its resource and scope.
+        digest: u128,
+    },
+    /// A line, a whole record or one span of a record.
+    Malformed,
+    /// An empty line or record, which in the output ends a trace.
+    Padding,
 }
 
 impl Seen {
-    /// `None` for a malformed or empty line, which must come without its newline.
-    pub fn read(line: &[u8], rules: &Rules) -> Option<Self> {
-        let Span { trace_id, start_us, tags } = Span::parse(line)?;
-        let (is_error, digest) = (rules.is_error(tags), u128::from_le_bytes(digest(line)));
-        Some(Self { trace_id: trace_id.0, start_us, is_error, digest })
+    /// Calls `visit` with all that `reader` holds, and its position. It does not read ahead.
+    pub fn for_each(
+        input: Input,
+        reader: impl BufRead,
+        rules: &Rules,
+        mut visit: impl FnMut(u64, Self),
+    ) -> io::Result<()> {
+        input.for_each(reader, Some(rules), |position, entry| visit(position, Self::of(entry)))
+    }
+
+    fn of(entry: Entry<'_>) -> Self {
+        match entry {
+            Entry::Span(span) => Self::Span {
+                trace_id: span.trace_id.0,
+                start: span.start,
+                is_error: span.is_error,
+                digest: u128::from_le_bytes(span.digest()),
+            },
+            Entry::Malformed => Self::Malformed,
+            Entry::Padding => Self::Padding,
+        }
     }
 }
