@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use etg_core::Format;
 use etg_otlp::Encoder;
-use etg_store::{Bookmark, Manifest, NextTrace, Piece, Records, Store, StoreError, Traces};
+use etg_store::{Bookmark, Manifest, NextTrace, Piece, Sections, Store, StoreError, Traces};
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
@@ -76,7 +76,7 @@ impl Follower {
     pub fn new(store: &Store, manifest: &Manifest, from: Bookmark, piece_bytes: usize) -> Self {
         Self {
             traces: Traces::new(store.clone(), manifest.input, from)
-                .with_records(Records::All)
+                .with_sections(Sections::All)
                 .with_piece_bytes(piece_bytes),
             encoder: Encoder::new(manifest.input, manifest.rules()),
             store: store.clone(),

@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use etg_core::WindowId;
-use etg_store::{Bookmark, Manifest, NextTrace, Records, Store, StoreError, Traces};
+use etg_store::{Bookmark, Manifest, NextTrace, Sections, Store, StoreError, Traces};
 use serde::Serialize;
 use tracing::{info, warn};
 
-use crate::index::{Batch, Batcher, Index, Mark, Writer};
+use crate::index::{Batch, Batcher, Checkpoint, Index, Writer};
 use crate::{App, Source};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,7 +26,7 @@ const NICENESS: i32 = 10;
 
 /// How the index stands.
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct Progress {
+pub struct Freshness {
     /// The windows that the store has planned beyond the last that was read.
     pub windows_behind: u64,
     /// How long ago the index last held all of the store's output, or else started.
@@ -39,7 +39,7 @@ pub struct Progress {
     complete_at: Option<Instant>,
 }
 
-impl Progress {
+impl Freshness {
     pub fn now(&self) -> Self {
         let seconds_behind = self.complete_at.map_or(0.0, |at| at.elapsed().as_secs_f64());
         Self { seconds_behind, ..self.clone() }
@@ -67,7 +67,7 @@ pub fn run(app: &App) {
             source.index.note_failure(&error);
         }
         let trouble = Some(format!("{error:#}"));
-        if std::mem::replace(&mut app.progress.lock().unwrap().trouble, trouble.clone()) != trouble
+        if std::mem::replace(&mut app.freshness.lock().unwrap().trouble, trouble.clone()) != trouble
         {
             warn!("the index cannot go on for now: {}", format!("{error:#}").escape_debug());
         }
@@ -82,15 +82,15 @@ fn wait_for_store(app: &App) -> Result<(Store, Manifest)> {
         if let Some(store) = &store
             && let Some(manifest) = app.runtime.block_on(store.manifest())?
         {
-            let format = manifest.format;
+            let format = manifest.version;
             ensure!(
-                format == Manifest::FORMAT,
+                format == Manifest::VERSION,
                 "the store has format {format}; use the etg that made it"
             );
             return Ok((store.clone(), manifest));
         }
         ensure!(app.source().is_none(), "the store is gone, or is not mounted");
-        app.progress.lock().unwrap().trouble = None;
+        app.freshness.lock().unwrap().trouble = None;
         thread::sleep((started.elapsed() / 8).clamp(POLL_INTERVAL, SURVEY_INTERVAL));
     }
 }
@@ -106,8 +106,8 @@ fn open(app: &App, store: Store, manifest: Manifest) -> Result<Arc<Source>> {
     let index = Index::open(&app.options.index_folder, manifest.id)?;
     info!("the index is in {}", index.path().display());
     let source = Arc::new(Source::new(store, manifest, index, app.options.cluster_tls.as_ref()));
-    *app.progress.lock().unwrap() =
-        Progress { complete_at: Some(Instant::now()), ..<_>::default() };
+    *app.freshness.lock().unwrap() =
+        Freshness { complete_at: Some(Instant::now()), ..<_>::default() };
     *app.source.lock().unwrap() = Some(Arc::clone(&source));
     Ok(source)
 }
@@ -115,14 +115,14 @@ fn open(app: &App, store: Store, manifest: Manifest) -> Result<Arc<Source>> {
 /// Returns when the store was replaced.
 fn follow(app: &App, source: &Source) -> Result<()> {
     let writer = source.index.writer(app.limits.cache_bytes)?;
-    let mark = source.index.reader()?.mark()?;
-    let batcher = Batcher::new(&source.index, mark, app.limits.trace_bytes)?;
+    let checkpoint = source.index.reader()?.checkpoint()?;
+    let batcher = Batcher::new(&source.index, checkpoint, app.limits.trace_bytes)?;
     let (sender, receiver) = mpsc::sync_channel(1);
     let mut follower = Follower { app, source, batcher, sender, floor: WindowId(0) };
-    follower.check_history(mark)?;
+    follower.check_history(checkpoint)?;
     thread::scope(|scope| {
         let writing = scope.spawn(|| write(app, writer, receiver));
-        let read = follower.read(mark.bookmark);
+        let read = follower.read(checkpoint.bookmark);
         drop(follower);
         writing.join().expect("a panic ends the process").and(read)
     })
@@ -133,12 +133,12 @@ fn write(app: &App, mut writer: Writer, work: mpsc::Receiver<Work>) -> Result<()
         match work {
             Work::Add(batch) => {
                 writer.add(&batch)?;
-                app.progress.lock().unwrap().trouble = None;
+                app.freshness.lock().unwrap().trouble = None;
             }
             Work::DropBelow(floor) => writer.drop_below(floor)?,
             Work::Complete { at, has_ended } => {
-                let progress = Progress { complete_at: Some(at), has_ended, ..<_>::default() };
-                *app.progress.lock().unwrap() = progress;
+                let freshness = Freshness { complete_at: Some(at), has_ended, ..<_>::default() };
+                *app.freshness.lock().unwrap() = freshness;
             }
         }
     }
@@ -155,13 +155,13 @@ struct Follower<'a> {
 
 impl Follower<'_> {
     /// A store that was put back from a backup has its old ID, and may have gone another way since.
-    fn check_history(&self, mark: Mark) -> Result<()> {
-        let (store, window) = (&self.source.store, mark.bookmark.window);
-        if mark.rows == 0 || window < self.store_floor()? {
+    fn check_history(&self, checkpoint: Checkpoint) -> Result<()> {
+        let (store, window) = (&self.source.store, checkpoint.bookmark.window);
+        if checkpoint.rows == 0 || window < self.store_floor()? {
             return Ok(());
         }
         let plan = self.app.runtime.block_on(store.plan(window))?;
-        let differs = plan.is_none_or(|plan| Mark::hash_of(&plan) != mark.plan_hash);
+        let differs = plan.is_none_or(|plan| Checkpoint::hash_of(&plan) != checkpoint.plan_hash);
         if differs && window >= self.store_floor()? {
             self.source.index.discard();
             bail!("the store is not the one that was indexed, so the index is rebuilt");
@@ -175,7 +175,7 @@ impl Follower<'_> {
 
     fn traces_from(&self, from: Bookmark) -> Traces {
         let Source { store, manifest, .. } = self.source;
-        Traces::new(store.clone(), manifest.input, from).with_records(Records::All)
+        Traces::new(store.clone(), manifest.input, from).with_sections(Sections::All)
     }
 
     fn read(&mut self, mut at: Bookmark) -> Result<()> {
@@ -251,7 +251,7 @@ impl Follower<'_> {
         if !is_idle {
             let latest = self.app.runtime.block_on(self.source.store.latest_plan())?;
             let windows_behind = latest.map_or(0, |plan| plan.window.0.saturating_sub(reading.0));
-            self.app.progress.lock().unwrap().windows_behind = windows_behind;
+            self.app.freshness.lock().unwrap().windows_behind = windows_behind;
         }
         Ok(true)
     }

@@ -55,7 +55,7 @@ pub async fn serve(listener: Listener, options: Options) -> Result<()> {
         runtime: Handle::current(),
         workers: Arc::new(Semaphore::new(WORKERS)),
         source: Mutex::default(),
-        progress: Mutex::default(),
+        freshness: Mutex::default(),
     });
     let follower = Arc::clone(&app);
     std::thread::Builder::new().name("follow".into()).spawn(move || follow::run(&follower))?;
@@ -90,7 +90,7 @@ struct App {
     runtime: Handle,
     workers: Arc<Semaphore>,
     source: Mutex<Option<Arc<Source>>>,
-    progress: Mutex<follow::Progress>,
+    freshness: Mutex<follow::Freshness>,
 }
 
 /// A store that is open, with its index.

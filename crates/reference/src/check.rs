@@ -114,9 +114,9 @@ impl Checker<'_> {
     }
 
     fn compare(&mut self, id: TraceId, trace: u32, printed: &Printed) {
-        let wanted = self.expected.records(trace);
+        let wanted = self.expected.spans_of(trace);
         let late = self.expected.late.as_ref().map_or(&[][..], |late| late.of(id));
-        if late.is_empty() && wanted.iter().map(|record| &record.digest).eq(&printed.digests) {
+        if late.is_empty() && wanted.iter().map(|span| &span.digest).eq(&printed.digests) {
             return;
         }
         let may_be_late = self.expected.late.is_some()
@@ -127,12 +127,12 @@ impl Checker<'_> {
         let pieces = || late.iter().chain([&printed.digests]);
         let is_sorted = |piece: &Vec<Digest>| {
             let mut rest = wanted.iter();
-            piece.iter().all(|digest| rest.any(|record| record.digest == *digest))
+            piece.iter().all(|digest| rest.any(|span| span.digest == *digest))
         };
 
         // Identical lines are separate spans, so we compare how often each one occurs.
         let mut balance: HashMap<Digest, i64> = HashMap::new();
-        wanted.iter().for_each(|record| *balance.entry(record.digest).or_default() -= 1);
+        wanted.iter().for_each(|span| *balance.entry(span.digest).or_default() -= 1);
         pieces().flatten().for_each(|&digest| *balance.entry(digest).or_default() += 1);
         let absent: i64 = balance.values().map(|&n| (-n).max(0)).sum();
         let surplus: i64 = balance.values().map(|&n| n.max(0)).sum();

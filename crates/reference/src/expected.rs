@@ -17,7 +17,7 @@ const READ_BYTES: usize = 256 * 1024;
 
 /// A span of a failing trace. The order of the fields is the order of the output.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Record {
+pub(crate) struct FailingSpan {
     /// An index into `Expected::ids`.
     trace: u32,
     start: u64,
@@ -31,7 +31,7 @@ pub(crate) struct Record {
 /// What one stream holds.
 #[derive(Default)]
 struct Collected {
-    records: Vec<Record>,
+    failing_spans: Vec<FailingSpan>,
     spans: u64,
     malformed: u64,
     failing_bytes: u64,
@@ -49,8 +49,8 @@ pub struct Expected {
     /// Only where there is a horizon.
     pub(crate) late: Option<Late>,
     /// Sorted, and so grouped by trace.
-    records: Vec<Record>,
-    /// Where each trace's group starts in `records`, and where the last one ends.
+    failing_spans: Vec<FailingSpan>,
+    /// Where each trace's group starts in `failing_spans`, and where the last one ends.
     bounds: Vec<usize>,
     spans: u64,
     malformed: u64,
@@ -118,14 +118,14 @@ impl Expected {
         let mut all =
             Self { input, ids, indexes, rules: rules.clone(), bounds: vec![0], ..Self::default() };
         for stream in collected {
-            all.records.extend(stream.records);
+            all.failing_spans.extend(stream.failing_spans);
             all.spans += stream.spans;
             all.malformed += stream.malformed;
             all.failing_bytes += stream.failing_bytes;
         }
 
-        all.records.par_sort_unstable();
-        for trace in all.records.chunk_by(|a, b| a.trace == b.trace) {
+        all.failing_spans.par_sort_unstable();
+        for trace in all.failing_spans.chunk_by(|a, b| a.trace == b.trace) {
             all.bounds.push(all.bounds[all.bounds.len() - 1] + trace.len());
         }
         if all.bounds.len() != all.ids.len() + 1 {
@@ -167,16 +167,16 @@ impl Expected {
     /// The stream and position of each span of a failing trace. Any other ID has none.
     pub fn places(&self, trace_id: &[u8]) -> impl Iterator<Item = (usize, u64)> {
         let trace = TraceId::parse(trace_id).and_then(|id| self.indexes.get(&id));
-        let records = trace.map_or(&[][..], |&trace| self.records(trace));
-        records.iter().map(|record| (record.stream as usize, record.position))
+        let failing_spans = trace.map_or(&[][..], |&trace| self.spans_of(trace));
+        failing_spans.iter().map(|span| (span.stream as usize, span.position))
     }
 
     pub(crate) fn positions(&self, trace: u32) -> impl Iterator<Item = u64> {
-        self.records(trace).iter().map(|record| record.position)
+        self.spans_of(trace).iter().map(|span| span.position)
     }
 
-    pub(crate) fn records(&self, trace: u32) -> &[Record] {
-        &self.records[self.bounds[trace as usize]..self.bounds[trace as usize + 1]]
+    pub(crate) fn spans_of(&self, trace: u32) -> &[FailingSpan] {
+        &self.failing_spans[self.bounds[trace as usize]..self.bounds[trace as usize + 1]]
     }
 }
 
@@ -220,7 +220,7 @@ fn collect_spans(
         };
         found.spans += 1;
         if let Some(&trace) = failing.get(&span.trace_id) {
-            found.records.push(Record {
+            found.failing_spans.push(FailingSpan {
                 trace,
                 start: span.start,
                 stream,

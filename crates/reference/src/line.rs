@@ -51,7 +51,7 @@ impl<'a> Span<'a> {
     }
 }
 
-/// Stands in for a line's bytes. It is a byte array because a `u128` would pad the records.
+/// Stands in for a line's bytes. It is a byte array because a `u128` would pad what is kept of a span.
 pub type Digest = [u8; 16];
 
 pub fn digest(line: &[u8]) -> Digest {

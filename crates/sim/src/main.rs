@@ -36,7 +36,7 @@ struct Args {
 }
 
 #[derive(Default)]
-struct Tally {
+struct Totals {
     passed: u64,
     failures: Vec<(u64, String)>,
     simulated: Duration,
@@ -58,58 +58,58 @@ fn main() -> ExitCode {
         tracing_subscriber::fmt().with_max_level(level).with_timer(timer).with_ansi(false).init();
         (args.from, args.seeds) = (seed, 1);
     }
-    let (next, tally) = (AtomicU64::new(args.from), Mutex::default());
+    let (next, totals) = (AtomicU64::new(args.from), Mutex::default());
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     std::thread::scope(|scope| {
         for _ in 0..args.jobs.unwrap_or(cores) {
             // The reference would otherwise spread each tiny check over all cores.
             let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread");
-            let (args, next, tally) = (&args, &next, &tally);
-            scope.spawn(move || pool.install(|| try_seeds(args, next, tally)));
+            let (args, next, totals) = (&args, &next, &totals);
+            scope.spawn(move || pool.install(|| try_seeds(args, next, totals)));
         }
     });
-    report(tally.into_inner().unwrap())
+    report(totals.into_inner().unwrap())
 }
 
-fn try_seeds(args: &Args, next: &AtomicU64, tally: &Mutex<Tally>) {
-    while tally.lock().unwrap().failures.len() < args.failures {
+fn try_seeds(args: &Args, next: &AtomicU64, totals: &Mutex<Totals>) {
+    while totals.lock().unwrap().failures.len() < args.failures {
         let seed = next.fetch_add(1, Ordering::Relaxed);
         if seed - args.from >= args.seeds {
             return;
         }
         let result = check_seed(seed);
-        let mut tally = tally.lock().unwrap();
+        let mut totals = totals.lock().unwrap();
         match result {
             Ok((scenario, record)) => {
-                tally.passed += 1;
-                tally.simulated += record.took;
-                tally.calls += record.calls;
-                tally.lost_races += record.lost_races.len();
-                tally.deleted += record.deletions.objects;
-                tally.recreated += record.deletions.plans_recreated;
-                tally.skips += record.deletions.skips;
-                tally.halts += record.halts.len();
-                tally.waits.push((longest_wait(&scenario, &record), seed));
+                totals.passed += 1;
+                totals.simulated += record.took;
+                totals.calls += record.calls;
+                totals.lost_races += record.lost_races.len();
+                totals.deleted += record.deletions.objects;
+                totals.recreated += record.deletions.plans_recreated;
+                totals.skips += record.deletions.skips;
+                totals.halts += record.halts.len();
+                totals.waits.push((longest_wait(&scenario, &record), seed));
             }
-            Err(failure) => tally.failures.push((seed, failure)),
+            Err(failure) => totals.failures.push((seed, failure)),
         }
     }
 }
 
-fn report(mut tally: Tally) -> ExitCode {
-    tally.failures.sort();
-    tally.failures.iter().for_each(|(_, failure)| println!("{failure}"));
-    let Tally { passed, calls, lost_races, halts, .. } = tally;
-    let (failed, hours) = (tally.failures.len(), tally.simulated.as_secs_f64() / 3600.0);
+fn report(mut totals: Totals) -> ExitCode {
+    totals.failures.sort();
+    totals.failures.iter().for_each(|(_, failure)| println!("{failure}"));
+    let Totals { passed, calls, lost_races, halts, .. } = totals;
+    let (failed, hours) = (totals.failures.len(), totals.simulated.as_secs_f64() / 3600.0);
     println!("{passed} seeds passed and {failed} failed");
     println!("{hours:.1} hours, {calls} calls, {lost_races} lost races to write, {halts} halts");
-    if let Tally { deleted: deleted @ 1.., recreated, skips, .. } = tally {
+    if let Totals { deleted: deleted @ 1.., recreated, skips, .. } = totals {
         println!("{deleted} objects deleted, {recreated} plans created again, {skips} skips");
     }
-    tally.waits.sort();
+    totals.waits.sort();
     for weather in [Weather::Calm, Weather::OneFault] {
         let waits: Vec<_> =
-            tally.waits.iter().filter(|run| Weather::of(run.1) == weather).collect();
+            totals.waits.iter().filter(|run| Weather::of(run.1) == weather).collect();
         if let (Some((median, _)), Some((worst, seed))) = (waits.get(waits.len() / 2), waits.last())
         {
             println!(

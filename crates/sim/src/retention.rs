@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use etg_cluster::Retention;
 use etg_core::WindowId;
-use etg_store::{Next, Output, Records, Store, StoreError};
+use etg_store::{Next, Output, Sections, Store, StoreError};
 use fastrand::Rng;
 use object_store::path::Path;
 use tokio::time::sleep;
@@ -105,7 +105,7 @@ pub async fn note_deletion(sim: &Sim, name: &Path) {
 /// Follows the real store, with long naps, and skips when it is told to.
 pub async fn read_slowly(sim: Arc<Sim>) {
     let store = bucket::store(&sim, Host::Follower);
-    let mut output = Output::from_part(store, WindowId(0), 0).with_records(Records::All);
+    let mut output = Output::from_part(store, WindowId(0), 0).with_sections(Sections::All);
     let (mut from, mut text) = (WindowId(0), Vec::new());
     loop {
         let next = match output.next().await {
@@ -143,7 +143,7 @@ async fn compare(sim: &Sim, windows: std::ops::Range<WindowId>, text: &[u8], is_
         for shard in 0..plan.shards {
             is_right |= window == windows.end && genuine == text;
             let mut part =
-                Output::of_part(archive.clone(), window, shard).with_records(Records::All);
+                Output::of_part(archive.clone(), window, shard).with_sections(Sections::All);
             while let Ok(Next::Page(page)) = part.next().await {
                 genuine.extend(page.0);
             }

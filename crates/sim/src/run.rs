@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etg_core::Strays;
-use etg_store::{Next, Output, Records, Store, StoreError};
+use etg_store::{Next, Output, Sections, Store, StoreError};
 use tokio::time::sleep;
 
 use crate::sim::Sim;
@@ -132,7 +132,7 @@ async fn note_planning(sim: &Sim, store: &Store, planned: &mut u64) {
 
 /// Reads the output as `etg cat --follow` does.
 async fn follow(sim: Arc<Sim>) {
-    let mut output = Output::new(bucket::archive(&sim)).with_records(Records::All);
+    let mut output = Output::new(bucket::archive(&sim)).with_sections(Sections::All);
     loop {
         let step = match output.next().await {
             Ok(Next::Page(page)) if output.is_late() => {

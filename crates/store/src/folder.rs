@@ -17,7 +17,7 @@ use crate::sweep::window_of;
 pub struct Folder {
     root: PathBuf,
     /// The last folder that is known to be durably linked all the way up.
-    anchored: Arc<Mutex<PathBuf>>,
+    durable: Arc<Mutex<PathBuf>>,
 }
 
 /// Makes `root` and the folders above it, so that they survive a loss of power.
@@ -37,7 +37,7 @@ pub fn create_durably(root: &std::path::Path) -> io::Result<()> {
 
 impl Folder {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, anchored: Arc::default() }
+        Self { root, durable: Arc::default() }
     }
 
     /// Fails if the store was moved or unmounted. A write would then start a second store in its
@@ -54,23 +54,23 @@ impl Folder {
     pub async fn make_durable(&self, object: &Path) -> io::Result<()> {
         let folder = self.folder_of(object);
         self.sync(folder.clone(), 1).await?;
-        self.anchor(object).await
+        self.make_path_durable(object).await
     }
 
     /// Makes the folders above `object` durable, which whoever made them may not have lived to do.
-    pub async fn anchor(&self, object: &Path) -> io::Result<()> {
+    pub async fn make_path_durable(&self, object: &Path) -> io::Result<()> {
         let folder = self.folder_of(object);
-        if *self.anchored.lock().unwrap() != folder {
+        if *self.durable.lock().unwrap() != folder {
             self.sync(folder.clone(), object.parts().count()).await?;
-            *self.anchored.lock().unwrap() = folder;
+            *self.durable.lock().unwrap() = folder;
         }
         Ok(())
     }
 
     /// Removes a folder of windows, with any half-written files that no listing shows.
-    pub async fn remove(&self, group: &Path) -> io::Result<()> {
-        let group = self.root.join(group.as_ref());
-        tokio::task::spawn_blocking(|| unless_gone(std::fs::remove_dir_all(group))).await?
+    pub async fn remove(&self, windows: &Path) -> io::Result<()> {
+        let windows = self.root.join(windows.as_ref());
+        tokio::task::spawn_blocking(|| unless_gone(std::fs::remove_dir_all(windows))).await?
     }
 
     /// Removes the files `NAME#N` in which killed writers were preparing objects, and counts them.

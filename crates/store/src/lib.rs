@@ -38,7 +38,7 @@ pub use ledger::Ledger;
 pub use location::Location;
 pub use manifest::Manifest;
 pub use output::{Next, Output};
-pub use part::{Page, PartWriter, Records};
+pub use part::{Page, PartWriter, Sections};
 pub use receipts::Claim;
 pub use store::{Store, StoredPlan};
 pub use traces::{Bookmark, NextTrace, Piece, Traces};

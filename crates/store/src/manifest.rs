@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// The version of the store's format.
-    pub format: u32,
+    #[serde(rename = "format")]
+    pub version: u32,
     /// Chosen at random, so that the nodes of two stores never take each other's requests.
     pub id: u64,
     /// How the streams are encoded, and so the parts.
@@ -26,15 +27,15 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// The format that this program reads and writes.
-    pub const FORMAT: u32 = 1;
+    /// The version that this program reads and writes.
+    pub const VERSION: u32 = 1;
 
     /// The manifest of a new store.
     pub fn new(id: u64, streams: Vec<String>, bounds: Bounds, mut error_rules: Vec<Rule>) -> Self {
         error_rules.sort();
         error_rules.dedup();
         Self {
-            format: Self::FORMAT,
+            version: Self::VERSION,
             id,
             input: Format::Lines,
             streams,

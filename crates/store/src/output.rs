@@ -9,7 +9,7 @@ use futures::future::{OptionFuture, join3};
 use crate::ahead::Ahead;
 use crate::part::PartReader;
 use crate::store::{part_name, plan_name};
-use crate::{Page, Records, Store, StoreError, StoredPlan};
+use crate::{Page, Sections, Store, StoreError, StoredPlan};
 
 /// A reader of a store's output. What it returns is a prefix of what any later reader will,
 /// retention aside. If retention overtakes it, it fails between two traces with
@@ -31,7 +31,7 @@ pub struct Output {
     last_shard: Option<u32>,
     /// Windows below this were found to have left nothing in the store while they had no plan.
     listed_below: AtomicU64,
-    records: Records,
+    sections: Sections,
     strays: Strays,
 }
 
@@ -66,7 +66,7 @@ impl Output {
             ahead: Ahead::default(),
             last_shard: None,
             listed_below: AtomicU64::new(0),
-            records: Records::default(),
+            sections: Sections::default(),
             strays: Strays::default(),
         }
     }
@@ -87,9 +87,9 @@ impl Output {
         Self { last_shard: Some(shard), ..Self::from_part(store, window, shard) }
     }
 
-    /// Reads these records, rather than the traces.
-    pub fn with_records(self, records: Records) -> Self {
-        Self { records, ..self }
+    /// Reads these sections, rather than the traces alone.
+    pub fn with_sections(self, sections: Sections) -> Self {
+        Self { sections, ..self }
     }
 
     /// Fetches and unpacks so many parts ahead, at up to 80 MB each.
@@ -109,7 +109,7 @@ impl Output {
 
     /// After [`Next::Page`]: how many spans at the start of its part this reader passes over.
     pub(crate) fn spans_passed_over(&self) -> u64 {
-        let part = self.part.as_ref().filter(|_| self.records == Records::Traces);
+        let part = self.part.as_ref().filter(|_| self.sections == Sections::Traces);
         part.map_or(0, |part| part.strays.late_spans)
     }
 
@@ -142,7 +142,7 @@ impl Output {
     async fn advance(&mut self) -> Result<Next, StoreError> {
         loop {
             if let Some(part) = &mut self.part {
-                match part.next_page(self.records)? {
+                match part.next_page(self.sections)? {
                     Some(page) => return Ok(Next::Page(page)),
                     None => self.strays.add(&part.strays),
                 }

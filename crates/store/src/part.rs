@@ -157,9 +157,9 @@ impl<'a> PartWriter<'a> {
     }
 }
 
-/// Which records a reader wants.
+/// Which of the two sections of each part a reader wants.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Records {
+pub enum Sections {
     /// The traces.
     #[default]
     Traces,
@@ -223,11 +223,11 @@ impl PartReader {
     }
 
     /// The next page. After an error, another call tries the same page again.
-    pub fn next_page(&mut self, records: Records) -> Result<Option<Page>, StoreError> {
-        match records {
-            Records::Traces => self.pages_read = self.pages_read.max(self.late_pages),
-            Records::Late if self.pages_read >= self.late_pages => return Ok(None),
-            Records::Late | Records::All => {}
+    pub fn next_page(&mut self, sections: Sections) -> Result<Option<Page>, StoreError> {
+        match sections {
+            Sections::Traces => self.pages_read = self.pages_read.max(self.late_pages),
+            Sections::Late if self.pages_read >= self.late_pages => return Ok(None),
+            Sections::Late | Sections::All => {}
         }
         let text = match self.unpacked.get_mut(self.pages_read).and_then(Option::take) {
             Some(text) => Some(text),

@@ -266,7 +266,7 @@ impl Store {
         self.check_present()?;
         let is_ours = self.put_if_absent(name, object).await?;
         match &self.folder {
-            Some(folder) if is_ours => folder.anchor(name).await?,
+            Some(folder) if is_ours => folder.make_path_durable(name).await?,
             _ => self.make_durable(name).await?,
         }
         self.check_present()?;

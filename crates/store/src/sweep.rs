@@ -24,13 +24,13 @@ impl Store {
             name.filename().and_then(window_of).is_some_and(|window| window < kept_from)
         };
         let mut deleted = 0;
-        for (first, group) in self.groups().await?.range(..floor.window) {
-            let expired = self.list(group).await?.into_iter().filter(is_expired).collect();
+        for (first, windows) in self.folders().await?.range(..floor.window) {
+            let expired = self.list(windows).await?.into_iter().filter(is_expired).collect();
             deleted += self.delete_all(expired).await?;
             if let Some(folder) = &self.folder
                 && first.0 + WINDOWS_PER_FOLDER <= floor.plans_from.0
             {
-                folder.remove(group).await?;
+                folder.remove(windows).await?;
             }
         }
         Ok(deleted)
@@ -40,9 +40,9 @@ impl Store {
     /// Windows from `finished_below` on may have writers at work. Returns how many it deleted.
     pub async fn tidy(&self, finished_below: WindowId) -> Result<usize, StoreError> {
         let mut deleted = 0;
-        for group in self.groups().await?.values() {
+        for windows in self.folders().await?.values() {
             let mut pages_by_part = BTreeMap::<_, Vec<_>>::new();
-            for page in self.list(group).await? {
+            for page in self.list(windows).await? {
                 let stem = page.as_ref().strip_suffix(".page");
                 if let Some((part, _)) = stem.and_then(|stem| stem.rsplit_once('.')) {
                     pages_by_part.entry(Path::from(format!("{part}.part"))).or_default().push(page);
@@ -61,13 +61,14 @@ impl Store {
     }
 
     /// The folders of windows, each under its first window.
-    async fn groups(&self) -> Result<BTreeMap<WindowId, Path>, StoreError> {
-        let groups = self.objects.list_with_delimiter(Some(&WINDOWS.into())).await?.common_prefixes;
-        let with_first = |group: Path| {
-            let first = group.filename()?.parse::<u64>().ok()?.checked_mul(WINDOWS_PER_FOLDER)?;
-            Some((WindowId(first), group))
+    async fn folders(&self) -> Result<BTreeMap<WindowId, Path>, StoreError> {
+        let folders =
+            self.objects.list_with_delimiter(Some(&WINDOWS.into())).await?.common_prefixes;
+        let with_first = |windows: Path| {
+            let first = windows.filename()?.parse::<u64>().ok()?.checked_mul(WINDOWS_PER_FOLDER)?;
+            Some((WindowId(first), windows))
         };
-        Ok(groups.into_iter().filter_map(with_first).collect())
+        Ok(folders.into_iter().filter_map(with_first).collect())
     }
 
     async fn list(&self, folder: &Path) -> Result<Vec<Path>, StoreError> {

@@ -8,7 +8,7 @@ use etg_core::{Format, Shard, TraceId, WindowId};
 use serde::{Deserialize, Serialize};
 
 use crate::store::part_name;
-use crate::{Next, Output, Page, Records, Store, StoreError, StoredPlan};
+use crate::{Next, Output, Page, Sections, Store, StoreError, StoredPlan};
 
 const PIECE_BYTES_DEFAULT: usize = 4 << 20;
 
@@ -143,9 +143,9 @@ impl Traces {
         Self { output, format, piece_bytes, from, at, page, page_offset, trace_spans, piece }
     }
 
-    /// Reads these records, rather than the traces. Bookmarks mean the same whichever are read.
-    pub fn with_records(self, records: Records) -> Self {
-        Self { output: self.output.with_records(records), ..self }
+    /// Reads these sections, not just the traces. Bookmarks mean the same whichever are read.
+    pub fn with_sections(self, sections: Sections) -> Self {
+        Self { output: self.output.with_sections(sections), ..self }
     }
 
     /// Cuts traces into pieces whose items have at most this many bytes, rather than 4 MiB. A larger

@@ -2,7 +2,7 @@
 //!
 //! [`Settings`] decide every byte. [`Streams`] creates the files, and then either writes them as a
 //! backlog or starts a live [`Feed`], which ends with a [`Timeline`] of what was written when.
-//! [`Records`] makes the same in memory. Either can batch the spans as OTLP records.
+//! [`Rounds`] makes the same in memory. Either can batch the spans as OTLP records.
 //!
 //! ```
 //! use etg_traffic::{Settings, Streams};
@@ -25,7 +25,7 @@ mod lanes;
 mod line;
 mod otlp;
 mod random;
-mod records;
+mod rounds;
 mod services;
 mod settings;
 mod streams;
@@ -37,7 +37,7 @@ mod world;
 
 pub use command::{Args, run};
 pub use feed::Feed;
-pub use records::{Records, Round};
+pub use rounds::{Round, Rounds};
 pub use settings::{Burst, Encoding, Ids, Settings};
 pub use streams::Streams;
 pub use timeline::Timeline;

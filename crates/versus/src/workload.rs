@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::Result;
-use etg_traffic::{Encoding, Records, Settings};
+use etg_traffic::{Encoding, Rounds, Settings};
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 use opentelemetry_proto::tonic::common::v1::{AnyValue, any_value::Value};
 use opentelemetry_proto::tonic::trace::v1::status::StatusCode;
@@ -85,7 +85,7 @@ impl Workload {
             long_ids: true,
             ..Settings::default()
         };
-        let (mut source, mut records) = (Records::new(&settings)?, Vec::new());
+        let (mut source, mut records) = (Rounds::new(&settings)?, Vec::new());
         while let Some(round) = source.advance_to(source.spans_per_stream() + settings.batch) {
             records.extend(round.iter().map(|(partition, record)| (partition, record.to_vec())));
         }

@@ -15,7 +15,7 @@ use fearless_simd::{Level, Simd, dispatch};
 pub use self::census::RECORD_INDEX_BYTES_MAX;
 pub use self::item::ItemLayout;
 pub use self::layout::Layout;
-use self::records::Records;
+use self::records::RecordIndex;
 use crate::line::{LINE_BYTES_MAX, Malformed, Span};
 use crate::skim;
 use crate::{
@@ -51,7 +51,7 @@ pub struct BlockIndex {
     /// The place among the fingerprints and the trace of each error span.
     errors: Vec<(u32, TraceId)>,
     malformed: Vec<MalformedLine>,
-    records: Records,
+    records: RecordIndex,
 }
 
 impl BlockIndex {
@@ -64,7 +64,7 @@ impl BlockIndex {
     pub fn of_format(format: Format, start: Cursor) -> Self {
         Self {
             format,
-            records: Records::default(),
+            records: RecordIndex::default(),
             start,
             end: start,
             fingerprints: Vec::new(),

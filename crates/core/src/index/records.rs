@@ -14,7 +14,7 @@ const PACKED_BYTES_MAX: usize = 4 << 20;
 
 /// What an index knows of OTLP records, beyond their spans' fingerprints.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub(super) struct Records {
+pub(super) struct RecordIndex {
     /// For each record, how many spans the block has up to its end.
     pub span_ends: Vec<u32>,
     /// Empty while it is packed.
@@ -22,7 +22,7 @@ pub(super) struct Records {
     packed: Option<Box<PackedLayout>>,
 }
 
-impl Records {
+impl RecordIndex {
     pub fn heap_bytes(&self) -> usize {
         let packed_bytes = self.packed.as_ref().map_or(0, |packed| packed.heap_bytes());
         held(&self.span_ends) + self.layout.heap_bytes() + packed_bytes

@@ -8,7 +8,7 @@ use anyhow::Result;
 use etg_core::StreamId;
 use etg_kafka::{Client, Edge};
 use etg_reference::{Expected, Flaw, Input, Report, Rules};
-use etg_store::{Manifest, Output, Records, Store};
+use etg_store::{Manifest, Output, Sections, Store};
 
 use super::cat;
 use crate::flags::{Source, StoreFlag, StreamsFlags};
@@ -38,7 +38,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let mut is_finished = store.has_ended().await?;
     if manifest.bounds.horizon.is_some() {
         // These first, so that the trace of each is among those checked.
-        let mut records = Output::new(store.clone()).with_records(Records::Late);
+        let mut records = Output::new(store.clone()).with_sections(Sections::Late);
         is_finished = cat::copy(&mut records, &mut late).await?;
     }
     if !is_finished {

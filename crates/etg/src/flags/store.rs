@@ -62,10 +62,10 @@ impl StoreFlag {
 
 pub fn check_format(manifest: &Manifest, location: &Location) -> Result<()> {
     ensure!(
-        manifest.format == Manifest::FORMAT,
+        manifest.version == Manifest::VERSION,
         "the store in {location} has format {}, and this etg knows format {}; use the etg that made it",
-        manifest.format,
-        Manifest::FORMAT
+        manifest.version,
+        Manifest::VERSION
     );
     Ok(())
 }

@@ -20,7 +20,7 @@ use rdkafka::types::RDKafkaConfRes;
 use tracing::{info, warn};
 
 use self::bookmarks::Bookmarks;
-use self::records::Records;
+use self::records::RecordWriter;
 use self::term::Term;
 use crate::ExportError;
 use crate::follower::Follower;
@@ -128,7 +128,7 @@ impl Exporter<'_> {
 
         let piece_bytes = STORED_BYTES_PER_RECORD_BYTE * self.settings.record_bytes_max;
         let mut follower = Follower::new(self.store, self.manifest, bookmark, piece_bytes);
-        let mut records = Records::new(&term, &self.settings);
+        let mut writer = RecordWriter::new(&term, &self.settings);
         let mut last_commit = Instant::now();
         loop {
             // Without a store it gives no sign of life, and a rival that has one can take over.
@@ -140,7 +140,7 @@ impl Exporter<'_> {
             }
             term.open()?;
             loop {
-                batch.traces.iter().try_for_each(|found| records.send(found, found.spans()))?;
+                batch.traces.iter().try_for_each(|found| writer.send(found, found.spans()))?;
                 // All the pieces of a trace appear at once.
                 if !batch.ends_within_a_trace() {
                     break;

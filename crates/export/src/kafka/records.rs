@@ -14,14 +14,14 @@ use crate::follower::{Found, halve};
 const OVERHEAD_BYTES: usize = 512;
 
 /// Adds traces to a term's transactions. A trace's records share a key, so they stay in order.
-pub struct Records<'a> {
+pub struct RecordWriter<'a> {
     term: &'a Term,
     settings: &'a Settings,
     /// How many pieces of the current trace were sent.
     pieces_sent: u64,
 }
 
-impl<'a> Records<'a> {
+impl<'a> RecordWriter<'a> {
     pub fn new(term: &'a Term, settings: &'a Settings) -> Self {
         Self { term, settings, pieces_sent: 0 }
     }

@@ -9,7 +9,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use etg_core::{Format, TraceId};
 use etg_otlp::JsonWriter;
-use etg_store::{Bookmark, NextTrace, Records, Traces};
+use etg_store::{Bookmark, NextTrace, Sections, Traces};
 use futures::SinkExt;
 use futures::channel::mpsc;
 use tokio::sync::Semaphore;
@@ -63,7 +63,7 @@ async fn send(
     let mut json = JsonWriter::default();
     for bookmark in bookmarks {
         let traces = Traces::of_part(source.store.clone(), source.manifest.input, bookmark);
-        let mut traces = traces.with_records(Records::All);
+        let mut traces = traces.with_sections(Sections::All);
         let mut is_last = false;
         while !is_last {
             let piece = match traces.next().await? {

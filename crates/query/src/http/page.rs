@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
 use etg_status::{ClusterStatus, Condition};
-use etg_trace::Filter;
+use etg_trace::Criteria;
 use serde_json::{Value, json};
 
 use super::{Pairs, Parameters, Refusal};
@@ -19,11 +19,11 @@ const LIST_DEFAULT: usize = 100;
 const LIST_MAX: usize = 1_000;
 
 pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, Refusal> {
-    // The progress first: the traces that it speaks of are then in the count.
-    let progress = app.progress.lock().unwrap().now();
+    // The freshness first: the traces that it speaks of are then in the count.
+    let freshness = app.freshness.lock().unwrap().now();
     let traces = app.read(|_, reader| reader.trace_count().map(Some)).await?;
     Ok(Json(
-        json!({"has_store": traces.is_some(), "traces": traces.unwrap_or(0), "index": progress}),
+        json!({"has_store": traces.is_some(), "traces": traces.unwrap_or(0), "index": freshness}),
     ))
 }
 
@@ -59,8 +59,8 @@ pub async fn group(
     Path(id): Path<i64>,
     asked: Parameters,
 ) -> Result<impl IntoResponse, Refusal> {
-    let filter = filter(&asked)?;
-    Ok(Json(app.read(move |_, reader| reader.detail(id, filter)).await?))
+    let criteria = criteria(&asked)?;
+    Ok(Json(app.read(move |_, reader| reader.detail(id, criteria)).await?))
 }
 
 pub async fn traces(
@@ -68,7 +68,7 @@ pub async fn traces(
     asked: Parameters,
 ) -> Result<Json<Value>, Refusal> {
     let (group, before_row) = (asked.parsed("group")?, asked.parsed("before")?);
-    let search = Search { filter: filter(&asked)?, group, before_row, ..Search::default() };
+    let search = Search { criteria: criteria(&asked)?, group, before_row, ..Search::default() };
     let limit = asked.parsed("limit")?.unwrap_or(LIST_DEFAULT).clamp(1, LIST_MAX);
     let found = app.read(move |_, reader| {
         let mut traces = Vec::new();
@@ -88,11 +88,12 @@ pub async fn traces(
 }
 
 /// The words in `q`, within the seconds from `start` up to `end`.
-fn filter(asked: &Pairs) -> Result<Filter, Refusal> {
-    let mut filter: Filter = asked.text("q").unwrap_or_default().parse().map_err(Refusal::bad)?;
+fn criteria(asked: &Pairs) -> Result<Criteria, Refusal> {
+    let mut criteria: Criteria =
+        asked.text("q").unwrap_or_default().parse().map_err(Refusal::bad)?;
     let nanos = |second: u32| u64::from(second) * NANOS_PER_SECOND as u64;
     let (start, end) = (asked.parsed("start")?.map(nanos), asked.parsed("end")?.map(nanos));
-    filter.since_nanos = filter.since_nanos.or(start);
-    filter.until_nanos = filter.until_nanos.or(end.map(|end| end.saturating_sub(1)));
-    Ok(filter)
+    criteria.since_nanos = criteria.since_nanos.or(start);
+    criteria.until_nanos = criteria.until_nanos.or(end.map(|end| end.saturating_sub(1)));
+    Ok(criteria)
 }

@@ -12,7 +12,7 @@ use foldhash::{HashMap, HashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::terms::{Fact, Terms};
-use super::{CALLS_SLOT_NANOS, Index, Mark, signed, weight};
+use super::{CALLS_SLOT_NANOS, Checkpoint, Index, signed, weight};
 
 /// Traces are compressed together up to this size: larger packs better, smaller reads faster.
 const COPY_BYTES: usize = 64 << 10;
@@ -44,7 +44,7 @@ pub struct Row {
 /// What one transaction adds.
 #[derive(Default)]
 pub struct Batch {
-    pub mark: Mark,
+    pub checkpoint: Checkpoint,
     pub rows: Vec<Row>,
     /// The last row, the size and the compressed spans.
     pub copies: Vec<(i64, usize, Vec<u8>)>,
@@ -72,7 +72,7 @@ pub struct Batcher {
     terms: Terms,
     trace_bytes: usize,
     known_groups: HashSet<i64>,
-    mark: Mark,
+    checkpoint: Checkpoint,
     plan: Option<Arc<StoredPlan>>,
     held: Held,
     copy: Vec<u8>,
@@ -81,12 +81,22 @@ pub struct Batcher {
 }
 
 impl Batcher {
-    pub fn new(index: &Index, mark: Mark, trace_bytes: usize) -> Result<Self> {
+    pub fn new(index: &Index, checkpoint: Checkpoint, trace_bytes: usize) -> Result<Self> {
         let mut compressor = zstd::bulk::Compressor::new(1)?;
         compressor.include_checksum(true)?;
         let (plan, held, copy, batch) = Default::default();
         let (terms, known_groups) = (index.terms, index.reader()?.group_ids()?);
-        Ok(Self { terms, trace_bytes, known_groups, mark, plan, held, copy, compressor, batch })
+        Ok(Self {
+            terms,
+            trace_bytes,
+            known_groups,
+            checkpoint,
+            plan,
+            held,
+            copy,
+            compressor,
+            batch,
+        })
     }
 
     /// About what the batch takes in memory.
@@ -131,7 +141,7 @@ impl Batcher {
             self.batch.bytes += ENTRY_BYTES + row.terms.len() + row.message.len();
             self.batch.rows.push(row);
         }
-        (self.mark.bookmark, self.plan) = (piece.end, Some(piece.plan));
+        (self.checkpoint.bookmark, self.plan) = (piece.end, Some(piece.plan));
         if self.copy.len() >= COPY_BYTES { self.close_copy() } else { Ok(()) }
     }
 
@@ -139,8 +149,8 @@ impl Batcher {
     pub fn take(&mut self) -> Result<Option<Batch>> {
         let Some(plan) = self.plan.take() else { return Ok(None) };
         self.close_copy()?;
-        self.mark.plan_hash = Mark::hash_of(&plan);
-        Ok(Some(Batch { mark: self.mark, ..mem::take(&mut self.batch) }))
+        self.checkpoint.plan_hash = Checkpoint::hash_of(&plan);
+        Ok(Some(Batch { checkpoint: self.checkpoint, ..mem::take(&mut self.batch) }))
     }
 
     fn close_copy(&mut self) -> Result<()> {
@@ -148,7 +158,7 @@ impl Batcher {
             let mut compressed = self.compressor.compress(&self.copy)?;
             compressed.shrink_to_fit();
             self.batch.bytes += compressed.len();
-            self.batch.copies.push((self.mark.rows, self.copy.len(), compressed));
+            self.batch.copies.push((self.checkpoint.rows, self.copy.len(), compressed));
             self.copy.clear();
             self.copy.shrink_to(2 * COPY_BYTES);
         }
@@ -164,9 +174,9 @@ impl Batcher {
         if !piece.is_late {
             self.note_names(trace);
         }
-        self.mark.rows += 1;
+        self.checkpoint.rows += 1;
         Row {
-            number: self.mark.rows,
+            number: self.checkpoint.rows,
             id: trace.id,
             bookmark,
             is_unproven: piece.is_unproven,

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
-use etg_trace::{Filter, without_ids};
+use etg_trace::{Criteria, without_ids};
 use foldhash::{HashMap, HashSet};
 use serde::Serialize;
 
@@ -194,9 +194,9 @@ impl Reader {
         Ok(groups)
     }
 
-    pub fn detail(&self, group: i64, filter: Filter) -> Result<Detail> {
+    pub fn detail(&self, group: i64, criteria: Criteria) -> Result<Detail> {
         let (mut entries, mut messages, mut traces) = (HashMap::default(), HashMap::default(), 0);
-        self.search(&Search { filter, group: Some(group), ..Search::default() }, |trace| {
+        self.search(&Search { criteria, group: Some(group), ..Search::default() }, |trace| {
             let entry = (trace.entry_service, without_ids(&trace.entry_operation));
             *entries.entry(entry).or_default() += 1;
             // A number in a message may be a status code, so each is counted as it stands.

@@ -37,14 +37,14 @@ impl Burden {
 #[derive(Debug, Default)]
 pub struct Loaded {
     /// In the order of the output.
-    pub records: Vec<Record>,
+    pub records: Vec<Stored>,
     /// Whether records near it were lost from a stream.
     pub is_unproven: bool,
     weight: usize,
 }
 
 #[derive(Debug)]
-pub struct Record {
+pub struct Stored {
     pub bookmark: Bookmark,
     pub is_late: bool,
     /// How many spans the store has. Of a giant trace, `framed` has fewer.
@@ -109,7 +109,7 @@ impl Reader {
             self.burden.add(bulk_bytes.saturating_sub(bytes), bytes_max);
             loaded.weight += weight(bulk_bytes, spans);
             loaded.is_unproven |= is_unproven;
-            loaded.records.push(Record { bookmark, is_late, spans, framed });
+            loaded.records.push(Stored { bookmark, is_late, spans, framed });
         }
         Ok(Some(loaded))
     }

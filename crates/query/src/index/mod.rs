@@ -30,7 +30,7 @@ use self::terms::Terms;
 pub use self::write::Writer;
 
 /// Raised with each change of the schema, the terms or the grouping. Another version is rebuilt.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 pub const NANOS_PER_SECOND: i64 = 1_000_000_000;
 /// The widths in seconds of the slots in which groups are counted, finest first.
 const COUNT_WIDTHS: [i64; 6] = [1, 10, 60, 600, 3_600, 86_400];
@@ -47,7 +47,7 @@ pub struct Index {
 
 /// How far the store was read.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Mark {
+pub struct Checkpoint {
     pub bookmark: Bookmark,
     /// Of the plan of the bookmark's window.
     pub plan_hash: i64,
@@ -55,7 +55,7 @@ pub struct Mark {
     pub rows: i64,
 }
 
-impl Mark {
+impl Checkpoint {
     pub fn hash_of(plan: &Plan) -> i64 {
         xxh3_64(&serde_json::to_vec(plan).expect("a plan is stored as JSON")) as i64
     }
@@ -147,10 +147,14 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn mark(&self) -> Result<Mark> {
+    pub fn checkpoint(&self) -> Result<Checkpoint> {
         let (bookmark, plan_hash, rows): (String, _, _) =
-            self.sql.query_row("SELECT * FROM mark", [], |row| row.try_into())?;
-        Ok(Mark { bookmark: bookmark.parse().map_err(|why| anyhow!("{why}"))?, plan_hash, rows })
+            self.sql.query_row("SELECT * FROM checkpoint", [], |row| row.try_into())?;
+        Ok(Checkpoint {
+            bookmark: bookmark.parse().map_err(|why| anyhow!("{why}"))?,
+            plan_hash,
+            rows,
+        })
     }
 
     /// The rows of a query, each as a tuple.

@@ -1,8 +1,8 @@
 -- Times and durations are nanoseconds. A slot is a time in seconds, divided by the slot's width.
 
 -- One row: how far the store was read. It changes in the same transaction as all else.
-CREATE TABLE mark (bookmark TEXT NOT NULL, plan_hash INTEGER NOT NULL, rows INTEGER NOT NULL);
-INSERT INTO mark VALUES ('0-0-0', 0, 0);
+CREATE TABLE checkpoint (bookmark TEXT NOT NULL, plan_hash INTEGER NOT NULL, rows INTEGER NOT NULL);
+INSERT INTO checkpoint VALUES ('0-0-0', 0, 0);
 
 -- Traces and late records, numbered in the order of the output. A late record has no group.
 CREATE TABLE traces (

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use etg_trace::Filter;
+use etg_trace::Criteria;
 use rusqlite::named_params;
 use serde::Serialize;
 
@@ -20,14 +20,14 @@ const NAMES_MAX: usize = 20_000;
 /// What is looked for.
 #[derive(Clone, Debug, Default)]
 pub struct Search {
-    pub filter: Filter,
+    pub criteria: Criteria,
     pub scope: Scope,
     pub group: Option<i64>,
     /// Only rows with a lower number.
     pub before_row: Option<i64>,
 }
 
-/// What has to meet a filter.
+/// What has to meet the criteria.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Scope {
     /// The trace. The index gives the exact answer.
@@ -62,12 +62,12 @@ impl Reader {
         mut visit: impl FnMut(Summary) -> Result<ControlFlow<()>>,
     ) -> Result<Option<i64>> {
         let deadline = Instant::now() + SEARCH_TIME_MAX;
-        let Search { filter, scope, .. } = search;
+        let Search { criteria, scope, .. } = search;
         let at_least = |nanos: Option<u64>| signed(nanos.unwrap_or(0));
         let at_most = |nanos: Option<u64>| signed(nanos.unwrap_or(u64::MAX));
-        let (since, until) = (at_least(filter.since_nanos), at_most(filter.until_nanos));
-        let shortest = at_least(filter.duration_min_nanos);
-        let longest = at_most(filter.duration_max_nanos.filter(|_| *scope == Scope::Trace));
+        let (since, until) = (at_least(criteria.since_nanos), at_most(criteria.until_nanos));
+        let shortest = at_least(criteria.duration_min_nanos);
+        let longest = at_most(criteria.duration_max_nanos.filter(|_| *scope == Scope::Trace));
         let (first_row, last_row) = self.rows_between(since, until)?;
         let mut high = last_row.min(search.before_row.unwrap_or(i64::MAX).saturating_sub(1));
         if shortest > longest {
@@ -107,29 +107,29 @@ impl Reader {
 
     /// A query for FTS5, or nothing if every row is to be looked at.
     fn terms_of(&self, search: &Search) -> String {
-        let Search { filter, scope, group, .. } = search;
-        let (service, operation) = (filter.service.as_deref(), filter.operation.as_deref());
+        let Search { criteria, scope, group, .. } = search;
+        let (service, operation) = (criteria.service.as_deref(), criteria.operation.as_deref());
         let names = match (service, operation) {
             (Some(service), Some(operation)) => Some(Fact::ServiceOperation(service, operation)),
             _ => service.map(Fact::Service).or(operation.map(Fact::Operation)),
         };
-        let tags = filter.tags.iter().filter_map(|(key, value)| match (&**key, &**value) {
+        let tags = criteria.tags.iter().filter_map(|(key, value)| match (&**key, &**value) {
             // Every trace has an error.
             ("error", "true") => {
                 service.filter(|_| *scope == Scope::Span).map(Fact::FailingService)
             }
             (key, value) => Some(Fact::Tag(key, value)),
         });
-        let origin = filter.origin.as_deref().map(Fact::Origin);
-        let facts = [filter.id.map(Fact::Id), group.map(Fact::Group), origin, names];
+        let origin = criteria.origin.as_deref().map(Fact::Origin);
+        let facts = [criteria.id.map(Fact::Id), group.map(Fact::Group), origin, names];
         let all = self.terms.text(facts.into_iter().flatten().chain(tags));
         let mut clauses: Vec<String> = all.split_whitespace().map(Into::into).collect();
         let service = service.filter(|_| *scope == Scope::Span);
         // A short span may be in a trace of any length.
         let longest =
-            filter.duration_max_nanos.filter(|_| *scope == Scope::Trace || service.is_some());
-        if filter.duration_min_nanos.or(longest).is_some() {
-            let ends = [filter.duration_min_nanos.unwrap_or(0), longest.unwrap_or(u64::MAX)];
+            criteria.duration_max_nanos.filter(|_| *scope == Scope::Trace || service.is_some());
+        if criteria.duration_min_nanos.or(longest).is_some() {
+            let ends = [criteria.duration_min_nanos.unwrap_or(0), longest.unwrap_or(u64::MAX)];
             let [lowest, highest] = ends.map(duration_class);
             let any = self.terms.text((lowest..=highest).map(|class| match service {
                 Some(service) => Fact::ServiceDurationClass(service, class),

@@ -38,8 +38,12 @@ impl Writer {
         add_groups(&sql, batch)?;
         add_names(&sql, batch)?;
         count(&sql, batch.rows.iter().filter_map(|row| Some((row.group?, row.start_nanos))), 1)?;
-        let mark = params![batch.mark.bookmark.to_string(), batch.mark.plan_hash, batch.mark.rows];
-        sql.execute("UPDATE mark SET bookmark = ?, plan_hash = ?, rows = ?", mark)?;
+        let checkpoint = params![
+            batch.checkpoint.bookmark.to_string(),
+            batch.checkpoint.plan_hash,
+            batch.checkpoint.rows
+        ];
+        sql.execute("UPDATE checkpoint SET bookmark = ?, plan_hash = ?, rows = ?", checkpoint)?;
         // Last, as other statements can make FTS5 write out what it has gathered.
         let mut insert = sql.prepare_cached("INSERT INTO terms (rowid, text) VALUES (?, ?)")?;
         for row in &batch.rows {
@@ -142,14 +146,14 @@ fn add_names(sql: &Transaction, batch: &Batch) -> Result<()> {
         "INSERT INTO operations VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET last_row = ?4",
     )?;
     for (service, operation, kind) in batch.operations.values() {
-        upsert.execute(params![service, operation, kind, batch.mark.rows])?;
+        upsert.execute(params![service, operation, kind, batch.checkpoint.rows])?;
     }
     let mut upsert = sql.prepare_cached(
         "INSERT INTO calls VALUES (?1, ?2, ?3, ?4, ?5)
          ON CONFLICT DO UPDATE SET calls = calls + ?4, last_row = ?5",
     )?;
     for ((slot, _), (caller, callee, calls)) in &batch.calls {
-        upsert.execute(params![slot, caller, callee, calls, batch.mark.rows])?;
+        upsert.execute(params![slot, caller, callee, calls, batch.checkpoint.rows])?;
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::Response;
 use etg_core::TraceId;
-use etg_trace::Filter;
+use etg_trace::Criteria;
 use serde_json::{Value, json};
 
 use super::{Query, model, parse_duration_nanos, parse_tags};
@@ -123,7 +123,7 @@ fn query(asked: &Pairs) -> Result<Query, Refusal> {
         tags.push((key.into(), value.into()));
     }
     let nanos = |micros: u64| micros.saturating_mul(1000);
-    let filter = Filter {
+    let criteria = Criteria {
         service: Some(required_service(asked)?),
         operation: asked.text("operation"),
         tags,
@@ -131,9 +131,9 @@ fn query(asked: &Pairs) -> Result<Query, Refusal> {
         duration_max_nanos: asked.parsed_by("maxDuration", parse_duration_nanos)?,
         since_nanos: asked.parsed("start")?.map(nanos),
         until_nanos: asked.parsed("end")?.map(nanos),
-        ..Filter::default()
+        ..Criteria::default()
     };
-    Query::new(filter, asked.parsed("limit")?)
+    Query::new(criteria, asked.parsed("limit")?)
 }
 
 fn traces(source: &Source, found: &[Loaded], errors: &[Value]) -> Result<Vec<u8>> {

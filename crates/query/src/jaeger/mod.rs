@@ -12,7 +12,7 @@ use anyhow::Result;
 use axum::Router;
 use axum::routing::get;
 use etg_core::TraceId;
-use etg_trace::Filter;
+use etg_trace::Criteria;
 
 use crate::http::Refusal;
 use crate::index::{Loaded, Reader, Scope, Search};
@@ -37,21 +37,21 @@ pub fn router() -> Router<Arc<App>> {
 
 /// A search in Jaeger's sense: one span has to meet all the conditions.
 struct Query {
-    filter: Filter,
+    criteria: Criteria,
     limit: usize,
 }
 
 impl Query {
-    fn new(filter: Filter, limit: Option<usize>) -> Result<Self, Refusal> {
+    fn new(criteria: Criteria, limit: Option<usize>) -> Result<Self, Refusal> {
         // To Jaeger a zero means that nothing was given.
-        let filter = Filter {
-            duration_max_nanos: filter.duration_max_nanos.filter(|&nanos| nanos > 0),
-            ..filter
+        let criteria = Criteria {
+            duration_max_nanos: criteria.duration_max_nanos.filter(|&nanos| nanos > 0),
+            ..criteria
         };
-        if filter.duration_max_nanos.is_some_and(|max| Some(max) < filter.duration_min_nanos) {
+        if criteria.duration_max_nanos.is_some_and(|max| Some(max) < criteria.duration_min_nanos) {
             return Err(Refusal::bad("'maxDuration' should be greater than 'minDuration'"));
         }
-        Ok(Self { filter, limit: limit.filter(|&limit| limit > 0).unwrap_or(LIMIT_DEFAULT) })
+        Ok(Self { criteria, limit: limit.filter(|&limit| limit > 0).unwrap_or(LIMIT_DEFAULT) })
     }
 
     /// The newest traces that match. Says also whether it stopped for lack of time or memory.
@@ -62,7 +62,7 @@ impl Query {
         bytes_max: usize,
     ) -> Result<(Vec<Loaded>, bool)> {
         let search =
-            Search { filter: self.filter.clone(), scope: Scope::Span, ..Search::default() };
+            Search { criteria: self.criteria.clone(), scope: Scope::Span, ..Search::default() };
         let (mut found, mut ids, mut bytes) = (Vec::new(), HashSet::new(), 0);
         let stopped_at = reader.search(&search, |summary| {
             let id = TraceId::parse(summary.id.as_bytes()).filter(|id| !ids.contains(id));
@@ -73,7 +73,7 @@ impl Query {
             let is_match = |loaded: &Loaded| {
                 let items = loaded.items(source.manifest.input);
                 let mut spans = items.filter_map(|item| source.decoder.span(item));
-                spans.any(|span| self.filter.matches_span(&span))
+                spans.any(|span| self.criteria.matches_span(&span))
             };
             if let Some(loaded) = loaded.filter(is_match) {
                 bytes += loaded.bytes();
@@ -95,6 +95,6 @@ fn parse_tags(json: &str) -> serde_json::Result<Vec<(String, String)>> {
 }
 
 /// Jaeger takes a bare zero for a duration.
-fn parse_duration_nanos(text: &str) -> Result<u64, etg_trace::FilterError> {
+fn parse_duration_nanos(text: &str) -> Result<u64, etg_trace::CriteriaError> {
     if text == "0" { Ok(0) } else { etg_trace::parse_duration_nanos(text) }
 }

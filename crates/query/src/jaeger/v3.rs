@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::{IntoResponse, Response};
-use etg_trace::{Filter, Trace};
+use etg_trace::{Criteria, Trace};
 use serde_json::{Value, json};
 
 use super::{Query, parse_duration_nanos, parse_tags};
@@ -114,7 +114,7 @@ fn summary(trace: &Trace) -> Value {
 
 fn query(asked: &Pairs) -> Result<Query, Refusal> {
     let asked = in_camel_case(asked);
-    let filter = Filter {
+    let criteria = Criteria {
         service: asked.text("query.serviceName"),
         operation: asked.text("query.operationName"),
         tags: asked.parsed_by("query.attributes", parse_tags)?.unwrap_or_default(),
@@ -122,12 +122,12 @@ fn query(asked: &Pairs) -> Result<Query, Refusal> {
         duration_max_nanos: asked.parsed_by("query.durationMax", parse_duration_nanos)?,
         since_nanos: asked.parsed_by("query.startTimeMin", parse_time_nanos)?,
         until_nanos: asked.parsed_by("query.startTimeMax", parse_time_nanos)?,
-        ..Filter::default()
+        ..Criteria::default()
     };
-    if filter.since_nanos.is_none() || filter.until_nanos.is_none() {
+    if criteria.since_nanos.is_none() || criteria.until_nanos.is_none() {
         return Err(Refusal::bad("query.start_time_min and query.start_time_max are required"));
     }
-    Query::new(filter, asked.parsed("query.searchDepth")?.or(asked.parsed("query.numTraces")?))
+    Query::new(criteria, asked.parsed("query.searchDepth")?.or(asked.parsed("query.numTraces")?))
 }
 
 /// Older clients write `query.service_name`, and newer ones `query.serviceName`.

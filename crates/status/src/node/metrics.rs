@@ -20,17 +20,17 @@ const CALL_NAMES: [&str; 5] = ["scan", "list", "pull", "assemble", "other"];
 
 /// The calls that this node has answered, by kind.
 #[derive(Default)]
-pub struct Calls([Tally; CALL_NAMES.len()]);
+pub struct Calls([CallCounts; CALL_NAMES.len()]);
 
 #[derive(Default)]
-pub struct Tally {
+pub struct CallCounts {
     answered: Counter,
     failed: Counter,
     seconds: Counter<f64>,
 }
 
 impl Calls {
-    pub fn of(&self, call: &Call) -> &Tally {
+    pub fn of(&self, call: &Call) -> &CallCounts {
         &self.0[match call {
             Call::Scan(_) => 0,
             Call::ListErrors(_) | Call::ListSpans(_) => 1,
@@ -41,7 +41,7 @@ impl Calls {
     }
 }
 
-impl Tally {
+impl CallCounts {
     pub fn note(&self, time: Duration, is_answered: bool) {
         if is_answered { &self.answered } else { &self.failed }.inc();
         self.seconds.inc_by(time.as_secs_f64());
@@ -118,7 +118,7 @@ fn of_node(sheet: &mut Sheet, monitor: &Monitor) {
     let started = *STARTED.get_or_init(|| now_millis() as f64 / 1e3 - usage.uptime_seconds);
     sheet.gauge("process_start_time_seconds", "When it was started", started);
 
-    let each = |of: fn(&Tally) -> f64| {
+    let each = |of: fn(&CallCounts) -> f64| {
         CALL_NAMES.iter().zip(&monitor.calls.0).map(move |(name, t)| (label("call", name), of(t)))
     };
     sheet.counters("etg_calls", "Calls that it answered", each(|t| t.answered.get() as f64));

@@ -115,9 +115,9 @@ impl Node for Monitored {
             let json = serde_json::to_vec(&report).expect("a report is plain data");
             return Ok(Answer::Reported(wire::Reported { json: json.into() }));
         }
-        let (tally, started) = (self.monitor.calls.of(&call), Instant::now());
+        let (counts, started) = (self.monitor.calls.of(&call), Instant::now());
         let answer = self.node.call(call).await;
-        tally.note(started.elapsed(), answer.is_ok());
+        counts.note(started.elapsed(), answer.is_ok());
         answer
     }
 }

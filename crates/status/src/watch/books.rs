@@ -8,7 +8,7 @@ use etg_store::Manifest;
 use tokio::time::Instant;
 
 use super::arrears::Arrears;
-use super::verdict::Facts;
+use super::verdict::Situation;
 use crate::report::{Note, Overview, now_millis};
 use crate::saved::{compare, extent_of, stream_at};
 use crate::{Condition, Counts, Sample, StreamState, StreamStatus, Verdict};
@@ -248,7 +248,7 @@ impl Books {
         let Progress { failure, unfinished, .. } = &self.progress;
         let failure = failure.as_ref().filter(|f| f.at.elapsed().as_secs_f64() < FAILURE_SECONDS);
         let is_scanning = self.progress.streams.iter().any(|stream| stream.asked_at.is_some());
-        let facts = Facts {
+        let situation = Situation {
             manifest,
             streams,
             oldest_error_seconds: self.oldest_error_seconds(),
@@ -256,6 +256,6 @@ impl Books {
             is_stuck: self.is_stuck && !is_scanning,
             oldest_window: unfinished.front().map(|w| (w.window, w.since.elapsed().as_secs_f64())),
         };
-        facts.verdict()
+        situation.verdict()
     }
 }

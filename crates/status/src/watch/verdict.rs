@@ -15,7 +15,7 @@ const SLOW_WINDOW_SECONDS: f64 = 3.0;
 const STORE_FAILURE: &str = "the store is unavailable";
 
 /// What the planner has seen.
-pub struct Facts<'a> {
+pub struct Situation<'a> {
     pub manifest: &'a Manifest,
     pub streams: &'a [StreamStatus],
     pub oldest_error_seconds: f64,
@@ -27,7 +27,7 @@ pub struct Facts<'a> {
     pub oldest_window: Option<(WindowId, f64)>,
 }
 
-impl Facts<'_> {
+impl Situation<'_> {
     /// Faults come before delays, as a fault soon causes every kind of delay.
     pub fn verdict(&self) -> Verdict {
         let flowing = || Condition::Flowing.saying("Nothing is holding output up.");
@@ -126,9 +126,15 @@ mod tests {
                 |n| StreamStatus { state: states[n], position: n as u64, ..<_>::default() };
             let (manifest, streams) = (&manifest, &[stream(0), stream(1)]);
             let (is_stuck, oldest_window) = (false, None);
-            let facts =
-                Facts { manifest, streams, oldest_error_seconds, failure, is_stuck, oldest_window };
-            facts.verdict().condition
+            let situation = Situation {
+                manifest,
+                streams,
+                oldest_error_seconds,
+                failure,
+                is_stuck,
+                oldest_window,
+            };
+            situation.verdict().condition
         };
         let (lines, time) = (Spread::lines(10), Spread::millis(30_000));
         let full = StoreError::Unavailable("no space".into()).to_string();

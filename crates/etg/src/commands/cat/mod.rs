@@ -9,7 +9,7 @@ use std::io::Write;
 
 use anyhow::Result;
 use etg_otlp::{Encoder, JsonWriter};
-use etg_store::{Next, Output, Page, Records, StoreError};
+use etg_store::{Next, Output, Page, Sections, StoreError};
 use tracing::warn;
 
 use self::printer::{Lines, Printer};
@@ -69,14 +69,14 @@ pub async fn run(args: Args) -> Result<()> {
             Box::new(Printer { input, encoder, style: Tree::default(), out })
         }
     };
-    let records = if args.late { Records::Late } else { Records::Traces };
+    let sections = if args.late { Sections::Late } else { Sections::Traces };
     if !args.selection.is_everything() {
-        let copy = args.selection.copy((store, manifest), records, args.follow, &mut out);
+        let copy = args.selection.copy((store, manifest), sections, args.follow, &mut out);
         return terminal::ignore_closed(copy.await);
     }
     // Late records are a sliver of their parts, which would be unpacked in vain.
     let parts_ahead = if store.is_billed() && !args.late { PARTS_AHEAD } else { 0 };
-    let mut output = Output::new(store).with_records(records).with_parts_ahead(parts_ahead);
+    let mut output = Output::new(store).with_sections(sections).with_parts_ahead(parts_ahead);
     let printed = copy_naming(&mut output, args.follow, &mut out, Some(input)).await;
     if !output.strays().is_empty() {
         warn!("producers broke the reach of {}: {}", manifest.bounds.reach, output.strays());

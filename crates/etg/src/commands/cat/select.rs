@@ -6,8 +6,8 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use etg_core::TraceId;
-use etg_store::{Bookmark, Manifest, NextTrace, Piece, Records, Store, StoreError, Traces};
-use etg_trace::{Decoder, Filter, parse_duration_nanos};
+use etg_store::{Bookmark, Manifest, NextTrace, Piece, Sections, Store, StoreError, Traces};
+use etg_trace::{Criteria, Decoder, parse_duration_nanos};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -99,8 +99,8 @@ impl Place {
 }
 
 impl Selection {
-    fn filter(&self) -> Filter {
-        Filter {
+    fn criteria(&self) -> Criteria {
+        Criteria {
             id: self.id,
             service: self.service.clone(),
             operation: self.operation.clone(),
@@ -114,20 +114,20 @@ impl Selection {
     }
 
     pub fn is_everything(&self) -> bool {
-        self.filter() == Filter::default() && self.from.is_none() && self.bookmark.is_none()
+        self.criteria() == Criteria::default() && self.from.is_none() && self.bookmark.is_none()
     }
 
     /// Writes the chosen traces to `out` as items. The bookmark moves only past what was flushed.
     pub async fn copy(
         &self,
         (store, manifest): (Store, Manifest),
-        records: Records,
+        sections: Sections,
         follow: bool,
         out: &mut impl Write,
     ) -> Result<()> {
         let mut at = self.start(&store, &manifest).await?;
-        let open = |from| Traces::new(store.clone(), manifest.input, from).with_records(records);
-        let (mut traces, mut sieve) = (open(at), Sieve::new(self.filter(), &manifest));
+        let open = |from| Traces::new(store.clone(), manifest.input, from).with_sections(sections);
+        let (mut traces, mut sieve) = (open(at), Sieve::new(self.criteria(), &manifest));
         let (mut saved, mut waiting) = ((None, Instant::now()), Waiting::new(follow));
         loop {
             let mut next = traces.next().await;
@@ -184,9 +184,9 @@ impl Selection {
     }
 }
 
-/// Lets the pieces of those traces through that pass a filter.
+/// Lets the pieces of those traces through that meet the criteria.
 struct Sieve {
-    filter: Filter,
+    criteria: Criteria,
     decoder: Decoder,
     /// Of the current trace, until it is judged.
     held: Vec<u8>,
@@ -194,9 +194,9 @@ struct Sieve {
 }
 
 impl Sieve {
-    fn new(filter: Filter, manifest: &Manifest) -> Self {
+    fn new(criteria: Criteria, manifest: &Manifest) -> Self {
         let decoder = Decoder::new(manifest.input, manifest.rules());
-        Self { filter, decoder, held: Vec::new(), passes: None }
+        Self { criteria, decoder, held: Vec::new(), passes: None }
     }
 
     fn take(&mut self, piece: Piece, out: &mut impl Write) -> std::io::Result<()> {
@@ -220,14 +220,14 @@ impl Sieve {
 
     /// `None` until enough of the trace is held.
     fn judge(&self, piece: &Piece) -> Option<bool> {
-        if self.filter.id.is_some_and(|id| id.to_otlp() != piece.id.to_otlp()) {
+        if self.criteria.id.is_some_and(|id| id.to_otlp() != piece.id.to_otlp()) {
             return Some(false);
         }
-        if self.filter == (Filter { id: self.filter.id, ..Filter::default() }) {
+        if self.criteria == (Criteria { id: self.criteria.id, ..Criteria::default() }) {
             return Some(true);
         }
         let trace = || self.decoder.trace(piece.format.items(&self.held));
         (piece.is_last || self.held.len() >= JUDGED_BYTES_MAX)
-            .then(|| trace().is_some_and(|trace| self.filter.matches(&trace)))
+            .then(|| trace().is_some_and(|trace| self.criteria.matches(&trace)))
     }
 }

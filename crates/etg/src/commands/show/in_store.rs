@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use etg_core::{TraceId, WindowId};
-use etg_store::{Bookmark, Manifest, NextTrace, Records, Store, StoreError, StoredPlan, Traces};
+use etg_store::{Bookmark, Manifest, NextTrace, Sections, Store, StoreError, StoredPlan, Traces};
 
 /// Of a giant trace, about this much is held.
 const HELD_BYTES_MAX: usize = 32 << 20;
@@ -68,7 +68,7 @@ impl Search {
         {
             let from = Bookmark { window, shard: shard.index(), spans: 0 };
             let traces = Traces::of_part(store.clone(), manifest.input, from);
-            let mut traces = traces.with_records(Records::All);
+            let mut traces = traces.with_sections(Sections::All);
             while let NextTrace::Trace(piece) = traces.next().await? {
                 if ids.contains(&piece.id) && self.take(piece) {
                     return Ok(());

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use etg_core::{Format, Rules};
 use etg_tools::Fate;
-use etg_trace::{Decoder, Filter, Trace};
+use etg_trace::{Criteria, Decoder, Trace};
 use rustix::process::Signal;
 
 use super::{Query, generated, get, get_bytes, giant, incident, list, text};
@@ -52,8 +52,8 @@ fn searches_find_what_looking_at_every_trace_finds() {
         ]);
     }
     for words in searches {
-        let filter: Filter = words.parse().unwrap();
-        let expected = traces.iter().rev().filter(|trace| filter.matches(trace));
+        let criteria: Criteria = words.parse().unwrap();
+        let expected = traces.iter().rev().filter(|trace| criteria.matches(trace));
         let expected: Vec<_> = expected.map(|trace| trace.id.to_string()).collect();
         assert!(query.search(&words) == expected, "{words}");
     }

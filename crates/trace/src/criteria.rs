@@ -13,7 +13,7 @@ use crate::{Span, Trace};
 /// since:2026-06-01T10:00:00Z until:2026-06-01T11:00:00Z`, or a trace ID. Any other word is a
 /// service.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Filter {
+pub struct Criteria {
     /// The trace has this ID, whatever zeros stand in front of either.
     pub id: Option<TraceId>,
     /// A span ran in this service.
@@ -34,12 +34,12 @@ pub struct Filter {
     pub until_nanos: Option<u64>,
 }
 
-/// Text that is not a [`Filter`].
+/// Text that gives no [`Criteria`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
-pub struct FilterError(&'static str);
+pub struct CriteriaError(&'static str);
 
-impl Filter {
+impl Criteria {
     /// Whether `trace` meets every condition.
     pub fn matches(&self, trace: &Trace) -> bool {
         let spans = || trace.spans().iter();
@@ -71,9 +71,9 @@ impl Filter {
             && self.operation.as_ref().is_none_or(|operation| span.operation == *operation)
     }
 
-    fn add(&mut self, word: &str) -> Result<(), FilterError> {
-        fn set<T>(slot: &mut Option<T>, value: T) -> Result<(), FilterError> {
-            let twice = FilterError("give each condition once, and quote names that have spaces");
+    fn add(&mut self, word: &str) -> Result<(), CriteriaError> {
+        fn set<T>(slot: &mut Option<T>, value: T) -> Result<(), CriteriaError> {
+            let twice = CriteriaError("give each condition once, and quote names that have spaces");
             slot.replace(value).map_or(Ok(()), |_| Err(twice))
         }
         let duration = |text: &str| parse_duration_nanos(text.trim_start_matches('='));
@@ -85,7 +85,7 @@ impl Filter {
             ("since", time) => set(&mut self.since_nanos, parse_time_nanos(time)?),
             ("until", time) => set(&mut self.until_nanos, parse_time_nanos(time)?),
             ("id", text) => {
-                set(&mut self.id, id(text).ok_or(FilterError("an ID is 1 to 32 hex digits"))?)
+                set(&mut self.id, id(text).ok_or(CriteriaError("an ID is 1 to 32 hex digits"))?)
             }
             _ if word.starts_with('>') => set(&mut self.duration_min_nanos, duration(&word[1..])?),
             _ if word.starts_with('<') => set(&mut self.duration_max_nanos, duration(&word[1..])?),
@@ -102,40 +102,40 @@ impl Filter {
     }
 }
 
-impl FromStr for Filter {
-    type Err = FilterError;
+impl FromStr for Criteria {
+    type Err = CriteriaError;
 
-    fn from_str(text: &str) -> Result<Self, FilterError> {
-        let (mut filter, mut word, mut is_quoted) = (Self::default(), String::new(), false);
+    fn from_str(text: &str) -> Result<Self, CriteriaError> {
+        let (mut criteria, mut word, mut is_quoted) = (Self::default(), String::new(), false);
         let mut characters = text.chars();
         while let Some(character) = characters.next() {
             match character {
                 '"' => is_quoted = !is_quoted,
                 '\\' if is_quoted => word.extend(characters.next()),
                 ' ' if !is_quoted && word.is_empty() => {}
-                ' ' if !is_quoted => filter.add(&std::mem::take(&mut word))?,
+                ' ' if !is_quoted => criteria.add(&std::mem::take(&mut word))?,
                 _ => word.push(character),
             }
         }
         if !word.is_empty() {
-            filter.add(&word)?;
+            criteria.add(&word)?;
         }
-        Ok(filter)
+        Ok(criteria)
     }
 }
 
 /// A duration such as `250ms`, `1.5s` or `1m30s`.
-pub fn parse_duration_nanos(text: &str) -> Result<u64, FilterError> {
+pub fn parse_duration_nanos(text: &str) -> Result<u64, CriteriaError> {
     let duration = humantime::parse_duration(&text.replace(['µ', 'μ'], "u")).ok();
     let nanos = duration.and_then(|duration| duration.as_nanos().try_into().ok());
-    nanos.ok_or(FilterError("write a duration such as 250ms or 1.5s"))
+    nanos.ok_or(CriteriaError("write a duration such as 250ms or 1.5s"))
 }
 
-fn parse_time_nanos(text: &str) -> Result<u64, FilterError> {
+fn parse_time_nanos(text: &str) -> Result<u64, CriteriaError> {
     let time = humantime::parse_rfc3339_weak(text).ok();
     let nanos =
         time.and_then(|time| time.duration_since(UNIX_EPOCH).ok()?.as_nanos().try_into().ok());
-    nanos.ok_or(FilterError("write a time in UTC, such as 2026-06-01T10:00:00Z"))
+    nanos.ok_or(CriteriaError("write a time in UTC, such as 2026-06-01T10:00:00Z"))
 }
 
 #[cfg(test)]
@@ -144,18 +144,18 @@ mod tests {
 
     #[test]
     fn reads_each_kind_of_word() {
-        let filter: Filter = r#" db op:"GET \"/\"" url=http://a?b=c >1.5ms"#.parse().unwrap();
-        let expected = Filter {
+        let criteria: Criteria = r#" db op:"GET \"/\"" url=http://a?b=c >1.5ms"#.parse().unwrap();
+        let expected = Criteria {
             service: Some("db".into()),
             operation: Some(r#"GET "/""#.into()),
             tags: vec![("url".into(), "http://a?b=c".into())],
             duration_min_nanos: Some(1_500_000),
-            ..Filter::default()
+            ..Criteria::default()
         };
-        assert_eq!(filter, expected);
-        assert_eq!("00C0FFEE".parse::<Filter>().unwrap().id, TraceId::parse(b"00c0ffee"));
+        assert_eq!(criteria, expected);
+        assert_eq!("00C0FFEE".parse::<Criteria>().unwrap().id, TraceId::parse(b"00c0ffee"));
         for text in [">fast", "a b", "id:xyz", "since:noon"] {
-            assert!(text.parse::<Filter>().is_err(), "{text}");
+            assert!(text.parse::<Criteria>().is_err(), "{text}");
         }
     }
 }

@@ -8,18 +8,18 @@ use crate::{Encoding, Settings};
 /// Makes the lines or records of all streams, a round at a time and on all cores.
 ///
 /// ```
-/// use etg_traffic::{Encoding, Records, Settings};
+/// use etg_traffic::{Encoding, Rounds, Settings};
 ///
 /// let settings = Settings { format: Encoding::OtlpProto, spans: 50_000, ..Settings::default() };
-/// let mut records = Records::new(&settings)?;
-/// while let Some(round) = records.advance_to(u64::MAX) {
+/// let mut rounds = Rounds::new(&settings)?;
+/// while let Some(round) = rounds.advance_to(u64::MAX) {
 ///     for (stream, record) in round.iter() {
 ///         assert!(stream < settings.streams && !record.is_empty());
 ///     }
 /// }
 /// # anyhow::Ok(())
 /// ```
-pub struct Records {
+pub struct Rounds {
     streams: Streams,
 }
 
@@ -30,7 +30,7 @@ pub struct Round {
     pub framed: Vec<Vec<u8>>,
 }
 
-impl Records {
+impl Rounds {
     /// At the start of the streams.
     pub fn new(settings: &Settings) -> Result<Self> {
         Ok(Self { streams: Streams::in_memory(settings)? })
