@@ -1,6 +1,7 @@
 //! Trace IDs, and the hashes that stand in for them.
 
 use std::fmt;
+use std::str::FromStr;
 
 use crate::Garbled;
 
@@ -39,6 +40,11 @@ impl TraceId {
     /// The ID as OTLP has it, padded with zeros in front.
     pub fn to_otlp(self) -> [u8; 16] {
         self.value().to_be_bytes()
+    }
+
+    /// Whether the two differ only by zeros in front, which OTLP and its clients add and drop.
+    pub fn equals_padded(self, other: Self) -> bool {
+        self.value() == other.value()
     }
 
     pub(crate) fn is_valid(text: &[u8]) -> bool {
@@ -95,6 +101,15 @@ fn hex_digits(value: u32) -> [u8; 8] {
     let nibbles = spread(spread(halves, 8, 0x00ff_00ff_00ff_00ff), 4, 0x0f * ONES);
     let letters = (nibbles + 6 * ONES) >> 4 & ONES;
     (nibbles + u64::from(b'0') * ONES + u64::from(b'a' - b'9' - 1) * letters).to_be_bytes()
+}
+
+/// As people type it, in either case.
+impl FromStr for TraceId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::parse(text.to_ascii_lowercase().as_bytes()).ok_or("an ID is 1 to 32 hex digits")
+    }
 }
 
 impl fmt::Display for TraceId {

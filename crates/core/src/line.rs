@@ -1,46 +1,10 @@
 //! The span line:
 //! `traceId|startTime|spanId|parentSpanId|duration|serviceName|spanName|host|tags`.
 
-use crate::TraceId;
-use crate::otlp::RECORD_BYTES_MAX;
+use crate::{Malformed, TraceId};
 
 /// The longest line that is still a span, without its newline.
 pub const LINE_BYTES_MAX: usize = 1 << 20;
-
-/// Why a line, a record or one span of a record belongs to no trace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Malformed {
-    /// Longer than [`LINE_BYTES_MAX`].
-    #[error("it is longer than {LINE_BYTES_MAX} bytes")]
-    TooLong,
-    /// Fewer than nine fields.
-    #[error("it has fewer than nine fields")]
-    TooFewFields,
-    /// A bad first field.
-    #[error("its traceId is not 1 to 32 lower-case hex digits")]
-    TraceId,
-    /// A bad second field.
-    #[error("its startTime is not a number that fits 64 bits")]
-    StartTime,
-    /// A record longer than [`RECORD_BYTES_MAX`].
-    #[error("it is longer than {RECORD_BYTES_MAX} bytes")]
-    RecordTooLong,
-    /// A record that the end of its stream cuts off.
-    #[error("the stream ends in the middle of it")]
-    RecordCutOff,
-    /// A record of so many tiny spans or fields that its index would be larger than itself.
-    #[error("it has too many spans; send at most 100,000 a record")]
-    RecordTooDense,
-    /// A record whose spans cannot be told apart.
-    #[error("it is not an OTLP trace request in the encoding that --input names")]
-    Record,
-    /// A span of a record, with fields that cannot be told apart.
-    #[error("one of its spans cannot be decoded; the others are kept")]
-    Span,
-    /// A span of a record, without a valid ID.
-    #[error("one of its spans has a trace ID that is zero or not 16 bytes; the others are kept")]
-    SpanTraceId,
-}
 
 /// A well-formed line, split into its fields. Only the first two are validated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +51,47 @@ impl<'a> Span<'a> {
             tags: &line[start..],
         })
     }
+
+    /// Its ID, as OTLP has it.
+    #[inline]
+    pub fn id(&self) -> u64 {
+        id_of(self.span_id)
+    }
+
+    /// Its caller's ID, unless it says that it has none.
+    #[inline]
+    pub fn parent_id(&self) -> Option<u64> {
+        let is_root = self.parent_span_id.iter().all(|&digit| digit == b'0');
+        (!is_root).then(|| id_of(self.parent_span_id))
+    }
+
+    /// Since 1970.
+    #[inline]
+    pub fn start_nanos(&self) -> u64 {
+        self.start_micros.saturating_mul(1000)
+    }
+
+    /// 0 if it is not a number.
+    #[inline]
+    pub fn duration_nanos(&self) -> u64 {
+        parse_u64(self.duration).unwrap_or(0).saturating_mul(1000)
+    }
+
+    /// Each tag's key and value. One without `=` has an empty value.
+    #[inline]
+    pub fn keys_and_values(&self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
+        self.tags.split(|&byte| byte == b'&').filter(|tag| !tag.is_empty()).map(|tag| {
+            memchr::memchr(b'=', tag).map_or((tag, &[][..]), |at| (&tag[..at], &tag[at + 1..]))
+        })
+    }
+}
+
+/// A line's span IDs may be any text. One that is not hex is hashed, so its children still find it.
+#[inline]
+fn id_of(text: &[u8]) -> u64 {
+    let push = |id: u64, &digit: &u8| Some(id << 4 | u64::from(char::from(digit).to_digit(16)?));
+    let hex = (1..=16).contains(&text.len()).then(|| text.iter().try_fold(0, push)).flatten();
+    hex.unwrap_or_else(|| xxhash_rust::xxh3::xxh3_64(text))
 }
 
 /// The trace ID and start time of a line that a scan has already found well formed.
@@ -94,16 +99,6 @@ pub fn sort_key(line: &[u8]) -> Option<(TraceId, u64)> {
     let mut bars = memchr::memchr_iter(b'|', line);
     let (first, second) = (bars.next()?, bars.next()?);
     Some((TraceId::parse(&line[..first])?, parse_u64(&line[first + 1..second])?))
-}
-
-/// The newline-terminated lines of `text`, without their newlines. What follows the last is left.
-pub fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let mut start = 0;
-    memchr::memchr_iter(b'\n', text).map(move |end| {
-        let line = &text[start..end];
-        start = end + 1;
-        line
-    })
 }
 
 /// One or more ASCII digits, with no sign.

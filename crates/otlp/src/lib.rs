@@ -30,6 +30,9 @@ use etg_core::{Format, Rules};
 pub use opentelemetry_proto::tonic as proto;
 use prost::Message;
 pub use proto::collector::trace::v1::ExportTraceServiceRequest;
+use proto::common::v1::InstrumentationScope;
+use proto::resource::v1::Resource;
+use proto::trace::v1::Span;
 
 pub use self::bulk::bulk_bytes;
 pub use self::request::JsonWriter;
@@ -87,13 +90,21 @@ impl Encoder {
         })
     }
 
+    /// One item, decoded likewise.
+    pub fn decoded_span(&self, item: &[u8]) -> Option<(Resource, InstrumentationScope, Span)> {
+        let mut of_resource = self.decoded([item]).resource_spans.pop()?;
+        let mut of_scope = of_resource.scope_spans.pop()?;
+        let (resource, scope) = (of_resource.resource, of_scope.scope);
+        Some((resource.unwrap_or_default(), scope.unwrap_or_default(), of_scope.spans.pop()?))
+    }
+
     /// A span line, without a newline. Of an OTLP span it has the attributes but not the events.
     pub fn line<'a>(&self, item: &'a [u8]) -> Cow<'a, [u8]> {
         if self.format == Format::Lines {
             return item.into();
         }
-        let line = to_line::line(&self.decoded([item]), self.is_error(item));
-        line.unwrap_or_default().into_bytes().into()
+        let Some((resource, _, span)) = self.decoded_span(item) else { return Cow::default() };
+        to_line::line(&resource, &span, self.is_error(item)).into_bytes().into()
     }
 
     /// Whether this item is an error span, by its status or by the store's rules.

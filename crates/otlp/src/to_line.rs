@@ -2,16 +2,15 @@
 
 use std::fmt::Write;
 
-use crate::ExportTraceServiceRequest;
 use crate::proto::common::v1::KeyValue;
 use crate::proto::common::v1::any_value::Value;
+use crate::proto::resource::v1::Resource;
+use crate::proto::trace::v1::Span;
 
-/// The line of a request's first span, without a newline.
-pub fn line(request: &ExportTraceServiceRequest, is_error: bool) -> Option<String> {
-    let group = request.resource_spans.first()?;
-    let span = group.scope_spans.first()?.spans.first()?;
+/// Without a newline.
+pub fn line(resource: &Resource, span: &Span, is_error: bool) -> String {
     let resource = |key: &str| {
-        let mut attributes = group.resource.iter().flat_map(|resource| &resource.attributes);
+        let mut attributes = resource.attributes.iter();
         escaped(&attributes.find(|pair| pair.key == key).map(text).unwrap_or_default(), "|")
     };
     let tag = |key: &str, value: &str| format!("{}={}", escaped(key, "&="), escaped(value, "&"));
@@ -36,7 +35,7 @@ pub fn line(request: &ExportTraceServiceRequest, is_error: bool) -> Option<Strin
         resource("host.name"),
         tags.join("&"),
     ];
-    Some(fields.join("|"))
+    fields.join("|")
 }
 
 fn text(pair: &KeyValue) -> String {

@@ -43,7 +43,7 @@ impl Criteria {
     /// Whether `trace` meets every condition.
     pub fn matches(&self, trace: &Trace) -> bool {
         let spans = || trace.spans().iter();
-        self.id.is_none_or(|id| id.to_otlp() == trace.id.to_otlp())
+        self.id.is_none_or(|id| id.equals_padded(trace.id))
             && self.origin.as_ref().is_none_or(|service| trace.origin().service == *service)
             && self.allows_times(trace.start_nanos(), trace.duration_nanos())
             && spans().any(|span| self.allows_names(span))
@@ -77,20 +77,17 @@ impl Criteria {
             slot.replace(value).map_or(Ok(()), |_| Err(twice))
         }
         let duration = |text: &str| parse_duration_nanos(text.trim_start_matches('='));
-        let id = |text: &str| TraceId::parse(text.to_ascii_lowercase().as_bytes());
         match word.split_once(':').unwrap_or_default() {
             ("service", name) => set(&mut self.service, name.into()),
             ("op" | "operation", name) => set(&mut self.operation, name.into()),
             ("origin", name) => set(&mut self.origin, name.into()),
             ("since", time) => set(&mut self.since_nanos, parse_time_nanos(time)?),
             ("until", time) => set(&mut self.until_nanos, parse_time_nanos(time)?),
-            ("id", text) => {
-                set(&mut self.id, id(text).ok_or(CriteriaError("an ID is 1 to 32 hex digits"))?)
-            }
+            ("id", text) => set(&mut self.id, text.parse().map_err(CriteriaError)?),
             _ if word.starts_with('>') => set(&mut self.duration_min_nanos, duration(&word[1..])?),
             _ if word.starts_with('<') => set(&mut self.duration_max_nanos, duration(&word[1..])?),
             // Short words such as `db` and `feed` are more likely names than IDs.
-            _ => match (word.split_once('='), id(word).filter(|_| word.len() >= 8)) {
+            _ => match (word.split_once('='), word.parse().ok().filter(|_| word.len() >= 8)) {
                 (Some((key, value)), _) => {
                     self.tags.push((key.into(), value.into()));
                     Ok(())

@@ -2,18 +2,15 @@
 
 use std::borrow::Cow;
 
-use etg_core::line::{self, parse_u64};
-use etg_core::{Format, Rules, TraceId};
+use etg_core::{Format, Rules, TraceId, line};
 use etg_otlp::Encoder;
-use etg_otlp::proto::common::v1::{AnyValue, KeyValue, any_value};
 use etg_otlp::proto::trace::v1 as otlp;
 
-use crate::{Event, Link, Span, Tag, Trace, Value};
+use crate::{Event, Link, Span, Tag, Trace, Value, from_otlp};
 
 /// Where libraries put the reason for a failure, if not in the status. The first that is there
 /// wins.
 const MESSAGE_KEYS: [&str; 3] = ["error.message", "exception.message", "error.type"];
-const KINDS: [&str; 6] = ["", "internal", "server", "client", "producer", "consumer"];
 
 /// Reads the items of one store.
 #[derive(Clone, Debug)]
@@ -59,20 +56,14 @@ impl Decoder {
         let line = line::Span::parse(item).ok()?;
         let tag = |key, value| Tag { key: text(key), value: Value::Text(text(value)) };
         let mut tags = Vec::with_capacity(1 + memchr::memchr_iter(b'&', line.tags).count());
-        for pair in line.tags.split(|&byte| byte == b'&').filter(|pair| !pair.is_empty()) {
-            let equals = memchr::memchr(b'=', pair);
-            tags.push(
-                equals.map_or_else(|| tag(pair, b""), |at| tag(&pair[..at], &pair[at + 1..])),
-            );
-        }
-        let is_root = line.parent_span_id.iter().all(|&digit| digit == b'0');
+        tags.extend(line.keys_and_values().map(|(key, value)| tag(key, value)));
         Some(Span {
-            id: line_id(line.span_id),
-            parent_id: (!is_root).then(|| line_id(line.parent_span_id)),
+            id: line.id(),
+            parent_id: line.parent_id(),
             service: text(line.service),
             operation: text(line.name),
-            start_nanos: line.start_micros.saturating_mul(1000),
-            duration_nanos: parse_u64(line.duration).unwrap_or(0).saturating_mul(1000),
+            start_nanos: line.start_nanos(),
+            duration_nanos: line.duration_nanos(),
             is_error: self.rules.is_error(line.tags),
             context: vec![tag(b"host.name", line.host)],
             tags,
@@ -81,33 +72,29 @@ impl Decoder {
     }
 
     fn of_otlp(&self, item: &[u8]) -> Option<Span<'static>> {
-        let mut of_resource = self.encoder.decoded([item]).resource_spans.pop()?;
-        let mut of_scope = of_resource.scope_spans.pop()?;
-        let span = of_scope.spans.pop()?;
-        let mut context = Tag::all_of_otlp(of_resource.resource.unwrap_or_default().attributes);
-        let service = context.iter().position(|tag| tag.key == "service.name");
-        let service = service.map(|at| context.remove(at).value.text().into_owned());
-        context.extend(Tag::all_of_otlp(of_scope.scope.unwrap_or_default().attributes));
+        let (resource, scope, span) = self.encoder.decoded_span(item)?;
+        let (service, mut context) = from_otlp::service_and_tags(resource);
+        context.extend(from_otlp::tags(scope.attributes));
         let event = |event: otlp::span::Event| Event {
             time_nanos: event.time_unix_nano,
             name: event.name.into(),
-            tags: Tag::all_of_otlp(event.attributes),
+            tags: from_otlp::tags(event.attributes),
         };
         let link = |link: otlp::span::Link| {
             let trace_id = TraceId::of_otlp(link.trace_id.try_into().ok()?)?;
-            Some(Link { trace_id, span_id: otlp_id(&link.span_id) })
+            Some(Link { trace_id, span_id: from_otlp::span_id(&link.span_id) })
         };
         Some(Span {
-            id: otlp_id(&span.span_id),
-            parent_id: Some(otlp_id(&span.parent_span_id)).filter(|&id| id != 0),
-            service: service.map_or("unknown_service".into(), Cow::Owned),
+            id: from_otlp::span_id(&span.span_id),
+            parent_id: Some(from_otlp::span_id(&span.parent_span_id)).filter(|&id| id != 0),
+            service: service.into(),
             operation: span.name.into(),
-            kind: KINDS.get(span.kind as usize).unwrap_or(&""),
+            kind: from_otlp::kind(span.kind),
             start_nanos: span.start_time_unix_nano,
             duration_nanos: span.end_time_unix_nano.saturating_sub(span.start_time_unix_nano),
             is_error: self.encoder.is_error(item),
             message: span.status.unwrap_or_default().message.into(),
-            tags: Tag::all_of_otlp(span.attributes),
+            tags: from_otlp::tags(span.attributes),
             context,
             events: span.events.into_iter().map(event).collect(),
             links: span.links.into_iter().filter_map(link).collect(),
@@ -115,53 +102,7 @@ impl Decoder {
     }
 }
 
-impl Tag<'static> {
-    /// OTLP attributes as tags.
-    pub fn all_of_otlp(attributes: Vec<KeyValue>) -> Vec<Self> {
-        let tag = |KeyValue { key, value, .. }| {
-            let value = match value.and_then(|value| value.value) {
-                Some(any_value::Value::StringValue(text)) => Value::Text(text.into()),
-                Some(any_value::Value::BoolValue(truth)) => Value::Bool(truth),
-                Some(any_value::Value::IntValue(number)) => Value::Integer(number),
-                Some(any_value::Value::DoubleValue(number)) => Value::Float(number),
-                Some(any_value::Value::BytesValue(bytes)) => Value::Bytes(bytes),
-                None => Value::Text("".into()),
-                value => Value::Text(json(AnyValue { value }).to_string().into()),
-            };
-            Tag { key: key.into(), value }
-        };
-        attributes.into_iter().map(tag).collect()
-    }
-}
-
-/// The decoder of protobuf bounds the depth.
-fn json(value: AnyValue) -> serde_json::Value {
-    match value.value {
-        Some(any_value::Value::StringValue(text)) => text.into(),
-        Some(any_value::Value::BoolValue(truth)) => truth.into(),
-        Some(any_value::Value::IntValue(number)) => number.into(),
-        Some(any_value::Value::DoubleValue(number)) => number.into(),
-        Some(any_value::Value::BytesValue(bytes)) => Value::Bytes(bytes).text().into(),
-        Some(any_value::Value::ArrayValue(list)) => list.values.into_iter().map(json).collect(),
-        Some(any_value::Value::KvlistValue(map)) => {
-            let member = |pair: KeyValue| (pair.key, json(pair.value.unwrap_or_default()));
-            map.values.into_iter().map(member).collect()
-        }
-        _ => serde_json::Value::Null,
-    }
-}
-
 fn text(bytes: &[u8]) -> Cow<'_, str> {
     // The strict check is several times faster than the mending one.
     str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::Borrowed)
-}
-
-fn line_id(text: &[u8]) -> u64 {
-    let push = |id: u64, &digit: &u8| Some(id << 4 | u64::from(char::from(digit).to_digit(16)?));
-    let hex = (1..=16).contains(&text.len()).then(|| text.iter().try_fold(0, push)).flatten();
-    hex.unwrap_or_else(|| xxhash_rust::xxh3::xxh3_64(text))
-}
-
-fn otlp_id(bytes: &[u8]) -> u64 {
-    bytes.iter().fold(0, |id, &byte| id << 8 | u64::from(byte))
 }

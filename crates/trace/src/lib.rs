@@ -18,6 +18,7 @@
 
 mod criteria;
 mod decode;
+pub mod from_otlp;
 mod span;
 mod tree;
 

@@ -6,9 +6,8 @@
 use std::ops::Range;
 
 use super::BlockIndex;
-use crate::line::Malformed;
 use crate::otlp::{self, Facts, Level, Visitor};
-use crate::{Fingerprint, Rules, TraceId};
+use crate::{Fingerprint, Malformed, Rules, TraceId};
 
 /// A record that needs a larger index is refused, so that none can break a memory budget. That takes
 /// 16 MiB of spans with next to nothing in them.

@@ -5,9 +5,8 @@ use std::ops::Range;
 
 use super::layout::{Layout, PackedLayout};
 use super::{BlockIndex, held};
-use crate::line::Malformed;
 use crate::otlp::{self, Facts, Level, RECORD_BYTES_MAX, Visitor};
-use crate::{Filter, Format, Framing, Position, Positions, Rules};
+use crate::{Filter, Format, Framing, Malformed, Position, Positions, Rules};
 
 const LENGTH_BYTES: usize = 4;
 const PACKED_BYTES_MAX: usize = 4 << 20;

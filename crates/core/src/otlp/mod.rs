@@ -13,8 +13,7 @@ mod walk_protobuf;
 
 use std::ops::Range;
 
-use crate::line::Malformed;
-use crate::{Format, Rules, TraceId};
+use crate::{Format, Malformed, Rules, TraceId};
 
 /// The longest record that is read, without its framing.
 pub const RECORD_BYTES_MAX: usize = 16 << 20;

@@ -5,9 +5,8 @@
 
 use super::json::{Reader, Text, Value};
 use super::{Facts, Level, STATUS_CODE_ERROR, Visitor};
-use crate::line::Malformed;
 use crate::rules::Attribute;
-use crate::{Rules, TraceId};
+use crate::{Malformed, Rules, TraceId};
 
 pub fn walk(record: &[u8], rules: Option<&Rules>, visitor: &mut impl Visitor) -> Option<()> {
     let mut reader = Reader::new(record);

@@ -7,9 +7,8 @@ use std::ops::Range;
 
 use super::protobuf::{Fields, Value};
 use super::{Facts, Level, STATUS_CODE_ERROR, Visitor};
-use crate::line::Malformed;
 use crate::rules::Attribute;
-use crate::{Rules, TraceId};
+use crate::{Malformed, Rules, TraceId};
 
 const SPAN_TRACE_ID: u32 = 1;
 const SPAN_KIND: u32 = 6;

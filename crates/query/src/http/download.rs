@@ -67,7 +67,7 @@ async fn send(
         let mut is_last = false;
         while !is_last {
             let piece = match traces.next().await? {
-                NextTrace::Trace(piece) if piece.id.to_otlp() == id.to_otlp() => piece,
+                NextTrace::Trace(piece) if piece.id.equals_padded(id) => piece,
                 _ => bail!("the store no longer has this trace"),
             };
             is_last = piece.is_last;

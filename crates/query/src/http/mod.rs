@@ -105,8 +105,7 @@ pub fn json_bytes(json: Vec<u8>) -> Response {
 }
 
 pub fn trace_id(text: &str) -> Result<TraceId, Refusal> {
-    let id = TraceId::parse(text.to_ascii_lowercase().as_bytes());
-    id.ok_or_else(|| Refusal::bad("a trace ID is 1 to 32 hex digits"))
+    text.parse().map_err(|_| Refusal::bad("a trace ID is 1 to 32 hex digits"))
 }
 
 /// A request's parameters. An empty one counts as absent.

@@ -91,7 +91,7 @@ impl Reader {
             (self.terms.text([Fact::Id(id)]), RECORDS_MAX),
         )?;
         let ids = || rows.iter().filter_map(|row| TraceId::parse(row.0.as_bytes()));
-        let padded = || ids().find(|other| other.to_otlp() == id.to_otlp());
+        let padded = || ids().find(|other| other.equals_padded(id));
         let Some(id) = ids().find(|&other| other == id).or_else(padded) else { return Ok(None) };
 
         let (id, mut loaded) = (id.to_string(), Loaded::default());

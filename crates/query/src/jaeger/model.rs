@@ -6,8 +6,9 @@ use std::io::Write;
 use anyhow::Result;
 use etg_core::TraceId;
 use etg_otlp::proto::common::v1::InstrumentationScope;
+use etg_otlp::proto::resource::v1::Resource;
 use etg_otlp::proto::trace::v1::{Span, span::Event, span::Link};
-use etg_trace::{Tag, Value as TagValue};
+use etg_trace::{Tag, Value as TagValue, from_otlp};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -16,7 +17,6 @@ use crate::index::Loaded;
 
 /// JavaScript rounds larger integers, so they go as strings.
 const EXACT_INTEGER_MAX: u64 = (1 << 53) - 1;
-const KINDS: [&str; 6] = ["", "internal", "server", "client", "producer", "consumer"];
 
 #[derive(Serialize)]
 struct Field {
@@ -50,7 +50,7 @@ pub fn id(id: TraceId) -> String {
 }
 
 fn span_id(bytes: &[u8]) -> String {
-    format!("{:016x}", bytes.iter().fold(0u64, |id, &byte| id << 8 | u64::from(byte)))
+    format!("{:016x}", from_otlp::span_id(bytes))
 }
 
 pub fn write_trace(source: &Source, loaded: &Loaded, json: &mut Vec<u8>) -> Result<()> {
@@ -60,17 +60,12 @@ pub fn write_trace(source: &Source, loaded: &Loaded, json: &mut Vec<u8>) -> Resu
     write!(json, r#"{{"traceID":"{trace_id}","spans":["#)?;
     let mut processes = HashMap::new();
     for item in loaded.items(format) {
-        let Some(mut of_resource) = source.encoder.decoded([item]).resource_spans.pop() else {
-            continue;
-        };
-        let Some(mut of_scope) = of_resource.scope_spans.pop() else { continue };
-        let Some(span) = of_scope.spans.pop() else { continue };
+        let Some((resource, scope, span)) = source.encoder.decoded_span(item) else { continue };
         json.extend((!processes.is_empty()).then_some(b','));
-        let process =
-            process(Tag::all_of_otlp(of_resource.resource.unwrap_or_default().attributes))?;
+        let process = process(resource)?;
         let number = processes.len() + 1;
         let process_id = processes.entry(process).or_insert_with(|| format!("p{number}"));
-        let (scope, is_error) = (of_scope.scope.unwrap_or_default(), source.encoder.is_error(item));
+        let is_error = source.encoder.is_error(item);
         serde_json::to_writer(&mut *json, &convert(span, scope, is_error, &trace_id, process_id))?;
     }
     json.extend(br#"],"processes":{"#);
@@ -84,9 +79,8 @@ pub fn write_trace(source: &Source, loaded: &Loaded, json: &mut Vec<u8>) -> Resu
 }
 
 /// As JSON.
-fn process(mut tags: Vec<Tag>) -> Result<String> {
-    let service = tags.iter().position(|tag| tag.key == "service.name").map(|at| tags.remove(at));
-    let service = service.map_or("unknown_service".into(), |tag| tag.value.text().into_owned());
+fn process(resource: Resource) -> Result<String> {
+    let (service, tags) = from_otlp::service_and_tags(resource);
     let (service, tags) = (json!(service), serde_json::to_string(&fields(tags))?);
     Ok(format!(r#"{{"serviceName":{service},"tags":{tags}}}"#))
 }
@@ -102,7 +96,7 @@ fn convert<'a>(
     let texts = [
         ("otel.scope.name", scope.name),
         ("otel.scope.version", scope.version),
-        ("span.kind", KINDS.get(span.kind as usize).copied().unwrap_or_default().into()),
+        ("span.kind", from_otlp::kind(span.kind).into()),
         (
             "otel.status_code",
             ["", "OK", "ERROR"].get(status.code as usize).unwrap_or(&"").to_string(),
@@ -111,7 +105,7 @@ fn convert<'a>(
         ("w3c.tracestate", span.trace_state),
     ];
     let texts = texts.into_iter().filter(|(_, text)| !text.is_empty());
-    let mut tags = Tag::all_of_otlp(span.attributes);
+    let mut tags = from_otlp::tags(span.attributes);
     tags.extend(
         texts.map(|(key, text)| Tag { key: key.into(), value: TagValue::Text(text.into()) }),
     );
@@ -141,7 +135,7 @@ fn references(trace_id: &str, parent: &[u8], links: Vec<Link>) -> Vec<Value> {
         let Some(other) = link.trace_id.try_into().ok().and_then(TraceId::of_otlp) else {
             continue;
         };
-        let is_child = (Tag::all_of_otlp(link.attributes).iter())
+        let is_child = (from_otlp::tags(link.attributes).iter())
             .any(|tag| tag.key == "opentracing.ref_type" && tag.value.text() == "child_of");
         let link = (is_child, id(other), span_id(&link.span_id));
         match all
@@ -160,7 +154,7 @@ fn references(trace_id: &str, parent: &[u8], links: Vec<Link>) -> Vec<Value> {
 }
 
 fn log(event: Event) -> Value {
-    let mut tags = Tag::all_of_otlp(event.attributes);
+    let mut tags = from_otlp::tags(event.attributes);
     if !event.name.is_empty() && !tags.iter().any(|tag| tag.key == "event") {
         tags.push(Tag { key: "event".into(), value: TagValue::Text(event.name.into()) });
     }

@@ -238,7 +238,7 @@ impl Watch {
         // One at a time, as a person's question must not crowd out the work.
         for stream in streams {
             let ids = self.assembler.waiting_errors(stream, Position(u64::MAX)).await;
-            if ids.is_ok_and(|ids| ids.iter().any(|id| id.to_otlp() == trace.to_otlp())) {
+            if ids.is_ok_and(|ids| ids.iter().any(|id| id.equals_padded(trace))) {
                 return Some(stream);
             }
         }

@@ -14,7 +14,6 @@ use tracing::warn;
 
 use self::printer::{Lines, Printer};
 use self::select::Selection;
-pub use self::select::trace_id;
 use self::tree::Tree;
 use self::waiting::Waiting;
 use crate::flags::StoreFlag;

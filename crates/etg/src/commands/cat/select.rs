@@ -21,7 +21,7 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 #[command(next_help_heading = "Which traces (all conditions must hold)")]
 pub struct Selection {
     /// With this ID
-    #[arg(long, value_name = "ID", value_parser = trace_id)]
+    #[arg(long, value_name = "ID")]
     id: Option<TraceId>,
     /// With a span in this service
     #[arg(long, value_name = "NAME")]
@@ -53,10 +53,6 @@ pub struct Selection {
     /// Resume from the bookmark in this file, if there is one, and keep it up to date
     #[arg(long, value_name = "FILE", visible_alias = "cursor")]
     bookmark: Option<PathBuf>,
-}
-
-pub fn trace_id(text: &str) -> Result<TraceId, &'static str> {
-    TraceId::parse(text.to_ascii_lowercase().as_bytes()).ok_or("an ID is 1 to 32 hex digits")
 }
 
 fn tag(text: &str) -> Result<(String, String), &'static str> {
@@ -220,7 +216,7 @@ impl Sieve {
 
     /// `None` until enough of the trace is held.
     fn judge(&self, piece: &Piece) -> Option<bool> {
-        if self.criteria.id.is_some_and(|id| id.to_otlp() != piece.id.to_otlp()) {
+        if self.criteria.id.is_some_and(|id| !id.equals_padded(piece.id)) {
             return Some(false);
         }
         if self.criteria == (Criteria { id: self.criteria.id, ..Criteria::default() }) {

@@ -31,7 +31,7 @@ const NAME_CHARS_MAX: usize = 80;
 #[derive(clap::Args)]
 pub struct Args {
     /// The trace's ID
-    #[arg(value_name = "ID", value_parser = super::cat::trace_id)]
+    #[arg(value_name = "ID")]
     id: TraceId,
     #[command(flatten)]
     cluster: ClusterFlags,

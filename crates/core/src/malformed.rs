@@ -1,0 +1,49 @@
+//! What a stream may hold besides spans.
+
+use crate::Position;
+use crate::line::LINE_BYTES_MAX;
+use crate::otlp::RECORD_BYTES_MAX;
+
+/// Why a line, a record or one span of a record belongs to no trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    /// Longer than [`LINE_BYTES_MAX`].
+    #[error("it is longer than {LINE_BYTES_MAX} bytes")]
+    TooLong,
+    /// Fewer than nine fields.
+    #[error("it has fewer than nine fields")]
+    TooFewFields,
+    /// A bad first field.
+    #[error("its traceId is not 1 to 32 lower-case hex digits")]
+    TraceId,
+    /// A bad second field.
+    #[error("its startTime is not a number that fits 64 bits")]
+    StartTime,
+    /// A record longer than [`RECORD_BYTES_MAX`].
+    #[error("it is longer than {RECORD_BYTES_MAX} bytes")]
+    RecordTooLong,
+    /// A record that the end of its stream cuts off.
+    #[error("the stream ends in the middle of it")]
+    RecordCutOff,
+    /// A record of so many tiny spans or fields that its index would be larger than itself.
+    #[error("it has too many spans; send at most 100,000 a record")]
+    RecordTooDense,
+    /// A record whose spans cannot be told apart.
+    #[error("it is not an OTLP trace request in the encoding that --input names")]
+    Record,
+    /// A span of a record, with fields that cannot be told apart.
+    #[error("one of its spans cannot be decoded; the others are kept")]
+    Span,
+    /// A span of a record, without a valid ID.
+    #[error("one of its spans has a trace ID that is zero or not 16 bytes; the others are kept")]
+    SpanTraceId,
+}
+
+/// A line, a record or a span of one that belongs to no trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MalformedLine {
+    /// Where it is.
+    pub position: Position,
+    /// What is wrong with it.
+    pub defect: Malformed,
+}
