@@ -19,7 +19,7 @@ const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A trace, a late record, or a piece of a giant one.
 pub struct Found {
     pub id: String,
-    pub trace: Piece,
+    pub piece: Piece,
     encoder: Encoder,
     span_count: usize,
 }
@@ -31,7 +31,7 @@ impl Found {
 
     /// Some of its spans as one request, or as lines if the store holds lines.
     pub fn encode(&self, spans: Range<usize>, format: Format) -> Vec<u8> {
-        let items = self.trace.items().skip(spans.start).take(spans.len());
+        let items = self.piece.items().skip(spans.start).take(spans.len());
         match format {
             Format::OtlpProto => self.encoder.protobuf(items),
             Format::OtlpJson => self.encoder.json(items),
@@ -58,17 +58,14 @@ pub struct Batch {
 impl Batch {
     /// Whether its last trace goes on in the next batch, which then is not empty.
     pub fn ends_within_a_trace(&self) -> bool {
-        self.traces.last().is_some_and(|found| !found.trace.is_last)
+        self.traces.last().is_some_and(|found| !found.piece.is_last)
     }
 }
 
 pub struct Follower {
     traces: Traces,
     encoder: Encoder,
-    store: Store,
-    last_news: Instant,
     has_caught_up: bool,
-    last_loss_check: Instant,
 }
 
 impl Follower {
@@ -79,10 +76,7 @@ impl Follower {
                 .with_sections(Sections::All)
                 .with_piece_bytes(piece_bytes),
             encoder: Encoder::new(manifest.input, manifest.rules()),
-            store: store.clone(),
-            last_news: Instant::now(),
             has_caught_up: false,
-            last_loss_check: Instant::now(),
         }
     }
 
@@ -97,12 +91,11 @@ impl Follower {
             let next = patiently(async || self.traces.next().await).await;
             let Some(next) = self.skip_if_expired(next)? else { continue };
             let is_last = match next {
-                NextTrace::Trace(trace) => {
-                    self.last_news = Instant::now();
-                    bytes += trace.framed.len();
-                    let (id, bookmark) = (trace.id.to_string(), trace.end);
-                    let (encoder, span_count) = (self.encoder.clone(), trace.items().count());
-                    traces.push(Found { id, trace, encoder, span_count });
+                NextTrace::Trace(piece) => {
+                    bytes += piece.framed.len();
+                    let (id, bookmark) = (piece.id.to_string(), piece.end);
+                    let (encoder, span_count) = (self.encoder.clone(), piece.items().count());
+                    traces.push(Found { id, piece, encoder, span_count });
                     if bytes >= BATCH_BYTES || started.elapsed() > BATCH_TIME {
                         return Ok(Batch { traces, bookmark, is_last: false });
                     }
@@ -129,11 +122,8 @@ impl Follower {
     }
 
     async fn rest(&mut self) -> Result<(), StoreError> {
-        if self.last_loss_check.elapsed() > LOSS_CHECK_INTERVAL {
-            patiently(async || self.traces.check_not_lost().await).await?;
-            self.last_loss_check = Instant::now();
-        }
-        sleep(POLL_INTERVAL.max(self.store.poll_interval(self.last_news.elapsed()))).await;
+        patiently(async || self.traces.check_if_due(LOSS_CHECK_INTERVAL).await).await?;
+        sleep(POLL_INTERVAL.max(self.traces.rest_time())).await;
         Ok(())
     }
 }

@@ -16,7 +16,7 @@ pub mod otlp;
 
 use etg_store::StoreError;
 
-/// Why an exporter stopped. Its place is kept, and an operator has to act.
+/// Why an exporter stopped. Its bookmark is kept, and an operator has to act.
 #[derive(Debug, thiserror::Error)]
 pub enum ExportError {
     /// The store is damaged.

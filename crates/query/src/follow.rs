@@ -173,20 +173,16 @@ impl Follower<'_> {
         Ok(self.app.runtime.block_on(self.source.store.floor())?.window)
     }
 
-    fn traces_from(&self, from: Bookmark) -> Traces {
-        let Source { store, manifest, .. } = self.source;
-        Traces::new(store.clone(), manifest.input, from).with_sections(Sections::All)
-    }
-
     fn read(&mut self, mut at: Bookmark) -> Result<()> {
-        let mut traces = self.traces_from(at);
+        let Source { store, manifest, .. } = self.source;
+        let mut traces =
+            Traces::new(store.clone(), manifest.input, at).with_sections(Sections::All);
         let (mut surveyed, mut committed) = (None::<Instant>, Instant::now());
-        let (mut is_idle, mut last_news) = (false, Instant::now());
-        let survey_interval = SURVEY_INTERVAL * if self.source.store.is_billed() { 10 } else { 1 };
+        let mut is_idle = false;
+        let survey_interval = SURVEY_INTERVAL * if store.is_billed() { 10 } else { 1 };
         loop {
             let asked = Instant::now();
-            let is_survey_due = surveyed.is_none_or(|at| asked - at > survey_interval);
-            if is_survey_due {
+            if surveyed.is_none_or(|at| asked - at > survey_interval) {
                 surveyed = Some(asked);
                 if !self.survey(at.window, is_idle)? {
                     return Ok(());
@@ -194,15 +190,15 @@ impl Follower<'_> {
             }
             let next = self.app.runtime.block_on(async {
                 let next = traces.next().await?;
-                if is_survey_due && matches!(next, NextTrace::Pending) {
-                    traces.check_not_lost().await?;
+                if matches!(next, NextTrace::Pending) {
+                    traces.check_if_due(survey_interval).await?;
                 }
                 Ok(next)
             });
             is_idle = matches!(next, Ok(NextTrace::Pending | NextTrace::End));
             match next {
                 Ok(NextTrace::Trace(piece)) => {
-                    (at, last_news) = (piece.end, asked);
+                    at = piece.end;
                     self.batcher.push(piece, &self.source.decoder)?;
                     let is_full = self.batcher.bytes() > self.app.limits.batch_bytes;
                     if is_full || asked - committed > COMMIT_INTERVAL {
@@ -212,15 +208,13 @@ impl Follower<'_> {
                 }
                 Err(StoreError::Expired { floor, .. }) => {
                     at = Bookmark { window: floor, ..Bookmark::default() };
-                    traces = self.traces_from(at);
+                    traces.skip_to(floor);
                 }
                 next => {
                     self.commit()?;
                     let has_ended = matches!(next?, NextTrace::End);
                     self.sender.send(Work::Complete { at: asked, has_ended })?;
-                    thread::sleep(
-                        POLL_INTERVAL.max(self.source.store.poll_interval(asked - last_news)),
-                    );
+                    thread::sleep(POLL_INTERVAL.max(traces.rest_time()));
                     committed = Instant::now();
                 }
             }

@@ -1,16 +1,15 @@
-//! What an exporter keeps in the store: its place, and what its target would not take.
+//! What an exporter keeps in the store: its bookmark, and what its target would not take.
 
 use object_store::path::Path;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use crate::envelope::Envelope;
-use crate::{Store, StoreError};
+use crate::{Bookmark, Store, StoreError};
 
 /// The objects under `exports/NAME`.
 ///
-/// Nothing in a store can be replaced, so each place is a new object with the next number, and the
-/// highest counts. Two writers do no harm, as every place that either saves is true.
+/// Nothing in a store can be replaced, so each bookmark is a new object with the next number, and
+/// the highest counts. Two writers do no harm, as every bookmark that either saves is true.
 #[derive(Debug)]
 pub struct Ledger {
     store: Store,
@@ -19,21 +18,18 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// The ledger called `name`, with the place that was saved last.
-    pub async fn open<P: DeserializeOwned>(
-        store: &Store,
-        name: &str,
-    ) -> Result<(Self, Option<P>), StoreError> {
+    /// The ledger called `name`, with the bookmark that was saved last.
+    pub async fn open(store: &Store, name: &str) -> Result<(Self, Option<Bookmark>), StoreError> {
         let folder = format!("exports/{name}");
         let mut ledger = Self { store: store.clone(), folder, next_number: 0 };
         // A store that is away would list as empty.
-        store.is_visible(&ledger.place_name(0)).await?;
+        store.is_visible(&ledger.bookmark_name(0)).await?;
         let numbers = ledger.numbers().await?;
         ledger.next_number = numbers.last().map_or(0, |last| last + 1);
         for number in numbers.into_iter().rev() {
-            match store.get_as(&ledger.place_name(number), |place| place.json()).await {
-                Ok(Some(place)) => return Ok((ledger, Some(place))),
-                // An earlier place only repeats some work.
+            match store.get_as(&ledger.bookmark_name(number), |bookmark| bookmark.json()).await {
+                Ok(Some(bookmark)) => return Ok((ledger, Some(bookmark))),
+                // An earlier bookmark only repeats some work.
                 Ok(None) | Err(StoreError::Damaged { .. }) => {}
                 Err(error) => return Err(error),
             }
@@ -41,16 +37,16 @@ impl Ledger {
         Ok((ledger, None))
     }
 
-    /// Saves `place`, and deletes all earlier ones but the last.
-    pub async fn save_place(&mut self, place: &impl Serialize) -> Result<(), StoreError> {
-        let place = Envelope::of_json(place);
-        while !self.store.create(&self.place_name(self.next_number), &place).await? {
+    /// Saves `bookmark`, and deletes all earlier ones but the last.
+    pub async fn save_bookmark(&mut self, bookmark: &Bookmark) -> Result<(), StoreError> {
+        let bookmark = Envelope::of_json(bookmark);
+        while !self.store.create(&self.bookmark_name(self.next_number), &bookmark).await? {
             self.next_number += 1;
         }
         self.next_number += 1;
         let numbers = self.numbers().await?;
         for &number in numbers.iter().rev().skip(2) {
-            self.store.delete(&self.place_name(number)).await?;
+            self.store.delete(&self.bookmark_name(number)).await?;
         }
         Ok(())
     }
@@ -63,12 +59,12 @@ impl Ledger {
         Ok(name)
     }
 
-    fn place_name(&self, number: u64) -> Path {
+    fn bookmark_name(&self, number: u64) -> Path {
         format!("{}/{number:012}.place", self.folder).into()
     }
 
     async fn numbers(&self) -> Result<Vec<u64>, StoreError> {
-        let names = self.store.list_beside(&self.place_name(0)).await?;
+        let names = self.store.list_beside(&self.bookmark_name(0)).await?;
         let number = |name: &Path| name.filename()?.strip_suffix(".place")?.parse().ok();
         let mut numbers: Vec<_> = names.iter().filter_map(number).collect();
         numbers.sort_unstable();

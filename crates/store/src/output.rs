@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use etg_core::{Shard, Strays, WindowId};
 use futures::future::{OptionFuture, join3};
@@ -14,6 +15,8 @@ use crate::{Page, Sections, Store, StoreError, StoredPlan};
 /// A reader of a store's output. What it returns is a prefix of what any later reader will,
 /// retention aside. If retention overtakes it, it fails between two traces with
 /// [`StoreError::Expired`], until told to [skip](Self::skip_to).
+///
+/// To follow a store: whenever it is pending, [check](Self::check_if_due) and [rest](Self::rest_time).
 #[derive(Debug)]
 pub struct Output {
     store: Store,
@@ -33,6 +36,8 @@ pub struct Output {
     listed_below: AtomicU64,
     sections: Sections,
     strays: Strays,
+    last_news: Instant,
+    last_check: Option<Instant>,
 }
 
 /// What comes next in the output.
@@ -68,12 +73,9 @@ impl Output {
             listed_below: AtomicU64::new(0),
             sections: Sections::default(),
             strays: Strays::default(),
+            last_news: Instant::now(),
+            last_check: None,
         }
-    }
-
-    /// The store that it reads.
-    pub fn store(&self) -> &Store {
-        &self.store
     }
 
     /// After [`StoreError::Expired`]: goes on at the floor.
@@ -135,8 +137,17 @@ impl Output {
         }
         match self.advance().await {
             Err(error) if self.part.is_none() => Err(self.store.explain(self.window, error).await),
+            Ok(page @ Next::Page(_)) => {
+                self.last_news = Instant::now();
+                Ok(page)
+            }
             next => next,
         }
+    }
+
+    /// How long a follower that got nothing should rest before it asks again.
+    pub fn rest_time(&self) -> Duration {
+        self.store.poll_interval(self.last_news.elapsed())
     }
 
     async fn advance(&mut self) -> Result<Next, StoreError> {
@@ -210,6 +221,16 @@ impl Output {
     pub async fn check_not_lost(&self) -> Result<(), StoreError> {
         let found = self.check_not_missing().await;
         self.store.check_retained(self.window).await.and(found)
+    }
+
+    /// The same, but after the first time only if `interval` has passed without a page or a check.
+    pub async fn check_if_due(&mut self, interval: Duration) -> Result<(), StoreError> {
+        if self.last_check.is_some_and(|at| at.max(self.last_news).elapsed() < interval) {
+            return Ok(());
+        }
+        self.check_not_lost().await?;
+        self.last_check = Some(Instant::now());
+        Ok(())
     }
 
     async fn check_not_missing(&self) -> Result<(), StoreError> {

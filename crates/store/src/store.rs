@@ -287,7 +287,11 @@ impl Store {
 
     /// The objects in the same folder as `name`.
     pub(crate) async fn list_beside(&self, name: &Path) -> Result<Vec<Path>, StoreError> {
-        let listing = self.objects.list_with_delimiter(name.parent().as_ref()).await?;
+        self.list(name.parent().as_ref()).await
+    }
+
+    pub(crate) async fn list(&self, folder: Option<&Path>) -> Result<Vec<Path>, StoreError> {
+        let listing = self.objects.list_with_delimiter(folder).await?;
         Ok(listing.objects.into_iter().map(|object| object.location).collect())
     }
 

@@ -25,7 +25,7 @@ impl Store {
         };
         let mut deleted = 0;
         for (first, windows) in self.folders().await?.range(..floor.window) {
-            let expired = self.list(windows).await?.into_iter().filter(is_expired).collect();
+            let expired = self.list(Some(windows)).await?.into_iter().filter(is_expired).collect();
             deleted += self.delete_all(expired).await?;
             if let Some(folder) = &self.folder
                 && first.0 + WINDOWS_PER_FOLDER <= floor.plans_from.0
@@ -42,7 +42,7 @@ impl Store {
         let mut deleted = 0;
         for windows in self.folders().await?.values() {
             let mut pages_by_part = BTreeMap::<_, Vec<_>>::new();
-            for page in self.list(windows).await? {
+            for page in self.list(Some(windows)).await? {
                 let stem = page.as_ref().strip_suffix(".page");
                 if let Some((part, _)) = stem.and_then(|stem| stem.rsplit_once('.')) {
                     pages_by_part.entry(Path::from(format!("{part}.part"))).or_default().push(page);
@@ -69,11 +69,6 @@ impl Store {
             Some((WindowId(first), windows))
         };
         Ok(folders.into_iter().filter_map(with_first).collect())
-    }
-
-    async fn list(&self, folder: &Path) -> Result<Vec<Path>, StoreError> {
-        let listing = self.objects.list_with_delimiter(Some(folder)).await?;
-        Ok(listing.objects.into_iter().map(|object| object.location).collect())
     }
 
     /// On a bucket, a thousand to a request.

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use etg_core::{Format, Shard, TraceId, WindowId};
 use serde::{Deserialize, Serialize};
@@ -189,6 +190,16 @@ impl Traces {
     /// After [`NextTrace::Pending`]: fails if what is awaited is not late but lost.
     pub async fn check_not_lost(&self) -> Result<(), StoreError> {
         self.output.check_not_lost().await
+    }
+
+    /// As [`Output::check_if_due`].
+    pub async fn check_if_due(&mut self, interval: Duration) -> Result<(), StoreError> {
+        self.output.check_if_due(interval).await
+    }
+
+    /// As [`Output::rest_time`].
+    pub fn rest_time(&self) -> Duration {
+        self.output.rest_time()
     }
 
     fn next_in_page(&mut self) -> Result<Option<Piece>, StoreError> {

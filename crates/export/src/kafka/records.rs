@@ -34,7 +34,7 @@ impl<'a> RecordWriter<'a> {
             drop(piece);
             return halves.into_iter().try_for_each(|half| self.send(found, half));
         }
-        let is_last = found.trace.is_last && spans.end == found.spans().end;
+        let is_last = found.piece.is_last && spans.end == found.spans().end;
         let number = self.pieces_sent + 1;
         self.pieces_sent = if is_last { 0 } else { number };
 
@@ -43,8 +43,8 @@ impl<'a> RecordWriter<'a> {
         let fragment_count = fragments.len();
         for (fragment, value) in (1..).zip(fragments) {
             let headers = [
-                found.trace.is_late.then(|| ("etg-late", "true".to_owned())),
-                found.trace.is_unproven.then(|| ("etg-unproven", "true".to_owned())),
+                found.piece.is_late.then(|| ("etg-late", "true".to_owned())),
+                found.piece.is_unproven.then(|| ("etg-unproven", "true".to_owned())),
                 is_cut.then(|| ("etg-piece", number.to_string())),
                 (is_cut && is_last).then(|| ("etg-last-piece", "true".to_owned())),
                 (fragment_count > 1)

@@ -12,7 +12,7 @@ mod target;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use etg_store::{Bookmark, Ledger, Manifest, Store};
+use etg_store::{Ledger, Manifest, Store};
 use serde_json::json;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
@@ -33,7 +33,7 @@ const BACK_OFF_MAX: Duration = Duration::from_secs(10);
 pub struct Settings {
     /// The receiver.
     pub target: Target,
-    /// The name under which the place is kept in the store.
+    /// The name under which the bookmark is kept in the store.
     pub name: String,
     /// The most that a request takes. It is lowered if the receiver takes less.
     pub request_bytes_max: usize,
@@ -56,7 +56,7 @@ pub async fn run(
 ) -> Result<u64, ExportError> {
     let client = Client::new(&settings.target)?;
     let (ledger, saved) = patiently(async || Ledger::open(store, &settings.name).await).await?;
-    let mut saved: Bookmark = saved.unwrap_or_default();
+    let mut saved = saved.unwrap_or_default();
     info!("exporting as {}, from {saved}", settings.name);
 
     let mut follower = Follower::new(store, manifest, saved, settings.request_bytes_max);
@@ -68,7 +68,7 @@ pub async fn run(
             exporter.deliver(Request::of(&batch.traces)).await?;
         }
         if batch.bookmark != saved && (batch.is_last || last_save.elapsed() > SAVE_INTERVAL) {
-            patiently(async || exporter.ledger.save_place(&batch.bookmark).await).await?;
+            patiently(async || exporter.ledger.save_bookmark(&batch.bookmark).await).await?;
             (saved, last_save) = (batch.bookmark, Instant::now());
         }
         if batch.is_last {
@@ -131,7 +131,7 @@ impl Exporter {
         }
     }
 
-    /// The note is durable before the place can move past it.
+    /// The note is durable before the bookmark can move past it.
     async fn reject(
         &mut self,
         request: &Request<'_>,

@@ -101,7 +101,7 @@ async fn copy_naming(
     loop {
         let mut next = output.next().await;
         if matches!(next, Ok(Next::Pending)) {
-            next = waiting.check_if_due(output.check_not_lost()).await.map(|()| Next::Pending);
+            next = output.check_if_due(waiting.check_interval()).await.map(|()| Next::Pending);
         }
         match next {
             Ok(Next::Page(Page(text))) => {
@@ -123,7 +123,7 @@ async fn copy_naming(
             }
             Err(error) => waiting.endure(error)?,
         }
-        waiting.rest(output.store()).await;
+        tokio::time::sleep(output.rest_time()).await;
     }
 }
 

@@ -122,13 +122,13 @@ impl Selection {
         out: &mut impl Write,
     ) -> Result<()> {
         let mut at = self.start(&store, &manifest).await?;
-        let open = |from| Traces::new(store.clone(), manifest.input, from).with_sections(sections);
-        let (mut traces, mut sieve) = (open(at), Sieve::new(self.criteria(), &manifest));
+        let mut traces = Traces::new(store, manifest.input, at).with_sections(sections);
+        let mut sieve = Sieve::new(self.criteria(), &manifest);
         let (mut saved, mut waiting) = ((None, Instant::now()), Waiting::new(follow));
         loop {
             let mut next = traces.next().await;
             if matches!(next, Ok(NextTrace::Pending)) {
-                let checked = waiting.check_if_due(traces.check_not_lost()).await;
+                let checked = traces.check_if_due(waiting.check_interval()).await;
                 next = checked.map(|()| NextTrace::Pending);
             }
             let (is_idle, is_over) = match next {
@@ -144,7 +144,7 @@ impl Selection {
                 }
                 Err(error @ StoreError::Expired { floor, .. }) => {
                     warn!("traces are skipped: {error} before they were read");
-                    traces = open(Bookmark { window: floor, ..Bookmark::default() });
+                    traces.skip_to(floor);
                     continue;
                 }
                 Err(error) => {
@@ -163,7 +163,7 @@ impl Selection {
             if is_over {
                 return Ok(());
             } else if is_idle {
-                waiting.rest(&store).await;
+                tokio::time::sleep(traces.rest_time()).await;
             }
         }
     }

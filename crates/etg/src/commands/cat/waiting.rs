@@ -1,40 +1,29 @@
-//! What `etg cat` does while the store has nothing new, whether it reads pages or single traces.
+//! How `--follow` changes what `etg cat` puts up with, whether it reads pages or single traces.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use etg_store::{Store, StoreError};
+use etg_store::StoreError;
 use tracing::warn;
 
-/// How often a follower that gets nothing checks that what it awaits was not lost.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Waiting {
     follow: bool,
-    last_news: Instant,
-    last_check: Instant,
     has_warned: bool,
 }
 
 impl Waiting {
     pub fn new(follow: bool) -> Self {
-        Self { follow, last_news: Instant::now(), last_check: Instant::now(), has_warned: false }
+        Self { follow, has_warned: false }
     }
 
     pub fn note_news(&mut self) {
-        (self.last_news, self.has_warned) = (Instant::now(), false);
+        self.has_warned = false;
     }
 
-    /// Awaits `check` if it is due. For a reader that is about to stop, it always is.
-    pub async fn check_if_due(
-        &mut self,
-        check: impl Future<Output = Result<(), StoreError>>,
-    ) -> Result<(), StoreError> {
-        if self.follow && self.last_news.max(self.last_check).elapsed() <= LOSS_CHECK_INTERVAL {
-            return Ok(());
-        }
-        let checked = check.await;
-        self.last_check = Instant::now();
-        checked
+    /// How often to check that what is awaited was not lost. A reader about to stop always does.
+    pub fn check_interval(&self) -> Duration {
+        if self.follow { LOSS_CHECK_INTERVAL } else { Duration::ZERO }
     }
 
     /// A follower sits out an outage of the store, and says so once. Any other error is returned.
@@ -46,9 +35,5 @@ impl Waiting {
             warn!("waiting: {error}");
         }
         Ok(())
-    }
-
-    pub async fn rest(&self, store: &Store) {
-        tokio::time::sleep(store.poll_interval(self.last_news.elapsed())).await;
     }
 }
