@@ -7,6 +7,8 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use etg_tools::proc;
+
 use crate::cluster::{Node, Roster};
 
 const PAUSE_AT_FIRST: Duration = Duration::from_millis(10);
@@ -70,18 +72,10 @@ pub fn sample(roster: &Roster) -> Samples {
     roster.all().into_iter().filter_map(|node| usage(node.pid).map(|usage| (node, usage))).collect()
 }
 
-#[cfg(target_os = "linux")]
 fn usage(pid: u32) -> Option<Usage> {
-    // The times in /proc are in hundredths of a second, which is much for one node of a thousand.
-    let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(pid as i32)).ok()?;
     Some(Usage {
-        cpu: clock.now().ok()?.into(),
-        peak_bytes: etg_tools::proc::peak_bytes(pid)?,
-        read_bytes: etg_tools::proc::read_bytes(pid).unwrap_or(0),
+        cpu: proc::cpu(pid)?,
+        peak_bytes: proc::peak_bytes(pid)?,
+        read_bytes: proc::read_bytes(pid).unwrap_or(0),
     })
-}
-
-#[cfg(not(target_os = "linux"))]
-fn usage(_pid: u32) -> Option<Usage> {
-    None
 }

@@ -10,6 +10,7 @@ use openssl::ssl::{SslConnector, SslMethod, SslStream, SslVerifyMode};
 use openssl::x509::store::X509StoreBuilder;
 use rsasl::prelude::{Mechname, SASLClient, SASLConfig};
 
+use crate::settings::is_security;
 use crate::{Properties, failure};
 
 const MECHANISMS: [&str; 3] = ["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"];
@@ -35,7 +36,6 @@ pub struct Security {
 impl Security {
     pub fn new(properties: &Properties) -> io::Result<Self> {
         let mut names = properties.iter().map(|(name, _)| name);
-        let is_security = |name: &str| name.starts_with("ssl.") || name.starts_with("sasl.");
         if let Some(name) = names.find(|name| is_security(name) && !UNDERSTOOD.contains(name)) {
             let known = UNDERSTOOD.join(", ");
             return Err(failure(format!(

@@ -45,6 +45,11 @@ impl fmt::Display for Address {
     }
 }
 
+/// Whether a property is one of TLS or SASL.
+pub fn is_security(name: &str) -> bool {
+    name.starts_with("ssl.") || name.starts_with("sasl.")
+}
+
 /// Client settings under librdkafka's names. They hold secrets, so they cannot be printed.
 #[derive(Clone, Default)]
 pub struct Properties(BTreeMap<String, String>);
@@ -64,8 +69,8 @@ impl Properties {
                 properties.set(&name.to_lowercase().replace('_', "."), &value.to_string_lossy());
             }
         }
-        let is_security = |name: &String| name.starts_with("ssl.") || name.starts_with("sasl.");
-        if properties.0.keys().any(is_security) && properties.get("security.protocol").is_none() {
+        let has_security = properties.0.keys().any(|name| is_security(name));
+        if has_security && properties.get("security.protocol").is_none() {
             return Err(failure("set security.protocol, or TLS and SASL would not be used"));
         }
         Ok(properties)

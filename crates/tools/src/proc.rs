@@ -1,6 +1,7 @@
 //! Figures from Linux's `/proc`. There are none on other systems, or of a process that is dead.
 
 use std::fs;
+use std::time::Duration;
 
 /// The first number after `label`, at the start of a line in `/proc/FILE`.
 pub fn number(file: &str, label: &str) -> Option<u64> {
@@ -17,4 +18,17 @@ pub fn peak_bytes(pid: u32) -> Option<u64> {
 /// How much a process has read from files and sockets, be it from the disk or the page cache.
 pub fn read_bytes(pid: u32) -> Option<u64> {
     number(&format!("{pid}/io"), "rchar:")
+}
+
+/// The CPU time of a process. That in `/proc` is in hundredths of a second, too coarse for a node.
+#[cfg(target_os = "linux")]
+pub fn cpu(pid: u32) -> Option<Duration> {
+    let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(pid as i32)).ok()?;
+    clock.now().ok().map(Duration::from)
+}
+
+/// Other systems do not tell the CPU time of another process.
+#[cfg(not(target_os = "linux"))]
+pub fn cpu(_pid: u32) -> Option<Duration> {
+    None
 }

@@ -68,13 +68,19 @@ impl Round {
 
     /// Those of one stream.
     pub fn of(&self, stream: usize) -> impl Iterator<Item = &[u8]> {
-        let mut rest = &self.framed[stream][..];
+        self.format.records(&self.framed[stream])
+    }
+}
+
+impl Encoding {
+    /// The whole lines or records in `framed`, without their framing.
+    pub(crate) fn records(self, mut framed: &[u8]) -> impl Iterator<Item = &[u8]> {
         std::iter::from_fn(move || {
-            if self.format == Encoding::OtlpProto {
-                let length = u32::from_be_bytes(rest.split_off(..4)?.try_into().ok()?);
-                return rest.split_off(..length as usize);
+            if self == Self::OtlpProto {
+                let length = u32::from_be_bytes(framed.split_off(..4)?.try_into().ok()?);
+                return framed.split_off(..length as usize);
             }
-            rest.split_off(..=memchr::memchr(b'\n', rest)?)?.strip_suffix(b"\n")
+            framed.split_off(..=memchr::memchr(b'\n', framed)?)?.strip_suffix(b"\n")
         })
     }
 }

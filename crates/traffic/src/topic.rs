@@ -90,16 +90,8 @@ impl Topic {
 
 impl Partition {
     /// Sends whole lines or records, framed as in a file.
-    pub fn send(&self, mut framed: &[u8]) -> Result<()> {
-        while !framed.is_empty() {
-            let value;
-            (value, framed) = if self.format == Encoding::OtlpProto {
-                let (length, rest) = framed.split_first_chunk().expect("records are whole");
-                rest.split_at(u32::from_be_bytes(*length) as usize)
-            } else {
-                let end = memchr::memchr(b'\n', framed).expect("lines are whole");
-                (&framed[..end], &framed[end + 1..])
-            };
+    pub fn send(&self, framed: &[u8]) -> Result<()> {
+        for value in self.format.records(framed) {
             let mut record =
                 BaseRecord::<(), _>::to(&self.topic).partition(self.number).payload(value);
             while let Err((error, refused)) = self.producer.send(record) {

@@ -121,17 +121,7 @@ impl Contender {
     }
 }
 
-#[cfg(target_os = "linux")]
 pub fn cpu_of(pids: &[u32]) -> Result<Duration> {
-    let cpu = |&pid| {
-        nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(pid as i32))?
-            .now()
-            .map(Duration::from)
-    };
-    pids.iter().map(cpu).sum::<nix::Result<_>>().context("a process has died")
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn cpu_of(_pids: &[u32]) -> Result<Duration> {
-    anyhow::bail!("this benchmark needs Linux")
+    let times = pids.iter().copied().map(etg_tools::proc::cpu);
+    times.sum::<Option<_>>().context("a process has died, or this is not Linux")
 }

@@ -12,6 +12,7 @@ mod rig;
 mod spans;
 
 use arbitrary::Unstructured;
+use etg_core::{BlockIndex, Cursor, Format, Rules};
 pub use messages::{replies, requests};
 pub use objects::objects;
 pub use records::records;
@@ -40,4 +41,14 @@ fn forge(input: &mut Unstructured, genuine: u64) -> u64 {
 fn some_bytes(input: &mut Unstructured) -> Vec<u8> {
     let length = choose(input, 256).min(input.len());
     input.bytes(length).unwrap_or_default().to_vec()
+}
+
+fn index_in_pieces(format: Format, stream: &[u8], rules: &Rules, piece_bytes: usize) -> BlockIndex {
+    let (mut index, mut rest) = (BlockIndex::of_format(format, Cursor::default()), Vec::new());
+    for piece in stream.chunks(piece_bytes) {
+        rest.extend(piece);
+        rest.drain(..index.feed(&rest, rules));
+    }
+    index.end_stream(&rest, rules);
+    index
 }

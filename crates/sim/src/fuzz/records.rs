@@ -2,12 +2,12 @@
 //! whatever it stores must convert.
 
 use arbitrary::Unstructured;
-use etg_core::{BlockIndex, Cursor, Filter, Format, Position, Rules, Shard};
+use etg_core::{Filter, Format, Position, Rules, Shard};
 use etg_otlp::Encoder;
 use etg_reference::Expected;
 use serde_json::value::RawValue;
 
-use super::{choose, odd_records};
+use super::{choose, index_in_pieces, odd_records};
 
 const RULES: [&str; 2] = ["code>=500", "ok!=true"];
 
@@ -91,14 +91,4 @@ fn stream(input: &mut Unstructured, format: Format) -> Vec<u8> {
         stream.extend(input.bytes(input.len()).unwrap_or_default());
     }
     stream
-}
-
-fn index_in_pieces(format: Format, stream: &[u8], rules: &Rules, piece_bytes: usize) -> BlockIndex {
-    let (mut index, mut rest) = (BlockIndex::of_format(format, Cursor::default()), Vec::new());
-    for piece in stream.chunks(piece_bytes) {
-        rest.extend(piece);
-        rest.drain(..index.feed(&rest, rules));
-    }
-    index.end_stream(&rest, rules);
-    index
 }

@@ -1,13 +1,16 @@
 //! Span lines: the product's reading of any bytes, in any pieces, must be the reference's.
 
-use etg_core::{BlockIndex, Cursor, Filter, Position, Rules, Shard, line};
+use etg_core::{Filter, Format, Position, Rules, Shard, line};
 use etg_reference::Expected;
+
+use super::index_in_pieces;
 
 /// Indexes `input` as a stream, in pieces whose size is its first byte, and assembles its traces.
 pub fn spans(input: &[u8]) {
     let Some((&piece_bytes, stream)) = input.split_first() else { return };
-    let index = index_in_pieces(stream, usize::from(piece_bytes) + 1);
-    assert_eq!(index.end(), index_in_pieces(stream, usize::MAX).end());
+    let index_by = |bytes| index_in_pieces(Format::Lines, stream, &Rules::new(&[]), bytes);
+    let index = index_by(usize::from(piece_bytes) + 1);
+    assert_eq!(index.end(), index_by(usize::MAX).end());
 
     let (everywhere, shard) = (Position(0)..Position(u64::MAX), Shard::new(0, 1).unwrap());
     let mut output = Vec::new();
@@ -28,15 +31,4 @@ pub fn spans(input: &[u8]) {
     assert_eq!(index.end().malformed, expected.malformed());
     let report = expected.check(&output[..]).unwrap();
     assert!(report.is_right(), "{report}");
-}
-
-fn index_in_pieces(stream: &[u8], piece_bytes: usize) -> BlockIndex {
-    let (mut index, rules) = (BlockIndex::new(Cursor::default()), Rules::new(&[]));
-    let mut rest = Vec::new();
-    for piece in stream.chunks(piece_bytes) {
-        rest.extend(piece);
-        rest.drain(..index.feed(&rest, &rules));
-    }
-    index.end_stream(&rest, &rules);
-    index
 }
