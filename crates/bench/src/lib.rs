@@ -1,6 +1,6 @@
 //! `etg bench` and `etg demo`: a real cluster on generated traffic, seen only from the outside.
 //!
-//! Nothing here links to the product. It is run as a program, so any build of it can be measured.
+//! Nothing here calls the product. It is run as a program, so any build of it can be measured.
 //!
 //! - `scenario` holds the table of scenarios. One is a `Setup`, and a *script* that acts while the
 //!   cluster runs.

@@ -1,6 +1,6 @@
 // The cluster: what holds output up, the wait over time, each stream and each node.
 
-import { empty, fill, h, refill } from './dom.js';
+import { empty, figure, fill, h, refill } from './dom.js';
 import { age, bytes, compact, count, plural } from './format.js';
 import { createPlot } from './plot.js';
 
@@ -37,7 +37,6 @@ const cells = (...values) =>
 
 function headline({ cluster, tone }) {
   const { verdict, counts, oldest_error_seconds: oldest } = cluster;
-  const figure = (label, value) => h('div', h('dt', label), h('dd', value));
   return [
     h(
       `p.verdict.${tone}`,

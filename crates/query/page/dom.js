@@ -4,7 +4,7 @@ const TEXT_CHARS_MAX = 20_000;
 // Control characters, and those that reorder or hide their neighbours.
 const DECEPTIVE = /[\0-\x08\x0b-\x1f\x7f-\x9f\u061c\u200b\u200e\u200f\u2028-\u202e\u2066-\u2069]/g;
 
-export function defuse(text) {
+function defuse(text) {
   const shown =
     text.length > TEXT_CHARS_MAX ? `${text.slice(0, TEXT_CHARS_MAX)}… (the download has it all)` : text;
   return shown.replace(DECEPTIVE, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
@@ -49,6 +49,7 @@ export function svg(selector, ...contents) {
 }
 
 export const empty = (title, ...words) => h('.empty', h('h2', title), h('p', words));
+export const figure = (label, value) => h('div', h('dt', label), h('dd', value));
 
 /** A row of a list, which `onRowPicked` and `markRow` know by its key. */
 export const row = (selector, key, ...cells) =>

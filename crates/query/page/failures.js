@@ -1,7 +1,7 @@
 // The first view: what is failing, where it began, since when, and one whole trace of it.
 
 import { change, go, link, newestOnly, parameters, period, remember } from './api.js';
-import { empty, fill, h, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
+import { empty, figure, fill, h, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
 import { age, count, moment, percent, plural, rate } from './format.js';
 import { createPlot, sparkline } from './plot.js';
 import { createTrace } from './trace.js';
@@ -55,7 +55,6 @@ function headline(overview) {
   const [top] = groups;
   const { start, end } = timeOf(overview);
   const time = (slot) => moment(1000 * (start + slot * width), nowMs);
-  const figure = (label, value) => h('div', h('dt', label), h('dd', value));
   if (!top.surge) {
     return [
       h('p.verdict', h('i.dot'), 'No group is surging'),
