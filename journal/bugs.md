@@ -209,8 +209,25 @@ The figures are in [many-machines.md](many-machines.md).
   assembler may return after 4.5 s (was 3.5) and a lucky collector after 6.2 s (was 4.4). The longer traffic also lets `overload`
   read 8.5 s of the streams again (was 7.5). So the longer watch and traffic are now only for faults of one
   collector. That such a collector may be seen back later than before comes with watching a whole cycle, and remains.
-- **The same reader: both corrections of the [second checker](independent-check.md) mend real faults of its own**, and loosen no
+- **Another reader, of efc7287, by arithmetic alone: the old check was wrong.** A healthy collector rests for 3 s of each 4, so 2.5 s
+  failed it in over a quarter of all phases. The present one is sound and keeps the start and the threshold, but is not as strict as
+  can be: a healthy collector now scores about 0.9 or more against a threshold of 0.5, and a watch of 4 s would do.
+- **The second reader again: both corrections of the [second checker](independent-check.md) mend real faults of its own**, and loosen no
   limit. It put spans in rows already written, so they came beyond the reach, and streams are ordered bytewise, not by number.
+
+## Known defects, closed later
+
+- **A run without `--follow` could still end a live store**, on a bucket or beside nodes started by hand, and so could `--stop-at-end`
+  or a single collector. Each now asks up to 16 of the collectors in the note, and collectors run by hand take the folder's lock
+  too. Dead ones refuse the connection at once, so a restart does not wait; machines that are gone cost 2 s. A lease in the store would
+  also show a run that is out of reach, but every restart would have to wait it out. `resume::nor_does_it_*`.
+- **A zstd window of 128 MiB took a 64MiB collector to 126 MB**, and now to 44 MB. To refuse by the window alone would refuse every batch of
+  Java's level 22, however small. So a batch is refused only once it has filled an eighth of the budget. That is no halt: a
+  collector with more memory can take over. `a_zstd_window_is_filled_only_as_far_as_the_budget_allows`.
+- **A stand-in's note hid a halt where nodes run by hand.** The reason now has an object of its own. `a_halt_outlasts_a_stand_in_*`.
+- **`etg up` ran past a lost old plan without a word.** It now lists the plans beside the work, and logs the first that is missing. A
+  million take 4.6 s in a folder in memory, or some 2,000 requests, and a run that is done waits 2 s for that at most.
+  `a_lost_plan_that_the_work_no_longer_needs_is_named`.
 
 ## A slip
 

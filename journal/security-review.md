@@ -26,7 +26,8 @@ a scripted broker, and a second user. What is a limit of the design went into [d
 ## Found and left
 
 - A zstd batch of 33 kB that unpacks to 1 GiB took a collector to 27 MB with a window of 2 MiB, and to 156 MB, of 64 MiB, with one
-  of 128 MiB. Refusing large windows would let one lawful batch stop a stream for good, which is worse.
+  of 128 MiB. Refusing large windows would let one lawful batch stop a stream for good, which is worse. (Since then such a batch
+  waits for a collector with enough memory: see [bugs.md](bugs.md#known-defects-closed-later).)
 - A fetch reply of 96 MB of empty topics took a collector to 1.6 GB. It takes the broker itself, which can stop the work anyway.
 - A 500 kB resource over 2,000 tiny error spans made 481 MB of parts. To drop such spans would break the first promise.
 - Another user could listen on a dead collector's port, and was called. `SO_REUSEADDR` is what lets a node be started by hand.

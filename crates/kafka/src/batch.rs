@@ -8,6 +8,7 @@ use std::io::{self, Cursor, Read};
 use bytes::{Buf, Bytes};
 
 use crate::failure;
+use crate::unzstd::Zstd;
 
 /// The base offset and the length, which counts what follows it.
 const PREFIX_BYTES: usize = 12;
@@ -78,14 +79,15 @@ impl Batch {
         self.attributes & CONTROL_BIT != 0
     }
 
-    pub fn open(self) -> io::Result<Values> {
+    /// Reading fails if zstd would need more than `history_bytes_max` of what it has unpacked.
+    pub fn open(self, history_bytes_max: u64) -> io::Result<Values> {
         let packed = Cursor::new(self.body.clone());
         let (window, packed): (_, Box<dyn Read + Send>) = match self.attributes & CODEC_BITS {
             0 => (self.body, Box::new(io::empty())),
             1 => (Bytes::new(), Box::new(flate2::bufread::MultiGzDecoder::new(packed))),
             2 => (unpack_snappy(&self.body)?.into(), Box::new(io::empty())),
             3 => (Bytes::new(), Box::new(lz4_flex::frame::FrameDecoder::new(packed))),
-            4 => (Bytes::new(), Box::new(zstd::Decoder::with_buffer(packed)?)),
+            4 => (Bytes::new(), Box::new(Zstd::new(self.body, history_bytes_max)?)),
             codec => return Err(failure(format!("compression number {codec} is unknown"))),
         };
         let Self { base_offset, end_offset, count, .. } = self;

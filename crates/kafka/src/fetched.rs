@@ -26,6 +26,7 @@ pub struct Fetched {
     /// The size of the largest batch that was met.
     pub batch_bytes_max: usize,
     delimiter: Delimiter,
+    history_bytes_max: u64,
     batches: Bytes,
     aborted: Vec<AbortedTransaction>,
     values: Option<Values>,
@@ -45,12 +46,21 @@ struct Record {
 impl Fetched {
     /// Nothing yet, from `anchor` on.
     pub fn empty(anchor: Anchor, delimiter: Delimiter) -> Self {
-        let (batches, aborted, values, record) = Default::default();
-        Self { anchor, batch_bytes_max: 0, delimiter, batches, aborted, values, record }
+        let (batches, aborted, values, record, history_bytes_max) = Default::default();
+        Self {
+            anchor,
+            batch_bytes_max: 0,
+            delimiter,
+            history_bytes_max,
+            batches,
+            aborted,
+            values,
+            record,
+        }
     }
 
-    pub fn refill(&mut self, data: PartitionData) {
-        self.batch_bytes_max = 0;
+    pub fn refill(&mut self, data: PartitionData, history_bytes_max: u64) {
+        (self.batch_bytes_max, self.history_bytes_max) = (0, history_bytes_max);
         self.batches = data.records.unwrap_or_default();
         self.aborted = data.aborted_transactions.unwrap_or_default();
     }
@@ -121,7 +131,7 @@ impl Fetched {
         } else if is_passed || batch.is_transactional() && self.aborted.iter().any(holds_batch) {
             self.pass_to(batch.end_offset);
         } else {
-            self.values = Some(batch.open()?);
+            self.values = Some(batch.open(self.history_bytes_max)?);
         }
         Ok(())
     }

@@ -20,6 +20,7 @@ mod groups;
 mod security;
 mod settings;
 mod topic;
+mod unzstd;
 
 pub use client::{Client, Edge};
 pub use fetched::Delimiter;

@@ -46,6 +46,7 @@ pub struct Topic {
 struct Reader {
     client: Client,
     origin: TopicOrigin,
+    history_bytes_max: u64,
     gaps: Gaps,
     has_missed_records: bool,
     delimiter: Delimiter,
@@ -94,6 +95,7 @@ impl Topic {
         let reader = Reader {
             client,
             origin,
+            history_bytes_max: u64::MAX,
             gaps,
             has_missed_records,
             delimiter,
@@ -105,6 +107,11 @@ impl Topic {
             fetched_bytes,
         };
         Self { reader: Arc::new(reader.into()), recent: Arc::new(Recent::new(recent_bytes).into()) }
+    }
+
+    /// From now on, a batch cannot be read if unpacking it takes more of its history than this.
+    pub fn limit_history(&self, bytes: u64) {
+        self.reader().history_bytes_max = bytes;
     }
 
     /// From now on, what lies in `gaps` is left out.
@@ -219,7 +226,7 @@ impl Reader {
         shape.note_time(started.elapsed());
         let offset = data.last_stable_offset as u64;
         self.end.get_or_insert(End { offset, is_final: is_ending, is_held_back });
-        self.fetched.refill(data);
+        self.fetched.refill(data, self.history_bytes_max);
         Ok(())
     }
 

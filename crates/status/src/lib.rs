@@ -14,6 +14,7 @@
 //! # }
 //! ```
 
+mod followers;
 mod node;
 mod observer;
 mod report;
@@ -22,9 +23,9 @@ mod snapshot;
 mod watch;
 pub mod words;
 
+pub use followers::Followers;
 pub use node::{Monitor, serve_http};
 pub use observer::{Observer, Sighting};
-pub use report::note_halt;
 pub use saved::Saved;
 pub use snapshot::{
     ClusterStatus, Condition, Counts, NodeState, NodeStatus, Role, Sample, StreamState,

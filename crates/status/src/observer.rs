@@ -138,11 +138,16 @@ impl Observer {
     /// Says what can be said without a planner.
     async fn fill_from_store(&self, status: &mut ClusterStatus, note: Option<Note>, no_tls: bool) {
         let is_running = status.nodes.iter().any(|node| node.state != NodeState::Unreachable);
-        let saved = match timeout(STORE_PATIENCE, Saved::read(&self.store, &self.manifest)).await {
+        let (saved, halt) = tokio::join!(
+            timeout(STORE_PATIENCE, Saved::read(&self.store, &self.manifest)),
+            timeout(STORE_PATIENCE, self.store.halt())
+        );
+        let saved = match saved {
             Ok(saved) => saved.map_err(|error| error.to_string()),
             Err(_) => Err("the store does not answer".into()),
         };
-        status.verdict = without_planner(&saved, note.as_ref(), is_running, no_tls);
+        let halt = halt.ok().and_then(Result::ok).flatten();
+        status.verdict = without_planner(&saved, halt, note.is_some(), is_running, no_tls);
         if let Some(note) = note.filter(|_| status.oldest_error_seconds.is_none()) {
             let age_millis = status.time_millis.saturating_sub(note.output_until_millis);
             status.oldest_error_seconds = Some(age_millis as f64 / 1e3);
@@ -163,19 +168,22 @@ impl Observer {
 
 fn without_planner(
     saved: &Result<Saved, String>,
-    note: Option<&Note>,
+    halt: Option<String>,
+    has_note: bool,
     is_running: bool,
     lacks_tls: bool,
 ) -> Verdict {
     use Condition::*;
-    match (saved, note.map(|note| &note.halt)) {
+    match (saved, halt) {
         (Ok(saved), _) if saved.has_ended => {
             Done.saying("The streams have ended, and every error trace is output.")
         }
-        (_, Some(Some(halt))) => Halted.saying(format!("The cluster has halted: {halt}.")),
+        (_, Some(halt)) => Halted.saying(format!("The cluster has halted: {halt}.")),
         (Err(error), _) => StoreUnavailable.saying(format!("No planner answers, and {error}.")),
         _ if is_running => NoPlanner.saying("No assembler is planning, so nothing is being read."),
-        (_, None) => Stopped.saying("No cluster has worked on this store yet; start `etg up`."),
+        _ if !has_note => {
+            Stopped.saying("No cluster has worked on this store yet; start `etg up`.")
+        }
         _ if lacks_tls => {
             Stopped.saying("The cluster uses TLS; give --tls to see how it is doing.")
         }

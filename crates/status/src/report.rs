@@ -15,6 +15,8 @@ use crate::{Counts, Sample, StreamStatus, Verdict};
 #[serde(default)]
 pub struct NodeReport {
     pub is_leaving: bool,
+    /// A collector that waits to be told of its streams' end.
+    pub is_following: bool,
     pub usage: Usage,
     /// A collector's `--streams`, if that is a folder.
     pub folder: Option<String>,
@@ -72,15 +74,6 @@ pub struct Note {
     pub addresses: Addresses,
     /// Every error that entered a stream before this is output.
     pub output_until_millis: u64,
-    /// Why the planner stopped for good, if it did.
-    pub halt: Option<String>,
-}
-
-/// Puts the reason for a halt into the note, where a stand-in may have replaced it before it was
-/// stopped too. Nothing depends on the note, so a failure is let pass.
-pub async fn note_halt(store: &etg_store::Store, reason: &str) {
-    let note: Note = store.note().await.ok().flatten().unwrap_or_default();
-    _ = store.write_note(&Note { halt: Some(reason.into()), ..note }).await;
 }
 
 /// The report of `node`, or why there is none.

@@ -9,7 +9,7 @@
 //! | `gaps/N` | A [`Gap`](etg_core::Gap) in a topic that an operator has accepted |
 //! | `floors/N` | The Nth [`Floor`]: where the output starts, once retention has deleted some |
 //! | `exports/NAME/...` | An exporter's [`Ledger`] |
-//! | `note` | Where the nodes are, for `etg status`. It alone is replaced, and no output depends on it |
+//! | `note`, `halt` | Where the nodes are, and why they halted. They alone are replaced, and no output depends on them |
 //! | `end` | Says that the streams have ended and every part is there |
 //!
 //! Each is a checksummed zstd file. [`Output`] reads the traces back, in an order that is fixed,

@@ -1,5 +1,5 @@
-//! The planner's note: the one object that is replaced. No output depends on it, and losing it
-//! costs only some figures in `etg status`.
+//! The planner's note, and the reason for a halt: the only objects that are replaced. No output
+//! depends on them, and losing them costs only some of what `etg status` says.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -8,18 +8,39 @@ use crate::envelope::Envelope;
 use crate::{Store, StoreError};
 
 const NOTE: &str = "note";
+/// Apart from the note, which any stand-in replaces at once.
+const HALT: &str = "halt";
 
 impl Store {
     /// The note, unless there is none that can be read as a `T`.
     pub async fn note<T: DeserializeOwned>(&self) -> Result<Option<T>, StoreError> {
-        match self.get_as(&NOTE.into(), |envelope| envelope.json()).await {
-            Err(StoreError::Damaged { .. }) => Ok(None),
-            note => note,
-        }
+        self.legible(NOTE).await
     }
 
     /// Replaces the note.
     pub async fn write_note(&self, note: &impl Serialize) -> Result<(), StoreError> {
         self.replace(&NOTE.into(), &Envelope::of_json(note)).await
+    }
+
+    /// Why a planner halted, unless one has worked well since.
+    pub async fn halt(&self) -> Result<Option<String>, StoreError> {
+        self.legible(HALT).await
+    }
+
+    /// Replaces the reason for a halt.
+    pub async fn write_halt(&self, reason: &str) -> Result<(), StoreError> {
+        self.replace(&HALT.into(), &Envelope::of_json(&reason)).await
+    }
+
+    /// Deletes the reason for a halt, if there is one.
+    pub async fn forget_halt(&self) -> Result<(), StoreError> {
+        if self.is_visible(&HALT.into()).await? { self.delete(&HALT.into()).await } else { Ok(()) }
+    }
+
+    async fn legible<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, StoreError> {
+        match self.get_as(&name.into(), |envelope| envelope.json()).await {
+            Err(StoreError::Damaged { .. }) => Ok(None),
+            object => object,
+        }
     }
 }

@@ -1,12 +1,13 @@
-//! Deleting what no reader will look at: all below the floor, and what writers left behind.
+//! The work that lists the whole store: deleting what no reader will look at (all below the floor, and
+//! what writers left behind), and looking for lost plans.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use etg_core::WindowId;
 use futures::{StreamExt, stream};
 use object_store::path::Path;
 
-use crate::store::{WINDOWS, WINDOWS_PER_FOLDER};
+use crate::store::{WINDOWS, WINDOWS_PER_FOLDER, plan_name};
 use crate::{Store, StoreError};
 
 /// The window that a file is named for.
@@ -58,6 +59,23 @@ impl Store {
             deleted += folder.remove_staging_files(finished_below).await?;
         }
         Ok(deleted)
+    }
+
+    /// Fails with the oldest plan that is missing between the floor and the newest. On a bucket it
+    /// takes a request for 1,000 objects.
+    pub async fn check_plans(&self) -> Result<(), StoreError> {
+        let Some(latest) = self.latest_plan().await? else { return Ok(()) };
+        let (floor, mut listed) = (self.floor().await?.window.0, BTreeSet::new());
+        for window in floor..latest.window.0 {
+            let name = plan_name(WindowId(window));
+            if window == floor || window % WINDOWS_PER_FOLDER == 0 {
+                listed = self.list_beside(&name).await?.into_iter().collect();
+            }
+            if !listed.contains(&name) && !self.was_planned(WindowId(window)).await? {
+                return Err(StoreError::damaged(&name, "missing"));
+            }
+        }
+        Ok(())
     }
 
     /// The folders of windows, each under its first window.

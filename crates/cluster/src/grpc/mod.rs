@@ -35,6 +35,9 @@ const IDLE_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 /// Nodes of different versions refuse each other.
 const PROTOCOL: u32 = 1;
 
+/// A node's answer to a caller that is of another cluster.
+pub const OTHER_STORE: &str = "it works for another store; give all the same --store";
+
 /// What makes a node one of this cluster.
 #[derive(Clone)]
 pub struct Membership {
@@ -137,9 +140,7 @@ impl node_server::Node for Service {
             )));
         }
         if store_id != self.store_id {
-            return Err(Status::permission_denied(
-                "it works for another store; give all the same --store",
-            ));
+            return Err(Status::permission_denied(OTHER_STORE));
         }
         if let Some(caller) = caller {
             self.strangers.recognise(caller);

@@ -9,7 +9,12 @@ use etg_status::{Monitor, Role};
 use tokio::time::timeout;
 
 use crate::flags::{EndFlags, OpenStreams, Source, StreamsFlags};
-use crate::node::{NodeFlags, terminated, topic};
+use crate::node::following::{Doubt, Run};
+use crate::node::{NodeFlags, supervised, terminated, topic};
+
+/// The share of the budget that zstd may take. At the smallest that is 8 MiB, the window of levels up
+/// to 19 and of Go's clients. It comes out of the slack, which grows twice as fast.
+const BUDGET_PER_HISTORY: u64 = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,11 +30,28 @@ pub async fn run(args: Args) -> Result<()> {
     let monitor = Monitor::new(Role::Collector, args.node.memory);
     let name = format!("collector {}", args.node.listen);
     let (store, manifest) = args.node.start(name, &monitor).await?;
-    if let Source::Folder(folder) = &args.streams.source {
+    let source = &args.streams.source;
+    monitor.set_following(args.end.follows(source));
+    let _following = match supervised::is_supervised() {
+        true => None,
+        false => {
+            let membership = args.node.membership(&manifest)?;
+            let run = Run {
+                store: &store,
+                location: &args.node.store.location,
+                manifest: &manifest,
+                source,
+                end: &args.end,
+            };
+            run.guard(membership, Doubt::GoOn).await?
+        }
+    };
+    if let Source::Folder(folder) = source {
         monitor.set_folder(std::path::absolute(folder)?.display().to_string());
     }
     let OpenStreams { streams, topic } =
         args.streams.open(&store, &manifest, &args.end, args.node.memory).await?;
+    topic.iter().for_each(|topic| topic.limit_history(args.node.memory / BUDGET_PER_HISTORY));
     let limits = CollectorLimits::for_store(args.node.memory, &manifest);
     let collector = Collector::new(streams, manifest.input, manifest.rules(), limits);
     let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);

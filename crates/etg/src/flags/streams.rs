@@ -69,6 +69,16 @@ pub struct EndFlags {
     pub stop_file: Option<PathBuf>,
 }
 
+impl EndFlags {
+    /// Whether it waits to be told of the streams' end, rather than taking their present one.
+    pub fn follows(&self, source: &Source) -> bool {
+        match source {
+            Source::Folder(_) => self.follow,
+            Source::Topic(_) => !self.stop_at_end,
+        }
+    }
+}
+
 /// The streams, ready for a collector.
 pub struct OpenStreams {
     pub streams: Box<dyn Streams>,

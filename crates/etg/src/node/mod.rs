@@ -2,6 +2,7 @@
 //! and metrics, finding the others, and stopping.
 
 pub mod ending;
+pub mod following;
 pub mod members;
 mod metrics;
 pub mod supervised;
@@ -36,7 +37,7 @@ pub struct NodeFlags {
     #[arg(long, value_name = "TIME", default_value = "25s", value_parser = humantime::parse_duration)]
     pub drain: Duration,
     #[command(flatten)]
-    store: StoreFlag,
+    pub store: StoreFlag,
     /// The most memory that this node may use
     #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
     pub memory: u64,

@@ -22,7 +22,7 @@ pub fn die_with_supervisor() -> Result<()> {
     Ok(())
 }
 
-/// Gives `etg up` the reason for a halt. The note in the store will not do: a stand-in may replace it.
+/// Gives `etg up` the reason for a halt. The store will not do: it may be what has failed.
 pub fn tell_supervisor(halt: &etg_cluster::Halt) {
     if is_supervised() {
         // Cut short, so that it fits the pipe, which is read only after we have exited.

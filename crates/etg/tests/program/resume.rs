@@ -140,6 +140,61 @@ fn a_run_without_follow_does_not_end_a_store_that_is_being_followed() {
 }
 
 #[test]
+fn nor_does_it_on_a_bucket_even_while_the_nodes_are_paused_but_once_they_are_dead() {
+    let mut world = World::new(2);
+    let _bucket = crate::bucket::serve(&mut world, |_, _| etg_tools::Fate::Pass);
+    let _first = world.up_live("--collectors 2 --reach 100");
+    Traffic::SMALL.append(&world, 0..1_000);
+    world.await_condition("flowing");
+    let second = "up --streams streams --store store --run-dir other --collectors 2 --reach 100";
+    assert!(world.etg(second).fails().contains("--follow"));
+    let collector = format!("collector --listen 127.0.0.1:{}", etg_tools::free_port().unwrap());
+    let mut collector = world.etg(&format!("{collector} --streams streams --store store"));
+    assert!(collector.fails().contains("--follow"));
+    world.nodes().iter().for_each(|node| node.signal(Signal::STOP));
+    assert!(world.etg(second).fails().contains("--follow"));
+
+    world.kill_everything();
+    Traffic::SMALL.append(&world, 1_000..2_000);
+    world.run("--collectors 2 --reach 100");
+}
+
+#[test]
+fn nor_does_it_beside_nodes_that_were_started_by_hand() {
+    let world = World::new(2);
+    drop(world.up_live("--collectors 2 --reach 100"));
+    world.kill_everything();
+    let mut nodes: Vec<_> = world.nodes().iter().map(|node| world.start_by_hand(node)).collect();
+    Traffic::SMALL.append(&world, 0..1_000);
+    world.await_condition("flowing");
+    assert!(world.up("--collectors 2 --reach 100").fails().contains("--follow"));
+    Traffic::SMALL.append(&world, 1_000..2_000);
+    world.end_streams();
+    nodes.iter_mut().for_each(|node| _ = node.succeeds());
+    world.assert_completes(&mut nodes[0]);
+}
+
+#[test]
+fn a_lost_plan_that_the_work_no_longer_needs_is_named() {
+    let world = World::new(1);
+    let mut up = world.up_live("--collectors 1 --reach 0");
+    for traces in 1..=12 {
+        world.append(0, span(&traces.to_string(), 1, "op", "error=1"));
+        world.await_traces(&mut up, traces);
+    }
+    world.kill_everything();
+    let plan = &world.stored("plan")[3];
+    fs::rename(plan, world.path("backup")).unwrap();
+    let mut up = world.up_live("--collectors 1 --reach 0");
+    world.end_streams();
+    assert!(up.succeeds().stderr().contains("0000000003.plan"));
+    fs::rename(world.path("backup"), plan).unwrap();
+    let mut up = world.up("--collectors 1 --reach 0");
+    world.assert_completes(&mut up);
+    assert!(!up.stderr().contains(".plan"));
+}
+
+#[test]
 fn a_window_whose_plan_was_lost_is_not_planned_anew() {
     let world = World::new(1);
     let mut up = world.up_live("--collectors 1 --reach 0");

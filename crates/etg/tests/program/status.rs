@@ -175,6 +175,34 @@ fn a_store_that_is_away_shows_in_the_metrics_and_a_halt_is_remembered() {
 }
 
 #[test]
+fn a_halt_outlasts_a_stand_in_but_not_its_remedy() {
+    let world = World::new(2);
+    Traffic::SMALL.append(&world, 0..1000);
+    world.await_traces(&mut world.up_live("--collectors 1 --assemblers 2 --reach 100"), 1);
+    world.kill_everything();
+    let (nodes, whole) = (world.nodes(), fs::read(world.stream(1)).unwrap());
+    world.truncate(1, 10);
+    let collector = world.start_by_hand(&nodes[0]);
+    assert!(world.start_by_hand(&nodes[1]).fails().contains("s01.log"));
+    drop(collector);
+
+    // Without a collector it does not get as far as the halt.
+    let note = || fs::metadata(world.path("store/note")).and_then(|note| note.modified()).ok();
+    let (before, mut stand_in) = (note(), world.start_by_hand(&nodes[2]));
+    stand_in.runs_until("its note", || note() != before);
+    crate::harness::linger(5);
+    drop(stand_in);
+    let status = world.json("status");
+    assert!(sentence(&status).contains("s01.log"), "{status}");
+
+    fs::write(world.stream(1), whole).unwrap();
+    let mut both = [0, 2].map(|node| world.start_by_hand(&nodes[node]));
+    both[1].runs_until("the halt to go", || !world.path("store/halt").exists());
+    drop(both);
+    world.await_condition("stopped");
+}
+
+#[test]
 fn a_cluster_on_tls_answers_only_those_with_its_certificates() {
     let world = World::new(1);
     world.etg("certs tls").succeeds();

@@ -26,6 +26,7 @@ pub struct Monitor {
     calls: Calls,
     is_serving: AtomicBool,
     is_leaving: AtomicBool,
+    is_following: AtomicBool,
     folder: OnceLock<String>,
     watch: OnceLock<Arc<Watch>>,
 }
@@ -39,7 +40,7 @@ struct Monitored {
 impl Monitor {
     /// For a node that is starting.
     pub fn new(role: Role, memory_budget_bytes: u64) -> Arc<Self> {
-        let (calls, is_serving, is_leaving, folder, watch) = Default::default();
+        let (calls, is_serving, is_leaving, is_following, folder, watch) = Default::default();
         let started = Instant::now();
         Arc::new(Self {
             role,
@@ -48,6 +49,7 @@ impl Monitor {
             calls,
             is_serving,
             is_leaving,
+            is_following,
             folder,
             watch,
         })
@@ -56,6 +58,11 @@ impl Monitor {
     /// The folder that this collector reads, where `etg show` may look too.
     pub fn set_folder(&self, folder: String) {
         _ = self.folder.set(folder);
+    }
+
+    /// Whether this collector follows its streams.
+    pub fn set_following(&self, is_following: bool) {
+        self.is_following.store(is_following, Relaxed);
     }
 
     /// This assembler's watch.
@@ -99,6 +106,7 @@ impl Monitor {
         };
         NodeReport {
             is_leaving: self.is_leaving.load(Relaxed),
+            is_following: self.is_following.load(Relaxed),
             usage: if question.is_brief { Usage::default() } else { self.usage() },
             folder: self.folder.get().cloned(),
             overview: watch.and_then(|watch| watch.overview(question.is_brief)),

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;
 
 use self::books::Books;
+use crate::Condition;
 use crate::report::{self, Addresses, Detail, Note, Overview, now_millis};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
@@ -28,6 +29,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// The note is written this often while there is news, and when there is none.
 const NOTE_INTERVALS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(300)];
 const LAST_NOTE_PATIENCE: Duration = Duration::from_secs(2);
+/// A planner that is without a fault for so many seconds shows that an earlier halt was put right.
+const LOOKS_TO_CLEAR_HALT: u32 = 3;
 
 /// The nodes, as one assembler knows them.
 #[derive(Clone, Default)]
@@ -68,7 +71,10 @@ impl Watch {
             result = planner.run() => result,
             never = self.keep(planner) => match never {},
         };
-        _ = timeout(LAST_NOTE_PATIENCE, self.write_last_note(result.as_ref().err())).await;
+        if let Err(halt) = &result {
+            _ = timeout(LAST_NOTE_PATIENCE, self.store.write_halt(&halt.to_string())).await;
+        }
+        _ = timeout(LAST_NOTE_PATIENCE, self.write_last_note()).await;
         result
     }
 
@@ -76,7 +82,13 @@ impl Watch {
         while self.open_books().await.is_err() {
             sleep(ASK_INTERVAL).await;
         }
-        tokio::join!(self.keep_looking(planner), self.keep_asking(), self.keep_noting()).0
+        tokio::join!(
+            self.keep_looking(planner),
+            self.keep_asking(),
+            self.keep_noting(),
+            self.keep_clearing()
+        )
+        .0
     }
 
     async fn open_books(&self) -> Result<(), StoreError> {
@@ -176,7 +188,7 @@ impl Watch {
                     let is_due = |&(at, before): &(Instant, _)| {
                         at.elapsed() >= NOTE_INTERVALS[usize::from(before == counts)]
                     };
-                    if noted.as_ref().is_none_or(is_due) && self.write_note(None).await {
+                    if noted.as_ref().is_none_or(is_due) && self.write_note().await {
                         noted = Some((Instant::now(), counts));
                     }
                 }
@@ -186,20 +198,40 @@ impl Watch {
         }
     }
 
-    async fn write_last_note(&self, halt: Option<&Halt>) {
-        if self.assembler.progress().term > 0 && self.open_books().await.is_ok() {
-            self.look();
-            self.write_note(halt.map(ToString::to_string)).await;
+    /// A stand-in meets the same halt within moments, unless a fault keeps it from getting that far.
+    async fn keep_clearing(&self) -> Infallible {
+        let (mut well_looks, mut is_cleared) = (0, false);
+        loop {
+            sleep(ASK_INTERVAL).await;
+            let is_planning = self.with_books(|books| books.is_planning()) == Some(true);
+            is_cleared &= is_planning;
+            let is_well = is_planning
+                && !is_cleared
+                && self.overview(true).is_some_and(|own| {
+                    let condition = own.verdict.condition;
+                    condition.is_well()
+                        || condition.is_delay() && condition != Condition::Assembling
+                });
+            well_looks = if is_well { well_looks + 1 } else { 0 };
+            if well_looks >= LOOKS_TO_CLEAR_HALT {
+                is_cleared = self.store.forget_halt().await.is_ok();
+            }
         }
     }
 
-    async fn write_note(&self, halt: Option<String>) -> bool {
+    async fn write_last_note(&self) {
+        if self.assembler.progress().term > 0 && self.open_books().await.is_ok() {
+            self.look();
+            self.write_note().await;
+        }
+    }
+
+    async fn write_note(&self) -> bool {
         let Some(overview) = self.overview(true) else { return false };
         let age_millis = (overview.oldest_error_seconds * 1e3) as u64;
         let note = Note {
             addresses: self.addresses(),
             output_until_millis: now_millis().saturating_sub(age_millis),
-            halt,
         };
         let written = self.store.write_note(&note).await;
         written.inspect_err(|error| debug!("the planner's note is not written: {error}")).is_ok()

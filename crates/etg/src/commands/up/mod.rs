@@ -2,21 +2,23 @@
 //!
 //! It takes no part in the work. On many machines, Kubernetes or systemd stands in its place.
 
-mod following;
 mod process;
 mod progress;
 mod supervisor;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use etg_cluster::grpc::Membership;
 use etg_core::Cursor;
 use etg_status::Observer;
 use etg_status::Role;
-use etg_store::{Location, Store};
+use etg_store::{Location, Store, StoreError};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::info;
+use tokio::time::timeout;
+use tracing::{error, info};
 
 use self::process::{Port, Process};
 use self::supervisor::{Ending, Supervisor};
@@ -26,7 +28,11 @@ use crate::flags::{
     memory_bytes,
 };
 use crate::log::{self, LogFlags};
+use crate::node::following::{Doubt, Run};
 use crate::node::topic;
+
+/// How long a run that is done waits for the search for lost plans.
+const AUDIT_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -81,7 +87,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         )
     })?;
     let (store, manifest) = init::run(&args.init).await?;
-    let _following = following::guard(&args, &manifest).await?;
+    let (location, source) = (&args.init.store.location, &args.init.streams.source);
+    let run = Run { store: &store, location, manifest: &manifest, source, end: &args.end };
+    let membership = Membership { store_id: manifest.id, tls: tls.clone() };
+    let _following = run.guard(membership, Doubt::Refuse).await?;
+    let audit = tokio::spawn(name_lost_plan(store.clone()));
     let observer =
         || Observer::new(store.clone(), manifest.clone(), tls.clone()).without_collectors();
 
@@ -97,16 +107,14 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     match ending? {
         Ending::Done => {
             // No one reads a stream after its end, so look once more before calling it all done.
-            if args.end.follow && matches!(args.init.streams.source, Source::Folder(_)) {
+            if args.end.follow && matches!(source, Source::Folder(_)) {
                 init::run(&args.init).await?;
             }
+            _ = timeout(AUDIT_PATIENCE, audit).await;
             report_totals(&store).await.map(|()| ExitCode::SUCCESS)
         }
         // The node has said why, but others may have logged since.
-        Ending::Halted(reason) => {
-            etg_status::note_halt(&store, &reason).await;
-            bail!("the cluster has halted: {reason}")
-        }
+        Ending::Halted(reason) => bail!("the cluster has halted: {reason}"),
         Ending::Signal(kind) => {
             info!("stopped; the same command goes on from here");
             Ok(ExitCode::from(128 + kind.as_raw_value() as u8))
@@ -172,6 +180,13 @@ fn file_flag(name: &str, file: &Option<PathBuf>) -> Result<Vec<String>> {
     match file {
         Some(file) => process::path_text(file).map(|file| vec![name.to_owned(), file]),
         None => Ok(Vec::new()),
+    }
+}
+
+/// The work needs only the newest plans, so it goes on meanwhile, and afterwards.
+async fn name_lost_plan(store: Store) {
+    if let Err(lost @ StoreError::Damaged { .. }) = store.check_plans().await {
+        error!("readers will stop early: {lost}");
     }
 }
 

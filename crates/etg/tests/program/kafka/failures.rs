@@ -6,6 +6,15 @@ use super::{BY_LINES, Site, TOPIC};
 use crate::harness::{Traffic, wait_for};
 
 #[test]
+fn stop_at_end_is_refused_beside_a_run_that_follows() {
+    let site = Site::new(1);
+    let mut up = site.up_live(BY_LINES);
+    let second = format!("up --run-dir other --input lines --stop-at-end {BY_LINES}");
+    assert!(site.etg(&second).fails().contains("--stop-at-end"));
+    site.finish(&mut up);
+}
+
+#[test]
 fn the_only_broker_and_the_collectors_are_killed_in_turn() {
     let mut site = Site::new(2);
     let mut up = site.up_live(BY_LINES);

@@ -59,6 +59,46 @@ fn a_record_larger_than_a_block_stays_within_the_smallest_budget() {
     site.finish(&mut up);
 }
 
+/// Java's zstd names a window of 8 MiB at level 19, and of 128 MiB at level 22, whatever the batch.
+#[test]
+fn a_zstd_window_is_filled_only_as_far_as_the_budget_allows() {
+    const FLAGS: &str = "--reach 100 --collectors 1";
+    let mut site = Site::new(1);
+    site.record_lines = usize::MAX;
+    site.kafka.configure("--topic", TOPIC, "compression.type=zstd").unwrap();
+    let mut numbers = 0..;
+    let mut send = |site: &mut Site, level: u8, megabytes: usize| {
+        site.kafka.configure("--topic", TOPIC, &format!("compression.zstd.level={level}")).unwrap();
+        for number in numbers.by_ref().take(2 * megabytes) {
+            site.world.append(0, long_span(&format!("{number:x}"), 500_000, "error=1"));
+        }
+        site.world.pad_streams(200);
+        // Another codec than the topic's, so that the broker compresses anew.
+        let settings = [("compression.type", "gzip"), ("message.max.bytes", "200000000")];
+        site.send_with(&site.producer(&settings));
+    };
+    let assert_within_budget = |site: &Site| {
+        let peak_bytes = site.world.collectors()[0].peak_memory_bytes().unwrap();
+        assert!(peak_bytes <= SMALL_BUDGET_BYTES, "{peak_bytes} bytes");
+    };
+    let mut up = site.up_live(&format!("{FLAGS} --memory 64MiB"));
+    send(&mut site, 19, 60);
+    send(&mut site, 22, 8);
+    site.world.await_all_traces(&mut up);
+    assert_within_budget(&site);
+
+    send(&mut site, 22, 90);
+    let (traces, follower) = (site.world.expected().traces(), site.world.follow());
+    wait_for("the remedy, or else the traces", || {
+        (up.stderr().contains("--memory") || count_traces(&follower.stdout()) == traces)
+            .then_some(())
+    });
+    assert_within_budget(&site);
+    assert!(up.stderr().contains("zstd window of over 8 MiB"));
+    site.world.kill_everything();
+    site.finish(&mut site.up(&format!("{FLAGS} --memory 1GiB")));
+}
+
 #[test]
 fn aborted_records_are_left_out_and_take_no_position() {
     let mut site = Site::new(2);

@@ -1,0 +1,55 @@
+//! Whether a store's streams are being followed, by the word of the collectors that its note names.
+
+use std::time::Duration;
+
+use etg_cluster::grpc::{Intake, Membership, OTHER_STORE, Remote};
+use etg_cluster::protocol::wire;
+use etg_store::{Store, StoreError};
+use futures::future::join_all;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::report::{self, Note};
+
+/// Spread over the list. A thousand that start together must not each ask all.
+const ASKED_MAX: usize = 16;
+/// Only machines that are gone and nodes that are paused make anyone wait.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// What the collectors of a store's last planner say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Followers {
+    /// One of them follows the streams.
+    Found,
+    /// All take connections, but none answers: they are paused, or use other TLS.
+    Silent,
+    /// They do not follow, or are dead or out of reach.
+    NotFound,
+}
+
+impl Followers {
+    /// Asks some of them.
+    pub async fn ask(store: &Store, membership: &Membership) -> Result<Self, StoreError> {
+        let collectors = store.note::<Note>().await?.unwrap_or_default().addresses.collectors;
+        let asked = collectors.iter().step_by(collectors.len() / ASKED_MAX + 1);
+        let answers = join_all(asked.map(|address| Self::at(address, membership))).await;
+        Ok(match answers[..] {
+            _ if answers.contains(&Self::Found) => Self::Found,
+            [_, ..] if !answers.contains(&Self::NotFound) => Self::Silent,
+            _ => Self::NotFound,
+        })
+    }
+
+    async fn at(address: &str, membership: &Membership) -> Self {
+        let listens =
+            async || matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_)));
+        let Ok(node) = Remote::new(address, membership, Intake::COLLECTOR) else {
+            return Self::NotFound;
+        };
+        match report::ask(&node, wire::Report::default(), PATIENCE).await {
+            Ok(report) if report.is_following => Self::Found,
+            Err(reason) if !reason.contains(OTHER_STORE) && listens().await => Self::Silent,
+            _ => Self::NotFound,
+        }
+    }
+}
