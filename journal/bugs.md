@@ -122,6 +122,9 @@ Each was checked by a second reader, who had written neither the test nor its ch
 - **`bucket::a_bucket_that_fails_only_in_a_race_is_refused` failed once in five runs.** A dozen connections to the
   test's proxy were reset at once, so `etg up` gave another reason than the one expected. The likely cause, a port, is below. The proxy
   resets a client whenever its own connection to the S3 server fails.
+- **`--stop-file` could end a partition before a transaction that was already committed.** Kafka confirms a commit before the
+  partitions hear of it. An end is now final only once all that was written by the stop is settled. One failure of
+  `aborted_records_are_left_out_*`, which is unchanged; `a_store_does_not_end_before_a_transaction_that_looks_open` does it on purpose.
 - **Five tests passed without a word when they could not run.** They now print `SKIPPED`, and `./test` repeats it at its end.
 
 ## Found by the tests and benchmarks of Kafka
@@ -224,7 +227,8 @@ The figures are in [many-machines.md](many-machines.md).
 - **A zstd window of 128 MiB took a 64MiB collector to 126 MB**, and now to 44 MB. To refuse by the window alone would refuse every batch of
   Java's level 22, however small. So a batch is refused only once it has filled an eighth of the budget. That is no halt: a
   collector with more memory can take over. `a_zstd_window_is_filled_only_as_far_as_the_budget_allows`.
-- **A stand-in's note hid a halt where nodes run by hand.** The reason now has an object of its own. `a_halt_outlasts_a_stand_in_*`.
+- **A stand-in's note hid a halt where nodes run by hand.** The reason now has an object of its own. `a_halt_outlasts_a_stand_in_*`,
+  which before its first commit was corrected to watch the note's date: the new note can have the same bytes.
 - **`etg up` ran past a lost old plan without a word.** It now lists the plans beside the work, and logs the first that is missing. A
   million take 4.6 s in a folder in memory, or some 2,000 requests, and a run that is done waits 2 s for that at most.
   `a_lost_plan_that_the_work_no_longer_needs_is_named`.

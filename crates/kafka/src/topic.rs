@@ -73,6 +73,8 @@ struct Shape {
     /// How many of the last fetches were slow, in a row.
     slow_fetches: u8,
     batch_bytes: Option<usize>,
+    /// Where it ended, open transactions included, when it was first to be ended.
+    end_min: Option<u64>,
     /// Both fade with each fetch. Their ratio is that of compression.
     wire_bytes: usize,
     stream_bytes: usize,
@@ -225,7 +227,10 @@ impl Reader {
         let is_held_back = shape.note(&data);
         shape.note_time(started.elapsed());
         let offset = data.last_stable_offset as u64;
-        self.end.get_or_insert(End { offset, is_final: is_ending, is_held_back });
+        // A transaction that looks open may already have been confirmed to its producer.
+        let is_final =
+            is_ending && offset >= *shape.end_min.get_or_insert(data.high_watermark as u64);
+        self.end.get_or_insert(End { offset, is_final, is_held_back });
         self.fetched.refill(data, self.history_bytes_max);
         Ok(())
     }

@@ -126,6 +126,22 @@ fn aborted_records_are_left_out_and_take_no_position() {
     assert!(site.world.cat() == output, "blocks read the same again");
 }
 
+/// A commit is confirmed before the partitions hear of it, so it may still look open at the stop.
+#[test]
+fn a_store_does_not_end_before_a_transaction_that_looks_open() {
+    let mut site = Site::new(1);
+    let producer = site.producer(&[("transactional.id", "slow")]);
+    producer.init_transactions(PATIENCE).unwrap();
+    producer.begin_transaction().unwrap();
+    site.world.append(0, span("a1", 1, "failing", "error=1"));
+    site.send_with(&producer);
+    fs::write(site.world.path("stop"), "").unwrap();
+    let mut up = site.up_live(BY_LINES);
+    linger(3);
+    producer.commit_transaction(PATIENCE).unwrap();
+    site.finish(&mut up);
+}
+
 #[test]
 fn an_open_transaction_holds_traces_back_and_is_named() {
     let mut site = Site::new(2);
