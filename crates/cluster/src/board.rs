@@ -9,6 +9,7 @@ use etg_core::{
 use tokio::time::Instant;
 
 use crate::Assembler;
+use crate::dispatch::ScanOrder;
 use crate::protocol::{CallError, wire};
 
 /// What one assembler's planner has done and is waiting for.
@@ -122,12 +123,12 @@ impl Board {
         self.progress().streams[stream.index()].asked_at = Some(at);
     }
 
-    pub fn note_scanned(&self, stream: StreamId, block: &Block, scanned: &wire::Scanned) {
-        self.note_block(stream.index(), block);
-        let stream = &mut self.progress().streams[stream.index()];
+    pub fn note_scanned(&self, order: &ScanOrder, end: Cursor, scanned: &wire::Scanned) {
+        self.note_block(order.stream.index(), &Block { end, ..order.block });
+        let stream = &mut self.progress().streams[order.stream.index()];
         let asked_at = stream.asked_at.take();
         stream.is_held_back = scanned.is_held_back;
-        if scanned.caught_up && !scanned.is_held_back {
+        if scanned.caught_up && order.until.is_none() && !scanned.is_held_back {
             stream.caught_up_at = asked_at;
         }
     }
@@ -190,7 +191,7 @@ impl Assembler {
 
     /// How long `stream` is, in bytes or in a topic's offsets, if a collector tells in time.
     pub async fn measure(&self, stream: StreamId) -> Option<u64> {
-        self.collectors.measure(stream).await
+        self.collectors.glance_at(stream).await
     }
 
     /// The traces with an error span in `stream` that was read but is not output, before `end`.

@@ -152,25 +152,26 @@ impl Frontier {
         self.timeline.now = self.timeline.now.max(now);
     }
 
-    /// Takes note that some stream was out of reach until now. The reach in time starts anew.
-    pub fn note_outage(&mut self) {
-        self.timeline.resumed = self.timeline.now;
+    /// Takes note that some stream was out of reach until `resumed`. The reach in time starts anew.
+    pub fn note_outage(&mut self, resumed: Moment) {
+        self.timeline.resumed = self.timeline.resumed.max(resumed);
     }
 
-    /// Takes note that scans which were all sent after `asked` found the present end of every stream
-    /// there is. That makes a cut, unless nothing is new or the last is under `interval_millis` old.
-    pub fn note_caught_up(&mut self, asked: Moment, interval_millis: u64) {
+    /// Takes note that all which entered any stream before `asked` was scanned, and nothing that
+    /// entered after `closed`. That makes a cut, unless nothing is new or the last closed less than
+    /// `interval_millis` earlier.
+    pub fn note_caught_up(&mut self, asked: Moment, closed: Moment, interval_millis: u64) {
         self.caught_up_at = asked;
         let positions: Front = self.scanned().map(|cursor| cursor.position).collect();
-        let Timeline { opened, now, resumed, .. } = self.timeline;
+        let Timeline { opened, resumed, .. } = self.timeline;
         let last = self.cuts().next_back();
         // Cuts that are forgotten lie before what was gathered.
         let floor: Front = self.streams.iter().map(|stream| stream.gathered.start).collect();
         if !is_within(&positions, last.map_or(&floor, |cut| &cut.positions)) {
-            if last.is_some_and(|cut| now.since(cut.closed) < interval_millis) {
+            if last.is_some_and(|cut| closed.since(cut.closed) < interval_millis) {
                 return;
             }
-            self.timeline.cuts.push(Cut { positions, opened, closed: now });
+            self.timeline.cuts.push(Cut { positions, opened, closed });
         }
         // What producers retry after an outage may belong with spans from before it.
         let retried_by = resumed.plus(self.bounds.reach.millis.unwrap_or(0));
@@ -256,7 +257,6 @@ impl Frontier {
             stored_bytes: 0,
             tally: Default::default(),
             shards: 0,
-            is_backlog: false,
             inherits: self.inherited.iter().map(|plan| plan.window).collect(),
             timeline: self.timeline.clone(),
             streams: streams.collect(),

@@ -40,10 +40,6 @@ pub struct Plan {
     pub tally: Tally,
     /// How many parts the window has. None if it can have no output.
     pub shards: u32,
-    /// It owns more of a topic than collectors keep, so its spans must be fetched again. That is slow,
-    /// and to share it out or to do it twice makes it slower.
-    #[serde(default)]
-    pub is_backlog: bool,
     /// Earlier plans that list its older blocks and cuts, so that a long look back does not make
     /// every plan long. See [`Self::with_inherited`].
     pub inherits: Vec<WindowId>,

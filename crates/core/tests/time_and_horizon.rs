@@ -89,7 +89,7 @@ impl World {
             real += round.delays.iter().max().unwrap();
             frontier.note_time(Moment(real - lost));
             if round.shortfall == 0 {
-                frontier.note_caught_up(asked, self.cut_interval);
+                frontier.note_caught_up(asked, frontier.now(), self.cut_interval);
             }
             if round.makes_plan {
                 let end = frontier.provable_end();

@@ -36,6 +36,11 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// The offset at which the first batch in `fetched` starts.
+    pub fn next_offset(fetched: &[u8]) -> Option<u64> {
+        fetched.first_chunk().copied().map(u64::from_be_bytes)
+    }
+
     /// Takes the first batch off `fetched`. A fetch may end in part of one, which is no batch.
     pub fn split_from(fetched: &mut Bytes) -> io::Result<Option<Self>> {
         let Some(mut length) = fetched.get(8..PREFIX_BYTES) else { return Ok(None) };

@@ -22,6 +22,7 @@ use crate::{Address, Properties, failure};
 const REST_MIN: Duration = Duration::from_millis(250);
 /// Longer than Kafka takes by default to replace a leader that has died.
 const ELECTION_MAX: Duration = Duration::from_secs(30);
+const READ_UNCOMMITTED: i8 = 0;
 const READ_COMMITTED: i8 = 1;
 /// The first version that names the topic by its ID, which a topic made anew does not share.
 const FETCH_VERSION: i16 = 13;
@@ -98,6 +99,15 @@ impl Client {
 
     /// The offset at one end of a partition.
     pub fn offset(&mut self, partition: u32, edge: Edge) -> io::Result<u64> {
+        self.list_offset(partition, edge, READ_COMMITTED)
+    }
+
+    /// The end of a partition, with the records of open transactions.
+    pub(crate) fn written_end(&mut self, partition: u32) -> io::Result<u64> {
+        self.list_offset(partition, Edge::End, READ_UNCOMMITTED)
+    }
+
+    fn list_offset(&mut self, partition: u32, edge: Edge, isolation: i8) -> io::Result<u64> {
         let (leader, epoch) = self.leader(partition)?;
         let asked = ListOffsetsPartition::default()
             .with_partition_index(partition as i32)
@@ -106,7 +116,7 @@ impl Client {
         let topic = ListOffsetsTopic::default().with_name(self.name()).with_partitions(vec![asked]);
         let request = ListOffsetsRequest::default()
             .with_replica_id((-1).into())
-            .with_isolation_level(READ_COMMITTED)
+            .with_isolation_level(isolation)
             .with_topics(vec![topic]);
         let reply = self.ask(&leader, 5, |_| request.clone())?;
         let found = reply.topics.first().and_then(|topic| topic.partitions.first());

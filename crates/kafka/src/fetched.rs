@@ -83,10 +83,16 @@ impl Fetched {
         self.values.is_none() && self.batches.is_empty()
     }
 
-    /// Fills some of `buffer`, and returns how much.
-    pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+    /// Whether all batches that start before `offset` were read.
+    pub fn has_passed(&self, offset: u64) -> bool {
+        let next = Batch::next_offset(&self.batches).unwrap_or(0).max(self.anchor.record);
+        self.values.is_none() && next >= offset
+    }
+
+    /// Fills some of `buffer` from the batches that start before `stop`, and returns how much.
+    pub fn read(&mut self, buffer: &mut [u8], stop: u64) -> io::Result<usize> {
         let mut filled = 0;
-        while filled < buffer.len() {
+        while filled < buffer.len() && !self.has_passed(stop) {
             match (&mut self.values, &mut self.record) {
                 (Some(values), Some(record)) => {
                     let bytes = record.read(values, &mut buffer[filled..])?;

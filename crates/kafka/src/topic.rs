@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use etg_core::{Anchor, Gaps, StreamId, TopicOrigin};
-use etg_streams::{Filled, Opened, ReadError, Recent, RecordStream, Streams};
+use etg_streams::{Filled, Measured, Opened, ReadError, Recent, RecordStream, Streams};
 use kafka_protocol::messages::fetch_response::PartitionData;
 
 use crate::fetched::Fetched;
@@ -56,6 +56,8 @@ struct Reader {
     fetched: Fetched,
     /// The first end that a broker has told of since the last seek.
     end: Option<End>,
+    /// An earlier end, which is not passed until the next seek.
+    stop: u64,
     shapes: HashMap<u32, Shape>,
     fetched_bytes: u64,
 }
@@ -105,6 +107,7 @@ impl Topic {
             partition,
             fetched,
             end,
+            stop: u64::MAX,
             shapes,
             fetched_bytes,
         };
@@ -142,8 +145,16 @@ impl Streams for Topic {
         Ok(self.reader().client.count_partitions()? as usize)
     }
 
-    fn measure(&self, stream: StreamId) -> io::Result<u64> {
-        self.reader().client.offset(stream.0, crate::Edge::End)
+    fn measure(&self, stream: StreamId) -> Result<Measured, ReadError> {
+        let Reader { client, origin, shapes, .. } = &mut *self.reader();
+        // In this order, a difference can only come from an open transaction.
+        let written = client.written_end(stream.0).map_err(ReadError::Io)?;
+        let extent = client.offset(stream.0, Edge::End).map_err(ReadError::Io)?;
+        if client.topic_id() != origin.id {
+            return Err(ReadError::Replaced);
+        }
+        let shape = shapes.entry(stream.0).or_default();
+        Ok(Measured { extent, is_held_back: shape.note_ends(extent as i64, written as i64) })
     }
 
     fn fetched_bytes(&self) -> u64 {
@@ -175,7 +186,11 @@ impl RecordStream for Partition<'_> {
             reader.partition = self.stream.0;
             reader.fetched = Fetched::empty(from, reader.delimiter);
         }
-        reader.end = None;
+        (reader.end, reader.stop) = (None, u64::MAX);
+    }
+
+    fn stop_at(&self, offset: u64) {
+        self.topic.reader().stop = offset;
     }
 
     fn read(&self, buffer: &mut [u8], wanted_bytes: usize) -> Result<Filled, ReadError> {
@@ -188,10 +203,10 @@ impl RecordStream for Partition<'_> {
 
 impl Reader {
     fn read(&mut self, buffer: &mut [u8], wanted_bytes: usize) -> Result<Filled, ReadError> {
-        if self.fetched.is_drained() {
+        if self.fetched.is_drained() && !self.fetched.has_passed(self.stop) {
             self.fetch(wanted_bytes)?;
         }
-        let bytes = self.fetched.read(buffer).map_err(ReadError::Io)?;
+        let bytes = self.fetched.read(buffer, self.stop).map_err(ReadError::Io)?;
         let Fetched { anchor, batch_bytes_max, .. } = self.fetched;
         let is_drained = self.fetched.is_drained();
         let shape = self.shapes.entry(self.partition).or_default();
@@ -204,7 +219,7 @@ impl Reader {
             bytes,
             anchor,
             is_drained,
-            caught_up: reached.is_some(),
+            caught_up: reached.is_some() || self.fetched.has_passed(self.stop),
             has_ended: reached.is_some_and(|end| end.is_final),
             is_held_back: self.end.is_some_and(|end| end.is_held_back),
         })
@@ -278,10 +293,13 @@ impl Shape {
             self.wire_bytes = self.wire_bytes - self.wire_bytes / 8 + records.len();
             self.stream_bytes -= self.stream_bytes / 8;
         }
-        let stable = data.last_stable_offset;
+        self.note_ends(data.last_stable_offset, data.high_watermark)
+    }
+
+    /// Takes note of where committed records end, and all. Returns whether it is held back.
+    fn note_ends(&mut self, stable: i64, written: i64) -> bool {
         let same = self.held.filter(|&(offset, _)| offset == stable);
-        self.held =
-            (stable < data.high_watermark).then(|| same.unwrap_or((stable, Instant::now())));
+        self.held = (stable < written).then(|| same.unwrap_or((stable, Instant::now())));
         self.held.is_some_and(|(_, since)| since.elapsed() > HELD_BACK_AFTER)
     }
 }

@@ -34,11 +34,13 @@ pub trait Streams: Send + Sync {
     /// The stream as it is now. It is opened anew for each request, so that a replacement shows.
     fn open(&self, stream: StreamId) -> io::Result<Opened<'_>>;
 
-    /// How long the stream is now, without reading it: in bytes, or in a topic's offsets.
-    fn measure(&self, stream: StreamId) -> io::Result<u64> {
-        match self.open(stream)? {
-            Opened::Bytes(stream) => Ok(stream.extent()?.bytes),
-            Opened::Records(_) => Err(io::ErrorKind::Unsupported.into()),
+    /// Where the stream ends now, without reading it.
+    fn measure(&self, stream: StreamId) -> Result<Measured, ReadError> {
+        match self.open(stream).map_err(ReadError::Io)? {
+            Opened::Bytes(stream) => {
+                Ok(Measured { extent: stream.extent()?.bytes, is_held_back: false })
+            }
+            Opened::Records(_) => Err(ReadError::Io(io::ErrorKind::Unsupported.into())),
         }
     }
 
@@ -61,6 +63,15 @@ pub trait Streams: Send + Sync {
         let is_lost = self.past_gap(stream, block.start.anchor).is_some();
         (is_lost || !is_held && block.start.anchor != block.end.anchor).then_some(block.end)
     }
+}
+
+/// Where a stream ends at one moment.
+#[derive(Clone, Copy, Debug)]
+pub struct Measured {
+    /// In bytes, or in a topic's offsets.
+    pub extent: u64,
+    /// An open transaction has been hiding newer records for a while.
+    pub is_held_back: bool,
 }
 
 /// One open stream of bytes.

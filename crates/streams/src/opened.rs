@@ -19,7 +19,7 @@ pub enum Opened<'a> {
 /// Why a scan stopped.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ScanEnd {
-    /// It reached an end that the stream had during the scan. Otherwise the block is full.
+    /// It reached `until`, or an end that the stream had during the scan. Otherwise the block is full.
     pub caught_up: bool,
     /// An open transaction has been hiding newer records for a while.
     pub is_held_back: bool,
@@ -48,26 +48,31 @@ impl<'a> Opened<'a> {
         reader: &mut BlockReader,
         loaded: &mut LoadedBlock,
         bytes_max: usize,
+        until: Option<u64>,
     ) -> Result<ScanEnd, ReadError> {
         match self {
             Self::Bytes(stream) => {
-                let caught_up = reader.scan(&**stream, loaded, bytes_max)?;
+                let caught_up = reader.scan(&**stream, loaded, bytes_max, until)?;
                 Ok(ScanEnd { caught_up, is_held_back: false })
             }
-            Self::Records(records) => records::scan(&**records, reader, loaded, bytes_max),
+            Self::Records(records) => records::scan(&**records, reader, loaded, bytes_max, until),
         }
     }
 
-    /// See [`BlockReader::read_up_to`].
+    /// See [`BlockReader::read_up_to`]. Records are kept among the [`Recent`](crate::Recent) bytes
+    /// only if `will_be_pulled`, or old blocks would push out those that will.
     pub fn read_up_to(
         &self,
         reader: &mut BlockReader,
         loaded: &mut LoadedBlock,
         block: &Block,
+        will_be_pulled: bool,
     ) -> Result<(), ReadError> {
         match self {
             Self::Bytes(stream) => reader.read_up_to(&**stream, loaded, block),
-            Self::Records(records) => records::read_up_to(&**records, reader, loaded, block),
+            Self::Records(records) => {
+                records::read_up_to(&**records, reader, loaded, block, will_be_pulled)
+            }
         }
     }
 

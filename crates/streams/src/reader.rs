@@ -6,7 +6,7 @@ use etg_core::line::LINE_BYTES_MAX;
 use etg_core::otlp::RECORD_BYTES_MAX;
 use etg_core::{Block, BlockIndex, Cursor, RECORD_INDEX_BYTES_MAX, Rules};
 
-use crate::{ByteStream, LoadedBlock, ReadError};
+use crate::{ByteStream, Extent, LoadedBlock, ReadError};
 
 /// A scan stops once a block has this many bytes, or fewer if it is told so.
 pub const BLOCK_BYTES_MAX: usize = 8 << 20;
@@ -77,14 +77,19 @@ impl BlockReader {
     }
 
     /// Lengthens `loaded` by what is new in the stream, until it has about `bytes_max` bytes.
-    /// Returns whether it caught up with the stream, rather than filling the block.
+    /// It reads nothing past `until`, which is an earlier end of the stream. Returns whether it
+    /// caught up with that or the stream, rather than filling the block.
     pub fn scan(
         &mut self,
         stream: &dyn ByteStream,
         loaded: &mut LoadedBlock,
         bytes_max: usize,
+        until: Option<u64>,
     ) -> Result<bool, ReadError> {
-        let extent = stream.extent()?;
+        let mut extent = stream.extent()?;
+        if let Some(bytes) = until.filter(|&until| until < extent.bytes) {
+            extent = Extent { bytes, has_ended: false };
+        }
         check_cursor(stream, loaded.index.end())?;
         if loaded.index.end().has_ended() || extent.bytes < loaded.index.end().offset {
             return Ok(true);

@@ -37,12 +37,15 @@ impl Recent {
         }
     }
 
-    /// Keeps `bytes`, which lie at `start` in their block and follow those that `kept` knows of.
+    /// Keeps `bytes`, which lie at `start` in their block and after those that `kept` knows of.
     pub(crate) fn push(&mut self, kept: &mut Kept, start: usize, mut bytes: &[u8]) {
         let (in_block, pushed_at) = (start..start + bytes.len(), self.pushed_bytes);
         match kept.0.last_mut() {
             _ if bytes.is_empty() => {}
-            Some(last) if last.pushed_at + last.in_block.len() as u64 == pushed_at => {
+            Some(last)
+                if last.in_block.end == start
+                    && last.pushed_at + last.in_block.len() as u64 == pushed_at =>
+            {
                 last.in_block.end = in_block.end;
             }
             _ => kept.0.push(Stretch { in_block, pushed_at }),
@@ -64,6 +67,7 @@ impl Recent {
     pub(crate) fn read_at(&self, kept: &Kept, mut start: usize, mut buffer: &mut [u8]) -> bool {
         while !buffer.is_empty() {
             let stretch = kept.0.get(kept.0.partition_point(|other| other.in_block.end <= start));
+            let stretch = stretch.filter(|stretch| stretch.in_block.start <= start);
             let Some(Stretch { in_block, pushed_at }) = stretch else { return false };
             let pushed_at = pushed_at + (start - in_block.start) as u64;
             if self.pushed_bytes - pushed_at > self.ring_bytes as u64 {
@@ -89,12 +93,13 @@ mod tests {
         #[test]
         fn the_newest_bytes_are_found_and_no_wrong_ones(
             ring_bytes in 1..200usize,
-            pushes in prop::collection::vec((0..2usize, any::<Vec<u8>>()), 1..9),
+            pushes in prop::collection::vec((0..2usize, 0..3usize, any::<Vec<u8>>()), 1..9),
         ) {
             let mut recent = Recent::new(ring_bytes);
             let mut blocks: [(Kept, Vec<u8>); 2] = Default::default();
-            for (block, bytes) in pushes {
+            for (block, unkept, bytes) in pushes {
                 let (kept, all) = &mut blocks[block];
+                all.extend(vec![0; unkept / 2]);
                 recent.push(kept, all.len(), &bytes);
                 all.extend(&bytes);
                 for start in 0..all.len() {

@@ -24,6 +24,9 @@ pub trait RecordStream {
     /// Reading goes on at `from`. Any end that was seen before is forgotten.
     fn seek(&self, from: Anchor);
 
+    /// Until the next seek, takes the stream to end at `offset`, where it once did.
+    fn stop_at(&self, offset: u64);
+
     /// Fills some of `buffer` with records in their framing, after at most one fetch. That fetch is
     /// sized for `wanted_bytes`.
     fn read(&self, buffer: &mut [u8], wanted_bytes: usize) -> Result<Filled, ReadError>;
@@ -38,7 +41,7 @@ pub struct Filled {
     pub anchor: Anchor,
     /// All that was fetched has been read, so to stop here wastes nothing.
     pub is_drained: bool,
-    /// It has reached an end that was observed since the seek.
+    /// It has reached its stop, or an end that was observed since the seek.
     pub caught_up: bool,
     /// And nothing after that end counts.
     pub has_ended: bool,
@@ -84,6 +87,7 @@ struct Pass<'a> {
     loaded: &'a mut LoadedBlock,
     /// How much at the start of the reader's scratch is not indexed yet: the beginning of a line.
     rest_bytes: usize,
+    keeps_bytes: bool,
 }
 
 impl<'a> Pass<'a> {
@@ -95,7 +99,7 @@ impl<'a> Pass<'a> {
         let anchor = loaded.index.end().anchor;
         records.seek(anchor);
         loaded.marks.note(indexed_bytes(loaded), anchor);
-        Self { records, reader, loaded, rest_bytes: 0 }
+        Self { records, reader, loaded, rest_bytes: 0, keeps_bytes: true }
     }
 
     fn read_bytes(&self) -> usize {
@@ -114,7 +118,9 @@ impl<'a> Pass<'a> {
         self.reader.read_bytes += read.bytes as u64;
         let filled = self.rest_bytes + read.bytes;
         let fed = index.feed(&scratch[..filled], &self.reader.rules);
-        self.records.recent().push(&mut marks.kept, start, &scratch[..fed]);
+        if self.keeps_bytes {
+            self.records.recent().push(&mut marks.kept, start, &scratch[..fed]);
+        }
         if fed > 0 {
             scratch.copy_within(fed..filled, 0);
         }
@@ -142,12 +148,16 @@ pub(crate) fn scan(
     reader: &mut BlockReader,
     loaded: &mut LoadedBlock,
     bytes_max: usize,
+    until: Option<u64>,
 ) -> Result<ScanEnd, ReadError> {
     if loaded.index.end().has_ended() {
         return Ok(ScanEnd { caught_up: true, is_held_back: false });
     }
     let goal_bytes = bytes_max.min(BLOCK_BYTES_MAX - SLACK_BYTES);
     let (mut pass, mut empty_reads) = (Pass::new(records, reader, loaded), 0);
+    if let Some(offset) = until {
+        records.stop_at(offset);
+    }
     while !is_full(pass.loaded) {
         let Filled { bytes, is_drained, caught_up, has_ended, is_held_back, .. } =
             pass.step(STEP_BYTES, goal_bytes)?;
@@ -176,6 +186,7 @@ pub(crate) fn read_up_to(
     reader: &mut BlockReader,
     loaded: &mut LoadedBlock,
     block: &Block,
+    keeps_bytes: bool,
 ) -> Result<(), ReadError> {
     if !crate::reader::could_be_scanned(block) {
         return Err(ReadError::NoSuchBlock);
@@ -183,7 +194,8 @@ pub(crate) fn read_up_to(
     if loaded.index.covers(&block.end) {
         return Ok(());
     }
-    let (goal_bytes, mut pass) = (block.bytes() as usize, Pass::new(records, reader, loaded));
+    let goal_bytes = block.bytes() as usize;
+    let mut pass = Pass { keeps_bytes, ..Pass::new(records, reader, loaded) };
     while let left_bytes @ 1.. = goal_bytes.saturating_sub(pass.read_bytes()) {
         if is_full(pass.loaded) && left_bytes > STEP_BYTES {
             return Err(ReadError::NoSuchBlock);

@@ -36,9 +36,9 @@ impl Rig {
         let stream = self.folder.open(StreamId(0))?;
         loop {
             let mut loaded = empty(start);
-            let caught_up = stream.scan(&mut self.reader, &mut loaded, bytes_max)?.caught_up;
+            let caught_up = stream.scan(&mut self.reader, &mut loaded, bytes_max, None)?.caught_up;
             let block = Block { turn: 0, start, end: *loaded.index.end() };
-            stream.read_up_to(&mut self.reader, &mut empty(start), &block)?;
+            stream.read_up_to(&mut self.reader, &mut empty(start), &block, true)?;
             start = block.end;
             if caught_up {
                 break;

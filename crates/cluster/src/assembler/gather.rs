@@ -1,11 +1,13 @@
 //! The two rounds of calls to collectors that a part takes: error IDs, then spans.
 
+use std::collections::VecDeque;
 use std::sync::Mutex;
 
 use bytes::Bytes;
 use etg_core::{
     Filter, Format, Garbled, Plan, Position, Positions, Shard, Slice, StreamPlan, TraceId, Wanted,
 };
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::fan::Fan;
@@ -51,26 +53,28 @@ impl Gathering<'_> {
             slice.blocks.retain(|block| block.errors() > 0);
             self.collectors.split(slice)
         });
-        let lists = Mutex::default();
-        let calls = slices.map(|slice| self.list_errors_of(slice, &lists));
-        run(calls, self.calls * ERROR_LISTS_PER_CALL).await?;
-        Ok(lists.into_inner().unwrap())
-    }
-
-    async fn list_errors_of(
-        &self,
-        mut slice: Slice,
-        lists: &Mutex<(Vec<TraceId>, Vec<TraceId>)>,
-    ) -> Result<(), CallError> {
-        let own_from = self.plan.streams[slice.stream.index()].own.start;
-        while !slice.positions.is_empty() {
-            let ids = self.collectors.list_errors(&slice, self.shard, own_from).await?;
-            slice.positions.start = answered_up_to(&slice, ids.resume_at)?;
-            let (owned, earlier) = &mut *lists.lock().unwrap();
+        let (mut waiting, mut calls) = (VecDeque::from_iter(slices), FuturesUnordered::new());
+        let (mut owned, mut earlier) = (Vec::new(), Vec::new());
+        loop {
+            while calls.len() < self.calls * ERROR_LISTS_PER_CALL
+                && let Some(slice) = waiting.pop_front()
+            {
+                calls.push(self.list_errors_of(slice));
+            }
+            let Some((ids, rest)) = calls.try_next().await? else { return Ok((owned, earlier)) };
             owned.extend(TraceId::unpack(&ids.owned)?);
             earlier.extend(TraceId::unpack(&ids.earlier)?);
+            // If its collector has just been lost, several others share the rest.
+            waiting.extend(self.collectors.split(rest));
         }
-        Ok(())
+    }
+
+    /// One call's answer, and what of `slice` it did not get to.
+    async fn list_errors_of(&self, mut slice: Slice) -> Result<(wire::ErrorIds, Slice), CallError> {
+        let own_from = self.plan.streams[slice.stream.index()].own.start;
+        let ids = self.collectors.list_errors(&slice, self.shard, own_from).await?;
+        slice.positions.start = answered_up_to(&slice, ids.resume_at)?;
+        Ok((ids, slice))
     }
 
     /// Gives `sink` every span of the wanted traces at the `chosen` positions.
@@ -99,8 +103,8 @@ impl Gathering<'_> {
             room_for_giant: Default::default(),
             fan: Fan::new(self.calls, slices.len(), prints.len(), span_bytes),
         };
-        run(slices.into_iter().map(|slice| self.pull_slice(slice, &pulling)), pulling.fan.width)
-            .await
+        let pulls = stream::iter(slices).map(|slice| self.pull_slice(slice, &pulling));
+        pulls.buffer_unordered(pulling.fan.width).boxed().try_collect().await
     }
 
     /// The smaller side's fingerprints travel. In a burst on a large cluster a collector holds far
@@ -137,11 +141,8 @@ impl Gathering<'_> {
             if !is_brief && room.is_none() {
                 room = Some(pulling.fan.room_for_full_replies().await);
             }
-            let (skip_bytes, is_backlog) = (receiver.skip_bytes, self.plan.is_backlog);
-            let spans = self
-                .collectors
-                .pull(&slice, filter.clone(), skip_bytes, is_brief, is_backlog)
-                .await?;
+            let skip_bytes = receiver.skip_bytes;
+            let spans = self.collectors.pull(&slice, filter.clone(), skip_bytes, is_brief).await?;
             if is_brief && had_no_room(&slice, &spans) {
                 continue;
             }
@@ -160,13 +161,6 @@ impl Gathering<'_> {
         }
         Ok(())
     }
-}
-
-async fn run(
-    calls: impl Iterator<Item: Future<Output = Result<(), CallError>> + Send> + Send,
-    at_once: usize,
-) -> Result<(), CallError> {
-    stream::iter(calls).buffer_unordered(at_once).boxed().try_collect().await
 }
 
 fn had_no_room(slice: &Slice, spans: &wire::Spans) -> bool {

@@ -1,9 +1,9 @@
 //! Answers a pull: the spans of a slice that pass a filter, as many as a reply has room for.
 
-use etg_core::{Filter, Format, Position, Slice};
+use etg_core::{Filter, Format, Position};
 
-use super::Collector;
-use crate::protocol::{BRIEF_REPLY_BYTES_MAX, CallError, decode_slice, wire};
+use super::{Asked, Collector};
+use crate::protocol::{BRIEF_REPLY_BYTES_MAX, CallError, wire};
 
 /// How much a reply to a pull may hold.
 #[derive(Clone, Copy)]
@@ -24,23 +24,23 @@ impl Room {
 }
 
 impl Collector {
-    pub(super) fn pull(&self, pull: wire::Pull) -> Result<wire::Spans, CallError> {
-        let (slice, filter) = (decode_slice(pull.slice)?, Filter::decode(&pull.filter)?);
+    pub(super) async fn pull(&self, pull: wire::Pull) -> Result<wire::Spans, CallError> {
+        let (asked, filter) = (self.admit(pull.slice).await?, Filter::decode(&pull.filter)?);
         let room = Room::new(self.reply_bytes, pull.is_brief);
         match self.format {
-            Format::Lines => self.pull_lines(&slice, &filter, room),
-            _ => self.pull_records(&slice, &filter, pull.skip_bytes, room),
+            Format::Lines => self.pull_lines(&asked, &filter, room),
+            _ => self.pull_records(&asked, &filter, pull.skip_bytes, room),
         }
     }
 
     fn pull_lines(
         &self,
-        slice: &Slice,
+        asked: &Asked,
         filter: &Filter,
         room: Room,
     ) -> Result<wire::Spans, CallError> {
         let (mut lines, mut steps, mut previous) = (Vec::new(), Vec::new(), Position(0));
-        let resume_at = self.walk(slice, |stream, loaded, positions| {
+        let resume_at = self.walk(asked, Position(0), |stream, loaded, positions| {
             let (mut spans, mut bytes, mut resume_at) = (Vec::new(), lines.len(), None);
             for (position, span) in loaded.index.matches(&positions, filter) {
                 if !room.takes(bytes, span.len()) {

@@ -8,10 +8,10 @@ use std::cell::OnceCell;
 use std::ops::Range;
 
 use etg_core::line::LINE_BYTES_MAX;
-use etg_core::{BlockIndex, Filter, ItemLayout, Layout, Position, Positions, Slice};
+use etg_core::{BlockIndex, Filter, ItemLayout, Layout, Position, Positions};
 
-use super::Collector;
 use super::pull::Room;
+use super::{Asked, Collector};
 use crate::protocol::{CallError, wire};
 
 /// An item is cut only if it is larger than this, and than a reply. A line may be as large.
@@ -32,14 +32,14 @@ struct Reply<'a> {
 impl Collector {
     pub(super) fn pull_records(
         &self,
-        slice: &Slice,
+        asked: &Asked,
         filter: &Filter,
         skip_bytes: u64,
         room: Room,
     ) -> Result<wire::Spans, CallError> {
         let mut reply = Reply {
             filter,
-            received: (slice.positions.start, skip_bytes),
+            received: (asked.slice.positions.start, skip_bytes),
             bytes: 0,
             room,
             steps: Vec::new(),
@@ -47,7 +47,7 @@ impl Collector {
             resume: None,
         };
         let mut framed = Vec::new();
-        let resume_at = self.walk(slice, |stream, loaded, positions| {
+        let resume_at = self.walk(asked, Position(0), |stream, loaded, positions| {
             let layout = OnceCell::new();
             let items = reply.choose(&loaded.index, &layout, &positions);
             framed.reserve(reply.bytes - framed.len());

@@ -1,5 +1,6 @@
 //! The collectors as an assembler sees them: which one to ask about a block, and what.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -9,7 +10,8 @@ use etg_store::Manifest;
 use tokio::time::timeout;
 use tracing::warn;
 
-use super::peers::Peers;
+use super::holders::Holders;
+use super::peers::{Handover, Peers};
 use super::placement::{Placement, Readable};
 use super::stagger::Stagger;
 use crate::protocol::{Answer, Call, CallError, Node, wire};
@@ -22,8 +24,8 @@ const SILENCE_NOTICE: Duration = Duration::from_secs(3);
 /// Keeps a request small, and its work short.
 const CALL_BLOCKS_MAX: usize = 256;
 const STREAMS_MAX: u32 = 100_000;
-/// A collector that fetches a backlog's spans again is slow, but a stand-in would fetch every byte.
-const BACKLOG_GRACE: Duration = Duration::from_secs(5);
+/// A stand-in would be busy with a larger slice for so long that its own calls became late too.
+const HANDOVER_BYTES_MAX: u64 = 64 << 20;
 const WRONG_ANSWER: Garbled = Garbled("answer");
 
 /// What the planner wants scanned.
@@ -31,6 +33,8 @@ pub struct ScanOrder<'a> {
     pub stream: StreamId,
     pub block: Block,
     pub bytes_max: usize,
+    /// An earlier end of the stream, at which to stop.
+    pub until: Option<u64>,
     pub needed_from: &'a Front,
     /// So many of the block's collectors are asked last instead of first.
     pub passed_over: usize,
@@ -47,13 +51,22 @@ pub struct Collectors {
 pub struct Roster {
     pub peers: Peers,
     placement: Placement,
+    holders: Holders,
 }
 
 impl Roster {
     fn new(collectors: Vec<(Arc<dyn Node>, Readable)>, manifest: &Manifest) -> Arc<Self> {
         let (nodes, readable): (_, Vec<_>) = collectors.into_iter().unzip();
         let placement = Placement::new(manifest.streams.len(), &readable);
-        Arc::new(Self { peers: Peers::new("collector", nodes, PATIENCE_MIN), placement })
+        let peers = Peers::new("collector", nodes, PATIENCE_MIN);
+        Arc::new(Self { peers, placement, holders: Holders::default() })
+    }
+
+    /// The order in which collectors are asked about a turn's blocks: first the one that has them.
+    fn askable(&self, stream: StreamId, turn: u64) -> impl Iterator<Item = usize> + Clone {
+        let stand_in = self.holders.stand_in(stream, turn);
+        let others = self.placement.preference(stream, turn);
+        stand_in.into_iter().chain(others.filter(move |&other| Some(other) != stand_in))
     }
 }
 
@@ -77,13 +90,18 @@ impl Collectors {
         self.roster.lock().unwrap().clone()
     }
 
-    /// Splits `slice` by the collectors that hold its blocks, so that each is called once.
+    /// Splits `slice` by the collectors that hold its blocks, or are to, so that each is called once.
     pub fn split(&self, slice: Slice) -> Vec<Slice> {
         let roster = self.roster();
-        let seat = |block: &Block| roster.placement.seat(slice.stream, block.turn);
-        let mut blocks = slice.blocks;
-        blocks.sort_by_key(seat);
-        let shares = blocks.chunk_by(|a, b| seat(a) == seat(b));
+        let holder = |block: &Block| {
+            let mut order = roster.askable(slice.stream, block.turn);
+            order.clone().find(|&node| !roster.peers.is_down(node)).or(order.next())
+        };
+        let mut shares = BTreeMap::<_, Vec<Block>>::new();
+        for (block, _) in slice.pieces() {
+            shares.entry(holder(block)).or_default().push(*block);
+        }
+        let shares = shares.values();
         let calls = shares.flat_map(|share| share.chunks(CALL_BLOCKS_MAX));
         let (stream, positions) = (slice.stream, slice.positions);
         calls
@@ -93,7 +111,7 @@ impl Collectors {
 
     pub async fn count_streams(&self) -> Result<usize, CallError> {
         let call = Call::CountStreams(wire::CountStreams {});
-        match self.ask(StreamId(0), &Block::default(), 0, call).await? {
+        match self.ask_in_turn(StreamId(0), 0, 0, call).await? {
             Answer::StreamCount(count) if count.streams <= STREAMS_MAX => {
                 Ok(count.streams as usize)
             }
@@ -101,8 +119,16 @@ impl Collectors {
         }
     }
 
-    /// Asks one collector once, so that it has no bearing on who does the work.
-    pub async fn measure(&self, stream: StreamId) -> Option<u64> {
+    pub async fn measure(&self, stream: StreamId) -> Result<wire::Measured, CallError> {
+        let call = Call::Measure(wire::Measure { stream: stream.0 });
+        match self.ask_in_turn(stream, 0, 0, call).await? {
+            Answer::Measured(measured) => Ok(measured),
+            _ => Err(WRONG_ANSWER.into()),
+        }
+    }
+
+    /// A stream's extent. It asks one collector once, so that it has no bearing on who does the work.
+    pub async fn glance_at(&self, stream: StreamId) -> Option<u64> {
         let roster = self.roster();
         let mut order = roster.placement.preference(stream, 0);
         let node = order.find(|&node| !roster.peers.is_suspect(node))?;
@@ -113,21 +139,22 @@ impl Collectors {
     }
 
     pub async fn scan(&self, order: &ScanOrder<'_>) -> Result<wire::Scanned, CallError> {
-        let ScanOrder { stream, block, bytes_max, needed_from, passed_over } = *order;
+        let ScanOrder { stream, block, bytes_max, until, needed_from, passed_over } = *order;
         let scan = wire::Scan {
             stream: stream.0,
             block: Some((&block).into()),
             bytes_max: bytes_max as u32,
+            until,
             needed_from: needed_from.iter().map(|position| position.0).collect(),
         };
         self.stagger.wait(stream).await;
         let Answer::Scanned(scanned) =
-            self.ask(stream, &block, passed_over, Call::Scan(scan)).await?
+            self.ask_in_turn(stream, block.turn, passed_over, Call::Scan(scan)).await?
         else {
             return Err(WRONG_ANSWER.into());
         };
         let new_bytes = scanned.end.map_or(0, |end| end.offset.saturating_sub(block.end.offset));
-        self.stagger.note(stream, new_bytes, scanned.caught_up);
+        self.stagger.note(stream, new_bytes, scanned.caught_up && until.is_none());
         Ok(scanned)
     }
 
@@ -140,7 +167,7 @@ impl Collectors {
         let (shard, own_from) = (Some(shard.into()), own_from.0);
         let call =
             Call::ListErrors(wire::ListErrors { slice: Some(slice.into()), shard, own_from });
-        match self.ask(slice.stream, &slice.blocks[0], 0, call).await? {
+        match self.ask_holder(slice, call).await? {
             Answer::ErrorIds(ids) => Ok(ids),
             _ => Err(WRONG_ANSWER.into()),
         }
@@ -153,7 +180,7 @@ impl Collectors {
         bits: u32,
     ) -> Result<wire::Fingerprints, CallError> {
         let list = wire::ListSpans { slice: Some(slice.into()), shard: Some(shard.into()), bits };
-        match self.ask(slice.stream, &slice.blocks[0], 0, Call::ListSpans(list)).await? {
+        match self.ask_holder(slice, Call::ListSpans(list)).await? {
             Answer::Fingerprints(fingerprints) => Ok(fingerprints),
             _ => Err(WRONG_ANSWER.into()),
         }
@@ -165,40 +192,59 @@ impl Collectors {
         filter: Bytes,
         skip_bytes: u64,
         is_brief: bool,
-        is_backlog: bool,
     ) -> Result<wire::Spans, CallError> {
         let call =
             Call::Pull(wire::Pull { slice: Some(slice.into()), filter, skip_bytes, is_brief });
-        let grace = BACKLOG_GRACE * is_backlog.into();
-        match self.ask_with_grace(slice.stream, &slice.blocks[0], 0, call, grace).await? {
+        match self.ask_holder(slice, call).await? {
             Answer::Spans(spans) => Ok(spans),
             _ => Err(WRONG_ANSWER.into()),
         }
     }
 
-    async fn ask(
+    /// Asks the collector whose turn it is, or the one that is so many places after it.
+    async fn ask_in_turn(
         &self,
         stream: StreamId,
-        block: &Block,
+        turn: u64,
         passed_over: usize,
         call: Call,
-    ) -> Result<Answer, CallError> {
-        self.ask_with_grace(stream, block, passed_over, call, Duration::ZERO).await
-    }
-
-    async fn ask_with_grace(
-        &self,
-        stream: StreamId,
-        block: &Block,
-        passed_over: usize,
-        call: Call,
-        grace: Duration,
     ) -> Result<Answer, CallError> {
         let roster = self.roster();
-        let order = roster.placement.preference(stream, block.turn);
+        let order = roster.placement.preference(stream, turn);
         let order = order.clone().skip(passed_over).chain(order.take(passed_over));
+        let asking = roster.peers.ask(order, call, Handover::After(Duration::ZERO));
+        Ok(self.await_answer(stream, asking).await?.1)
+    }
+
+    /// Asks the collector that holds the start of `slice`, and remembers who answered for what.
+    async fn ask_holder(&self, slice: &Slice, call: Call) -> Result<Answer, CallError> {
+        let (roster, stream) = (self.roster(), slice.stream);
+        let turn = slice.pieces().next().map_or(0, |(block, _)| block.turn);
+        let is_dear = slice.bytes() > HANDOVER_BYTES_MAX;
+        let handover = if is_dear { Handover::LastResort } else { Handover::After(Duration::ZERO) };
+        let asking = roster.peers.ask(roster.askable(stream, turn), call, handover);
+        let (node, answer) = self.await_answer(stream, asking).await?;
+        let resume_at = match &answer {
+            Answer::ErrorIds(wire::ErrorIds { resume_at, .. })
+            | Answer::Fingerprints(wire::Fingerprints { resume_at, .. })
+            | Answer::Spans(wire::Spans { resume_at, .. }) => resume_at.unwrap_or(u64::MAX),
+            _ => 0,
+        };
+        for (block, _) in slice.pieces().take_while(|(_, piece)| piece.start.0 < resume_at) {
+            let is_owner = roster.placement.preference(stream, block.turn).next() == Some(node);
+            roster.holders.note(stream, block.turn, (!is_owner).then_some(node));
+        }
+        Ok(answer)
+    }
+
+    /// Names the stream if `answer` is long in coming, or fails.
+    async fn await_answer<T>(
+        &self,
+        stream: StreamId,
+        answer: impl Future<Output = Result<T, CallError>>,
+    ) -> Result<T, CallError> {
         let name = self.manifest.stream_name(stream);
-        let mut answer = std::pin::pin!(roster.peers.ask(order, call, grace));
+        let mut answer = std::pin::pin!(answer);
         let answer = match timeout(SILENCE_NOTICE, &mut answer).await {
             Ok(answer) => answer,
             Err(_) => {

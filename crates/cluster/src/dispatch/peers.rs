@@ -30,6 +30,15 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const GREETINGS_AT_ONCE: usize = 16;
 const GREETING_PATIENCE: Duration = Duration::from_secs(3);
 
+/// How readily a call goes to another node than the preferred one.
+#[derive(Clone, Copy)]
+pub enum Handover {
+    /// If that is suspect, or once it is late and this much more time has passed.
+    After(Duration),
+    /// Only if it seems to be down, as any other would have much to read again.
+    LastResort,
+}
+
 /// The nodes of one role, as one caller sees them.
 pub struct Peers {
     role: &'static str,
@@ -43,10 +52,18 @@ pub struct Peers {
 #[derive(Clone, Copy)]
 struct Standing {
     is_suspect: bool,
+    /// It is suspect, and has not answered since it failed or let a call of last resort wait.
+    is_down: bool,
     since: Instant,
     avoid_for: Duration,
     /// This node's own usual latency; zero until it has answered since it was last suspected.
     latency: Duration,
+}
+
+impl Standing {
+    fn has_served(&self) -> bool {
+        self.is_suspect && self.since.elapsed() >= self.avoid_for
+    }
 }
 
 impl Peers {
@@ -55,6 +72,7 @@ impl Peers {
         assert!(!nodes.is_empty(), "a cluster needs a {role}");
         let standing = Standing {
             is_suspect: false,
+            is_down: false,
             since: Instant::now(),
             avoid_for: Duration::ZERO,
             latency: Duration::ZERO,
@@ -78,9 +96,8 @@ impl Peers {
         self.patience_min.max(*self.latency.lock().unwrap() * LATE_FACTOR)
     }
 
-    /// The first answer of any node. They are tried in the order of `preference`, suspects last,
-    /// and a late one keeps its chance while the next is asked. Work that is known to be slow is
-    /// late only after some more `grace`.
+    /// The first answer of any node, and whose it is. They are tried in the order of `preference`,
+    /// those that `handover` avoids last, and a late one keeps its chance while the next is asked.
     ///
     /// Fails with [`CallError::StreamChanged`] only if no node answers, and most of those that might
     /// have the stream say so. One node's copy may merely be behind.
@@ -88,14 +105,14 @@ impl Peers {
         &self,
         preference: impl Iterator<Item = usize> + Clone,
         call: Call,
-        grace: Duration,
-    ) -> Result<Answer, CallError> {
-        let mut race = Race::new(self.count(), preference.clone().count());
+        handover: Handover,
+    ) -> Result<(usize, Answer), CallError> {
+        let mut race = Race::new(self.count(), preference.clone().count(), handover);
         let mut attempts = FuturesUnordered::new();
         loop {
-            if race.needs_attempt(self, grace) {
+            if race.needs_attempt(self) {
                 match race.start_next(self, preference.clone()) {
-                    Some(node) => attempts.push(self.attempt(node, call.clone())),
+                    Some(node) => attempts.push(self.attempt(node, call.clone(), handover)),
                     None if attempts.is_empty() => return Err(race.verdict()),
                     None => {}
                 }
@@ -109,29 +126,42 @@ impl Peers {
                     // Losing to a node that started later, with a cold cache, is no bad luck.
                     for &(slow, _) in race.running.iter().take_while(|&&(other, _)| other != node) {
                         self.suspect(slow, "it is slow or silent");
+                        if let Handover::LastResort = handover {
+                            self.set_down(slow, true);
+                        }
                     }
-                    return Ok(answer);
+                    return Ok((node, answer));
                 }
                 Err(error) => race.fail(node, error),
             }
         }
     }
 
-    async fn attempt(&self, node: usize, call: Call) -> (usize, Result<Answer, CallError>) {
+    async fn attempt(
+        &self,
+        node: usize,
+        call: Call,
+        handover: Handover,
+    ) -> (usize, Result<Answer, CallError>) {
         let started = Instant::now();
         let result = self.nodes[node].call(call).await;
         match &result {
             Ok(_) => {
+                self.set_down(node, false);
                 // Capped, so that one outage does not leave us patient long after it.
                 let sample = started.elapsed().min(2 * self.patience());
                 let mut latency = self.latency.lock().unwrap();
                 *latency = (*latency * 7 + sample) / 8;
                 self.hedges.credit(HEDGES_PER_ANSWER);
-                if self.is_straggler(node, sample) {
+                // Reading again is slow on any node.
+                if matches!(handover, Handover::After(_)) && self.is_straggler(node, sample) {
                     self.suspect(node, "it is far slower than the others");
                 }
             }
-            Err(CallError::Unreachable(reason)) => self.suspect(node, reason),
+            Err(CallError::Unreachable(reason)) => {
+                self.suspect(node, reason);
+                self.set_down(node, true);
+            }
             Err(_) => {}
         }
         (node, result)
@@ -197,6 +227,7 @@ impl Peers {
             let avoid_for = avoid_for.clamp(AVOID_MIN, AVOID_MAX);
             *standing = Standing {
                 is_suspect: true,
+                is_down: false,
                 since: Instant::now(),
                 avoid_for,
                 latency: Duration::ZERO,
@@ -212,22 +243,30 @@ impl Peers {
         self.standings.lock().unwrap()[node].is_suspect
     }
 
+    pub fn is_down(&self, node: usize) -> bool {
+        self.standings.lock().unwrap()[node].is_down
+    }
+
+    fn set_down(&self, node: usize, is_down: bool) {
+        self.standings.lock().unwrap()[node].is_down = is_down;
+    }
+
     /// Gives suspects their share back when they answer again. Healthy nodes are never polled.
     pub async fn watch_suspects(&self) -> Infallible {
         loop {
             sleep(PROBE_INTERVAL).await;
             let standings = self.standings.lock().unwrap().clone();
-            let due = standings.iter().enumerate().filter(|(_, standing)| {
-                standing.is_suspect && standing.since.elapsed() >= standing.avoid_for
-            });
+            let due = standings.iter().enumerate().filter(|(_, it)| it.is_down || it.has_served());
             join_all(due.map(|(node, _)| self.pardon_if_well(node))).await;
         }
     }
 
     async fn pardon_if_well(&self, node: usize) {
-        if self.probe(node).await.is_some_and(|health| !health.is_stuck) {
+        let is_well = self.probe(node).await.is_some_and(|health| !health.is_stuck);
+        let standing = &mut self.standings.lock().unwrap()[node];
+        standing.is_down &= !is_well;
+        if is_well && standing.has_served() {
             info!(role = self.role, peer = node, "{} {node} is back", self.role);
-            let standing = &mut self.standings.lock().unwrap()[node];
             (standing.is_suspect, standing.since) = (false, Instant::now());
         }
     }
@@ -235,6 +274,7 @@ impl Peers {
 
 /// The attempts at one call.
 struct Race {
+    handover: Handover,
     tried: Vec<bool>,
     /// How many nodes may be asked at all, and how many of them were not yet.
     candidates: usize,
@@ -249,9 +289,10 @@ struct Race {
 }
 
 impl Race {
-    fn new(nodes: usize, candidates: usize) -> Self {
+    fn new(nodes: usize, candidates: usize, handover: Handover) -> Self {
         let tried = vec![false; nodes];
         Self {
+            handover,
             tried,
             candidates,
             untried: candidates,
@@ -263,7 +304,7 @@ impl Race {
         }
     }
 
-    fn needs_attempt(&mut self, peers: &Peers, grace: Duration) -> bool {
+    fn needs_attempt(&mut self, peers: &Peers) -> bool {
         let Some(&(newest, since)) = self.running.last() else { return true };
         if std::mem::take(&mut self.has_vacancy) {
             return true;
@@ -274,6 +315,11 @@ impl Race {
             2..=4 => peers.patience() / 2,
             // Beyond that it is not the nodes.
             silent => peers.patience() * (1 << (silent / 4).min(8)),
+        };
+        let grace = match self.handover {
+            Handover::After(grace) => grace,
+            Handover::LastResort if peers.is_suspect(newest) => Duration::ZERO,
+            Handover::LastResort => patience,
         };
         since.elapsed() >= patience + grace
             && self.untried > 0
@@ -286,7 +332,11 @@ impl Race {
         preference: impl Iterator<Item = usize> + Clone,
     ) -> Option<usize> {
         let mut untried = preference.filter(|&node| !self.tried[node]);
-        let node = untried.clone().find(|&node| !peers.is_suspect(node)).or(untried.next())?;
+        let is_avoided = |node| match self.handover {
+            Handover::After(_) => peers.is_suspect(node),
+            Handover::LastResort => peers.is_down(node),
+        };
+        let node = untried.clone().find(|&node| !is_avoided(node)).or(untried.next())?;
         self.tried[node] = true;
         self.untried -= 1;
         self.has_vacancy = false;

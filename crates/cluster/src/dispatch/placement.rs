@@ -60,17 +60,22 @@ impl Placement {
     }
 
     /// Which of the stream's collectors has this turn. Equal seats mean the same collector.
-    pub fn seat(&self, stream: StreamId, turn: u64) -> usize {
+    fn seat(&self, stream: StreamId, turn: u64) -> usize {
         let round = (stream.index() / self.streams.len()) as u64;
         (turn.wrapping_add(round) % self.readers(stream).at_home.len().max(1) as u64) as usize
     }
 
     /// Every collector that can read the stream, in the order in which they are asked in a turn.
-    /// The guests start elsewhere for each seat, so that no one gets all of an orphaned stream.
+    /// The others at home stand in for a seat in rotation, so that they share its turns. The guests
+    /// start elsewhere for each seat, so that no one gets all of an orphaned stream.
     pub fn preference(&self, stream: StreamId, turn: u64) -> impl Iterator<Item = usize> + Clone {
         let (Readers { at_home, guests }, seat) = (self.readers(stream), self.seat(stream, turn));
-        let next_door = guests.partition_point(|guest| Some(guest) < at_home.get(seat));
-        rotated(at_home, seat).chain(rotated(guests, next_door))
+        let (owner, seats) = (at_home.get(seat), at_home.len().max(1) as u64);
+        let others = rotated(at_home, seat).skip(1);
+        let passed_over = (turn / seats % (seats - 1).max(1)) as usize;
+        let others = others.clone().skip(passed_over).chain(others.take(passed_over));
+        let next_door = guests.partition_point(|guest| Some(guest) < owner);
+        owner.copied().into_iter().chain(others).chain(rotated(guests, next_door))
     }
 }
 
@@ -98,6 +103,13 @@ mod tests {
             }
             prop_assert_eq!(preferred.len(), collectors);
         }
+    }
+
+    #[test]
+    fn the_others_at_home_share_the_turns_of_one_that_is_lost() {
+        let placement = Placement::new(1, &vec![None; 4]);
+        let stand_in = |turn| placement.preference(StreamId(0), turn).nth(1).unwrap();
+        assert_eq!([1, 5, 9, 13].map(stand_in), [2, 3, 0, 2]);
     }
 
     #[test]

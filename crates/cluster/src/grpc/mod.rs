@@ -33,7 +33,7 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Nodes of different versions refuse each other.
-const PROTOCOL: u32 = 1;
+const PROTOCOL: u32 = 2;
 
 /// A node's answer to a caller that is of another cluster.
 pub const OTHER_STORE: &str = "it works for another store; give all the same --store";

@@ -6,6 +6,7 @@
 
 mod clock;
 mod duty;
+mod lookout;
 mod pace;
 mod retention;
 mod round;
@@ -23,6 +24,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use tracing::{debug, warn};
 
+use self::lookout::Lookout;
 pub use self::pace::Pace;
 use self::retention::Retainer;
 pub use self::retention::Retention;
@@ -30,7 +32,7 @@ use self::scan::Scanner;
 use self::strays::StrayTally;
 use self::unfinished::Unfinished;
 use crate::Assembler;
-use crate::dispatch::Peers;
+use crate::dispatch::{Handover, Peers};
 use crate::protocol::{Answer, Call, CallError, Node, wire};
 use crate::throttle::Throttle;
 
@@ -83,6 +85,14 @@ enum Outcome {
 enum Author {
     ThisPlanner,
     Another,
+}
+
+/// A window whose parts are to be made.
+struct Job {
+    plan: Arc<Plan>,
+    author: Author,
+    /// How much longer than usual an assembler may take over one.
+    grace: Duration,
 }
 
 /// What a step that failed means for the planner.
@@ -161,7 +171,9 @@ impl Planner {
         };
         let unplanned = || store.check_unplanned(frontier.window());
         pulse.during(self.persist(unplanned)).await?;
-        let mut scanner = Scanner::new(self, frontier.now());
+        let lookout = Lookout::new(self, &frontier);
+        let mut watch = std::pin::pin!(lookout.keep_watch());
+        let mut scanner = Scanner::new(self, &lookout);
         let mut last = latest.filter(|latest| latest.is_last());
         let last = loop {
             if let Some(last) = last {
@@ -171,13 +183,12 @@ impl Planner {
             let end = tokio::select! {
                 biased;
                 end = scanner.scan_until_due(&mut frontier, &mut unfinished) => end?,
+                halt = &mut watch => return Err(halt),
                 () = self.await_overtaking(window) => return Ok(Outcome::Overtaken),
             };
             let mut plan = frontier.plan(&end);
-            let mut whole = plan.with_inherited(frontier.inherited());
-            whole.is_backlog = manifest.topic.is_some() && self.pace.is_backlog(&whole);
-            plan.is_backlog = whole.is_backlog;
-            plan.shards = self.pace.shards(&whole, &manifest.bounds, self.assemblers.count());
+            let whole = plan.with_inherited(frontier.inherited());
+            plan.shards = self.pace.shards(&whole, manifest, self.assemblers.count());
             plan.finished_below = unfinished.oldest_window().unwrap_or(plan.window);
             plan.receipts = unfinished.take_receipts();
             let sizes = plan.receipts.iter().map(|receipt| receipt.bytes);
@@ -185,13 +196,17 @@ impl Planner {
             tally = tally.plus(&plan.receipts);
             plan.tally = tally;
             let create = pulse.during(self.persist(|| store.create_plan(plan.clone())));
-            let Some(plan) = unfinished.meanwhile(create).await? else {
-                return Ok(Outcome::Overtaken);
+            let created = tokio::select! {
+                biased;
+                created = unfinished.meanwhile(create) => created?,
+                halt = &mut watch => return Err(halt),
             };
+            let Some(plan) = created else { return Ok(Outcome::Overtaken) };
             (*known, stored_bytes) = (Some(window), plan.stored_bytes_after());
             board.note_plan(&plan);
             debug!(window = window.0, shards = plan.shards, "window {window} has its plan");
-            unfinished.push(&plan, self.finish(plan.shared(), Author::ThisPlanner).boxed());
+            unfinished
+                .push(&plan, self.finish(self.job(&plan, &whole, Author::ThisPlanner)).boxed());
             frontier = self.frontier_after(&plan, frontier.inherited().to_vec());
             last = plan.is_last().then_some(plan);
         };
@@ -212,7 +227,7 @@ impl Planner {
             let plan = pulse.during(self.persist(|| store.existing_plan(window))).await?;
             let (whole, _) = pulse.during(self.persist(|| self.assembler.complete(&plan))).await?;
             self.assembler.board.note_adopted(&whole);
-            unfinished.push(&plan, self.finish(plan.shared(), Author::Another).boxed());
+            unfinished.push(&plan, self.finish(self.job(&plan, &whole, Author::Another)).boxed());
         }
         Ok((self.frontier_after(latest, inherited), unfinished))
     }
@@ -222,9 +237,25 @@ impl Planner {
         Frontier::after(&plan.shared(), inherited, bounds, self.pace.listed_max)
     }
 
+    /// How many streams there are, as of now.
+    async fn count_streams(&self) -> Result<usize, Halt> {
+        let Assembler { manifest, collectors, .. } = &*self.assembler;
+        match manifest.topic {
+            Some(_) => self.persist(|| collectors.count_streams()).await,
+            None => Ok(manifest.streams.len()),
+        }
+    }
+
+    /// `whole` is `plan` with all its blocks listed.
+    fn job(&self, plan: &StoredPlan, whole: &Plan, author: Author) -> Job {
+        let is_backlog = self.pace.is_backlog(whole, &self.assembler.manifest);
+        Job { plan: plan.shared(), author, grace: BACKLOG_GRACE * is_backlog.into() }
+    }
+
     /// Returns once every part of the window is in the store.
-    async fn finish(&self, plan: Arc<Plan>, author: Author) -> Result<Vec<Receipt>, Halt> {
-        let parts = plan.shards().map(|shard| self.finish_part(&plan, shard, author));
+    async fn finish(&self, job: Job) -> Result<Vec<Receipt>, Halt> {
+        let plan = &job.plan;
+        let parts = plan.shards().map(|shard| self.finish_part(&job, shard));
         let parts = stream::iter(parts).buffer_unordered(self.assemblers.count()).boxed();
         let receipts: Vec<_> = parts.try_collect().await?;
         let receipts: Vec<_> = receipts.into_iter().flatten().collect();
@@ -234,14 +265,9 @@ impl Planner {
     }
 
     /// A part that is found damaged has no receipt. It holds up readers, but not later windows.
-    async fn finish_part(
-        &self,
-        plan: &Plan,
-        shard: Shard,
-        author: Author,
-    ) -> Result<Option<Receipt>, Halt> {
-        let window = plan.window;
-        if author == Author::Another {
+    async fn finish_part(&self, job: &Job, shard: Shard) -> Result<Option<Receipt>, Halt> {
+        let window = job.plan.window;
+        if job.author == Author::Another {
             let claim = self.persist(|| self.assembler.store.claim(window, shard));
             match self.assembler.pulse.during(claim).await? {
                 Claim::Written(receipt) => return Ok(Some(receipt)),
@@ -250,16 +276,15 @@ impl Planner {
             }
         }
         let wire::Assembled { strays, digest, bytes, traces } =
-            self.persist(|| self.have_assembled(plan, shard)).await?;
+            self.persist(|| self.have_assembled(job, shard)).await?;
         let strays = strays.unwrap_or_default();
         self.strays.add(&strays.into(), self.assembler.manifest.bounds.reach);
         let tally = Tally { traces, late_spans: strays.late_spans };
         Ok(Some(Receipt { window, shard: shard.index(), digest, bytes, tally }))
     }
 
-    async fn have_assembled(&self, plan: &Plan, shard: Shard) -> Result<wire::Assembled, Setback> {
-        let (window, grace) = (plan.window, BACKLOG_GRACE * plan.is_backlog.into());
-        let count = self.assemblers.count();
+    async fn have_assembled(&self, job: &Job, shard: Shard) -> Result<wire::Assembled, Setback> {
+        let (window, count) = (job.plan.window, self.assemblers.count());
         let turn = window.0.wrapping_mul(shard.count().into()).wrapping_add(shard.index().into());
         let first = turn as usize % count;
         let is_spared = |&node: &usize| node == self.id && count >= SPARED_AMONG;
@@ -267,8 +292,8 @@ impl Planner {
         let order = order.clone().filter(|node| !is_spared(node)).chain(order.filter(is_spared));
         let call = Call::Assemble(wire::Assemble { window: window.0, shard: shard.index() });
         let Assembler { store, pulse, .. } = &*self.assembler;
-        match self.assemblers.ask(order, call, grace).await {
-            Ok(Answer::Assembled(assembled)) => Ok(assembled),
+        match self.assemblers.ask(order, call, Handover::After(job.grace)).await {
+            Ok((_, Answer::Assembled(assembled))) => Ok(assembled),
             Ok(_) => Err(Setback::Passing("an assembler's answer is garbled".into())),
             Err(error) => match pulse.during(store.check_retained(window)).await {
                 Err(expired @ StoreError::Expired { .. }) => Err(expired.into()),

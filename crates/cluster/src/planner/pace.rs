@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use etg_core::{Block, Bounds, Format, Frontier, Plan, Spread, StreamPlan};
+use etg_core::{Block, Format, Frontier, Plan, Spread, StreamPlan};
+use etg_store::Manifest;
 
 /// Seven seconds of a stream of the sale. With the reach, that is about what its collectors keep.
 const BACKLOG_TURNS: u64 = 8;
@@ -64,28 +65,29 @@ fn spans_per_position(frontier: &Frontier, input: Format) -> u64 {
 }
 
 impl Pace {
-    /// Whether a window of a topic is a [backlog](Plan::is_backlog), as after an outage.
-    pub(super) fn is_backlog(&self, plan: &Plan) -> bool {
+    /// Whether a window owns more of a topic than collectors keep, as when no planner saw it come.
+    /// Its spans must be fetched again, and to share that out or to do it twice makes it slower.
+    pub(super) fn is_backlog(&self, plan: &Plan, manifest: &Manifest) -> bool {
         let mut own = plan.slices(|stream| stream.own.clone());
-        own.any(|own| own.bytes() > BACKLOG_TURNS * self.turn_bytes)
+        manifest.topic.is_some() && own.any(|own| own.bytes() > BACKLOG_TURNS * self.turn_bytes)
     }
 
     /// Each shard calls every collector, so there are no more than time or memory calls for.
-    pub(super) fn shards(&self, plan: &Plan, bounds: &Bounds, assemblers: usize) -> u32 {
+    pub(super) fn shards(&self, plan: &Plan, manifest: &Manifest, assemblers: usize) -> u32 {
         let own = || plan.slices(|stream| stream.own.clone());
         let output_bytes = own().filter(|own| own.errors_max() > 0).map(|own| {
             let spans = own.spans().min(own.errors_max() * SPANS_PER_ERROR);
             (own.bytes() / own.spans() * spans).max(1)
         });
         let for_time = output_bytes.sum::<u64>().div_ceil(self.shard_bytes);
-        let may_have_late_spans = bounds.horizon.is_some()
+        let may_have_late_spans = manifest.bounds.horizon.is_some()
             && plan.streams.iter().any(|stream| !stream.fresh().is_empty())
             && plan.slices(StreamPlan::behind).any(|behind| behind.errors_max() > 0);
         if for_time == 0 && !may_have_late_spans {
             return 0;
         }
         let errors = plan.errors_max();
-        let sharers = if plan.is_backlog { 1 } else { 8 * assemblers as u64 };
+        let sharers = if self.is_backlog(plan, manifest) { 1 } else { 8 * assemblers as u64 };
         for_time.min(sharers).clamp(errors.div_ceil(self.shard_errors), errors) as u32
     }
 

@@ -1,12 +1,11 @@
-//! One round: every stream is scanned to its present end, or as far as is useful.
-
-use std::time::Duration;
+//! One round: every stream is scanned to its present end or a sighted one, or as far as is useful.
 
 use etg_core::{Block, Cursor, Format, Front, Frontier, Garbled, Position, StreamId};
 use futures::future::try_join_all;
 use tokio::time::Instant;
 use tracing::{info, warn};
 
+use super::lookout::Sighting;
 use super::{Halt, Planner};
 use crate::dispatch::ScanOrder;
 use crate::plausible;
@@ -16,18 +15,16 @@ use crate::protocol::{CallError, decode_cursor, wire};
 /// many rounds without news, one of the next few collectors is asked instead.
 const SECOND_OPINION_ROUNDS: usize = 4;
 const SECOND_OPINIONS: usize = 3;
-/// A scan that takes this many times our patience was held up by its stream, not by a collector.
-const OUTAGE_FACTOR: u32 = 5;
 
 /// What a round found, besides new lines. Each is true if it is of any stream.
 #[derive(Clone, Copy, Default)]
 pub struct Findings {
     /// A collector is short of memory.
     pub is_crowded: bool,
-    /// The scan stopped at its stop, before the stream's present end.
+    /// The scan stopped at its stop, before the end that it was to reach.
     pub has_more: bool,
-    /// The stream could not be read for a time, so neither could producers write it.
-    pub had_outage: bool,
+    /// An open transaction hides the stream's newer records.
+    pub is_held_back: bool,
 }
 
 pub struct Rounds<'a> {
@@ -41,23 +38,23 @@ impl<'a> Rounds<'a> {
         Self { planner, silent_rounds: Vec::new() }
     }
 
-    /// Scans each stream, up to the position that `stop` makes of how far it was scanned.
+    /// Scans each stream to its end in `goal`, or else to its present end. It goes no further than
+    /// the position that `stop` makes of how far the stream was scanned.
     pub async fn run(
         &mut self,
         frontier: &mut Frontier,
+        goal: Option<&Sighting>,
         stop: impl Fn(Position) -> Position,
         needed_from: &Front,
     ) -> Result<Findings, Halt> {
-        let (started, patience) =
-            (Instant::now(), self.planner.assembler.collectors.roster().peers.patience());
-        self.take_in_new_streams(frontier).await?;
-        let listing_had_outage = started.elapsed() > patience * OUTAGE_FACTOR;
+        self.take_in_new_streams(frontier, goal).await?;
         let before: Vec<Cursor> = frontier.scanned().copied().collect();
         self.planner.assembler.board.note_streams(before.len());
         self.silent_rounds.resize(before.len(), 0);
         let streams = (0..).map(StreamId).zip(frontier.blocks_mut()).zip(&before);
         let scans = streams.map(|((id, blocks), before)| {
-            self.scan_stream(id, blocks, stop(before.position), needed_from, patience)
+            let until = goal.map(|goal| goal.end(id));
+            self.scan_stream(id, blocks, until, stop(before.position), needed_from)
         });
         let found = try_join_all(scans).await?;
         for (index, now) in frontier.scanned().enumerate() {
@@ -67,18 +64,25 @@ impl<'a> Rounds<'a> {
         Ok(Findings {
             is_crowded: found.iter().any(|found| found.is_crowded),
             has_more: found.iter().any(|found| found.has_more),
-            had_outage: listing_had_outage || found.iter().any(|found| found.had_outage),
+            is_held_back: found.iter().any(|found| found.is_held_back),
         })
     }
 
     /// Asked in every round: a cut that missed a new stream would prove nothing.
-    async fn take_in_new_streams(&self, frontier: &mut Frontier) -> Result<(), Halt> {
-        let assembler = &self.planner.assembler;
+    async fn take_in_new_streams(
+        &self,
+        frontier: &mut Frontier,
+        goal: Option<&Sighting>,
+    ) -> Result<(), Halt> {
+        let Planner { assembler, .. } = self.planner;
         if assembler.manifest.topic.is_none() {
             return Ok(());
         }
-        let count = self.planner.persist(|| assembler.collectors.count_streams());
-        let (count, known) = (assembler.pulse.during(count).await?, frontier.scanned().len());
+        let count = match goal {
+            Some(goal) => goal.streams(),
+            None => assembler.pulse.during(self.planner.count_streams()).await?,
+        };
+        let known = frontier.scanned().len();
         if count > known {
             info!("there are {count} streams now, {} of them new", count - known);
             frontier.grow_to(count);
@@ -101,9 +105,9 @@ impl<'a> Rounds<'a> {
         &self,
         stream: StreamId,
         blocks: &mut Vec<Block>,
+        until: Option<u64>,
         stop: Position,
         needed_from: &Front,
-        patience: Duration,
     ) -> Result<Findings, Halt> {
         let Planner { pace, assembler, .. } = self.planner;
         let mut found = Findings::default();
@@ -114,17 +118,16 @@ impl<'a> Rounds<'a> {
             }
             let (bytes_max, passed_over) =
                 (pace.block_bytes_at(block.start.offset), self.passed_over(stream));
-            let order = ScanOrder { stream, block: *block, bytes_max, needed_from, passed_over };
-            let started = Instant::now();
-            assembler.board.note_asking(stream, started);
+            let order =
+                ScanOrder { stream, block: *block, bytes_max, until, needed_from, passed_over };
+            assembler.board.note_asking(stream, Instant::now());
             let scan = self.planner.persist(|| self.scan(&order));
             let (end, scanned) = assembler.pulse.during(scan).await?;
             self.report(stream, &scanned, &end);
             found.is_crowded |= scanned.is_crowded;
-            found.had_outage |=
-                scanned.is_held_back || started.elapsed() > patience * OUTAGE_FACTOR;
+            found.is_held_back |= scanned.is_held_back;
             block.end = end;
-            assembler.board.note_scanned(stream, block, &scanned);
+            assembler.board.note_scanned(&order, end, &scanned);
             // Closed at half its size, or nearly every round would need two scans.
             let is_full = !scanned.caught_up || block.bytes() >= bytes_max as u64 / 2;
             // A block is read again from its start, which a topic does not keep for ever.

@@ -11,8 +11,8 @@ use futures::FutureExt;
 use tokio::time::{Instant, sleep_until};
 use tracing::info;
 
-use super::clock::Clock;
-use super::round::{Findings, Rounds};
+use super::lookout::{Lookout, Sighting};
+use super::round::Rounds;
 use super::unfinished::Unfinished;
 use super::{Halt, Planner};
 
@@ -22,7 +22,14 @@ const STALL_NOTICE: Duration = Duration::from_secs(5);
 pub struct Scanner<'a> {
     planner: &'a Planner,
     rounds: Rounds<'a>,
-    clock: Clock,
+    lookout: &'a Lookout<'a>,
+    /// The sighting that rounds are on their way to, if they have fallen behind.
+    goal: Option<Sighting>,
+    /// How far ahead in time the next goal lies.
+    stride: Duration,
+    /// All that entered the streams before the first of these was scanned, and nothing that entered
+    /// after the second.
+    scanned_to: (Moment, Moment),
     next_round: Instant,
     /// In the last round some collector was short of memory.
     is_crowded: bool,
@@ -31,13 +38,14 @@ pub struct Scanner<'a> {
 }
 
 impl<'a> Scanner<'a> {
-    /// Goes on from `now` on the store's clock.
-    pub fn new(planner: &'a Planner, now: Moment) -> Self {
-        let (rounds, clock) = (Rounds::new(planner), Clock::resume_from(now));
+    pub fn new(planner: &'a Planner, lookout: &'a Lookout<'a>) -> Self {
         Self {
             planner,
-            rounds,
-            clock,
+            rounds: Rounds::new(planner),
+            lookout,
+            goal: None,
+            stride: planner.pace.short_window_interval,
+            scanned_to: (lookout.earliest(), lookout.latest()),
             next_round: Instant::now(),
             is_crowded: false,
             is_brisk: false,
@@ -63,8 +71,8 @@ impl<'a> Scanner<'a> {
             let needed_from = unfinished.needed_from().unwrap_or_else(|| frontier.gather_start());
             let is_behind = unfinished.meanwhile(self.round(frontier, &needed_from)).await?;
 
-            let (start, end) = (frontier.start(), frontier.provable_end());
-            let lines = start.iter().zip(&end).map(|(&start, &end)| end - start).max().unwrap_or(0);
+            let end = frontier.provable_end();
+            let lines = most_lines(&frontier.start(), &end);
             let is_old = started.elapsed() >= pace.short_window_interval;
             let is_long = bounds.reach.lines.is_some_and(|reach| lines >= reach);
             // Of hundreds of brisk streams, one is often a moment late. That is not worth a round.
@@ -114,15 +122,24 @@ impl<'a> Scanner<'a> {
         // With lines alone, nothing is gained by reading on while one stream lags.
         let stop = |scanned| bounds.lines_alone().map_or(scanned + lines, |reach| end_max + reach);
 
-        let (started, asked) = (Instant::now(), self.clock.earliest());
-        let found = self.rounds.run(frontier, stop, needed_from).await?;
-        if bounds.needs_time() {
-            self.note_time(frontier, asked, found);
-        } else {
-            // Retention goes by it.
-            frontier.note_time(self.clock.latest());
-        }
+        let goal = self.goal.take().or_else(|| self.next_goal());
+        let (started, asked, before) =
+            (Instant::now(), self.lookout.earliest(), scanned_by(frontier));
+        let found = self.rounds.run(frontier, goal.as_ref(), stop, needed_from).await?;
         self.is_crowded = found.is_crowded;
+        self.lookout.note_ended(frontier);
+        if let Some(goal) = goal {
+            self.note_time(frontier, (goal.asked, goal.answered), goal.resumed, found.has_more);
+            // Where little comes in a second, a long backlog would take too many rounds.
+            let is_short = most_lines(&before, &scanned_by(frontier)) < lines / 4;
+            self.stride = if is_short { self.stride * 2 } else { pace.short_window_interval };
+            self.goal = found.has_more.then_some(goal);
+            return Ok(true);
+        }
+        self.lookout.note_round(started, found);
+        let resumed = assembler.pulse.during(self.lookout.resumed()).await;
+        self.note_time(frontier, (asked, self.lookout.latest()), resumed, found.has_more);
+        self.stride = pace.short_window_interval;
         let is_behind = match bounds.lines_alone() {
             Some(_) => frontier.provable_end().iter().any(|&end| end >= end_max),
             None => found.has_more,
@@ -133,19 +150,32 @@ impl<'a> Scanner<'a> {
         Ok(is_behind)
     }
 
-    fn note_time(&mut self, frontier: &mut Frontier, asked: Moment, found: Findings) {
-        if found.had_outage {
-            // Spans that it held up are then no further from the rest of their traces than before.
-            self.clock = Clock::resume_from(asked);
-        }
-        frontier.note_time(self.clock.latest());
-        if found.had_outage {
-            frontier.note_outage();
-        } else if !found.has_more {
+    /// With a reach in lines alone there is none: a stream that waits there would hold up the others.
+    fn next_goal(&self) -> Option<Sighting> {
+        let from = self.scanned_to.0.plus((self.stride.as_millis() as u64).max(1));
+        let goal = self.lookout.sighting_from(from);
+        goal.filter(|_| self.planner.assembler.manifest.bounds.reach.millis.is_some())
+    }
+
+    /// Takes note of a round towards the ends that the streams had between `asked` and `answered`.
+    fn note_time(
+        &mut self,
+        frontier: &mut Frontier,
+        (asked, answered): (Moment, Moment),
+        resumed: Moment,
+        has_more: bool,
+    ) {
+        let Planner { pace, assembler, .. } = self.planner;
+        // Retention goes by it, whatever the bounds.
+        frontier.note_time(self.lookout.latest());
+        frontier.note_outage(resumed);
+        // An earlier round may have taken some streams further.
+        let closed = self.scanned_to.1.max(answered);
+        self.scanned_to = (if has_more { self.scanned_to.0 } else { asked }, closed);
+        if !has_more && assembler.manifest.bounds.needs_time() {
             // Half a round less, or jitter would often add a whole round.
-            let pace = &self.planner.pace;
             let interval = pace.short_window_interval.saturating_sub(pace.round_interval / 2);
-            frontier.note_caught_up(asked, interval.as_millis() as u64);
+            frontier.note_caught_up(asked, closed, interval.as_millis() as u64);
         }
     }
 
@@ -169,6 +199,11 @@ impl<'a> Scanner<'a> {
 
 fn scanned_by(frontier: &Frontier) -> Front {
     frontier.scanned().map(|cursor| cursor.position).collect()
+}
+
+/// The most that any stream has between two fronts.
+fn most_lines(start: &Front, end: &Front) -> u64 {
+    start.iter().zip(end).map(|(&start, &end)| end - start).max().unwrap_or(0)
 }
 
 /// With a reach in lines, windows start at one position in all streams that are long enough.

@@ -72,6 +72,7 @@ impl Search<'_> {
                 block: Some(wire::Block { start: Some(start), end: Some(start) }),
                 bytes_max: BLOCK_BYTES_MAX as u32,
                 needed_from: vec![u64::MAX; stream as usize + 1],
+                until: None,
             };
             let Answer::Scanned(wire::Scanned { end: Some(end), caught_up, .. }) =
                 self.collector.call(Call::Scan(scan)).await?

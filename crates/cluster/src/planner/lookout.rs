@@ -1,0 +1,188 @@
+//! Keeps the time while scans fall behind, and tells a stream's outage from a slow collector.
+//!
+//! A round that reaches every stream's end sees where the streams stood at that time. Whenever no
+//! round has done so for a moment, the lookout asks instead, which takes no reading. Later rounds go
+//! from one such sighting to the next. So a backlog keeps its times, and comes out in short windows.
+
+use std::collections::VecDeque;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use etg_core::{Frontier, Moment, StreamId};
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep_until};
+
+use super::clock::Clock;
+use super::round::Findings;
+use super::{Halt, Planner};
+use crate::protocol::wire;
+
+/// Longer than from the start of one healthy round to the end of the next.
+const LOOK_INTERVAL: Duration = Duration::from_millis(400);
+/// A look that takes this many times our patience was held up by a stream, not by a collector.
+const OUTAGE_FACTOR: u32 = 5;
+/// Beyond so many stream ends in all, every other sighting is forgotten.
+const ENDS_MAX: usize = 256 << 10;
+
+/// Where all streams ended at one time.
+#[derive(Clone)]
+pub struct Sighting {
+    /// All that entered the streams before this lies within the ends.
+    pub asked: Moment,
+    /// All that lies within them had entered by this.
+    pub answered: Moment,
+    /// When the last outage before it had ended.
+    pub resumed: Moment,
+    ends: Vec<u64>,
+}
+
+impl Sighting {
+    pub fn streams(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// In bytes, or in a topic's offsets. A stream that did not exist yet stood at its beginning.
+    pub fn end(&self, stream: StreamId) -> u64 {
+        self.ends.get(stream.index()).copied().unwrap_or(0)
+    }
+}
+
+pub struct Lookout<'a> {
+    planner: &'a Planner,
+    log: Mutex<Log>,
+    /// Held during a look.
+    looking: tokio::sync::Mutex<()>,
+}
+
+struct Log {
+    clock: Clock,
+    /// When the last outage ended.
+    resumed: Moment,
+    /// When an open transaction was last seen to hold a stream back, unless that is seen to be over.
+    held_back_at: Option<Instant>,
+    /// The start of the last look, or round, that saw every stream's end.
+    looked_at: Instant,
+    /// For each stream. One that has ended is not looked at, as its file may be gone.
+    has_ended: Vec<bool>,
+    /// Those that scans have yet to reach, oldest first.
+    sightings: VecDeque<Sighting>,
+}
+
+impl Log {
+    /// A stream could not be read until now, so neither could producers write it.
+    fn note_outage(&mut self) {
+        // Spans that it held up are then hardly further from the rest of their traces than before.
+        self.clock.rewind();
+        self.resumed = self.clock.latest();
+    }
+
+    /// To be held back is an outage, which lasts until it is seen to be over.
+    fn note_look(&mut self, started: Instant, is_held_back: bool) {
+        self.looked_at = self.looked_at.max(started);
+        if is_held_back || self.held_back_at.is_some() {
+            self.note_outage();
+        }
+        let unrefuted = self.held_back_at.filter(|&seen| seen > started);
+        self.held_back_at = is_held_back.then(Instant::now).or(unrefuted);
+    }
+}
+
+impl<'a> Lookout<'a> {
+    /// Goes on from where `frontier` stands, also on the store's clock.
+    pub fn new(planner: &'a Planner, frontier: &Frontier) -> Self {
+        let log = Log {
+            clock: Clock::resume_from(frontier.now()),
+            resumed: Moment(0),
+            held_back_at: None,
+            looked_at: Instant::now(),
+            has_ended: Vec::new(),
+            sightings: VecDeque::new(),
+        };
+        let lookout = Self { planner, log: log.into(), looking: Default::default() };
+        lookout.note_ended(frontier);
+        lookout
+    }
+
+    fn log(&self) -> MutexGuard<'_, Log> {
+        self.log.lock().unwrap()
+    }
+
+    /// The store's clock, not after now.
+    pub fn earliest(&self) -> Moment {
+        self.log().clock.earliest()
+    }
+
+    /// The store's clock, not before now.
+    pub fn latest(&self) -> Moment {
+        self.log().clock.latest()
+    }
+
+    /// Looks whenever rounds leave a gap, if time matters. It returns only if the work must halt.
+    pub async fn keep_watch(&self) -> Halt {
+        if !self.planner.assembler.manifest.bounds.needs_time() {
+            return std::future::pending().await;
+        }
+        loop {
+            let due = self.log().looked_at + LOOK_INTERVAL;
+            if Instant::now() < due {
+                sleep_until(due).await;
+            } else if let Err(halt) = self.look().await {
+                return halt;
+            }
+        }
+    }
+
+    async fn look(&self) -> Result<(), Halt> {
+        let _looking = self.looking.lock().await;
+        let collectors = &self.planner.assembler.collectors;
+        let (started, asked) = (Instant::now(), self.earliest());
+        let patience = collectors.roster().peers.patience();
+        let streams = self.planner.count_streams().await?;
+        let ends = try_join_all((0..streams as u32).map(|id| self.measure(StreamId(id)))).await?;
+        let log = &mut *self.log();
+        if started.elapsed() > patience * OUTAGE_FACTOR {
+            log.note_outage();
+        }
+        log.note_look(started, ends.iter().any(|end| end.is_held_back));
+        let Log { clock, resumed, sightings, .. } = log;
+        if sightings.len() * streams > ENDS_MAX {
+            *sightings = sightings.drain(..).step_by(2).collect();
+        }
+        let ends = ends.iter().map(|end| end.extent).collect();
+        sightings.push_back(Sighting { asked, answered: clock.latest(), resumed: *resumed, ends });
+        Ok(())
+    }
+
+    async fn measure(&self, stream: StreamId) -> Result<wire::Measured, Halt> {
+        if self.log().has_ended.get(stream.index()) == Some(&true) {
+            return Ok(wire::Measured { extent: u64::MAX, is_held_back: false });
+        }
+        self.planner.persist(|| self.planner.assembler.collectors.measure(stream)).await
+    }
+
+    /// When the last outage ended. A look that is under way may be sitting one out, so it is awaited.
+    pub async fn resumed(&self) -> Moment {
+        let _looking = self.looking.lock().await;
+        self.log().resumed
+    }
+
+    /// Takes note of the streams that were scanned to their ends.
+    pub fn note_ended(&self, frontier: &Frontier) {
+        self.log().has_ended = frontier.scanned().map(|cursor| cursor.has_ended()).collect();
+    }
+
+    /// Takes note of a round towards the streams' present ends, which was `started` then.
+    pub fn note_round(&self, started: Instant, found: Findings) {
+        if !found.has_more && self.planner.assembler.manifest.bounds.needs_time() {
+            self.log().note_look(started, found.is_held_back);
+        }
+    }
+
+    /// The first sighting from `moment` on, unless it is the newest: the present is not far beyond
+    /// that. Those before `moment` are forgotten.
+    pub fn sighting_from(&self, moment: Moment) -> Option<Sighting> {
+        let sightings = &mut self.log().sightings;
+        while sightings.pop_front_if(|sighting| sighting.asked < moment).is_some() {}
+        sightings.front().filter(|_| sightings.len() > 1).cloned()
+    }
+}
