@@ -82,3 +82,9 @@ fn stand_ins_do_not_overtake_each_other_after_a_real_outage() {
     check_seed(TIMED_SEEDS + 10_390).unwrap();
     check_seed(TIMED_SEEDS + 12_180).unwrap();
 }
+
+/// The reach was counted from the last round that saw the stream held back, not the first that saw it free.
+#[test]
+fn an_open_transaction_is_an_outage_until_it_is_seen_to_be_over() {
+    check_seed(TIMED_SEEDS + 2_910).unwrap();
+}

@@ -24,8 +24,8 @@ const SILENCE_NOTICE: Duration = Duration::from_secs(3);
 /// Keeps a request small, and its work short.
 const CALL_BLOCKS_MAX: usize = 256;
 const STREAMS_MAX: u32 = 100_000;
-/// A stand-in would be busy with a larger slice for so long that its own calls became late too.
-const HANDOVER_BYTES_MAX: u64 = 64 << 20;
+/// A stand-in would be busy with more blocks for so long that its own calls became late too.
+const HANDOVER_BLOCKS_MAX: usize = 12;
 const WRONG_ANSWER: Garbled = Garbled("answer");
 
 /// What the planner wants scanned.
@@ -220,7 +220,7 @@ impl Collectors {
     async fn ask_holder(&self, slice: &Slice, call: Call) -> Result<Answer, CallError> {
         let (roster, stream) = (self.roster(), slice.stream);
         let turn = slice.pieces().next().map_or(0, |(block, _)| block.turn);
-        let is_dear = slice.bytes() > HANDOVER_BYTES_MAX;
+        let is_dear = slice.pieces().count() > HANDOVER_BLOCKS_MAX;
         let handover = if is_dear { Handover::LastResort } else { Handover::After(Duration::ZERO) };
         let asking = roster.peers.ask(roster.askable(stream, turn), call, handover);
         let (node, answer) = self.await_answer(stream, asking).await?;

@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use etg_core::{Block, BlockIndex, Rules, StreamId, TopicOrigin};
+use etg_kafka::{Client, Delimiter, Ending, Properties, Topic};
+use etg_streams::{BLOCK_BYTES_MAX, BlockReader, LoadedBlock, Streams};
 use rdkafka::producer::Producer;
 
 use super::{BY_LINES, PATIENCE, Site, TOPIC, put};
@@ -161,6 +164,40 @@ fn an_open_transaction_holds_traces_back_and_is_named() {
     producer.commit_transaction(PATIENCE).unwrap();
     site.world.await_all_traces(&mut up);
     site.finish(&mut up);
+}
+
+/// It would otherwise take later records for ones that had entered by then.
+#[test]
+fn a_scan_stops_exactly_at_an_end_that_was_measured_earlier() {
+    let (mut site, stream) = (Site::new(1), StreamId(0));
+    let mut client = Client::new(site.address().parse().unwrap(), &Properties::default()).unwrap();
+    client.count_partitions().unwrap();
+    let origin = TopicOrigin { id: client.topic_id(), starts: Vec::new() };
+    let topic = Topic::new(client, origin, Delimiter::Newline, Ending::Now, 1 << 20);
+    let producer = site.producer(&[("transactional.id", "waves")]);
+    producer.init_transactions(PATIENCE).unwrap();
+    let (mut ends, mut lines) = (Vec::new(), 0);
+    for wave in [3, 0, 500, 1, 1, 7] {
+        producer.begin_transaction().unwrap();
+        site.world.append(0, span("a1", 1, "wave", "").repeat(wave));
+        site.send_with(&producer);
+        producer.commit_transaction(PATIENCE).unwrap();
+        lines += wave as u64;
+        // Its marker is written a moment later.
+        let is_shown =
+            |end: &u64| wave == 0 || *end >= ends.last().map_or(0, |&(_, end)| end) + wave as u64;
+        let end = wait_for("the end", || Some(topic.measure(stream).ok()?.extent).filter(is_shown));
+        ends.push((lines, end));
+    }
+    let mut reader = BlockReader::new(Rules::new(&[]));
+    let mut loaded = LoadedBlock::new(BlockIndex::new(Block::default().start));
+    for (lines, end) in ends {
+        let opened = topic.open(stream).unwrap();
+        assert!(
+            opened.scan(&mut reader, &mut loaded, BLOCK_BYTES_MAX, Some(end)).unwrap().caught_up
+        );
+        assert_eq!(loaded.index.end().position.0, lines);
+    }
 }
 
 #[test]
