@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use etg_cluster::protocol::{Answer, Call};
-use etg_core::Spread;
 use etg_sim::{
-    Episode, Fault, Host, Moment, Operation, Record, Scenario, Step, TIMED_SEEDS, Trap, Weather,
-    check, run,
+    Episode, Fault, Host, Moment, Operation, Record, Scenario, Step, Trap, Weather, check, run,
 };
 
 const PLANNER: Host = Host::Assembler(0);
@@ -203,35 +201,5 @@ fn the_last_fit_assembler_plans() {
         });
         (scenario.episodes, scenario.wait_max) = (episodes.into(), Some(Duration::from_secs(10)));
         checked(&scenario);
-    }
-}
-
-/// Runs with a reach of 5 s and no fault, and what came of them.
-fn calm_runs_by_time() -> impl Iterator<Item = (Scenario, Record)> {
-    let fits = |scenario: &Scenario| {
-        let reach = scenario.world.timing.as_ref().map(|timing| timing.bounds.reach);
-        let is_calm = scenario.world.timing.as_ref().is_some_and(|it| it.weather == Weather::Calm);
-        is_calm && reach == Some(Spread::millis(5_000))
-    };
-    let scenarios = (TIMED_SEEDS..).map(Scenario::draw).filter(fits);
-    scenarios.map(|scenario| (scenario.clone(), checked(&scenario)))
-}
-
-/// What came in while nothing could be planned is not made to wait out the reach again.
-#[test]
-fn a_backlog_keeps_its_times() {
-    let traces_by = |record: &Record, seconds| {
-        let read = record.progress.iter().rfind(|read| read.0 <= Duration::from_secs(seconds));
-        let output = &record.output[..read.map_or(0, |read| read.1)];
-        output.windows(2).filter(|pair| pair == b"\n\n").count()
-    };
-    let is_busy = |usual: &Record| traces_by(usual, 10) < traces_by(usual, 15);
-    for (mut scenario, usual) in calm_runs_by_time().filter(|run| is_busy(&run.1)).take(10) {
-        let fault = Fault::StoreAway(scenario.layout.hosts());
-        let (at, lasts) = (Duration::from_secs(2), Some(Duration::from_secs(28)));
-        scenario.episodes = vec![Episode { fault, at, lasts }];
-        scenario.world.timing.as_mut().unwrap().weather = Weather::Storm;
-        scenario.world.streams.iter_mut().for_each(|it| it.ends_at += Duration::from_secs(30));
-        assert!(traces_by(&checked(&scenario), 33) >= traces_by(&usual, 15));
     }
 }

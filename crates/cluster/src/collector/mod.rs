@@ -28,6 +28,9 @@ const CALL_READ_TIME_MAX: Duration = Duration::from_millis(50);
 /// Long enough for the calls that are waiting to come in.
 const GIVE_WAY: Duration = Duration::from_millis(1);
 
+/// So many windows may be waiting for their spans.
+const WINDOWS_PULLED: u64 = 4;
+
 /// Longer than the time between two windows.
 const UNASKED_FOR: Duration = Duration::from_millis(1500);
 
@@ -106,8 +109,11 @@ impl Collector {
     async fn list_errors(&self, list: wire::ListErrors) -> Result<wire::ErrorIds, CallError> {
         let (asked, shard) = (self.admit(list.slice).await?, decode_shard(list.shard)?);
         let own_from = Position(list.own_from);
+        // Calls for the windows just before may come later, and find the blocks read.
+        let pulled_from =
+            own_from.back(WINDOWS_PULLED.saturating_mul(asked.slice.positions.end - own_from));
         let (mut owned, mut earlier) = (Vec::new(), Vec::new());
-        let resume_at = self.walk(&asked, own_from, |_, loaded, Range { start, end }| {
+        let resume_at = self.walk(&asked, pulled_from, |_, loaded, Range { start, end }| {
             if owned.len() + earlier.len() > self.reply_bytes / 2 {
                 return Ok(Some(start));
             }
