@@ -35,7 +35,7 @@ const GREETING_PATIENCE: Duration = Duration::from_secs(3);
 pub enum Handover {
     /// If that is suspect, or once it is late and this much more time has passed.
     After(Duration),
-    /// Only if it is down, or once it is late, as any other would have much to read again.
+    /// Only if it is down, or very late, as any other would have much to read again.
     LastResort,
 }
 
@@ -318,7 +318,9 @@ impl Race {
         };
         let grace = match self.handover {
             Handover::After(grace) => grace,
-            Handover::LastResort => Duration::ZERO,
+            Handover::LastResort if peers.is_suspect(newest) => Duration::ZERO,
+            // It may be reading again for other callers, of which our patience knows nothing yet.
+            Handover::LastResort => patience,
         };
         since.elapsed() >= patience + grace
             && self.untried > 0
