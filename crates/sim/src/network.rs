@@ -50,7 +50,7 @@ impl Node for Link {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
         let _permit = self.calls.acquire().await.expect("the semaphore is never closed");
         let Route { sim, from, to } = &self.route;
-        let request = wire::Request { store_id: 1, protocol: 1, call: Some(call) }.encode_to_vec();
+        let request = wire::Request { call: Some(call) }.encode_to_vec();
         sim.note((from, to, &request));
         sim.state().record.calls += 1;
         self.route.maybe_duplicate(&request);

@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use futures::TryStreamExt;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Channel, Endpoint, Error as TransportError, Server};
 use tonic::{Code, Request, Response, Status};
@@ -32,8 +33,10 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Nodes of different versions refuse each other.
-const PROTOCOL: u32 = 2;
+/// Raised when a change would make an old and a new node misunderstand each other.
+const PROTOCOL: u64 = 3;
+const PROTOCOL_HEADER: &str = "etg-protocol";
+const STORE_HEADER: &str = "etg-store";
 
 /// A node's answer to a caller that is of another cluster.
 pub const OTHER_STORE: &str = "it works for another store; give all the same --store";
@@ -45,6 +48,26 @@ pub struct Membership {
     pub store_id: u64,
     /// With this, both ends of every connection prove who they are.
     pub tls: Option<Tls>,
+}
+
+/// The headers of a call to a node of the store with this ID.
+pub fn headers(store_id: u64) -> [(&'static str, u64); 2] {
+    [(PROTOCOL_HEADER, PROTOCOL), (STORE_HEADER, store_id)]
+}
+
+/// Refuses by the headers alone. A stranger's message could take a hundred times its size once it is
+/// decoded, and one that never ends would hold one of the few places for calls.
+fn check_headers(request: Request<()>, store_id: u64) -> Result<Request<()>, Status> {
+    let number = |name| request.metadata().get(name)?.to_str().ok()?.parse::<u64>().ok();
+    if number(PROTOCOL_HEADER) != Some(PROTOCOL) {
+        return Err(Status::permission_denied(format!(
+            "it speaks only protocol {PROTOCOL}; run the same version of etg"
+        )));
+    }
+    if number(STORE_HEADER) != Some(store_id) {
+        return Err(Status::permission_denied(OTHER_STORE));
+    }
+    Ok(request)
 }
 
 /// What a node of one role takes on. Both ends keep to it, which bounds the memory of messages.
@@ -106,8 +129,10 @@ impl Remote {
 impl Node for Remote {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
         let _permit = self.calls.acquire().await.expect("the semaphore is never closed");
-        let request =
-            wire::Request { store_id: self.store_id, protocol: PROTOCOL, call: Some(call) };
+        let mut request = Request::new(wire::Request { call: Some(call) });
+        for (name, number) in headers(self.store_id) {
+            request.metadata_mut().insert(name, number.into());
+        }
         let reply = self.client.clone().call(request).await.map_err(|status| {
             let message = status.message().to_owned();
             match status.code() {
@@ -125,26 +150,16 @@ impl Node for Remote {
 
 struct Service {
     node: Arc<dyn Node>,
-    store_id: u64,
     strangers: Arc<Strangers>,
 }
 
 #[async_trait]
 impl node_server::Node for Service {
     async fn call(&self, request: Request<wire::Request>) -> Result<Response<wire::Reply>, Status> {
-        let caller = request.remote_addr();
-        let wire::Request { store_id, protocol, call } = request.into_inner();
-        if protocol != PROTOCOL {
-            return Err(Status::permission_denied(format!(
-                "it speaks protocol {PROTOCOL} and not {protocol}; run the same version of etg"
-            )));
-        }
-        if store_id != self.store_id {
-            return Err(Status::permission_denied(OTHER_STORE));
-        }
-        if let Some(caller) = caller {
+        if let Some(caller) = request.remote_addr() {
             self.strangers.recognise(caller);
         }
+        let wire::Request { call } = request.into_inner();
         let call = call.ok_or_else(|| Status::unimplemented("it does not know this call"))?;
         match self.node.call(call).await {
             Ok(answer) => Ok(Response::new(wire::Reply { answer: Some(answer) })),
@@ -164,7 +179,8 @@ pub async fn serve(
 ) -> Result<(), TransportError> {
     let store_id = membership.store_id;
     let strangers = Arc::new(Strangers::default());
-    let service = NodeServer::new(Service { node, store_id, strangers: strangers.clone() });
+    let service = NodeServer::new(Service { node, strangers: strangers.clone() });
+    let service = service.max_decoding_message_size(intake.request_bytes);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
     let incoming =
         incoming.try_filter(|socket| std::future::ready(strangers.admit(socket).is_ok()));
@@ -181,7 +197,7 @@ pub async fn serve(
     }
     server
         .layer(GlobalConcurrencyLimitLayer::new(intake.calls))
-        .add_service(service.max_decoding_message_size(intake.request_bytes))
+        .add_service(InterceptedService::new(service, move |call| check_headers(call, store_id)))
         .serve_with_incoming(incoming)
         .await
 }

@@ -5,10 +5,14 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use bytes::Bytes;
+use etg_cluster::grpc::headers;
+use etg_cluster::protocol::{Call, wire};
+use etg_store::Location;
 use futures::channel::oneshot;
 use futures::future::{join_all, poll_fn, select};
 use h2::client::SendRequest;
 use h2::{RecvStream, SendStream};
+use prost::Message;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::time::timeout;
 
@@ -19,16 +23,22 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 /// Runs `attack` on every node's address at once. What it returns is kept until the work is done.
 fn survives<Kept: Send>(attack: impl Fn(&str) -> Kept + Sync) {
+    survives_insider(|addr, _| attack(addr));
+}
+
+/// The same, and the attacker is told the store's ID.
+fn survives_insider<Kept: Send>(attack: impl Fn(&str, u64) -> Kept + Sync) {
     let world = World::new(2);
     Traffic::SMALL.append(&world, 0..20_000);
     let mut up = world
         .up_live("--collectors 2 --reach 100 --memory 64MiB --assembler-memory 64MiB --no-restart");
     world.await_traces(&mut up, 1);
 
-    let nodes = world.nodes();
+    let store = Location::Folder(world.path("store")).open().unwrap().unwrap();
+    let (nodes, store_id) = (world.nodes(), block_on(store.manifest()).unwrap().unwrap().id);
     let _kept: Vec<Kept> = std::thread::scope(|scope| {
         let attackers: Vec<_> =
-            nodes.iter().map(|node| scope.spawn(|| attack(&node.addr))).collect();
+            nodes.iter().map(|node| scope.spawn(|| attack(&node.addr, store_id))).collect();
         Traffic::SMALL.append(&world, 20_000..60_000);
         attackers.into_iter().map(|attacker| attacker.join().unwrap()).collect()
     });
@@ -46,6 +56,14 @@ fn survives<Kept: Send>(attack: impl Fn(&str) -> Kept + Sync) {
         );
     }
     world.finish(&mut up);
+}
+
+/// Without the ID no message is read, so the limits on messages are tried with it too.
+fn survives_with_and_without_the_id<Kept: Send>(
+    attack: impl Fn(&str, &[(&str, u64)]) -> Kept + Sync,
+) {
+    survives(|addr| attack(addr, &[]));
+    survives_insider(|addr, store_id| attack(addr, &headers(store_id)));
 }
 
 fn garbage(seed: u64, length_bytes: u64) -> Vec<u8> {
@@ -88,8 +106,19 @@ async fn call(
     claimed_bytes: u32,
     body: Bytes,
 ) -> Option<http::Response<RecvStream>> {
+    call_with(client, &[], claimed_bytes, body).await
+}
+
+async fn call_with(
+    client: SendRequest<Bytes>,
+    headers: &[(&str, u64)],
+    claimed_bytes: u32,
+    body: Bytes,
+) -> Option<http::Response<RecvStream>> {
     let request = http::Request::post("http://node/etg.v1.Node/Call")
         .header("content-type", "application/grpc");
+    let request =
+        headers.iter().fold(request, |request, &(name, value)| request.header(name, value));
     let request = request.header("te", "trailers").body(()).unwrap();
     let (response, mut stream) = client.ready().await.ok()?.send_request(request, false).ok()?;
     let is_whole = body.len() >= claimed_bytes as usize;
@@ -126,7 +155,7 @@ fn connections_that_say_little_and_stay() {
 
 #[test]
 fn well_framed_garbage() {
-    survives(|addr| {
+    survives_with_and_without_the_id(|addr, headers| {
         block_on(async {
             let client = connect(addr).await.unwrap();
             let calls = (0..4000).map(|seed| {
@@ -135,7 +164,7 @@ fn well_framed_garbage() {
                     [0, 0, 0, 1, 1, 2, 0xff, 0xff, byte / 32, byte][usize::from(byte) % 10]
                 };
                 let body: Bytes = garbage(seed, seed % 64).into_iter().map(likely).collect();
-                timeout(PATIENCE, call(client.clone(), body.len() as u32, body))
+                timeout(PATIENCE, call_with(client.clone(), headers, body.len() as u32, body))
             });
             let mut answered = 0;
             let mut calls = calls.peekable();
@@ -151,12 +180,12 @@ fn well_framed_garbage() {
 #[test]
 fn oversized_messages() {
     let body = Bytes::from(vec![1; 200 << 20]);
-    survives(|addr| {
+    survives_with_and_without_the_id(|addr, headers| {
         block_on(async {
             for claimed_bytes in [u32::MAX, 200 << 20, 60 << 20, 30 << 20, 15 << 20, 3 << 20] {
                 let body = body.slice(..body.len().min(claimed_bytes as usize));
                 let _ = timeout(PATIENCE, async {
-                    call(connect(addr).await?, claimed_bytes, body).await
+                    call_with(connect(addr).await?, headers, claimed_bytes, body).await
                 })
                 .await;
             }
@@ -167,14 +196,15 @@ fn oversized_messages() {
 #[test]
 fn many_large_messages_that_never_finish() {
     let body = Bytes::from(vec![1; 4 << 20]);
-    survives(|addr| {
+    survives_with_and_without_the_id(|addr, headers| {
         block_on(async {
             for claimed_bytes in [250_000, 1_000_000, 4_000_000] {
                 let connection = async || {
                     let client = connect(addr).await?;
                     let unfinished = || {
-                        call(
+                        call_with(
                             client.clone(),
+                            headers,
                             claimed_bytes,
                             body.slice(..claimed_bytes as usize - 1),
                         )
@@ -192,8 +222,9 @@ fn a_thousand_connections_with_unfinished_messages() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
     let body = Bytes::from(vec![1; 200_000]);
-    survives(|addr| {
-        let unfinished = async || call(connect(addr).await?, 200_001, body.clone()).await;
+    survives_with_and_without_the_id(|addr, headers| {
+        let unfinished =
+            async || call_with(connect(addr).await?, headers, 200_001, body.clone()).await;
         block_on(async {
             timeout(2 * PATIENCE, join_all((0..1000).map(|_| unfinished()))).await.is_ok()
         })
@@ -214,5 +245,35 @@ fn unfinished_calls_that_stay_do_not_stop_the_work() {
         });
         linger(2);
         kept
+    });
+}
+
+#[test]
+fn a_message_that_is_a_hundred_times_larger_once_decoded() {
+    let slice = wire::Slice { blocks: vec![wire::Block::default(); 520_000], ..Default::default() };
+    let pull = Call::Pull(wire::Pull { slice: Some(slice), ..Default::default() });
+    let body = Bytes::from(wire::Request { call: Some(pull) }.encode_to_vec());
+    survives_insider(|addr, store_id| {
+        let (headers, bytes) = (headers(!store_id), body.len() as u32);
+        block_on(async { call_with(connect(addr).await?, &headers, bytes, body.clone()).await });
+    });
+}
+
+/// Or those who come again and again would hold all places for calls, for ever.
+#[test]
+fn a_stranger_is_refused_before_its_message_has_come() {
+    survives_insider(|addr, store_id| {
+        for headers in [&[][..], &headers(!store_id)] {
+            let reply = block_on(async {
+                let client = connect(addr).await.unwrap();
+                let request = http::Request::post("http://node/etg.v1.Node/Call");
+                let request =
+                    headers.iter().fold(request, |all, &(name, value)| all.header(name, value));
+                let mut client = client.ready().await.unwrap();
+                let (reply, _open) = client.send_request(request.body(()).unwrap(), false).unwrap();
+                reply.await.unwrap()
+            });
+            assert_eq!(reply.headers()["grpc-status"], "7", "permission denied");
+        }
     });
 }
