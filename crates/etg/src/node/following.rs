@@ -45,7 +45,10 @@ impl Run<'_> {
             Location::Bucket { .. } => None,
         };
         if self.end.follows(self.source) {
-            return Ok(folder.and_then(|folder| mark(folder)));
+            return Ok(match folder {
+                Some(folder) => mark(folder).await,
+                None => None,
+            });
         }
         let (have_ended, remedy) = match self.source {
             Source::Folder(streams) => {
@@ -77,9 +80,16 @@ impl Run<'_> {
 }
 
 /// Marks the store in `folder` as followed, for as long as the result lives and this process does.
-fn mark(folder: &Path) -> Option<File> {
-    // A file system without locks goes without the mark.
-    File::open(folder).ok().filter(|folder| folder.lock_shared().is_ok())
+/// It goes without where the file system has no locks, or someone keeps the lock, as any reader can.
+async fn mark(folder: &Path) -> Option<File> {
+    let folder = File::open(folder).ok()?;
+    for _ in 0..LOOKS {
+        match folder.try_lock_shared() {
+            Err(TryLockError::WouldBlock) => tokio::time::sleep(LOOK_INTERVAL).await,
+            locked => return locked.ok().map(|()| folder),
+        }
+    }
+    None
 }
 
 async fn is_marked(folder: &Path) -> Result<bool> {

@@ -24,6 +24,16 @@ fn no_draft_is_written_through_a_link() {
 }
 
 #[test]
+fn a_reader_who_keeps_the_store_locked_does_not_stop_the_work() {
+    let world = World::new(1);
+    world.etg("init --streams streams --store store --reach 0").succeeds();
+    let reader = fs::File::open(world.path("store")).unwrap();
+    reader.lock().unwrap();
+    world.append(0, span("a", 1, "pay", "error=1"));
+    world.finish(&mut world.up_live("--collectors 1 --reach 0"));
+}
+
+#[test]
 fn up_can_ask_callers_for_a_certificate() {
     let world = World::new(1);
     world.etg("certs tls").succeeds();
