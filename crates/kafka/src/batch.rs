@@ -131,6 +131,11 @@ pub struct Values {
 }
 
 impl Values {
+    /// How much of the unpacked batch lies behind.
+    pub fn taken_bytes(&self) -> u64 {
+        self.body.taken_bytes
+    }
+
     /// Moves to the next record. Returns its offset and its value's length, which is 0 for none.
     pub fn next_record(&mut self) -> io::Result<Option<(u64, usize)>> {
         if self.records_left == 0 {

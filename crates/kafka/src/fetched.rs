@@ -10,6 +10,9 @@ use crate::batch::{Batch, Values};
 
 /// A read ends with a batch once it has this much, so that its anchor is a cheap place to return to.
 const STRETCH_BYTES_MIN: usize = 16 << 10;
+/// Keys and headers fill no block, and a megabyte of zstd can hold 30 GB of them. A scan that went
+/// through any amount would outlast its caller's patience, each time anew.
+const PASSED_BYTES_MAX: u64 = 64 << 20;
 
 /// What sets one record's value apart from the next in the stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +30,8 @@ pub struct Fetched {
     pub batch_bytes_max: usize,
     delimiter: Delimiter,
     history_bytes_max: u64,
+    /// Of keys and headers, since it was made or told where to go on.
+    passed_bytes: u64,
     batches: Bytes,
     aborted: Vec<AbortedTransaction>,
     values: Option<Values>,
@@ -52,6 +57,7 @@ impl Fetched {
             batch_bytes_max: 0,
             delimiter,
             history_bytes_max,
+            passed_bytes: 0,
             batches,
             aborted,
             values,
@@ -75,8 +81,14 @@ impl Fetched {
         if let Some(record) = &mut self.record {
             record.unwanted_bytes += (anchor.skip_bytes - self.anchor.skip_bytes) as usize;
         }
-        self.anchor = anchor;
+        (self.anchor, self.passed_bytes) = (anchor, 0);
         true
+    }
+
+    /// Whether much was unpacked that is not of the stream. It is so only between records, so that
+    /// a scan that stops here has got somewhere.
+    pub fn is_spent(&self) -> bool {
+        self.passed_bytes > PASSED_BYTES_MAX && self.record.is_none()
     }
 
     pub fn is_drained(&self) -> bool {
@@ -100,15 +112,21 @@ impl Fetched {
                     self.anchor.skip_bytes = self.anchor.skip_bytes.wrapping_add(bytes as u32);
                     if record.is_done() {
                         self.pass_to(self.anchor.record + 1);
+                        if self.is_spent() {
+                            break;
+                        }
                     }
                 }
-                (Some(values), None) => match (values.next_record()?, values.end_offset) {
-                    (Some((offset, bytes)), _) => self.enter_record(offset, bytes),
-                    (None, end_offset) => {
-                        self.values = None;
-                        self.pass_to(end_offset);
+                (Some(values), None) => {
+                    let (before, end_offset) = (values.taken_bytes(), values.end_offset);
+                    match (values.next_record()?, values.taken_bytes() - before) {
+                        (Some((offset, bytes)), passed) => self.enter_record(offset, bytes, passed),
+                        (None, _) => {
+                            self.values = None;
+                            self.pass_to(end_offset);
+                        }
                     }
-                },
+                }
                 (None, _) if self.batches.is_empty() || filled >= STRETCH_BYTES_MIN => break,
                 (None, _) => self.enter_batch()?,
             }
@@ -142,8 +160,9 @@ impl Fetched {
         Ok(())
     }
 
-    fn enter_record(&mut self, offset: u64, value_bytes: usize) {
+    fn enter_record(&mut self, offset: u64, value_bytes: usize, passed_bytes: u64) {
         if offset >= self.anchor.record {
+            self.passed_bytes += passed_bytes;
             self.pass_to(offset);
             self.record = Some(Record {
                 length: (value_bytes as u32).to_be_bytes(),

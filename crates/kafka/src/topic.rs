@@ -219,6 +219,7 @@ impl Reader {
             bytes,
             anchor,
             is_drained,
+            is_spent: self.fetched.is_spent(),
             caught_up: reached.is_some() || self.fetched.has_passed(self.stop),
             has_ended: reached.is_some_and(|end| end.is_final),
             is_held_back: self.end.is_some_and(|end| end.is_held_back),

@@ -41,6 +41,8 @@ pub struct Filled {
     pub anchor: Anchor,
     /// All that was fetched has been read, so to stop here wastes nothing.
     pub is_drained: bool,
+    /// Since the seek it has done much work for few bytes, so a scan should answer now.
+    pub is_spent: bool,
     /// It has reached its stop, or an end that was observed since the seek.
     pub caught_up: bool,
     /// And nothing after that end counts.
@@ -159,11 +161,11 @@ pub(crate) fn scan(
         records.stop_at(offset);
     }
     while !is_full(pass.loaded) {
-        let Filled { bytes, is_drained, caught_up, has_ended, is_held_back, .. } =
+        let Filled { bytes, is_drained, is_spent, caught_up, has_ended, is_held_back, .. } =
             pass.step(STEP_BYTES, goal_bytes)?;
         empty_reads += u32::from(bytes == 0);
         let has_enough = pass.read_bytes() >= goal_bytes || empty_reads >= EMPTY_READS_MAX;
-        if caught_up || is_drained && has_enough {
+        if caught_up || is_spent || is_drained && has_enough {
             if has_ended {
                 pass.end_stream();
             }

@@ -5,7 +5,7 @@ use std::fs;
 use etg_core::{Block, BlockIndex, Rules, StreamId, TopicOrigin};
 use etg_kafka::{Client, Delimiter, Ending, Properties, Topic};
 use etg_streams::{BLOCK_BYTES_MAX, BlockReader, LoadedBlock, Streams};
-use rdkafka::producer::Producer;
+use rdkafka::producer::{BaseRecord, Producer};
 
 use super::{BY_LINES, PATIENCE, Site, TOPIC, put};
 use crate::harness::{
@@ -170,10 +170,7 @@ fn an_open_transaction_holds_traces_back_and_is_named() {
 #[test]
 fn a_scan_stops_exactly_at_an_end_that_was_measured_earlier() {
     let (mut site, stream) = (Site::new(1), StreamId(0));
-    let mut client = Client::new(site.address().parse().unwrap(), &Properties::default()).unwrap();
-    client.count_partitions().unwrap();
-    let origin = TopicOrigin { id: client.topic_id(), starts: Vec::new() };
-    let topic = Topic::new(client, origin, Delimiter::Newline, Ending::Now, 1 << 20);
+    let topic = open_topic(&site);
     let producer = site.producer(&[("transactional.id", "waves")]);
     producer.init_transactions(PATIENCE).unwrap();
     let (mut ends, mut lines) = (Vec::new(), 0);
@@ -198,6 +195,34 @@ fn a_scan_stops_exactly_at_an_end_that_was_measured_earlier() {
         );
         assert_eq!(loaded.index.end().position.0, lines);
     }
+}
+
+/// Or a few batches that unpack to many gigabytes of keys would keep it from ever answering in time.
+#[test]
+fn a_scan_answers_after_a_bounded_amount_of_keys_and_gets_on() {
+    let (site, key) = (Site::new(1), vec![0; 40 << 20]);
+    let producer =
+        site.producer(&[("compression.type", "gzip"), ("message.max.bytes", "200000000")]);
+    for _ in 0..7 {
+        producer.send(BaseRecord::to(TOPIC).key(&key).payload("line")).map_err(|e| e.0).unwrap();
+    }
+    producer.flush(PATIENCE).unwrap();
+    let mut reader = BlockReader::new(Rules::new(&[]));
+    let mut loaded = LoadedBlock::new(BlockIndex::new(Block::default().start));
+    for lines in [2, 4, 6, 7] {
+        // Each time as another collector would, with nothing fetched.
+        let topic = open_topic(&site);
+        let opened = topic.open(StreamId(0)).unwrap();
+        let end = opened.scan(&mut reader, &mut loaded, BLOCK_BYTES_MAX, None).unwrap();
+        assert_eq!((loaded.index.end().position.0, end.caught_up), (lines, lines == 7));
+    }
+}
+
+fn open_topic(site: &Site) -> Topic {
+    let mut client = Client::new(site.address().parse().unwrap(), &Properties::default()).unwrap();
+    client.count_partitions().unwrap();
+    let origin = TopicOrigin { id: client.topic_id(), starts: Vec::new() };
+    Topic::new(client, origin, Delimiter::Newline, Ending::Now, 1 << 20)
 }
 
 #[test]
