@@ -237,3 +237,8 @@ The figures are in [many-machines.md](many-machines.md).
 
 - **ccaac7a dropped the limit on a filter's size** while removing the switches of the trade-offs, so a pull could be larger than
   a collector accepts. 1c9a2b1 restored it.
+
+## From the second security review
+
+A stranger could stop or swell a collector, a producer could stall every scan, and a reader could hang `etg up`: see
+[the review](security-review.md#a-second-review).

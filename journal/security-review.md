@@ -49,3 +49,29 @@ a scripted broker, and a second user. What is a limit of the design went into [d
 
 No new fuzzing, and no look inside librdkafka or OpenSSL. The image was not built,
 and its base images are named by tag, not by digest.
+
+## A second review
+
+By another reader, of what had changed since, with attacks on the real program and a real Kafka. Each finding was seen before
+its fix, and the same attack was run again after it.
+
+| | Gave way | Now | Test |
+|---|---|---|---|
+| High | Without TLS, and without the store's ID, two connections a second with calls that never end held all of a collector's places. No trace came out in 25 s | The ID and the protocol, now 3, are headers, and are checked before a message is read | `a_stranger_is_refused_before_*` |
+| High | Likewise, one request of 1 MB of empty blocks took a 64MiB collector to 109 MB | The same: 20 MB | `a_message_that_is_a_hundred_times_*` |
+| High | Any producer could stop all output. Nine zstd batches of 1 MB, each with 30 GB of keys, made every scan outlast its connection and start anew. Nothing came out in 76 s | A scan answers after 64 MiB of keys and headers: all out in 41 s | `a_scan_answers_after_a_bounded_*` |
+| Low | Any reader of a store's folder could lock it, and `etg up --follow` then hung without a word, even at SIGTERM | It goes on without the lock | `a_reader_who_keeps_the_store_locked_*` |
+
+Four older tests in `hostile` would no longer have reached the limits on messages. Each now runs as before, and again with the ID.
+
+**Left, and in [docs/security.md](../docs/security.md).** A listener on a stopped cluster's port made `etg up` without `--follow`
+refuse, and was sent the store's ID. A batch of 4 kB with a zstd window of 128 MiB holds up a small collector, as designed.
+By reading: one batch that takes over 7 s to unpack could still stall a stream, and a caller with the ID can still exhaust memory.
+
+**Held, when run.** 720 calls, 12 at a time, with extreme streams, cursors and `until`: no panic, 18 MB, and all traces came out. Escape
+sequences in a stream's name, through the log and `halt` to `etg status`. 30 GB of values in one batch: 24 s and 37 MB. The broker
+itself refused a window of 256 MiB. **By reading:** a call that gives way holds no lock and has taken no block; `etg query`'s guard,
+the metrics port and Kafka's settings are as the guide says.
+
+**Not done.** No fuzzing, and the fuzz targets do not vary `until` or `Measure`. The OTLP parsers, the page, the exporters, the chart
+and the dependencies were not looked at again.
