@@ -40,7 +40,7 @@ pub use plan::{Plan, Receipt, StreamPlan, Tally, WindowId};
 pub use reach::{Bounds, Cut, Moment, Spread, Timeline};
 pub use rules::{Rule, RuleError, Rules};
 pub use strays::{Strays, Stretch};
-pub use topic::{Anchor, Gap, Gaps, TopicOrigin};
+pub use topic::{Anchor, Gap, Gaps, TopicOutset};
 pub use wanted::Wanted;
 
 /// Bytes from another node that do not decode.

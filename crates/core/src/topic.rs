@@ -27,14 +27,14 @@ impl Anchor {
 
 /// A topic as it was when a store was made from it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TopicOrigin {
+pub struct TopicOutset {
     /// Tells it from a later topic of the same name.
     pub id: String,
     /// The offset of position 0 in each partition. Those added later start at 0.
     pub starts: Vec<u64>,
 }
 
-impl TopicOrigin {
+impl TopicOutset {
     /// The offset at which `stream` starts.
     pub fn start(&self, stream: StreamId) -> u64 {
         self.starts.get(stream.index()).copied().unwrap_or(0)
@@ -43,7 +43,7 @@ impl TopicOrigin {
     /// What came before a start in mid-stream is missing like any gap.
     pub fn gap(&self) -> Option<Gap> {
         let is_whole = self.starts.iter().all(|&start| start == 0);
-        (!is_whole).then(|| Gap { floors: self.starts.clone(), ..Gap::default() })
+        (!is_whole).then(|| Gap { resume_at: self.starts.clone(), ..Gap::default() })
     }
 }
 
@@ -51,7 +51,8 @@ impl TopicOrigin {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
     /// For each stream: blocks that start below this offset are left out. 0 if it lost nothing.
-    pub floors: Vec<u64>,
+    #[serde(rename = "floors")]
+    pub resume_at: Vec<u64>,
     /// The windows before this were finished by then.
     pub window: WindowId,
     /// The store's clock then.
@@ -80,8 +81,13 @@ pub struct Gaps(pub Vec<Gap>);
 
 impl Gaps {
     /// The offset below which `stream` is given up.
-    pub fn floor(&self, stream: StreamId) -> u64 {
-        self.0.iter().filter_map(|gap| gap.floors.get(stream.index())).copied().max().unwrap_or(0)
+    pub fn resume_at(&self, stream: StreamId) -> u64 {
+        self.0
+            .iter()
+            .filter_map(|gap| gap.resume_at.get(stream.index()))
+            .copied()
+            .max()
+            .unwrap_or(0)
     }
 }
 

@@ -1,20 +1,21 @@
 //! Which broker to ask about a topic, and what to ask it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::io;
 use std::time::{Duration, Instant};
 
 use etg_core::Anchor;
-use kafka_protocol::ResponseError;
+use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, UnknownLeaderEpoch};
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::list_offsets_response::ListOffsetsPartitionResponse;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, MetadataRequest, TopicName};
 use kafka_protocol::protocol::Request;
-use uuid::Uuid;
 
 use crate::connection::{Connection, check};
+use crate::listing::{Leader, Listing};
 use crate::security::Security;
 use crate::{Address, Properties, failure};
 
@@ -22,8 +23,13 @@ use crate::{Address, Properties, failure};
 const REST_MIN: Duration = Duration::from_millis(250);
 /// Longer than Kafka takes by default to replace a leader that has died.
 const ELECTION_MAX: Duration = Duration::from_secs(30);
+/// Far shorter than Kafka takes to depose a leader that has been cut off.
+const HEIRS_TRUSTED_FOR: Duration = Duration::from_secs(1);
+/// So many brokers are asked for new partitions, or fewer if they are most of all brokers.
+const WITNESSES_MAX: usize = 3;
 const READ_UNCOMMITTED: i8 = 0;
 const READ_COMMITTED: i8 = 1;
+const LISTING_VERSION: i16 = 12;
 /// The first version that names the topic by its ID, which a topic made anew does not share.
 const FETCH_VERSION: i16 = 13;
 /// The first in which a broker tells that its log has diverged from what was read.
@@ -45,70 +51,134 @@ pub struct Client {
     connections: HashMap<String, Connection>,
     /// Until when each broker that has failed is left alone, and why.
     resting: HashMap<String, (Instant, String)>,
-    /// Every broker that was listed last, by its ID.
-    brokers: BTreeMap<i32, String>,
-    /// Each partition's leader and its epoch. Empty when they are in doubt.
-    leaders: BTreeMap<u32, (i32, i32)>,
+    listing: Listing,
+    /// The broker to ask first, as another's listing was in doubt.
+    informant: Option<String>,
     /// For each partition, the epoch whose leader is known to show all that was committed.
     caught_up_epochs: HashMap<u32, i32>,
-    topic_id: Uuid,
 }
 
 impl Client {
     /// A client that has yet to connect. Fails only if `properties` are wrong.
     pub fn new(address: Address, properties: &Properties) -> io::Result<Self> {
         let security = Security::new(properties)?;
-        let (connections, resting, brokers, leaders, topic_id) = Default::default();
-        let caught_up_epochs = HashMap::new();
-        Ok(Self {
-            address,
-            security,
-            connections,
-            resting,
-            brokers,
-            leaders,
-            caught_up_epochs,
-            topic_id,
-        })
+        let (connections, resting, listing, informant, caught_up_epochs) = Default::default();
+        Ok(Self { address, security, connections, resting, listing, informant, caught_up_epochs })
     }
 
     /// Asks afresh how many partitions there are, and who leads them.
     pub fn count_partitions(&mut self) -> io::Result<u32> {
-        self.leaders.clear();
-        let request = MetadataRequest::default()
+        self.listing.leaders.clear();
+        let reply = self.ask_any(&self.listing_request(), LISTING_VERSION)?;
+        let partitions;
+        (self.listing, partitions) = Listing::of(&self.address.topic, &reply)?;
+        Ok(partitions)
+    }
+
+    /// The same of several brokers, as one that is cut off does not hear of new partitions.
+    pub(crate) fn count_partitions_with_witnesses(&mut self) -> io::Result<u32> {
+        let mut partitions = self.count_partitions()?;
+        let mut others = self.brokers_to_ask();
+        // By listed addresses alone, or one broker could be two witnesses.
+        others.retain(|broker| self.listing.brokers.values().any(|listed| listed == broker));
+        let needed = WITNESSES_MAX.min(others.len() / 2 + 1);
+        if needed == 1 {
+            return Ok(partitions);
+        }
+        let (request, mut witnesses) = (self.listing_request(), 0);
+        for broker in others {
+            let reply = self.ask(&broker, LISTING_VERSION, |_| request.clone());
+            let Ok((listing, count)) = reply.and_then(|it| Listing::of(&self.address.topic, &it))
+            else {
+                continue;
+            };
+            if count > partitions {
+                (self.listing, self.informant, partitions) = (listing, Some(broker), count);
+            }
+            witnesses += 1;
+            if witnesses == needed {
+                return Ok(partitions);
+            }
+        }
+        Err(failure(format!("only {witnesses} of its brokers answer")))
+    }
+
+    fn listing_request(&self) -> MetadataRequest {
+        MetadataRequest::default()
             .with_topics(Some(vec![MetadataRequestTopic::default().with_name(Some(self.name()))]))
-            .with_allow_auto_topic_creation(false);
-        let reply = self.ask_any(&request, 12)?;
-        let topic = reply.topics.first().ok_or_else(|| failure("no topic was listed"))?;
-        check(topic.error_code)
-            .map_err(|error| failure(format!("topic {}: {error}", self.address.topic)))?;
-        let brokers = reply.brokers.iter();
-        self.brokers = brokers.map(|b| (b.node_id.0, host_and_port(&b.host, b.port))).collect();
-        self.topic_id = topic.topic_id;
-        let leaders = topic.partitions.iter().map(|partition| {
-            (partition.partition_index as u32, (partition.leader_id.0, partition.leader_epoch))
-        });
-        self.leaders = leaders.collect();
-        Ok(self.leaders.len() as u32)
+            .with_allow_auto_topic_creation(false)
     }
 
     /// What tells the topic from an earlier one of its name, as it was last listed.
     pub fn topic_id(&self) -> String {
-        self.topic_id.simple().to_string()
+        self.listing.topic_id.simple().to_string()
     }
 
     /// The offset at one end of a partition.
     pub fn offset(&mut self, partition: u32, edge: Edge) -> io::Result<u64> {
-        self.list_offset(partition, edge, READ_COMMITTED)
+        let leader = self.leader(partition)?;
+        self.list_offset(partition, &leader, edge, READ_COMMITTED)
     }
 
-    /// The end of a partition, with the records of open transactions.
-    pub(crate) fn written_end(&mut self, partition: u32) -> io::Result<u64> {
-        self.list_offset(partition, Edge::End, READ_UNCOMMITTED)
+    /// Where a partition's committed records end, and those of open transactions, for certain.
+    pub(crate) fn ends(&mut self, partition: u32) -> io::Result<(u64, u64)> {
+        let leader = self.leader(partition)?;
+        // In this order, only an open transaction can make the first greater.
+        let written = self.list_offset(partition, &leader, Edge::End, READ_UNCOMMITTED)?;
+        let stable = self.list_offset(partition, &leader, Edge::End, READ_COMMITTED)?;
+        self.confirm_epoch(partition, leader.epoch)?;
+        Ok((stable, written))
     }
 
-    fn list_offset(&mut self, partition: u32, edge: Edge, isolation: i8) -> io::Result<u64> {
-        let (leader, epoch) = self.leader(partition)?;
+    /// Fails unless the leader of `epoch` is still the partition's. One that is cut off from the
+    /// controller never hears that it was deposed, and goes on naming the end that it had. But its
+    /// successor knows, and is one of the replicas that were in sync with it.
+    pub(crate) fn confirm_epoch(&mut self, partition: u32, epoch: i32) -> io::Result<()> {
+        let listed_at = self.leader(partition)?.short_of_heirs_at;
+        if listed_at.is_some_and(|at| at.elapsed() > HEIRS_TRUSTED_FOR) {
+            self.count_partitions()?;
+        }
+        let leader = self.leader(partition)?;
+        let deposed = || failure(format!("partition {partition} has a new leader"));
+        let mut verdict = if leader.epoch == epoch { Ok(()) } else { Err(deposed()) };
+        for heir in &leader.heirs {
+            let answer = self.ask_offset(heir, partition, leader.epoch, Edge::End, READ_COMMITTED);
+            match answer.map(|found| ResponseError::try_from_code(found.error_code)) {
+                Ok(Some(NotLeaderOrFollower | UnknownLeaderEpoch)) => {}
+                Ok(_) => {
+                    self.informant = Some(heir.clone());
+                    self.listing.leaders.clear();
+                    return Err(deposed());
+                }
+                // The leader is first to know when that one is no longer in sync.
+                Err(error) => {
+                    (self.informant, verdict) = (Some(leader.address.clone()), Err(error))
+                }
+            }
+        }
+        verdict
+    }
+
+    fn list_offset(
+        &mut self,
+        partition: u32,
+        leader: &Leader,
+        edge: Edge,
+        isolation: i8,
+    ) -> io::Result<u64> {
+        let found = self.ask_offset(&leader.address, partition, leader.epoch, edge, isolation)?;
+        check(found.error_code).inspect_err(|_| self.doubt_listing())?;
+        Ok(found.offset as u64)
+    }
+
+    fn ask_offset(
+        &mut self,
+        broker: &str,
+        partition: u32,
+        epoch: i32,
+        edge: Edge,
+        isolation: i8,
+    ) -> io::Result<ListOffsetsPartitionResponse> {
         let asked = ListOffsetsPartition::default()
             .with_partition_index(partition as i32)
             .with_current_leader_epoch(epoch)
@@ -118,11 +188,16 @@ impl Client {
             .with_replica_id((-1).into())
             .with_isolation_level(isolation)
             .with_topics(vec![topic]);
-        let reply = self.ask(&leader, 5, |_| request.clone())?;
-        let found = reply.topics.first().and_then(|topic| topic.partitions.first());
-        let found = found.ok_or_else(|| failure("no offset was listed"))?;
-        check(found.error_code).inspect_err(|_| self.leaders.clear())?;
-        Ok(found.offset as u64)
+        let reply = self.ask(broker, 5, |_| request.clone())?;
+        let found = reply.topics.into_iter().flat_map(|topic| topic.partitions).next();
+        found.ok_or_else(|| failure("no offset was listed"))
+    }
+
+    /// Leaders will be listed again, by the next broker, in case the last is out of touch.
+    fn doubt_listing(&mut self) {
+        let later = self.listing.brokers.values().filter(|&it| Some(it) > self.informant.as_ref());
+        self.informant = later.min().cloned();
+        self.listing.leaders.clear();
     }
 
     /// The same, but it waits while the partition gets a leader: that of a new topic, or one for a
@@ -137,28 +212,36 @@ impl Client {
         }
     }
 
-    /// The batch that holds `from`, and more up to `bytes`. It does not wait for any to come.
+    /// The batch that holds `from`, and more up to `bytes`, with the epoch of the leader that sent
+    /// them. It does not wait for any to come.
     /// The only error code that it leaves to the caller is that of an offset out of range.
     pub(crate) fn fetch(
         &mut self,
         partition: u32,
         from: Anchor,
         bytes: usize,
-    ) -> io::Result<PartitionData> {
+    ) -> io::Result<(PartitionData, i32)> {
         // A leader that has merely moved is found by listing them again.
         self.try_fetch(partition, from, bytes).or_else(|_| self.try_fetch(partition, from, bytes))
     }
 
-    fn try_fetch(&mut self, index: u32, from: Anchor, bytes: usize) -> io::Result<PartitionData> {
-        let (leader, epoch) = self.leader(index)?;
+    fn try_fetch(
+        &mut self,
+        index: u32,
+        from: Anchor,
+        bytes: usize,
+    ) -> io::Result<(PartitionData, i32)> {
+        let leader = self.leader(index)?;
+        let epoch = leader.epoch;
         if self.caught_up_epochs.get(&index) != Some(&epoch) {
             // For a moment, a new leader's fetches name an end before records that were committed.
             // It refuses to list its end for just as long (KIP-207).
             self.offset(index, Edge::End)?;
             self.caught_up_epochs.insert(index, epoch);
         }
-        let topic = FetchTopic::default().with_topic(self.name()).with_topic_id(self.topic_id);
-        let reply = self.ask(&leader, FETCH_VERSION, |version| {
+        let topic =
+            FetchTopic::default().with_topic(self.name()).with_topic_id(self.listing.topic_id);
+        let reply = self.ask(&leader.address, FETCH_VERSION, |version| {
             let read_epoch = if version >= FETCH_VERSION_WITH_EPOCH { from.epochs } else { 0 };
             let partition = FetchPartition::default()
                 .with_partition(index as i32)
@@ -176,36 +259,51 @@ impl Client {
             code if code == ResponseError::OffsetOutOfRange.code() => Ok(data),
             code => check(code).map(|()| data),
         });
-        checked.inspect_err(|_| self.leaders.clear())
+        Ok((checked.inspect_err(|_| self.doubt_listing())?, epoch))
     }
 
     pub(crate) fn name(&self) -> TopicName {
         TopicName(self.address.topic.clone().into())
     }
 
-    fn leader(&mut self, partition: u32) -> io::Result<(String, i32)> {
-        if !self.leaders.contains_key(&partition) {
+    fn leader(&mut self, partition: u32) -> io::Result<Leader> {
+        if !self.listing.leaders.contains_key(&partition) {
             self.count_partitions()?;
         }
-        let leader = self.leaders.get(&partition);
-        let leader = leader.and_then(|(id, epoch)| Some((self.brokers.get(id)?.clone(), *epoch)));
-        leader.ok_or_else(|| {
-            self.leaders.clear();
+        self.listing.leaders.get(&partition).cloned().ok_or_else(|| {
+            self.doubt_listing();
             failure(format!("partition {partition} has no leader"))
         })
     }
 
-    /// Asks brokers until one answers: first those that are connected, last those that have failed.
+    /// Last those that have failed. Before them the informant, then those that are connected.
+    fn brokers_to_ask(&self) -> Vec<String> {
+        let known = self.address.brokers.iter().chain(self.listing.brokers.values());
+        let mut brokers = Vec::<String>::new();
+        for broker in known {
+            if !brokers.contains(broker) {
+                brokers.push(broker.clone());
+            }
+        }
+        brokers.sort_by_key(|broker| {
+            let is_informant = self.informant.as_ref() == Some(broker);
+            (
+                self.resting.contains_key(broker),
+                !is_informant,
+                !self.connections.contains_key(broker),
+            )
+        });
+        brokers
+    }
+
+    /// Asks brokers until one answers.
     pub(crate) fn ask_any<R: Request + Clone>(
         &mut self,
         request: &R,
         version_max: i16,
     ) -> io::Result<R::Response> {
-        let mut brokers: Vec<_> =
-            self.address.brokers.iter().chain(self.brokers.values()).cloned().collect();
-        brokers.sort_by_key(|b| (!self.connections.contains_key(b), self.resting.contains_key(b)));
         let mut reply = Err(failure("no broker is known"));
-        for broker in brokers {
+        for broker in self.brokers_to_ask() {
             reply = reply.or_else(|_| self.ask(&broker, version_max, |_| request.clone()));
         }
         reply
@@ -237,7 +335,7 @@ impl Client {
             }),
         };
         let (reply, connection) = result.map_err(|error| {
-            self.leaders.clear();
+            self.listing.leaders.clear();
             failure(format!("broker {broker}: {error}"))
         })?;
         self.resting.remove(broker);

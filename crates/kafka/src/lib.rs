@@ -9,7 +9,7 @@
 //! - [`Topic`] is the [`Streams`](etg_streams::Streams). It decides what to fetch and how much.
 //! - `fetched` turns the batches of one fetch into the bytes that a file would hold, leaving out
 //!   aborted transactions, and `batch` unpacks one batch.
-//! - [`Client`] knows which broker leads which partition, and `connection` talks to one.
+//! - [`Client`] knows which broker leads which partition from a `listing`, and `connection` talks to one.
 //! - [`Address`] and [`Properties`] are what the user gives.
 
 mod batch;
@@ -17,6 +17,7 @@ mod client;
 mod connection;
 mod fetched;
 mod groups;
+mod listing;
 mod security;
 mod settings;
 mod topic;

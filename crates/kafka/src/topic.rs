@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use etg_core::{Anchor, Gaps, StreamId, TopicOrigin};
+use etg_core::{Anchor, Gaps, StreamId, TopicOutset};
 use etg_streams::{Filled, Measured, Opened, ReadError, Recent, RecordStream, Streams};
 use kafka_protocol::messages::fetch_response::PartitionData;
 
@@ -45,7 +45,7 @@ pub struct Topic {
 
 struct Reader {
     client: Client,
-    origin: TopicOrigin,
+    outset: TopicOutset,
     history_bytes_max: u64,
     gaps: Gaps,
     has_missed_records: bool,
@@ -65,6 +65,10 @@ struct Reader {
 #[derive(Clone, Copy)]
 struct End {
     offset: u64,
+    /// With the records of open transactions, and those behind them.
+    written: u64,
+    /// Of the leader that told.
+    epoch: i32,
     is_final: bool,
     is_held_back: bool,
 }
@@ -85,11 +89,11 @@ struct Shape {
 }
 
 impl Topic {
-    /// The topic that `client` reaches, which must be the one that `origin` describes. It keeps
+    /// The topic that `client` reaches, which must be the one that `outset` describes. It keeps
     /// the newest `recent_bytes` that were read.
     pub fn new(
         client: Client,
-        origin: TopicOrigin,
+        outset: TopicOutset,
         delimiter: Delimiter,
         ending: Ending,
         recent_bytes: usize,
@@ -98,7 +102,7 @@ impl Topic {
         let (gaps, has_missed_records, partition, end, shapes, fetched_bytes) = Default::default();
         let reader = Reader {
             client,
-            origin,
+            outset,
             history_bytes_max: u64::MAX,
             gaps,
             has_missed_records,
@@ -142,19 +146,21 @@ impl Streams for Topic {
     }
 
     fn count(&self) -> io::Result<usize> {
-        Ok(self.reader().client.count_partitions()? as usize)
+        Ok(self.reader().client.count_partitions_with_witnesses()? as usize)
     }
 
     fn measure(&self, stream: StreamId) -> Result<Measured, ReadError> {
-        let Reader { client, origin, shapes, .. } = &mut *self.reader();
-        // In this order, a difference can only come from an open transaction.
-        let written = client.written_end(stream.0).map_err(ReadError::Io)?;
-        let extent = client.offset(stream.0, Edge::End).map_err(ReadError::Io)?;
-        if client.topic_id() != origin.id {
+        let Reader { client, outset, shapes, .. } = &mut *self.reader();
+        let (extent, written) = client.ends(stream.0).map_err(ReadError::Io)?;
+        if client.topic_id() != outset.id {
             return Err(ReadError::Replaced);
         }
         let shape = shapes.entry(stream.0).or_default();
-        Ok(Measured { extent, is_held_back: shape.note_ends(extent as i64, written as i64) })
+        Ok(Measured {
+            extent,
+            written,
+            is_held_back: shape.note_ends(extent as i64, written as i64),
+        })
     }
 
     fn fetched_bytes(&self) -> u64 {
@@ -163,8 +169,8 @@ impl Streams for Topic {
 
     fn past_gap(&self, stream: StreamId, from: Anchor) -> Option<Anchor> {
         let reader = self.reader();
-        let record = reader.gaps.floor(stream);
-        let is_lost = from.record.max(reader.origin.start(stream)) < record;
+        let record = reader.gaps.resume_at(stream);
+        let is_lost = from.record.max(reader.outset.start(stream)) < record;
         is_lost.then_some(Anchor { record, ..Anchor::default() })
     }
 }
@@ -181,7 +187,7 @@ impl RecordStream for Partition<'_> {
 
     fn seek(&self, mut from: Anchor) {
         let reader = &mut *self.topic.reader();
-        from.record = from.record.max(reader.origin.start(self.stream));
+        from.record = from.record.max(reader.outset.start(self.stream));
         if reader.partition != self.stream.0 || !reader.fetched.skip_to(from) {
             reader.partition = self.stream.0;
             reader.fetched = Fetched::empty(from, reader.delimiter);
@@ -191,6 +197,15 @@ impl RecordStream for Partition<'_> {
 
     fn stop_at(&self, offset: u64) {
         self.topic.reader().stop = offset;
+    }
+
+    fn confirm_end(&self) -> Result<u64, ReadError> {
+        let reader = &mut *self.topic.reader();
+        // A stop was confirmed when it was measured.
+        let is_stop = |end: &End| !end.is_final && reader.fetched.has_passed(reader.stop);
+        let Some(end) = reader.end.filter(|end| !is_stop(end)) else { return Ok(0) };
+        reader.client.confirm_epoch(self.stream.0, end.epoch).map_err(ReadError::Io)?;
+        Ok(end.written)
     }
 
     fn read(&self, buffer: &mut [u8], wanted_bytes: usize) -> Result<Filled, ReadError> {
@@ -236,17 +251,16 @@ impl Reader {
         let bytes = self.shapes.entry(self.partition).or_default().fetch_bytes(wanted_bytes);
         let started = Instant::now();
         let data = self.client.fetch(self.partition, self.fetched.anchor, bytes);
-        let data = data.map_err(ReadError::Io)?;
+        let (data, epoch) = data.map_err(ReadError::Io)?;
         self.check(&data)?;
         self.fetched_bytes += data.records.as_ref().map_or(0, |records| records.len() as u64);
         let shape = self.shapes.entry(self.partition).or_default();
         let is_held_back = shape.note(&data);
         shape.note_time(started.elapsed());
-        let offset = data.last_stable_offset as u64;
+        let (offset, written) = (data.last_stable_offset as u64, data.high_watermark as u64);
         // A transaction that looks open may already have been confirmed to its producer.
-        let is_final =
-            is_ending && offset >= *shape.end_min.get_or_insert(data.high_watermark as u64);
-        self.end.get_or_insert(End { offset, is_final, is_held_back });
+        let is_final = is_ending && offset >= *shape.end_min.get_or_insert(written);
+        self.end.get_or_insert(End { offset, written, epoch, is_final, is_held_back });
         self.fetched.refill(data, self.history_bytes_max);
         Ok(())
     }
@@ -254,7 +268,7 @@ impl Reader {
     /// Fails unless `data` goes on from what was read before.
     fn check(&mut self, data: &PartitionData) -> Result<(), ReadError> {
         let needed = self.fetched.anchor.record;
-        if self.client.topic_id() != self.origin.id || data.diverging_epoch.end_offset >= 0 {
+        if self.client.topic_id() != self.outset.id || data.diverging_epoch.end_offset >= 0 {
             return Err(ReadError::Replaced);
         }
         if data.error_code != 0 {

@@ -1,6 +1,6 @@
 //! The settings that a store keeps for life.
 
-use etg_core::{Bounds, Format, Rule, Rules, StreamId, TopicOrigin};
+use etg_core::{Bounds, Format, Rule, Rules, StreamId, TopicOutset};
 use serde::{Deserialize, Serialize};
 
 /// All that the output depends on, besides the streams' bytes and the plans.
@@ -18,8 +18,8 @@ pub struct Manifest {
     /// If the streams are a Kafka topic's partitions, its name. More of them may then be added.
     pub topic: Option<String>,
     /// And how it stood when the store was made.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub origin: Option<TopicOrigin>,
+    #[serde(rename = "origin", default, skip_serializing_if = "Option::is_none")]
+    pub outset: Option<TopicOutset>,
     /// The reach and the horizon.
     pub bounds: Bounds,
     /// The rules that the user added, sorted.
@@ -40,7 +40,7 @@ impl Manifest {
             input: Format::Lines,
             streams,
             topic: None,
-            origin: None,
+            outset: None,
             bounds,
             error_rules,
         }

@@ -38,7 +38,7 @@ pub trait Streams: Send + Sync {
     fn measure(&self, stream: StreamId) -> Result<Measured, ReadError> {
         match self.open(stream).map_err(ReadError::Io)? {
             Opened::Bytes(stream) => {
-                Ok(Measured { extent: stream.extent()?.bytes, is_held_back: false })
+                Ok(Measured { extent: stream.extent()?.bytes, written: 0, is_held_back: false })
             }
             Opened::Records(_) => Err(ReadError::Io(io::ErrorKind::Unsupported.into())),
         }
@@ -70,6 +70,8 @@ pub trait Streams: Send + Sync {
 pub struct Measured {
     /// In bytes, or in a topic's offsets.
     pub extent: u64,
+    /// As [`ScanEnd::written`].
+    pub written: u64,
     /// An open transaction has been hiding newer records for a while.
     pub is_held_back: bool,
 }

@@ -21,6 +21,8 @@ pub enum Opened<'a> {
 pub struct ScanEnd {
     /// It reached `until`, or an end that the stream had during the scan. Otherwise the block is full.
     pub caught_up: bool,
+    /// Where a partition then ended, with the records that an open transaction hid. Otherwise 0.
+    pub written: u64,
     /// An open transaction has been hiding newer records for a while.
     pub is_held_back: bool,
 }
@@ -53,7 +55,7 @@ impl<'a> Opened<'a> {
         match self {
             Self::Bytes(stream) => {
                 let caught_up = reader.scan(&**stream, loaded, bytes_max, until)?;
-                Ok(ScanEnd { caught_up, is_held_back: false })
+                Ok(ScanEnd { caught_up, ..ScanEnd::default() })
             }
             Self::Records(records) => records::scan(&**records, reader, loaded, bytes_max, until),
         }

@@ -27,6 +27,10 @@ pub trait RecordStream {
     /// Until the next seek, takes the stream to end at `offset`, where it once did.
     fn stop_at(&self, offset: u64);
 
+    /// Fails unless the end that reading has caught up with was truly the stream's. Returns
+    /// [`ScanEnd::written`].
+    fn confirm_end(&self) -> Result<u64, ReadError>;
+
     /// Fills some of `buffer` with records in their framing, after at most one fetch. That fetch is
     /// sized for `wanted_bytes`.
     fn read(&self, buffer: &mut [u8], wanted_bytes: usize) -> Result<Filled, ReadError>;
@@ -153,7 +157,7 @@ pub(crate) fn scan(
     until: Option<u64>,
 ) -> Result<ScanEnd, ReadError> {
     if loaded.index.end().has_ended() {
-        return Ok(ScanEnd { caught_up: true, is_held_back: false });
+        return Ok(ScanEnd { caught_up: true, ..ScanEnd::default() });
     }
     let goal_bytes = bytes_max.min(BLOCK_BYTES_MAX - SLACK_BYTES);
     let (mut pass, mut empty_reads) = (Pass::new(records, reader, loaded), 0);
@@ -166,10 +170,11 @@ pub(crate) fn scan(
         empty_reads += u32::from(bytes == 0);
         let has_enough = pass.read_bytes() >= goal_bytes || empty_reads >= EMPTY_READS_MAX;
         if caught_up || is_spent || is_drained && has_enough {
+            let written = if caught_up { records.confirm_end()? } else { 0 };
             if has_ended {
                 pass.end_stream();
             }
-            return Ok(ScanEnd { caught_up, is_held_back });
+            return Ok(ScanEnd { caught_up, written, is_held_back });
         }
     }
     Ok(ScanEnd::default())

@@ -70,8 +70,12 @@ pub fn skip(reason: &str) {
 /// connection takes it while its server starts or restarts.
 pub fn free_port() -> Result<u16> {
     use std::hash::{BuildHasher, RandomState};
-    let random = RandomState::new();
-    let mut ports = (0..1_000).map(|n| 10_000 + (random.hash_one(n) % 22_000) as u16);
+    use std::sync::LazyLock;
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+    // In turn, as a port that another thread has chosen looks free until its server has started.
+    static NEXT: LazyLock<AtomicU32> =
+        LazyLock::new(|| u32::from(RandomState::new().hash_one(0) as u16).into());
+    let mut ports = (0..1_000).map(|_| 10_000 + (NEXT.fetch_add(1, Relaxed) % 22_000) as u16);
     // Not by listening on it: a process that another thread is just starting would hold that listener
     // for a moment, and the server would seem ready before it is.
     ports.find(|&port| TcpStream::connect(("127.0.0.1", port)).is_err()).context("no port is free")

@@ -1,6 +1,6 @@
 //! What the store says of a topic: how far it is done with, and what is missing from it.
 
-use etg_core::{Front, Frontier, Gap, Plan, Position, StreamPlan, TopicOrigin, WindowId};
+use etg_core::{Front, Frontier, Gap, Plan, Position, StreamPlan, TopicOutset, WindowId};
 use etg_store::{Manifest, Store, StoreError};
 
 use super::Assembler;
@@ -13,7 +13,7 @@ pub struct Offsets {
     pub done: Vec<u64>,
     /// No record before this will be read again.
     pub needed: Vec<u64>,
-    /// A gap as of now, without any floors yet.
+    /// A gap as of now, without its offsets yet.
     pub gap: Gap,
 }
 
@@ -28,7 +28,7 @@ impl Offsets {
         manifest: &Manifest,
         inheritance: &Inheritance,
     ) -> Result<Self, StoreError> {
-        let starts = manifest.origin.clone().unwrap_or_default().starts;
+        let starts = manifest.outset.clone().unwrap_or_default().starts;
         let Some(latest) = store.latest_plan().await? else {
             return Ok(Self { done: starts.clone(), needed: starts, gap: Gap::default() });
         };
@@ -53,7 +53,7 @@ impl Offsets {
             done: offsets(own_from, StreamPlan::offset_near),
             needed: offsets(gather_from, StreamPlan::offset_needed_for),
             gap: Gap {
-                floors: Vec::new(),
+                resume_at: Vec::new(),
                 window,
                 moment: latest.timeline.now,
                 position: scanned.max().unwrap_or(Position(0)),
@@ -85,8 +85,8 @@ impl Assembler {
     /// Whether the traces of `plan` may lack spans that the topic no longer had. To be asked after
     /// gathering, so that it knows of every gap that a collector has left out.
     pub(super) async fn is_unproven(&self, plan: &Plan) -> Result<bool, StoreError> {
-        let Some(origin) = &self.manifest.origin else { return Ok(false) };
-        let mut gaps = self.store.gaps().await?.0.into_iter().chain(TopicOrigin::gap(origin));
+        let Some(outset) = &self.manifest.outset else { return Ok(false) };
+        let mut gaps = self.store.gaps().await?.0.into_iter().chain(TopicOutset::gap(outset));
         Ok(gaps.any(|gap| gap.touches(plan, self.manifest.bounds.reach)))
     }
 }

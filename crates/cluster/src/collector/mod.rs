@@ -94,13 +94,20 @@ impl Collector {
         let mut scanned = self.with_block(stream, &block, true, |stream, loaded, reader| {
             // Those that reading the block again turned up were reported by whoever scanned it.
             loaded.index.take_malformed();
-            let ScanEnd { caught_up, is_held_back } =
+            let ScanEnd { caught_up, written, is_held_back } =
                 stream.scan(reader, loaded, scan.bytes_max as usize, scan.until)?;
             let malformed = loaded.index.take_malformed().into_iter().map(|line| {
                 wire::MalformedLine { position: line.position.0, defect: line.defect.to_string() }
             });
             let (end, malformed) = (Some((*loaded.index.end()).into()), malformed.collect());
-            Ok(wire::Scanned { end, caught_up, malformed, is_held_back, is_crowded: false })
+            Ok(wire::Scanned {
+                end,
+                caught_up,
+                written,
+                malformed,
+                is_held_back,
+                is_crowded: false,
+            })
         })?;
         scanned.is_crowded = self.state.lock().unwrap().0.is_crowded();
         Ok(scanned)
@@ -225,8 +232,9 @@ impl Node for Collector {
             Call::ListSpans(list) => self.list_spans(list).await.map(Answer::Fingerprints),
             Call::Pull(pull) => self.pull(pull).await.map(Answer::Spans),
             Call::Measure(wire::Measure { stream }) => {
-                let Measured { extent, is_held_back } = self.streams.measure(StreamId(stream))?;
-                Ok(Answer::Measured(wire::Measured { extent, is_held_back }))
+                let Measured { extent, written, is_held_back } =
+                    self.streams.measure(StreamId(stream))?;
+                Ok(Answer::Measured(wire::Measured { extent, written, is_held_back }))
             }
             Call::Assemble(_) | Call::Report(_) => {
                 Err(CallError::Unable("this node is a collector".into()))

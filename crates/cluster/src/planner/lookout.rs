@@ -33,10 +33,17 @@ pub struct Sighting {
     pub answered: Moment,
     /// When the last outage before it had ended.
     pub resumed: Moment,
+    /// The ends with all that open transactions hid.
+    pub written: Vec<u64>,
     ends: Vec<u64>,
 }
 
 impl Sighting {
+    /// That of a round which went to the present ends, and so needs to be told none.
+    pub fn by_scans(asked: Moment, answered: Moment, resumed: Moment, written: Vec<u64>) -> Self {
+        Self { asked, answered, resumed, written, ends: Vec::new() }
+    }
+
     pub fn streams(&self) -> usize {
         self.ends.len()
     }
@@ -148,14 +155,20 @@ impl<'a> Lookout<'a> {
         if sightings.len() * streams > ENDS_MAX {
             *sightings = sightings.drain(..).step_by(2).collect();
         }
-        let ends = ends.iter().map(|end| end.extent).collect();
-        sightings.push_back(Sighting { asked, answered: clock.latest(), resumed: *resumed, ends });
+        let (ends, written) = ends.iter().map(|end| (end.extent, end.written)).unzip();
+        sightings.push_back(Sighting {
+            asked,
+            answered: clock.latest(),
+            resumed: *resumed,
+            written,
+            ends,
+        });
         Ok(())
     }
 
     async fn measure(&self, stream: StreamId) -> Result<wire::Measured, Halt> {
         if self.log().has_ended.get(stream.index()) == Some(&true) {
-            return Ok(wire::Measured { extent: u64::MAX, is_held_back: false });
+            return Ok(wire::Measured { extent: u64::MAX, ..Default::default() });
         }
         self.planner.persist(|| self.planner.assembler.collectors.measure(stream)).await
     }

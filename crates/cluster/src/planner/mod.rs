@@ -6,6 +6,7 @@
 
 mod clock;
 mod duty;
+mod hidden;
 mod lookout;
 mod pace;
 mod retention;

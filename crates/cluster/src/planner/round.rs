@@ -16,7 +16,7 @@ use crate::protocol::{CallError, decode_cursor, wire};
 const SECOND_OPINION_ROUNDS: usize = 4;
 const SECOND_OPINIONS: usize = 3;
 
-/// What a round found, besides new lines. Each is true if it is of any stream.
+/// What a round found, besides new lines. Each flag is set if it holds of any stream.
 #[derive(Clone, Copy, Default)]
 pub struct Findings {
     /// A collector is short of memory.
@@ -39,14 +39,15 @@ impl<'a> Rounds<'a> {
     }
 
     /// Scans each stream to its end in `goal`, or else to its present end. It goes no further than
-    /// the position that `stop` makes of how far the stream was scanned.
+    /// the position that `stop` makes of how far the stream was scanned. Also returns where each
+    /// ended with what open transactions hid.
     pub async fn run(
         &mut self,
         frontier: &mut Frontier,
         goal: Option<&Sighting>,
         stop: impl Fn(Position) -> Position,
         needed_from: &Front,
-    ) -> Result<Findings, Halt> {
+    ) -> Result<(Findings, Vec<u64>), Halt> {
         self.take_in_new_streams(frontier, goal).await?;
         let before: Vec<Cursor> = frontier.scanned().copied().collect();
         self.planner.assembler.board.note_streams(before.len());
@@ -56,16 +57,17 @@ impl<'a> Rounds<'a> {
             let until = goal.map(|goal| goal.end(id));
             self.scan_stream(id, blocks, until, stop(before.position), needed_from)
         });
-        let found = try_join_all(scans).await?;
+        let (found, written): (Vec<_>, _) = try_join_all(scans).await?.into_iter().unzip();
         for (index, now) in frontier.scanned().enumerate() {
             let is_silent = *now == before[index] && !found[index].has_more;
             self.silent_rounds[index] = if is_silent { self.silent_rounds[index] + 1 } else { 0 };
         }
-        Ok(Findings {
+        let found = Findings {
             is_crowded: found.iter().any(|found| found.is_crowded),
             has_more: found.iter().any(|found| found.has_more),
             is_held_back: found.iter().any(|found| found.is_held_back),
-        })
+        };
+        Ok((found, written))
     }
 
     /// Asked in every round: a cut that missed a new stream would prove nothing.
@@ -108,13 +110,13 @@ impl<'a> Rounds<'a> {
         until: Option<u64>,
         stop: Position,
         needed_from: &Front,
-    ) -> Result<Findings, Halt> {
+    ) -> Result<(Findings, u64), Halt> {
         let Planner { pace, assembler, .. } = self.planner;
         let mut found = Findings::default();
         loop {
             let block = blocks.last_mut().expect("a stream has a block");
             if block.end.has_ended() || block.end.position >= stop {
-                return Ok(Findings { has_more: !block.end.has_ended(), ..found });
+                return Ok((Findings { has_more: !block.end.has_ended(), ..found }, 0));
             }
             let (bytes_max, passed_over) =
                 (pace.block_bytes_at(block.start.offset), self.passed_over(stream));
@@ -138,7 +140,7 @@ impl<'a> Rounds<'a> {
                 blocks.push(next);
             }
             if scanned.caught_up {
-                return Ok(found);
+                return Ok((found, scanned.written));
             }
         }
     }

@@ -11,6 +11,7 @@ use futures::FutureExt;
 use tokio::time::{Instant, sleep_until};
 use tracing::info;
 
+use super::hidden::Hidden;
 use super::lookout::{Lookout, Sighting};
 use super::round::Rounds;
 use super::unfinished::Unfinished;
@@ -30,6 +31,7 @@ pub struct Scanner<'a> {
     /// All that entered the streams before the first of these was scanned, and nothing that entered
     /// after the second.
     scanned_to: (Moment, Moment),
+    hidden: Hidden,
     next_round: Instant,
     /// In the last round some collector was short of memory.
     is_crowded: bool,
@@ -45,6 +47,7 @@ impl<'a> Scanner<'a> {
             lookout,
             goal: None,
             stride: planner.pace.short_window_interval,
+            hidden: Hidden::default(),
             scanned_to: (lookout.earliest(), lookout.latest()),
             next_round: Instant::now(),
             is_crowded: false,
@@ -125,11 +128,11 @@ impl<'a> Scanner<'a> {
         let goal = self.goal.take().or_else(|| self.next_goal());
         let (started, asked, before) =
             (Instant::now(), self.lookout.earliest(), scanned_by(frontier));
-        let found = self.rounds.run(frontier, goal.as_ref(), stop, needed_from).await?;
+        let (found, written) = self.rounds.run(frontier, goal.as_ref(), stop, needed_from).await?;
         self.is_crowded = found.is_crowded;
         self.lookout.note_ended(frontier);
         if let Some(goal) = goal {
-            self.note_time(frontier, (goal.asked, goal.answered), goal.resumed, found.has_more);
+            self.note_time(frontier, &goal, found.has_more);
             // Where little comes in a second, a long backlog would take too many rounds.
             let is_short = most_lines(&before, &scanned_by(frontier)) < lines / 4;
             self.stride = if is_short { self.stride * 2 } else { pace.short_window_interval };
@@ -138,7 +141,8 @@ impl<'a> Scanner<'a> {
         }
         self.lookout.note_round(started, found);
         let resumed = assembler.pulse.during(self.lookout.resumed()).await;
-        self.note_time(frontier, (asked, self.lookout.latest()), resumed, found.has_more);
+        let present = Sighting::by_scans(asked, self.lookout.latest(), resumed, written);
+        self.note_time(frontier, &present, found.has_more);
         self.stride = pace.short_window_interval;
         let is_behind = match bounds.lines_alone() {
             Some(_) => frontier.provable_end().iter().any(|&end| end >= end_max),
@@ -157,14 +161,9 @@ impl<'a> Scanner<'a> {
         goal.filter(|_| self.planner.assembler.manifest.bounds.reach.millis.is_some())
     }
 
-    /// Takes note of a round towards the ends that the streams had between `asked` and `answered`.
-    fn note_time(
-        &mut self,
-        frontier: &mut Frontier,
-        (asked, answered): (Moment, Moment),
-        resumed: Moment,
-        has_more: bool,
-    ) {
+    /// Takes note of a round towards `goal`, which it has reached unless it `has_more`.
+    fn note_time(&mut self, frontier: &mut Frontier, goal: &Sighting, has_more: bool) {
+        let Sighting { asked, answered, resumed, .. } = *goal;
         let Planner { pace, assembler, .. } = self.planner;
         // Retention goes by it, whatever the bounds.
         frontier.note_time(self.lookout.latest());
@@ -172,7 +171,10 @@ impl<'a> Scanner<'a> {
         // An earlier round may have taken some streams further.
         let closed = self.scanned_to.1.max(answered);
         self.scanned_to = (if has_more { self.scanned_to.0 } else { asked }, closed);
-        if !has_more && assembler.manifest.bounds.needs_time() {
+        if !has_more
+            && assembler.manifest.bounds.needs_time()
+            && let Some(asked) = self.hidden.pass(frontier, asked, &goal.written)
+        {
             // Half a round less, or jitter would often add a whole round.
             let interval = pace.short_window_interval.saturating_sub(pace.round_interval / 2);
             frontier.note_caught_up(asked, closed, interval.as_millis() as u64);

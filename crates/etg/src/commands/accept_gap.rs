@@ -25,24 +25,24 @@ pub async fn run(args: Args) -> Result<()> {
     let mut client = args.streams.config.client(address)?;
     let unreadable = || format!("cannot read {address}");
     let partitions = client.count_partitions().with_context(unreadable)?;
-    if manifest.origin.as_ref().is_none_or(|origin| origin.id != client.topic_id()) {
+    if manifest.outset.as_ref().is_none_or(|outset| outset.id != client.topic_id()) {
         bail!("topic {} was replaced, which is no gap; start a new store", address.topic);
     }
     let (offsets, accepted) = (Offsets::read(&store, &manifest).await?, store.gaps().await?);
-    let mut floors = vec![0; partitions as usize];
+    let mut resume_at = vec![0; partitions as usize];
     for stream in (0..partitions).map(StreamId) {
         let needed = offsets.needed.get(stream.index()).map_or(0, |&offset| offset);
-        let needed = needed.max(accepted.floor(stream));
+        let needed = needed.max(accepted.resume_at(stream));
         let oldest = client.offset_once_led(stream.0, Edge::Start).with_context(unreadable)?;
         if needed < oldest {
             println!("partition {} has lost offsets {needed} to {}", stream.0, oldest - 1);
-            floors[stream.index()] = oldest;
+            resume_at[stream.index()] = oldest;
         }
     }
-    if floors.iter().all(|&floor| floor == 0) {
+    if resume_at.iter().all(|&offset| offset == 0) {
         println!("nothing that is needed has been deleted");
     } else if !args.dry_run {
-        store.accept_gap(&Gap { floors, ..offsets.gap }).await?;
+        store.accept_gap(&Gap { resume_at, ..offsets.gap }).await?;
         println!("accepted: the cluster can go on, and marks traces near the gap as unproven");
     }
     Ok(())

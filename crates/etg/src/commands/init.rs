@@ -147,7 +147,7 @@ fn check_settings(stored: &Manifest, wanted: &Manifest) -> Result<()> {
 }
 
 fn check_names(stored: &Manifest, wanted: &Manifest) -> Result<()> {
-    if let (Some(topic), Some(then), Some(now)) = (&stored.topic, &stored.origin, &wanted.origin) {
+    if let (Some(topic), Some(then), Some(now)) = (&stored.topic, &stored.outset, &wanted.outset) {
         ensure!(then.id == now.id, "topic {topic} was replaced by a new one; start a new store");
         return Ok(());
     }

@@ -76,7 +76,7 @@ async fn rows(store: &Store, manifest: &Manifest) -> Result<Vec<Row>, StoreError
     store.check_retained(floor).await?;
     let place = |starts: &[Cursor], index: usize| {
         let start = starts.get(index).copied().unwrap_or_default();
-        let offset = match &manifest.origin {
+        let offset = match &manifest.outset {
             Some(topic) => start.anchor.record.max(topic.start(StreamId(index as u32))),
             // A file is recognised by the bytes just before a block.
             None => start.offset.saturating_sub(SEAL_BYTES as u64),

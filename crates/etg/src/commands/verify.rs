@@ -104,8 +104,8 @@ async fn offsets(
                 .collect::<Result<_, _>>()?
         }
     };
-    let origin = manifest.origin.clone().unwrap_or_default();
-    Ok((0..).zip(ends).map(|(partition, end)| origin.start(StreamId(partition))..end).collect())
+    let outset = manifest.outset.clone().unwrap_or_default();
+    Ok((0..).zip(ends).map(|(partition, end)| outset.start(StreamId(partition))..end).collect())
 }
 
 /// Checks the first `output_bytes` of what `etg cat --format items` would print.

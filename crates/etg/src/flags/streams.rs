@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::CollectorLimits;
-use etg_core::{Format, TopicOrigin};
+use etg_core::{Format, TopicOutset};
 use etg_kafka::{Address, Client, Delimiter, Edge, Ending, Properties, Topic};
 use etg_store::{Manifest, Store};
 use etg_streams::{Folder, Streams};
@@ -115,7 +115,7 @@ impl StreamsFlags {
                         .map(|number| format!("{}-{number}", address.topic))
                         .collect(),
                     topic: Some(address.topic.clone()),
-                    origin: Some(TopicOrigin { id: client.topic_id(), starts }),
+                    outset: Some(TopicOutset { id: client.topic_id(), starts }),
                     ..settings
                 })
             }
@@ -158,7 +158,7 @@ impl StreamsFlags {
         let is_proto = manifest.input == Format::OtlpProto;
         let topic = Topic::new(
             self.config.client(address)?,
-            manifest.origin.clone().unwrap_or_default(),
+            manifest.outset.clone().unwrap_or_default(),
             if is_proto { Delimiter::Length } else { Delimiter::Newline },
             ending,
             CollectorLimits::recent_bytes(memory_bytes, manifest),

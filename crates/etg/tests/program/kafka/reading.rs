@@ -1,8 +1,9 @@
 //! What is in a topic, and what it costs to read.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
-use etg_core::{Block, BlockIndex, Rules, StreamId, TopicOrigin};
+use etg_core::{Block, BlockIndex, Rules, StreamId, TopicOutset};
 use etg_kafka::{Client, Delimiter, Ending, Properties, Topic};
 use etg_streams::{BLOCK_BYTES_MAX, BlockReader, LoadedBlock, Streams};
 use rdkafka::producer::{BaseRecord, Producer};
@@ -166,6 +167,35 @@ fn an_open_transaction_holds_traces_back_and_is_named() {
     site.finish(&mut up);
 }
 
+/// The transaction is too young to count as an outage when the reach is over.
+#[test]
+fn a_span_behind_a_transaction_that_has_just_opened_is_waited_for() {
+    let mut site = Site::new(2);
+    let (plain, slow) = (site.producer(&[]), site.producer(&[("transactional.id", "slow")]));
+    slow.init_transactions(PATIENCE).unwrap();
+    site.world.append(0, span("b2", 1, "to connect", ""));
+    site.world.append(1, span("b2", 2, "to connect", "error=1"));
+    site.send_with(&plain);
+    let mut up = site.up_live("--reach-time 4s --horizon 0 --collectors 2");
+    site.world.await_all_traces(&mut up);
+
+    let began = Instant::now();
+    site.world.append(0, span("a1", 1, "failing", "error=1"));
+    site.send_with(&plain);
+    std::thread::sleep(Duration::from_millis(3_500).saturating_sub(began.elapsed()));
+    slow.begin_transaction().unwrap();
+    site.world.append(1, span("c3", 1, "uncommitted", ""));
+    site.send_with(&slow);
+    site.world.append(1, span("a1", 2, "hidden", ""));
+    site.send_with(&plain);
+    if began.elapsed() >= Duration::from_secs(4) {
+        return etg_tools::skip("this machine is too slow for the producer to keep the reach");
+    }
+    linger(4);
+    slow.commit_transaction(PATIENCE).unwrap();
+    site.finish(&mut up);
+}
+
 /// It would otherwise take later records for ones that had entered by then.
 #[test]
 fn a_scan_stops_exactly_at_an_end_that_was_measured_earlier() {
@@ -221,8 +251,8 @@ fn a_scan_answers_after_a_bounded_amount_of_keys_and_gets_on() {
 fn open_topic(site: &Site) -> Topic {
     let mut client = Client::new(site.address().parse().unwrap(), &Properties::default()).unwrap();
     client.count_partitions().unwrap();
-    let origin = TopicOrigin { id: client.topic_id(), starts: Vec::new() };
-    Topic::new(client, origin, Delimiter::Newline, Ending::Now, 1 << 20)
+    let outset = TopicOutset { id: client.topic_id(), starts: Vec::new() };
+    Topic::new(client, outset, Delimiter::Newline, Ending::Now, 1 << 20)
 }
 
 #[test]
