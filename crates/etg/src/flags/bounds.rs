@@ -8,7 +8,8 @@ use etg_core::{Bounds, Spread};
 const REACH_LINES: u64 = 20_000;
 /// The export interval of the OpenTelemetry SDKs. It leaves half of the promised 10 s for faults.
 const REACH_MILLIS: u64 = 5_000;
-const HORIZON_MILLIS: u64 = 60_000;
+/// So much of a lost machine's share can be read again in what the reach leaves of the 10 s.
+const HORIZON_MILLIS: u64 = 30_000;
 const HORIZON_LINES: u64 = 1_000_000;
 
 #[derive(clap::Args)]
@@ -21,7 +22,7 @@ pub struct BoundsFlags {
     #[arg(long, value_name = "TIME", value_parser = millis)]
     reach_time: Option<u64>,
     /// If the reach is broken, earlier spans this close to the error are still gathered, and later
-    /// ones become late records. 0 turns it off [default with a reach in time: 1m]
+    /// ones become late records. 0 turns it off [default with a reach in time: 30s]
     #[arg(long, value_name = "TIME", value_parser = millis)]
     horizon: Option<u64>,
     /// The same as a distance in positions, which suits --reach

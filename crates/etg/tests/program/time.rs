@@ -128,6 +128,6 @@ fn another_reach_or_horizon_is_refused() {
     world.run("--collectors 1 --reach-time 2s");
     for flags in ["", "--reach-time 3s", "--reach-time 2s --reach 5", "--reach-time 2s --horizon 0"]
     {
-        assert!(world.up(flags).fails().contains("--reach-time 2s --horizon 1m"), "{flags}");
+        assert!(world.up(flags).fails().contains("--reach-time 2s --horizon 30s"), "{flags}");
     }
 }
