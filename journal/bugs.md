@@ -179,6 +179,9 @@ Each was checked by a second reader, who had written neither the test nor its ch
 - **Spans of 15 MiB took a 64MiB assembler to 80 MB.** Each was copied whole on its way into the compressor, beside room
   for its worst case. It now goes through in pieces: 50 MiB. Found by the second check.
 - **A stream that grew after its `.done` was noticed only by the next run.** `etg up` now looks again before it exits.
+- **`etg query` with an empty or old index said "trace not found" of traces in the store**, and gave short lists, until it
+  had caught up. A store that did not answer passed for an empty one. It now waits briefly and then
+  [says 503](../docs/query.md#while-it-catches-up). A warning alone would not do: v3 has no place for one.
 
 ## Found by the security review
 

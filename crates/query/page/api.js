@@ -8,8 +8,10 @@ function withParameters(path, parameters) {
 }
 
 export async function get(path, parameters = {}) {
+  // While the index catches up the page shows what there is, and says so.
+  const asked = { ...parameters, incomplete: 1 };
   // A relative address would inherit any password in the page's own, which fetch refuses.
-  const address = location.origin + withParameters(`/api${path}`, parameters);
+  const address = location.origin + withParameters(`/api${path}`, asked);
   const reply = await fetch(address, { signal: AbortSignal.timeout(PATIENCE_MS) });
   if (reply.ok) return reply.json();
   const message = (await reply.json().catch(() => null))?.errors?.[0]?.msg ?? reply.statusText;

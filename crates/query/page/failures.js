@@ -259,6 +259,7 @@ export function createFailures() {
 }
 
 function nothing(status) {
+  if (!status.has_caught_up) return empty('Catching up with the store', 'This page fills by itself.');
   if (!status.has_store)
     return empty(
       'Waiting for the store',

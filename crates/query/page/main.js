@@ -107,31 +107,34 @@ async function watchCluster() {
   setTimeout(watchCluster, 2 * BEAT_MS);
 }
 
-function showStatus({ has_store: hasStore, traces, index }) {
+function showStatus({ has_store: hasStore, has_caught_up: hasCaughtUp, traces, index }) {
   const isBehind = !index.has_ended && index.seconds_behind > BEHIND_SECONDS_MAX;
   const isHeldUp = hasStore && ['warn', 'bad'].includes(cluster.tone);
   const [tone, words] = isPaused
     ? ['', 'Paused']
     : index.trouble
       ? ['bad', 'Stuck']
-      : !hasStore
-        ? ['', 'No store']
-        : isBehind
-          ? ['warn', `${age(index.seconds_behind)} behind`]
-          : index.has_ended
-            ? ['', 'Ended']
-            : isHeldUp
-              ? [cluster.tone, 'Held up']
-              : ['good', 'Live'];
+      : !hasCaughtUp
+        ? ['warn', 'Catching up']
+        : !hasStore
+          ? ['', 'No store']
+          : isBehind
+            ? ['warn', `${age(index.seconds_behind)} behind`]
+            : index.has_ended
+              ? ['', 'Ended']
+              : isHeldUp
+                ? [cluster.tone, 'Held up']
+                : ['good', 'Live'];
   refill(pulse, h(`i.dot.${tone}`), words);
   refill(
     notices,
     index.trouble && h('p.bad', `New traces are not being indexed: ${index.trouble}.`),
-    !index.trouble &&
-      isBehind &&
+    (!hasCaughtUp || (isBehind && !index.trouble)) &&
       h(
         'p.warn',
-        `The index is catching up: it has ${plural(traces, 'trace')}, and ${plural(index.windows_behind, 'window')} of the store to go. The newest traces are not shown yet.`,
+        `The index is catching up: it has ${plural(traces, 'trace')}`,
+        index.windows_behind > 0 && `, and ${plural(index.windows_behind, 'window')} of the store to go`,
+        '. The newest traces are not shown yet, so counts and searches are incomplete.',
       ),
     isHeldUp &&
       !view.needsCluster &&

@@ -88,7 +88,8 @@ export function createTrace({ extras, onSpan } = {}) {
       trace = fresh;
     } catch (error) {
       waterfall = undefined;
-      fill(element, error.status === 404 ? notFound(id) : empty('The trace cannot be shown', error.message));
+      const explain = { 404: notFound, 503: notIndexed }[error.status];
+      fill(element, explain?.(id) ?? empty('The trace cannot be shown', error.message));
       return false;
     }
     waterfall = createWaterfall(trace, inspect);
@@ -131,15 +132,28 @@ function notFound(id) {
   );
 }
 
+function notIndexed(id) {
+  return empty(
+    'Not in the index yet',
+    h('code', id),
+    ' may be in the store, and then it appears here once the index has caught up. ',
+    h('code', 'etg show'),
+    ' reads the store itself.',
+  );
+}
+
 export function createTraceView(id) {
   const trace = createTrace({
     onSpan: (span) => location.pathname.startsWith('/trace/') && remember({ span: span.id }),
   });
-  let isShown = false;
+  let isShown = false,
+    isFinal = false;
   return {
     title: `Trace ${id}`,
     element: h('.view', trace.element),
-    refresh: async () => {
+    refresh: async (status) => {
+      // Once more when the index has caught up, for any late spans.
+      if (status.has_caught_up && !isFinal) [isShown, isFinal] = [false, true];
       isShown ||= await trace.show(id, parameters().span);
     },
     keys: { ...trace.keys, j: trace.keys.J, k: trace.keys.K, Escape: back },

@@ -38,12 +38,14 @@ export function createTraces() {
     asked,
     next,
     chosen,
+    hasCaughtUp,
     isHeld = false;
   list.setAttribute('role', 'listbox');
   list.setAttribute('aria-label', 'Traces');
   fill(trace.element, empty('No trace to show'));
 
-  async function refresh() {
+  async function refresh(status) {
+    hasCaughtUp = status.has_caught_up;
     const overview = await get('/etg/groups', period());
     const ofGroup = overview.groups.find((it) => String(it.id) === group);
     plot.element.hidden = !overview.counts.length;
@@ -86,7 +88,7 @@ export function createTraces() {
       return refill(
         list,
         empty(
-          'No trace matches',
+          hasCaughtUp ? 'No trace matches' : 'No match so far: the index is catching up',
           asked.start && h('a', { href: link('/traces', { q, group, any: 1 }) }, 'Search all that is stored'),
         ),
       );

@@ -46,9 +46,28 @@ impl Freshness {
     }
 }
 
+/// An index's way to where the store's output stood when that index was opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CatchUp {
+    pub began: Instant,
+    pub is_done: bool,
+}
+
+impl CatchUp {
+    pub fn begin() -> Self {
+        Self { began: Instant::now(), is_done: false }
+    }
+}
+
+fn note_caught_up(app: &App) {
+    app.catch_up.send_if_modified(|it| !std::mem::replace(&mut it.is_done, true));
+}
+
 enum Work {
     Add(Box<Batch>),
     DropBelow(WindowId),
+    /// All that the store had at the start came before this message.
+    CaughtUp,
     /// All before this message was all that the store had at that time.
     Complete {
         at: Instant,
@@ -65,6 +84,9 @@ pub fn run(app: &App) {
         let Err(error) = followed.and_then(|source| follow(app, &source)) else { continue };
         if let Some(source) = app.source() {
             source.index.note_failure(&error);
+        } else if app.has_caught_up() {
+            // There was no store, but now there may be one.
+            app.catch_up.send_replace(CatchUp::begin());
         }
         let trouble = Some(format!("{error:#}"));
         if std::mem::replace(&mut app.freshness.lock().unwrap().trouble, trouble.clone()) != trouble
@@ -91,6 +113,7 @@ fn wait_for_store(app: &App) -> Result<(Store, Manifest)> {
         }
         ensure!(app.source().is_none(), "the store is gone, or is not mounted");
         app.freshness.lock().unwrap().trouble = None;
+        note_caught_up(app);
         thread::sleep((started.elapsed() / 8).clamp(POLL_INTERVAL, SURVEY_INTERVAL));
     }
 }
@@ -101,6 +124,7 @@ fn open(app: &App, store: Store, manifest: Manifest) -> Result<Arc<Source>> {
     if let Some(old) = app.source().filter(is_fit) {
         return Ok(old);
     }
+    app.catch_up.send_replace(CatchUp::begin());
     let old = app.source.lock().unwrap().take();
     drop(old);
     let index = Index::open(&app.options.index_folder, manifest.id)?;
@@ -118,7 +142,7 @@ fn follow(app: &App, source: &Source) -> Result<()> {
     let checkpoint = source.index.reader()?.checkpoint()?;
     let batcher = Batcher::new(&source.index, checkpoint, app.limits.trace_bytes)?;
     let (sender, receiver) = mpsc::sync_channel(1);
-    let mut follower = Follower { app, source, batcher, sender, floor: WindowId(0) };
+    let mut follower = Follower { app, source, batcher, sender, floor: WindowId(0), goal: None };
     follower.check_history(checkpoint)?;
     thread::scope(|scope| {
         let writing = scope.spawn(|| write(app, writer, receiver));
@@ -136,7 +160,9 @@ fn write(app: &App, mut writer: Writer, work: mpsc::Receiver<Work>) -> Result<()
                 app.freshness.lock().unwrap().trouble = None;
             }
             Work::DropBelow(floor) => writer.drop_below(floor)?,
+            Work::CaughtUp => note_caught_up(app),
             Work::Complete { at, has_ended } => {
+                note_caught_up(app);
                 let freshness = Freshness { complete_at: Some(at), has_ended, ..<_>::default() };
                 *app.freshness.lock().unwrap() = freshness;
             }
@@ -151,6 +177,8 @@ struct Follower<'a> {
     batcher: Batcher,
     sender: SyncSender<Work>,
     floor: WindowId,
+    /// The newest window at the start, until it is passed. In a burst the end keeps moving away.
+    goal: Option<WindowId>,
 }
 
 impl Follower<'_> {
@@ -179,6 +207,7 @@ impl Follower<'_> {
             Traces::new(store.clone(), manifest.input, at).with_sections(Sections::All);
         let (mut surveyed, mut committed) = (None::<Instant>, Instant::now());
         let mut is_idle = false;
+        self.goal = self.app.runtime.block_on(store.latest_plan())?.map(|plan| plan.window);
         let survey_interval = SURVEY_INTERVAL * if store.is_billed() { 10 } else { 1 };
         loop {
             let asked = Instant::now();
@@ -199,6 +228,10 @@ impl Follower<'_> {
             match next {
                 Ok(NextTrace::Trace(piece)) => {
                     at = piece.end;
+                    if self.goal.take_if(|goal| at.window > *goal).is_some() {
+                        self.commit()?;
+                        self.sender.send(Work::CaughtUp)?;
+                    }
                     self.batcher.push(piece, &self.source.decoder)?;
                     let is_full = self.batcher.bytes() > self.app.limits.batch_bytes;
                     if is_full || asked - committed > COMMIT_INTERVAL {

@@ -25,7 +25,7 @@ use etg_status::Observer;
 use etg_store::{Location, Manifest, Store};
 use etg_trace::Decoder;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 pub use self::http::{Access, Listener};
 pub use self::index::create_folder;
@@ -56,6 +56,7 @@ pub async fn serve(listener: Listener, options: Options) -> Result<()> {
         workers: Arc::new(Semaphore::new(WORKERS)),
         source: Mutex::default(),
         freshness: Mutex::default(),
+        catch_up: watch::Sender::new(follow::CatchUp::begin()),
     });
     let follower = Arc::clone(&app);
     std::thread::Builder::new().name("follow".into()).spawn(move || follow::run(&follower))?;
@@ -91,6 +92,7 @@ struct App {
     workers: Arc<Semaphore>,
     source: Mutex<Option<Arc<Source>>>,
     freshness: Mutex<follow::Freshness>,
+    catch_up: watch::Sender<follow::CatchUp>,
 }
 
 /// A store that is open, with its index.
@@ -125,6 +127,10 @@ impl Source {
 impl App {
     fn source(&self) -> Option<Arc<Source>> {
         self.source.lock().unwrap().clone()
+    }
+
+    fn has_caught_up(&self) -> bool {
+        self.catch_up.borrow().is_done
     }
 
     /// Does `work` on one snapshot of the index. A store that does not exist yet gives the default.

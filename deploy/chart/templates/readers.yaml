@@ -29,7 +29,7 @@ spec:
           ports:
             - {name: https, containerPort: 16686}
           readinessProbe:
-            tcpSocket: {port: https}
+            httpGet: {path: /readyz, port: https, scheme: HTTPS}
 {{- end }}
 {{- range $name, $arguments := .Values.exporters }}
 {{- $context := dict "root" $ "role" (printf "export-%s" $name) "memoryMi" 448 "cpu" "100m" "callsNoNode" true }}

@@ -4,6 +4,7 @@ mod download;
 mod guard;
 mod listen;
 mod page;
+mod ready;
 mod trace;
 
 use std::str::FromStr;
@@ -55,16 +56,21 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
         router =
             router.route(path, get(async move || ([(header::CONTENT_TYPE, content_type)], text)));
     }
-    router
-        .route("/api/etg/status", get(page::status))
-        .route("/api/etg/cluster", get(page::cluster))
+    let from_index = Router::new()
         .route("/api/etg/groups", get(page::groups))
         .route("/api/etg/groups/{id}", get(page::group))
         .route("/api/etg/traces", get(page::traces))
         .route("/api/etg/traces/{id}", get(trace::trace))
         .route("/api/etg/traces/{id}/download", get(download::download))
         .merge(jaeger::router())
+        .route_layer(middleware::from_fn_with_state(Arc::clone(&app), ready::check));
+    router
+        .route("/api/etg/status", get(page::status))
+        .route("/api/etg/cluster", get(page::cluster))
+        .merge(from_index)
         .layer(middleware::from_fn_with_state(guard, guard::check))
+        // Outside the guard, as a probe has no token.
+        .route("/readyz", get(ready::probe))
         .with_state(app)
 }
 

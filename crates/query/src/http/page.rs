@@ -21,10 +21,14 @@ const LIST_MAX: usize = 1_000;
 pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, Refusal> {
     // The freshness first: the traces that it speaks of are then in the count.
     let freshness = app.freshness.lock().unwrap().now();
+    let has_caught_up = app.has_caught_up();
     let traces = app.read(|_, reader| reader.trace_count().map(Some)).await?;
-    Ok(Json(
-        json!({"has_store": traces.is_some(), "traces": traces.unwrap_or(0), "index": freshness}),
-    ))
+    Ok(Json(json!({
+        "has_store": traces.is_some(),
+        "has_caught_up": has_caught_up,
+        "traces": traces.unwrap_or(0),
+        "index": freshness,
+    })))
 }
 
 /// With `nodes`, all that `etg status` knows. Without, little more than its verdict.

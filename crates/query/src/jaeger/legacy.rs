@@ -76,10 +76,11 @@ pub async fn trace(
     Path(id): Path<String>,
 ) -> Result<Response, Refusal> {
     let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
+    let is_behind = !app.has_caught_up();
     let reply = app.read(move |source, reader| {
         reader
             .load(source.manifest.input, id, bytes_max)?
-            .map(|loaded| traces(source, &[loaded], &[]))
+            .map(|loaded| traces(source, &[loaded], &[], is_behind))
             .transpose()
     });
     reply.await?.map(json_bytes).ok_or_else(|| Refusal::not_found("trace not found"))
@@ -88,7 +89,7 @@ pub async fn trace(
 pub async fn search(State(app): State<Arc<App>>, asked: Parameters) -> Result<Response, Refusal> {
     let ids: Vec<TraceId> = asked.all("traceID").map(trace_id).collect::<Result<_, _>>()?;
     let query = if ids.is_empty() { Some(query(&asked)?) } else { None };
-    let bytes_max = app.limits.trace_bytes;
+    let (bytes_max, is_behind) = (app.limits.trace_bytes, !app.has_caught_up());
     let reply = app.read(move |source, reader| {
         let (mut found, mut is_cut_short) = match query {
             Some(query) => query.run(source, reader, bytes_max)?,
@@ -106,7 +107,7 @@ pub async fn search(State(app): State<Arc<App>>, asked: Parameters) -> Result<Re
             }
         }
         errors.extend(is_cut_short.then(|| json!({"msg": CUT_SHORT})));
-        traces(source, &found, &errors).map(Some)
+        traces(source, &found, &errors, is_behind).map(Some)
     });
     let nothing = || list(Vec::new(), 0).to_string().into_bytes();
     Ok(json_bytes(reply.await?.unwrap_or_else(nothing)))
@@ -136,11 +137,11 @@ fn query(asked: &Pairs) -> Result<Query, Refusal> {
     Query::new(criteria, asked.parsed("limit")?)
 }
 
-fn traces(source: &Source, found: &[Loaded], errors: &[Value]) -> Result<Vec<u8>> {
+fn traces(source: &Source, found: &[Loaded], errors: &[Value], is_behind: bool) -> Result<Vec<u8>> {
     let mut json = br#"{"data":["#.to_vec();
     for (number, loaded) in found.iter().enumerate() {
         json.extend((number > 0).then_some(b','));
-        model::write_trace(source, loaded, &mut json)?;
+        model::write_trace(source, loaded, is_behind, &mut json)?;
     }
     let errors = json!((!errors.is_empty()).then_some(errors));
     json.extend(format!(r#"],"total":0,"limit":0,"offset":0,"errors":{errors}}}"#).bytes());

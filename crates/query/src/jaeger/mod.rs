@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use axum::Router;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use etg_core::TraceId;
 use etg_trace::Criteria;
@@ -33,6 +34,15 @@ pub fn router() -> Router<Arc<App>> {
         .route("/api/v3/traces", get(v3::search))
         .route("/api/v3/traces/{id}", get(v3::trace))
         .route("/api/v3/trace-summaries", get(v3::summaries))
+}
+
+/// A refusal in the shape that the clients of this route expect.
+pub fn refuse(route: &str, refusal: Refusal) -> Response {
+    if route.starts_with("/api/v3/") {
+        v3::Failure::from(refusal).into_response()
+    } else {
+        refusal.into_response()
+    }
 }
 
 /// A search in Jaeger's sense: one span has to meet all the conditions.

@@ -17,6 +17,7 @@ use crate::index::Loaded;
 
 /// JavaScript rounds larger integers, so they go as strings.
 const EXACT_INTEGER_MAX: u64 = (1 << 53) - 1;
+const BEHIND: &str = "The index is catching up. Spans that came late may not be shown yet.";
 
 #[derive(Serialize)]
 struct Field {
@@ -53,7 +54,12 @@ fn span_id(bytes: &[u8]) -> String {
     format!("{:016x}", from_otlp::span_id(bytes))
 }
 
-pub fn write_trace(source: &Source, loaded: &Loaded, json: &mut Vec<u8>) -> Result<()> {
+pub fn write_trace(
+    source: &Source,
+    loaded: &Loaded,
+    is_behind: bool,
+    json: &mut Vec<u8>,
+) -> Result<()> {
     let format = source.manifest.input;
     let first = loaded.items(format).next().and_then(|item| format.sort_key(item));
     let trace_id = first.map(|(first, _)| id(first)).unwrap_or_default();
@@ -75,7 +81,9 @@ pub fn write_trace(source: &Source, loaded: &Loaded, json: &mut Vec<u8>) -> Resu
     let left_out = loaded.spans_left_out(format);
     let warning =
         format!("{left_out} more spans are not shown. `etg query --memory` sets how many.");
-    Ok(write!(json, r#"}},"warnings":{}}}"#, json!((left_out > 0).then_some([warning])))?)
+    let warnings = [(left_out > 0).then_some(&*warning), is_behind.then_some(BEHIND)];
+    let warnings: Vec<_> = warnings.into_iter().flatten().collect();
+    Ok(write!(json, r#"}},"warnings":{}}}"#, json!((!warnings.is_empty()).then_some(warnings)))?)
 }
 
 /// As JSON.

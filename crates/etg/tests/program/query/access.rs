@@ -46,6 +46,7 @@ fn off_loopback_it_takes_tls_and_a_token() {
         assert_eq!(status(path, &format!("Bearer {TOKEN}")), 200);
         assert_eq!(status(path, "Basic bWU6Y29ycmVjdC1ob3JzZS1iYXR0ZXJ5LXN0YXBsZQ=="), 200);
     }
+    assert_eq!((status("/readyz", "").as_u16(), status("/other", "").as_u16()), (200, 401));
     assert!(agent().get(url.replace("https", "http")).call().is_err());
     assert!(!query.process.stderr().contains(TOKEN));
 }

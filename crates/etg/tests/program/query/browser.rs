@@ -7,6 +7,7 @@ use etg_tools::Browser;
 use rustix::process::Signal;
 
 use super::access::{SECURE, TOKEN, make_secrets};
+use super::catch_up::Holed;
 use super::jaeger::rich_request;
 use super::{Query, giant, incident};
 use crate::harness::{World, span, wait_for};
@@ -140,6 +141,22 @@ fn events_and_missing_parents_are_shown_over_tls_with_the_token_as_password() {
     after(&browser, "\n", "main > .view > .trace .inspector", "card declined");
     keep(&browser, "otlp");
     after(&browser, "j", ".inspector", "00000000000000ee is not in the trace");
+}
+
+#[test]
+fn while_it_catches_up_it_shows_what_there_is_and_denies_nothing() {
+    let store = Holed::new();
+    let query = Query::start(&store.world, "");
+    let browser = open(&store.world, &query.url);
+    after(&browser, "", "#notices", ".part");
+    after(&browser, "", "#notices", "counts and searches are incomplete");
+    after(&browser, "", ".facts", "1 span");
+    keep(&browser, "catching-up");
+    after(&browser, "/nobody\n", ".empty", "No match so far");
+    after(&browser, &format!("/id:{}\n", store.last_id), ".empty", "Not in the index yet");
+    store.mend();
+    after(&browser, "", "main > .view > .trace h2", "refund");
+    after(&browser, "", "#pulse", "Ended");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 mod access;
 mod browser;
+mod catch_up;
 mod dense;
 mod index;
 mod jaeger;
