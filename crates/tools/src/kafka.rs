@@ -1,21 +1,27 @@
 //! Apache Kafka on loopback. It takes Java 17 and, the first time, Maven.
 
 use std::fs;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
 use tempfile::TempDir;
 
+use crate::relay::Relay;
 use crate::{Daemon, cached, free_port, run};
 
 const CLUSTER_ID: &str = "ZXRnLXRlc3RzLWNsdXN0ZQ";
+/// Where the first broker takes the controller to be, if it is separable.
+const RELAY_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
 /// What kind of cluster to start.
 #[derive(Clone, Debug)]
 pub struct KafkaOptions {
     /// With three, every topic has three replicas, and any one broker may be down.
     pub brokers: usize,
+    /// The last broker is the only controller, so that [`Kafka::cut_off_first`] can be used.
+    pub is_separable: bool,
     /// More lines for each broker's properties, which win over ours.
     pub properties: String,
     /// A second listener, named `SECURE`, with this protocol. Its keys go into `properties`.
@@ -26,8 +32,8 @@ pub struct KafkaOptions {
 
 impl Default for KafkaOptions {
     fn default() -> Self {
-        let scratch = std::env::temp_dir();
-        Self { brokers: 1, properties: String::new(), secure_protocol: None, scratch }
+        let (properties, scratch) = (String::new(), std::env::temp_dir());
+        Self { brokers: 1, is_separable: false, properties, secure_protocol: None, scratch }
     }
 }
 
@@ -35,6 +41,8 @@ impl Default for KafkaOptions {
 #[derive(Debug)]
 pub struct Kafka {
     brokers: Vec<Broker>,
+    /// From the first broker to the controller.
+    relay: Option<Relay>,
     libraries: PathBuf,
     folder: TempDir,
 }
@@ -44,6 +52,7 @@ struct Broker {
     port: u16,
     secure_port: u16,
     controller_port: u16,
+    is_cut_off: bool,
     daemon: Option<Daemon>,
 }
 
@@ -62,14 +71,25 @@ impl Kafka {
         })?;
         let brokers = (0..options.brokers).map(|_| {
             let (port, secure_port, controller_port) = (free_port()?, free_port()?, free_port()?);
-            Ok(Broker { port, secure_port, controller_port, daemon: None })
+            Ok(Broker { port, secure_port, controller_port, is_cut_off: false, daemon: None })
         });
         let mut kafka = Self {
             brokers: brokers.collect::<Result<_>>()?,
+            relay: None,
             libraries: libraries.join("libs/*"),
             folder: TempDir::with_prefix_in("etg-kafka-", &options.scratch)?,
         };
+        if options.is_separable {
+            let port = kafka.brokers[options.brokers - 1].controller_port;
+            let relay = Relay::start((RELAY_HOST, port).into(), (Ipv4Addr::LOCALHOST, port).into());
+            kafka.relay = Some(relay?);
+        }
         for broker in 0..options.brokers {
+            if options.is_separable {
+                // The controller tells all the same name, so they must differ in what it means.
+                let controller = if broker == 0 { RELAY_HOST } else { Ipv4Addr::LOCALHOST };
+                fs::write(kafka.file(broker, "hosts"), format!("{controller} controller\n"))?;
+            }
             let file = kafka.file(broker, "properties");
             fs::write(&file, kafka.properties(broker, options))?;
             let mut format = kafka.java("kafka.tools.StorageTool");
@@ -84,7 +104,13 @@ impl Kafka {
         self.join(|_, broker| format!("127.0.0.1:{}", broker.port))
     }
 
-    /// The same for the second listener.
+    /// The same without one that is cut off.
+    pub fn bootstrap_in_touch(&self) -> String {
+        let brokers = self.brokers.iter().filter(|broker| !broker.is_cut_off);
+        Vec::from_iter(brokers.map(|broker| format!("127.0.0.1:{}", broker.port))).join(",")
+    }
+
+    /// All addresses of the second listener.
     pub fn secure_bootstrap(&self) -> String {
         self.join(|_, broker| format!("127.0.0.1:{}", broker.secure_port))
     }
@@ -99,11 +125,21 @@ impl Kafka {
         self.brokers[broker].daemon = None;
     }
 
+    /// The first broker loses the controller for good. Clients and other brokers still reach it.
+    pub fn cut_off_first(&mut self) {
+        self.relay.take().expect("the cluster is separable");
+        self.brokers[0].is_cut_off = true;
+    }
+
     /// Starts every broker that is down, on its old data and ports, and waits until it serves.
     pub fn restart(&mut self) -> Result<()> {
         for broker in 0..self.brokers.len() {
             if self.brokers[broker].daemon.is_none() {
                 let mut java = Command::new("java");
+                let hosts = self.file(broker, "hosts");
+                if hosts.exists() {
+                    java.arg(format!("-Djdk.net.hosts.file={}", hosts.display()));
+                }
                 java.args(["-Xmx1g", "-cp"]).arg(&self.libraries).arg("kafka.Kafka");
                 java.arg(self.file(broker, "properties"));
                 let daemon = Daemon::start(&java, &self.file(broker, "log"))?;
@@ -151,7 +187,7 @@ impl Kafka {
     /// Runs one of Kafka's own tools, a class in `org.apache.kafka.tools`, on this cluster.
     pub fn tool(&self, class: &str, arguments: &[&str]) -> Result<String> {
         let mut java = self.java(&format!("org.apache.kafka.tools.{class}"));
-        run(java.args(["--bootstrap-server", &self.bootstrap()]).args(arguments))
+        run(java.args(["--bootstrap-server", &self.bootstrap_in_touch()]).args(arguments))
     }
 
     /// The folder of its settings, logs and data.
@@ -177,17 +213,27 @@ impl Kafka {
 
     fn properties(&self, id: usize, options: &KafkaOptions) -> String {
         let Broker { port, secure_port, controller_port, .. } = self.brokers[id];
-        let voters = self.join(|id, broker| format!("{id}@127.0.0.1:{}", broker.controller_port));
+        let last = self.brokers.len() - 1;
+        let voters = if options.is_separable {
+            format!("{last}@controller:{}", self.brokers[last].controller_port)
+        } else {
+            self.join(|id, broker| format!("{id}@127.0.0.1:{}", broker.controller_port))
+        };
+        let (role, controller) = match (options.is_separable, id == last) {
+            (false, _) => (",controller", format!(",CONTROLLER://127.0.0.1:{controller_port}")),
+            (true, true) => (",controller", format!(",CONTROLLER://controller:{controller_port}")),
+            (true, false) => ("", String::new()),
+        };
         let (secure, protocol) = match options.secure_protocol {
             Some(protocol) => (format!(",SECURE://127.0.0.1:{secure_port}"), protocol),
             None => (String::new(), "SSL"),
         };
         let replicas = options.brokers.min(3);
         format!(
-            "process.roles=broker,controller
+            "process.roles=broker{role}
              node.id={id}
              controller.quorum.voters={voters}
-             listeners=PLAINTEXT://127.0.0.1:{port},CONTROLLER://127.0.0.1:{controller_port}{secure}
+             listeners=PLAINTEXT://127.0.0.1:{port}{controller}{secure}
              listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SECURE:{protocol}
              controller.listener.names=CONTROLLER
              log.dirs={data}

@@ -15,6 +15,7 @@ mod otel;
 pub mod proc;
 mod prometheus;
 mod proxy;
+mod relay;
 mod s3;
 
 use std::fs::{self, File};

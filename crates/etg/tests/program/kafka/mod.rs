@@ -3,6 +3,7 @@
 //! A test writes its lines to the world's files, where the reference reads them, and a [`Site`] sends
 //! the same lines to the topic.
 
+mod deposed;
 mod failures;
 mod reading;
 mod retention;
@@ -11,13 +12,15 @@ mod security;
 use std::fs;
 use std::time::Duration;
 
+use etg_core::TopicOutset;
+use etg_kafka::{Client, Delimiter, Ending, Properties, Topic};
 use etg_tools::{Kafka, KafkaOptions};
 use rdkafka::ClientConfig;
 use rdkafka::error::KafkaError;
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use rdkafka::types::RDKafkaErrorCode;
 
-use crate::harness::{Process, World};
+use crate::harness::{Process, World, wait_for};
 
 const TOPIC: &str = "spans";
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -48,7 +51,9 @@ impl Site {
 
     fn producer(&self, settings: &[(&str, &str)]) -> BaseProducer {
         let mut config = ClientConfig::new();
-        config.set("bootstrap.servers", self.kafka.bootstrap()).set("enable.idempotence", "true");
+        config
+            .set("bootstrap.servers", self.kafka.bootstrap_in_touch())
+            .set("enable.idempotence", "true");
         config.extend(settings.iter().map(|&(name, value)| (name.into(), value.into())));
         config.create().unwrap()
     }
@@ -92,6 +97,15 @@ impl Site {
         let mut up = self.up(flags);
         up.runs_until("nodes.json", || self.world.path("run/nodes.json").exists());
         up
+    }
+
+    /// The topic as a collector has it.
+    fn open(&self, ending: Ending) -> Topic {
+        let address = self.address().parse().unwrap();
+        let mut client = Client::new(address, &Properties::default()).unwrap();
+        wait_for("the topic", || client.count_partitions().ok());
+        let outset = TopicOutset { id: client.topic_id(), starts: Vec::new() };
+        Topic::new(client, outset, Delimiter::Newline, ending, 1 << 20)
     }
 
     /// Lets the cluster run to the topic's end, and checks its output against the files.

@@ -3,8 +3,8 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use etg_core::{Block, BlockIndex, Rules, StreamId, TopicOutset};
-use etg_kafka::{Client, Delimiter, Ending, Properties, Topic};
+use etg_core::{Block, BlockIndex, Rules, StreamId};
+use etg_kafka::Ending;
 use etg_streams::{BLOCK_BYTES_MAX, BlockReader, LoadedBlock, Streams};
 use rdkafka::producer::{BaseRecord, Producer};
 
@@ -200,7 +200,7 @@ fn a_span_behind_a_transaction_that_has_just_opened_is_waited_for() {
 #[test]
 fn a_scan_stops_exactly_at_an_end_that_was_measured_earlier() {
     let (mut site, stream) = (Site::new(1), StreamId(0));
-    let topic = open_topic(&site);
+    let topic = site.open(Ending::Now);
     let producer = site.producer(&[("transactional.id", "waves")]);
     producer.init_transactions(PATIENCE).unwrap();
     let (mut ends, mut lines) = (Vec::new(), 0);
@@ -241,18 +241,11 @@ fn a_scan_answers_after_a_bounded_amount_of_keys_and_gets_on() {
     let mut loaded = LoadedBlock::new(BlockIndex::new(Block::default().start));
     for lines in [2, 4, 6, 7] {
         // Each time as another collector would, with nothing fetched.
-        let topic = open_topic(&site);
+        let topic = site.open(Ending::Now);
         let opened = topic.open(StreamId(0)).unwrap();
         let end = opened.scan(&mut reader, &mut loaded, BLOCK_BYTES_MAX, None).unwrap();
         assert_eq!((loaded.index.end().position.0, end.caught_up), (lines, lines == 7));
     }
-}
-
-fn open_topic(site: &Site) -> Topic {
-    let mut client = Client::new(site.address().parse().unwrap(), &Properties::default()).unwrap();
-    client.count_partitions().unwrap();
-    let outset = TopicOutset { id: client.topic_id(), starts: Vec::new() };
-    Topic::new(client, outset, Delimiter::Newline, Ending::Now, 1 << 20)
 }
 
 #[test]
