@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use etg_core::Anchor;
-use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, UnknownLeaderEpoch};
+use kafka_protocol::ResponseError;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
@@ -15,7 +15,7 @@ use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, MetadataRequest
 use kafka_protocol::protocol::Request;
 
 use crate::connection::{Connection, check};
-use crate::listing::{Leader, Listing};
+use crate::listing::{Follower, Leader, Listing};
 use crate::security::Security;
 use crate::{Address, Properties, failure};
 
@@ -24,7 +24,7 @@ const REST_MIN: Duration = Duration::from_millis(250);
 /// Longer than Kafka takes by default to replace a leader that has died.
 const ELECTION_MAX: Duration = Duration::from_secs(30);
 /// Far shorter than Kafka takes to depose a leader that has been cut off.
-const HEIRS_TRUSTED_FOR: Duration = Duration::from_secs(1);
+const LISTING_TRUSTED_FOR: Duration = Duration::from_secs(1);
 /// So many brokers are asked for new partitions, or fewer if they are most of all brokers.
 const WITNESSES_MAX: usize = 3;
 const READ_UNCOMMITTED: i8 = 0;
@@ -85,13 +85,9 @@ impl Client {
         if needed == 1 {
             return Ok(partitions);
         }
-        let (request, mut witnesses) = (self.listing_request(), 0);
+        let mut witnesses = 0;
         for broker in others {
-            let reply = self.ask(&broker, LISTING_VERSION, |_| request.clone());
-            let Ok((listing, count)) = reply.and_then(|it| Listing::of(&self.address.topic, &it))
-            else {
-                continue;
-            };
+            let Ok((listing, count)) = self.listing_by(&broker) else { continue };
             if count > partitions {
                 (self.listing, self.informant, partitions) = (listing, Some(broker), count);
             }
@@ -132,31 +128,53 @@ impl Client {
 
     /// Fails unless the leader of `epoch` is still the partition's. One that is cut off from the
     /// controller never hears that it was deposed, and goes on naming the end that it had. But its
-    /// successor knows, and is one of the replicas that were in sync with it.
+    /// successor knows, and is one of the replicas that were in sync with it. Where those were few,
+    /// Kafka may also elect another (KIP-966), so at least half of all replicas must agree.
     pub(crate) fn confirm_epoch(&mut self, partition: u32, epoch: i32) -> io::Result<()> {
-        let listed_at = self.leader(partition)?.short_of_heirs_at;
-        if listed_at.is_some_and(|at| at.elapsed() > HEIRS_TRUSTED_FOR) {
+        // Replicas join a partition, and catch up with it, without a new epoch.
+        if self.listing.made.is_none_or(|made| made.elapsed() > LISTING_TRUSTED_FOR) {
             self.count_partitions()?;
         }
         let leader = self.leader(partition)?;
         let deposed = || failure(format!("partition {partition} has a new leader"));
         let mut verdict = if leader.epoch == epoch { Ok(()) } else { Err(deposed()) };
-        for heir in &leader.heirs {
-            let answer = self.ask_offset(heir, partition, leader.epoch, Edge::End, READ_COMMITTED);
-            match answer.map(|found| ResponseError::try_from_code(found.error_code)) {
-                Ok(Some(NotLeaderOrFollower | UnknownLeaderEpoch)) => {}
-                Ok(_) => {
-                    self.informant = Some(heir.clone());
+        let mut witnesses = 0;
+        for Follower { address, is_in_sync } in &leader.followers {
+            if !is_in_sync && witnesses >= leader.witnesses_min {
+                break;
+            }
+            match self.has_moved_on(address, partition, leader.epoch) {
+                Ok(false) => witnesses += 1,
+                Ok(true) => {
+                    self.informant = Some(address.clone());
                     self.listing.leaders.clear();
                     return Err(deposed());
                 }
-                // The leader is first to know when that one is no longer in sync.
-                Err(error) => {
-                    (self.informant, verdict) = (Some(leader.address.clone()), Err(error))
-                }
+                Err(error) if *is_in_sync => verdict = Err(error),
+                Err(_) => {}
             }
         }
-        verdict
+        if verdict.is_ok() && witnesses < leader.witnesses_min {
+            verdict = Err(failure(format!("most replicas of partition {partition} are down")));
+        }
+        verdict.inspect_err(|_| self.doubt_listing())
+    }
+
+    /// Whether `broker` knows of a later epoch, or of no leader at all.
+    fn has_moved_on(&mut self, broker: &str, partition: u32, epoch: i32) -> io::Result<bool> {
+        // Of `epoch` itself, one that has handed its replica over would speak as a follower does.
+        let found = self.ask_offset(broker, partition, epoch + 1, Edge::End, READ_COMMITTED)?;
+        if found.error_code == ResponseError::UnknownLeaderEpoch.code() {
+            return Ok(false);
+        }
+        let (listing, _) = self.listing_by(broker)?;
+        Ok(listing.leaders.get(&partition).is_none_or(|leader| leader.epoch > epoch))
+    }
+
+    fn listing_by(&mut self, broker: &str) -> io::Result<(Listing, u32)> {
+        let request = self.listing_request();
+        let reply = self.ask(broker, LISTING_VERSION, |_| request.clone())?;
+        Listing::of(&self.address.topic, &reply)
     }
 
     fn list_offset(
@@ -195,8 +213,15 @@ impl Client {
 
     /// Leaders will be listed again, by the next broker, in case the last is out of touch.
     fn doubt_listing(&mut self) {
-        let later = self.listing.brokers.values().filter(|&it| Some(it) > self.informant.as_ref());
-        self.informant = later.min().cloned();
+        let now = Instant::now();
+        let is_rested = |it: &String| self.resting.get(it).is_none_or(|(until, _)| *until <= now);
+        let brokers = self.brokers_to_ask().into_iter().filter(is_rested);
+        // Round and round, in the order of their addresses.
+        self.informant = brokers.min_by_key(|it| (Some(it) <= self.informant.as_ref(), it.clone()));
+        if let Some(informant) = &self.informant {
+            // Or one that has failed once would never be asked while a stale one answers.
+            self.resting.remove(informant);
+        }
         self.listing.leaders.clear();
     }
 

@@ -13,6 +13,7 @@ use crate::failure;
 
 #[derive(Default)]
 pub struct Listing {
+    pub made: Option<Instant>,
     pub topic_id: Uuid,
     /// The addresses of the brokers that are alive, by their IDs.
     pub brokers: BTreeMap<i32, String>,
@@ -25,10 +26,17 @@ pub struct Listing {
 pub struct Leader {
     pub address: String,
     pub epoch: i32,
-    /// The other replicas that are in sync, of which one would be next to lead.
-    pub heirs: Vec<String>,
-    /// When it was listed, if some replica was not in sync. That one may be an heir by now.
-    pub short_of_heirs_at: Option<Instant>,
+    /// The other replicas that are alive. First come those in sync.
+    pub followers: Vec<Follower>,
+    /// So many of them make, with the leader, at least half of all replicas.
+    pub witnesses_min: usize,
+}
+
+#[derive(Clone)]
+pub struct Follower {
+    pub address: String,
+    /// So it could be next to lead.
+    pub is_in_sync: bool,
 }
 
 impl Listing {
@@ -39,18 +47,21 @@ impl Listing {
         let brokers = reply.brokers.iter().map(|b| (b.node_id.0, host_and_port(&b.host, b.port)));
         let brokers: BTreeMap<_, _> = brokers.collect();
         let leaders = listed.partitions.iter().filter_map(|partition| {
-            let heirs = partition.isr_nodes.iter().filter(|&&id| id != partition.leader_id);
-            let heirs: Vec<_> = heirs.filter_map(|id| brokers.get(&id.0).cloned()).collect();
-            let is_short = heirs.len() + 1 < partition.replica_nodes.len();
+            let others = partition.replica_nodes.iter().filter(|&&id| id != partition.leader_id);
+            let mut followers = Vec::from_iter(others.filter_map(|id| {
+                let is_in_sync = partition.isr_nodes.contains(id);
+                Some(Follower { address: brokers.get(&id.0)?.clone(), is_in_sync })
+            }));
+            followers.sort_by_key(|follower| !follower.is_in_sync);
             let leader = Leader {
                 address: brokers.get(&partition.leader_id.0)?.clone(),
                 epoch: partition.leader_epoch,
-                heirs,
-                short_of_heirs_at: is_short.then(Instant::now),
+                followers,
+                witnesses_min: partition.replica_nodes.len().saturating_sub(1) / 2,
             };
             Some((partition.partition_index as u32, leader))
         });
-        let (topic_id, leaders) = (listed.topic_id, leaders.collect());
-        Ok((Self { topic_id, brokers, leaders }, listed.partitions.len() as u32))
+        let (made, topic_id, leaders) = (Some(Instant::now()), listed.topic_id, leaders.collect());
+        Ok((Self { made, topic_id, brokers, leaders }, listed.partitions.len() as u32))
     }
 }

@@ -252,7 +252,11 @@ impl Reader {
         let started = Instant::now();
         let data = self.client.fetch(self.partition, self.fetched.anchor, bytes);
         let (data, epoch) = data.map_err(ReadError::Io)?;
-        self.check(&data)?;
+        if let Err(error) = self.check(&data) {
+            // A deposed leader lacks what was read from its successor, and that is no loss.
+            self.client.confirm_epoch(self.partition, epoch).map_err(ReadError::Io)?;
+            return Err(error);
+        }
         self.fetched_bytes += data.records.as_ref().map_or(0, |records| records.len() as u64);
         let shape = self.shapes.entry(self.partition).or_default();
         let is_held_back = shape.note(&data);

@@ -52,7 +52,7 @@ impl<'a> Picker<'a> {
             let read = self.records.read(room, block_bytes.min(end + ahead_bytes) - at)?;
             at += read.bytes;
             if read.caught_up && at < end {
-                return Err(falls_short(read.anchor, self.loaded.index.end().anchor));
+                return Err(falls_short(self.records, read.anchor, self.loaded.index.end().anchor));
             }
         }
         Ok(())

@@ -209,7 +209,7 @@ pub(crate) fn read_up_to(
         }
         let read = pass.step(left_bytes.min(STEP_BYTES), goal_bytes)?;
         if read.caught_up && pass.read_bytes() < goal_bytes {
-            return Err(falls_short(read.anchor, block.end.anchor));
+            return Err(falls_short(records, read.anchor, block.end.anchor));
         }
     }
     if block.end.framing == Framing::Ended {
@@ -220,7 +220,15 @@ pub(crate) fn read_up_to(
     if *loaded.index.end() == block.end { Ok(()) } else { Err(ReadError::Replaced) }
 }
 
-pub(crate) fn falls_short(reached: Anchor, needed: Anchor) -> ReadError {
+pub(crate) fn falls_short(
+    records: &dyn RecordStream,
+    reached: Anchor,
+    needed: Anchor,
+) -> ReadError {
+    // It also turns the reader away from a broker that will never have more.
+    if let Err(error) = records.confirm_end() {
+        return error;
+    }
     if reached.record < needed.record {
         return ReadError::Io(std::io::Error::other("its broker does not have all of it yet"));
     }

@@ -8,6 +8,7 @@ use etg_core::{Block, BlockIndex, Rules, StreamId};
 use etg_kafka::{Ending, Topic};
 use etg_streams::{BLOCK_BYTES_MAX, BlockReader, LoadedBlock, ReadError, Streams};
 use etg_tools::KafkaOptions;
+use rdkafka::metadata::MetadataPartition;
 use rdkafka::producer::Producer;
 use rustix::process::Signal;
 
@@ -15,22 +16,37 @@ use super::{PATIENCE, Site, TOPIC};
 use crate::harness::{span, wait_for};
 
 impl Site {
-    /// Three brokers, of which each leads a partition.
-    fn separable() -> Self {
-        Self::with(3, &KafkaOptions { brokers: 3, is_separable: true, ..KafkaOptions::default() })
+    /// Three brokers, which take turns to lead the partitions.
+    fn separable(partitions: u64) -> Self {
+        let options = KafkaOptions { brokers: 3, is_separable: true, ..KafkaOptions::default() };
+        Self::with(partitions, &options)
     }
 
-    /// Returns once the other brokers both know.
-    fn depose_first(&mut self) {
-        self.kafka.cut_off_first();
+    /// Waits until every broker that is in touch says so of every partition.
+    fn await_partitions(&self, holds: impl Fn(&MetadataPartition) -> bool) {
         for broker in self.kafka.bootstrap_in_touch().split(',') {
-            wait_for("new leaders", || {
-                let producer = self.producer(&[("bootstrap.servers", broker)]);
+            let producer = self.producer(&[("bootstrap.servers", broker)]);
+            wait_for("the partitions to change", || {
                 let listing = producer.client().fetch_metadata(Some(TOPIC), PATIENCE).ok()?;
-                let mut partitions = listing.topics()[0].partitions().iter();
-                partitions.all(|it| it.leader() > 0 && !it.isr().contains(&0)).then_some(())
+                listing.topics()[0].partitions().iter().all(&holds).then_some(())
             });
         }
+    }
+
+    fn depose_first(&mut self) {
+        self.kafka.cut_off_first();
+        self.await_partitions(|partition| partition.leader() > 0 && !partition.isr().contains(&0));
+    }
+
+    /// Gives the only partition to these brokers.
+    fn move_partition(&self, replicas: &[i32]) {
+        let partition = serde_json::json!({"topic": TOPIC, "partition": 0, "replicas": replicas});
+        let order = serde_json::json!({"version": 1, "partitions": [partition]});
+        let file = self.world.path("move.json");
+        fs::write(&file, order.to_string()).unwrap();
+        let arguments = ["--execute", "--reassignment-json-file", file.to_str().unwrap()];
+        self.kafka.tool("reassign.ReassignPartitionsCommand", &arguments).unwrap();
+        self.await_partitions(|it| it.replicas() == replicas && it.isr().len() == replicas.len());
     }
 
     fn add_partition(&mut self) {
@@ -53,7 +69,7 @@ impl Site {
 
 #[test]
 fn traces_stay_whole_and_keep_coming_also_from_a_new_partition() {
-    let mut site = Site::separable();
+    let mut site = Site::separable(3);
     let mut up = site.up_live("--reach-time 1s --horizon 0 --collectors 3");
     let mut round = |site: &mut Site, id| {
         // To nodes that see nothing meanwhile, the slowest producer keeps the reach.
@@ -75,7 +91,7 @@ fn traces_stay_whole_and_keep_coming_also_from_a_new_partition() {
 /// Which collector is asked what is a matter of chance. So here each question gets a new reader.
 #[test]
 fn whatever_a_reader_is_asked_first_it_gets_right_in_the_end_and_never_wrong() {
-    let mut site = Site::separable();
+    let mut site = Site::separable(3);
     site.send_trace("a1");
     site.depose_first();
     site.add_partition();
@@ -101,6 +117,20 @@ fn whatever_a_reader_is_asked_first_it_gets_right_in_the_end_and_never_wrong() {
             topic.open(stream).unwrap().read_up_to(&mut reader(), &mut loaded, &block, true)
         });
     }
+}
+
+/// The old leader names a follower that no longer has the partition.
+#[test]
+fn a_partition_that_has_moved_to_other_brokers_is_found() {
+    let mut site = Site::separable(1);
+    site.kafka.configure("--topic", TOPIC, "min.insync.replicas=1").unwrap();
+    site.move_partition(&[0]);
+    site.move_partition(&[0, 1]);
+    site.send_trace("a1");
+    site.depose_first();
+    site.move_partition(&[2]);
+    site.send_trace("b2");
+    assert_eq!(answer(&site, |topic| topic.measure(StreamId(0))).extent, 2);
 }
 
 fn reader() -> BlockReader {
