@@ -245,3 +245,18 @@ The figures are in [many-machines.md](many-machines.md).
 
 A stranger could stop or swell a collector, a producer could stall every scan, and a reader could hang `etg up`: see
 [the review](security-review.md#a-second-review).
+
+## From a second reader of the fix for deposed Kafka leaders
+
+`kafka::deposed` has real brokers, of which one loses the controller.
+
+- **A deposed leader could pass for a log that had shrunk**, which is a halt, when it was asked for what had been read from its successor.
+  A collector that only read blocks again never left such a leader. Both now ask the followers first.
+- **A follower that had handed its replica over vouched for the old leader.** It is now asked about the next epoch, which tells the two apart.
+- **By reading alone, without a test:** a leader that was alone in sync had no witness, though Kafka may elect another replica (KIP-966).
+  Replicas that were added to a partition were never asked. A broker that had failed once was passed over for as long as a stale one answered.
+
+## A second reader of the hostile tests
+
+The four tests that 81f97f9 changed are at least as strict as before: each keeps its attack, sizes, seeds, waits and checks, and its second
+run, with the store's ID, reaches the decoder and the limits on messages, which a stranger no longer does.

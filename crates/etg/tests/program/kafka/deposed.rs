@@ -25,8 +25,9 @@ impl Site {
     /// Waits until every broker that is in touch says so of every partition.
     fn await_partitions(&self, holds: impl Fn(&MetadataPartition) -> bool) {
         for broker in self.kafka.bootstrap_in_touch().split(',') {
-            let producer = self.producer(&[("bootstrap.servers", broker)]);
             wait_for("the partitions to change", || {
+                // A new one each time, as an old one may have taken to the broker that is cut off.
+                let producer = self.producer(&[("bootstrap.servers", broker)]);
                 let listing = producer.client().fetch_metadata(Some(TOPIC), PATIENCE).ok()?;
                 listing.topics()[0].partitions().iter().all(&holds).then_some(())
             });
