@@ -20,8 +20,18 @@ pub struct Frontier {
     timeline: Timeline,
     /// Earlier plans, with older blocks and cuts that coming windows can need.
     inherited: Vec<Arc<Plan>>,
-    /// All that entered the streams before this was scanned.
-    caught_up_at: Moment,
+    caught_up: CaughtUp,
+}
+
+/// How far in time all streams were scanned.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CaughtUp {
+    /// All that entered any stream before this was scanned.
+    pub asked: Moment,
+    /// Nothing that entered after this was.
+    pub closed: Moment,
+    /// When the last outage until then had ended. The reach in time started anew there.
+    pub resumed: Moment,
 }
 
 #[derive(Clone, Debug)]
@@ -48,9 +58,9 @@ impl Progress {
 impl Frontier {
     /// Before the first window.
     pub fn new(streams: usize, bounds: Bounds) -> Self {
-        let (window, streams_so_far, timeline, inherited, caught_up_at) = Default::default();
+        let (window, streams_so_far, timeline, inherited, caught_up) = Default::default();
         let mut frontier =
-            Self { bounds, window, streams: streams_so_far, timeline, inherited, caught_up_at };
+            Self { bounds, window, streams: streams_so_far, timeline, inherited, caught_up };
         frontier.grow_to(streams);
         frontier
     }
@@ -76,7 +86,7 @@ impl Frontier {
             streams: streams.collect(),
             timeline: plan.timeline.clone(),
             inherited,
-            caught_up_at: Moment(0),
+            caught_up: CaughtUp::default(),
         };
         frontier.forget_before(&frontier.gather_start());
         let listed = frontier.streams.iter().map(|stream| stream.blocks.len()).max();
@@ -152,18 +162,23 @@ impl Frontier {
         self.timeline.now = self.timeline.now.max(now);
     }
 
-    /// Takes note that some stream was out of reach until `resumed`. The reach in time starts anew.
+    /// Takes note that some stream was out of reach until `resumed`, for whoever plans next.
     pub fn note_outage(&mut self, resumed: Moment) {
         self.timeline.resumed = self.timeline.resumed.max(resumed);
     }
 
-    /// Takes note that all which entered any stream before `asked` was scanned, and nothing that
-    /// entered after `closed`. That makes a cut, unless nothing is new or the last closed less than
-    /// `interval_millis` earlier.
-    pub fn note_caught_up(&mut self, asked: Moment, closed: Moment, interval_millis: u64) {
-        self.caught_up_at = asked;
+    /// When the last outage that is known here ended.
+    pub fn resumed(&self) -> Moment {
+        self.timeline.resumed
+    }
+
+    /// Takes note of how far in time the scans have got. That makes a cut, unless nothing is new or
+    /// the last closed less than `interval_millis` earlier.
+    pub fn note_caught_up(&mut self, caught_up: CaughtUp, interval_millis: u64) {
+        self.caught_up = caught_up;
+        let CaughtUp { asked, closed, resumed } = caught_up;
         let positions: Front = self.scanned().map(|cursor| cursor.position).collect();
-        let Timeline { opened, resumed, .. } = self.timeline;
+        let opened = self.timeline.opened;
         let last = self.cuts().next_back();
         // Cuts that are forgotten lie before what was gathered.
         let floor: Front = self.streams.iter().map(|stream| stream.gathered.start).collect();
@@ -206,8 +221,8 @@ impl Frontier {
     }
 
     fn last_proven_cut(&self) -> Option<&Cut> {
-        let (reach, resumed) = (self.bounds.reach.millis?, self.timeline.resumed);
-        self.cuts().rfind(|cut| cut.closed.max(resumed).plus(reach) <= self.caught_up_at)
+        let (reach, CaughtUp { asked, resumed, .. }) = (self.bounds.reach.millis?, self.caught_up);
+        self.cuts().rfind(|cut| cut.closed.max(resumed).plus(reach) <= asked)
     }
 
     /// Where the next window starts to gather. Nothing before that is needed any more.

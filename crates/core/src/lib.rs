@@ -32,7 +32,7 @@ mod wanted;
 pub use block::{Block, Cursor, Framing, Position, Positions, Slice, StreamId};
 pub use filter::Filter;
 pub use format::Format;
-pub use frontier::{Front, Frontier};
+pub use frontier::{CaughtUp, Front, Frontier};
 pub use id::{Fingerprint, Shard, TraceId};
 pub use index::{BlockIndex, ItemLayout, Layout, RECORD_INDEX_BYTES_MAX};
 pub use malformed::{Malformed, MalformedLine};

@@ -8,7 +8,7 @@ mod common;
 use std::collections::{BTreeMap, BTreeSet};
 
 use common::{advance, cursor, places};
-use etg_core::{Block, Bounds, Frontier, Moment, Plan, Spread, StreamPlan};
+use etg_core::{Block, Bounds, CaughtUp, Frontier, Moment, Plan, Spread, StreamPlan};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -89,7 +89,8 @@ impl World {
             real += round.delays.iter().max().unwrap();
             frontier.note_time(Moment(real - lost));
             if round.shortfall == 0 {
-                frontier.note_caught_up(asked, frontier.now(), self.cut_interval);
+                let caught_up = CaughtUp { asked, closed: frontier.now(), resumed: Moment(0) };
+                frontier.note_caught_up(caught_up, self.cut_interval);
             }
             if round.makes_plan {
                 let end = frontier.provable_end();

@@ -119,9 +119,14 @@ impl Collectors {
         }
     }
 
-    pub async fn measure(&self, stream: StreamId) -> Result<wire::Measured, CallError> {
+    /// So many of the stream's collectors are `passed_over`, and asked last instead of first.
+    pub async fn measure(
+        &self,
+        stream: StreamId,
+        passed_over: usize,
+    ) -> Result<wire::Measured, CallError> {
         let call = Call::Measure(wire::Measure { stream: stream.0 });
-        match self.ask_in_turn(stream, 0, 0, call).await? {
+        match self.ask_in_turn(stream, 0, passed_over, call).await? {
             Answer::Measured(measured) => Ok(measured),
             _ => Err(WRONG_ANSWER.into()),
         }

@@ -10,17 +10,21 @@ use std::time::Duration;
 
 use etg_core::{Frontier, Moment, StreamId};
 use futures::future::try_join_all;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use super::clock::Clock;
 use super::round::Findings;
 use super::{Halt, Planner};
+use crate::Assembler;
 use crate::protocol::wire;
 
 /// Longer than from the start of one healthy round to the end of the next.
 const LOOK_INTERVAL: Duration = Duration::from_millis(400);
 /// A look that takes this many times our patience was held up by a stream, not by a collector.
 const OUTAGE_FACTOR: u32 = 5;
+/// A look that is younger when a round ends was held up by nothing that counts as an outage.
+const SLOW_LOOK: Duration = Duration::from_millis(600);
 /// Beyond so many stream ends in all, every other sighting is forgotten.
 const ENDS_MAX: usize = 256 << 10;
 
@@ -44,10 +48,6 @@ impl Sighting {
         Self { asked, answered, resumed, written, ends: Vec::new() }
     }
 
-    pub fn streams(&self) -> usize {
-        self.ends.len()
-    }
-
     /// In bytes, or in a topic's offsets. A stream that did not exist yet stood at its beginning.
     pub fn end(&self, stream: StreamId) -> u64 {
         self.ends.get(stream.index()).copied().unwrap_or(0)
@@ -57,8 +57,8 @@ impl Sighting {
 pub struct Lookout<'a> {
     planner: &'a Planner,
     log: Mutex<Log>,
-    /// Held during a look.
-    looking: tokio::sync::Mutex<()>,
+    /// Told at the end of each look.
+    verdicts: Notify,
 }
 
 struct Log {
@@ -69,6 +69,7 @@ struct Log {
     held_back_at: Option<Instant>,
     /// The start of the last look, or round, that saw every stream's end.
     looked_at: Instant,
+    looking_since: Option<Instant>,
     /// For each stream. One that has ended is not looked at, as its file may be gone.
     has_ended: Vec<bool>,
     /// Those that scans have yet to reach, oldest first.
@@ -99,13 +100,14 @@ impl<'a> Lookout<'a> {
     pub fn new(planner: &'a Planner, frontier: &Frontier) -> Self {
         let log = Log {
             clock: Clock::resume_from(frontier.now()),
-            resumed: Moment(0),
+            resumed: frontier.resumed(),
             held_back_at: None,
             looked_at: Instant::now(),
+            looking_since: None,
             has_ended: Vec::new(),
             sightings: VecDeque::new(),
         };
-        let lookout = Self { planner, log: log.into(), looking: Default::default() };
+        let lookout = Self { planner, log: log.into(), verdicts: Notify::new() };
         lookout.note_ended(frontier);
         lookout
     }
@@ -140,17 +142,23 @@ impl<'a> Lookout<'a> {
     }
 
     async fn look(&self) -> Result<(), Halt> {
-        let _looking = self.looking.lock().await;
         let collectors = &self.planner.assembler.collectors;
         let (started, asked) = (Instant::now(), self.earliest());
         let patience = collectors.roster().peers.patience();
+        self.log().looking_since = Some(started);
         let streams = self.planner.count_streams().await?;
         let ends = try_join_all((0..streams as u32).map(|id| self.measure(StreamId(id)))).await?;
         let log = &mut *self.log();
+        log.looking_since = None;
+        self.verdicts.notify_waiters();
         if started.elapsed() > patience * OUTAGE_FACTOR {
             log.note_outage();
         }
         log.note_look(started, ends.iter().any(|end| end.is_held_back));
+        // With a reach in lines alone, a stream that waited at a sighting would hold up the others.
+        if self.planner.assembler.manifest.bounds.reach.millis.is_none() {
+            return Ok(());
+        }
         let Log { clock, resumed, sightings, .. } = log;
         if sightings.len() * streams > ENDS_MAX {
             *sightings = sightings.drain(..).step_by(2).collect();
@@ -170,12 +178,27 @@ impl<'a> Lookout<'a> {
         if self.log().has_ended.get(stream.index()) == Some(&true) {
             return Ok(wire::Measured { extent: u64::MAX, ..Default::default() });
         }
-        self.planner.persist(|| self.planner.assembler.collectors.measure(stream)).await
+        let Assembler { collectors, manifest, .. } = &*self.planner.assembler;
+        let ask =
+            |passed_over| self.planner.persist(move || collectors.measure(stream, passed_over));
+        if manifest.topic.is_some() {
+            return ask(0).await;
+        }
+        // One collector's copy of a file may have stopped growing.
+        let (first, second) = futures::try_join!(ask(0), ask(1))?;
+        Ok(std::cmp::max_by_key(first, second, |measured| measured.extent))
     }
 
-    /// When the last outage ended. A look that is under way may be sitting one out, so it is awaited.
-    pub async fn resumed(&self) -> Moment {
-        let _looking = self.looking.lock().await;
+    /// Returns once a look that may be sitting out an outage has its verdict.
+    pub async fn await_slow_look(&self) {
+        let is_slow = self.log().looking_since.is_some_and(|since| since.elapsed() > SLOW_LOOK);
+        if is_slow {
+            self.verdicts.notified().await;
+        }
+    }
+
+    /// When the last outage ended.
+    pub fn resumed(&self) -> Moment {
         self.log().resumed
     }
 

@@ -7,6 +7,7 @@ use tracing::{info, warn};
 
 use super::lookout::Sighting;
 use super::{Halt, Planner};
+use crate::Assembler;
 use crate::dispatch::ScanOrder;
 use crate::plausible;
 use crate::protocol::{CallError, decode_cursor, wire};
@@ -48,7 +49,6 @@ impl<'a> Rounds<'a> {
         stop: impl Fn(Position) -> Position,
         needed_from: &Front,
     ) -> Result<(Findings, Vec<u64>), Halt> {
-        self.take_in_new_streams(frontier, goal).await?;
         let before: Vec<Cursor> = frontier.scanned().copied().collect();
         self.planner.assembler.board.note_streams(before.len());
         self.silent_rounds.resize(before.len(), 0);
@@ -57,39 +57,32 @@ impl<'a> Rounds<'a> {
             let until = goal.map(|goal| goal.end(id));
             self.scan_stream(id, blocks, until, stop(before.position), needed_from)
         });
-        let (found, written): (Vec<_>, _) = try_join_all(scans).await?.into_iter().unzip();
+        // In every round: a cut that missed a new stream would prove nothing.
+        let count = async {
+            let Assembler { manifest, pulse, .. } = &*self.planner.assembler;
+            match manifest.topic {
+                Some(_) => pulse.during(self.planner.count_streams()).await,
+                None => Ok(before.len()),
+            }
+        };
+        let (scanned, count) = futures::try_join!(try_join_all(scans), count)?;
+        let (found, written): (Vec<_>, _) = scanned.into_iter().unzip();
         for (index, now) in frontier.scanned().enumerate() {
             let is_silent = *now == before[index] && !found[index].has_more;
             self.silent_rounds[index] = if is_silent { self.silent_rounds[index] + 1 } else { 0 };
         }
+        let has_new_streams = count > before.len();
+        if has_new_streams {
+            info!("there are {count} streams now, {} of them new", count - before.len());
+            frontier.grow_to(count);
+            self.planner.assembler.board.note_streams(count);
+        }
         let found = Findings {
             is_crowded: found.iter().any(|found| found.is_crowded),
-            has_more: found.iter().any(|found| found.has_more),
+            has_more: has_new_streams || found.iter().any(|found| found.has_more),
             is_held_back: found.iter().any(|found| found.is_held_back),
         };
         Ok((found, written))
-    }
-
-    /// Asked in every round: a cut that missed a new stream would prove nothing.
-    async fn take_in_new_streams(
-        &self,
-        frontier: &mut Frontier,
-        goal: Option<&Sighting>,
-    ) -> Result<(), Halt> {
-        let Planner { assembler, .. } = self.planner;
-        if assembler.manifest.topic.is_none() {
-            return Ok(());
-        }
-        let count = match goal {
-            Some(goal) => goal.streams(),
-            None => assembler.pulse.during(self.planner.count_streams()).await?,
-        };
-        let known = frontier.scanned().len();
-        if count > known {
-            info!("there are {count} streams now, {} of them new", count - known);
-            frontier.grow_to(count);
-        }
-        Ok(())
     }
 
     /// How many of a stream's collectors to pass over in this round, for a second opinion.

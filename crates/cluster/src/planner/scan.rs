@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use etg_core::{Front, Frontier, Moment, Position, StreamId};
+use etg_core::{CaughtUp, Front, Frontier, Moment, Position, StreamId};
 use futures::FutureExt;
 use tokio::time::{Instant, sleep_until};
 use tracing::info;
@@ -131,6 +131,7 @@ impl<'a> Scanner<'a> {
         let (found, written) = self.rounds.run(frontier, goal.as_ref(), stop, needed_from).await?;
         self.is_crowded = found.is_crowded;
         self.lookout.note_ended(frontier);
+        assembler.pulse.during(self.lookout.await_slow_look()).await;
         if let Some(goal) = goal {
             self.note_time(frontier, &goal, found.has_more);
             // Where little comes in a second, a long backlog would take too many rounds.
@@ -140,7 +141,7 @@ impl<'a> Scanner<'a> {
             return Ok(true);
         }
         self.lookout.note_round(started, found);
-        let resumed = assembler.pulse.during(self.lookout.resumed()).await;
+        let resumed = self.lookout.resumed();
         let present = Sighting::by_scans(asked, self.lookout.latest(), resumed, written);
         self.note_time(frontier, &present, found.has_more);
         self.stride = pace.short_window_interval;
@@ -154,11 +155,8 @@ impl<'a> Scanner<'a> {
         Ok(is_behind)
     }
 
-    /// With a reach in lines alone there is none: a stream that waits there would hold up the others.
     fn next_goal(&self) -> Option<Sighting> {
-        let from = self.scanned_to.0.plus((self.stride.as_millis() as u64).max(1));
-        let goal = self.lookout.sighting_from(from);
-        goal.filter(|_| self.planner.assembler.manifest.bounds.reach.millis.is_some())
+        self.lookout.sighting_from(self.scanned_to.0.plus((self.stride.as_millis() as u64).max(1)))
     }
 
     /// Takes note of a round towards `goal`, which it has reached unless it `has_more`.
@@ -167,7 +165,7 @@ impl<'a> Scanner<'a> {
         let Planner { pace, assembler, .. } = self.planner;
         // Retention goes by it, whatever the bounds.
         frontier.note_time(self.lookout.latest());
-        frontier.note_outage(resumed);
+        frontier.note_outage(self.lookout.resumed());
         // An earlier round may have taken some streams further.
         let closed = self.scanned_to.1.max(answered);
         self.scanned_to = (if has_more { self.scanned_to.0 } else { asked }, closed);
@@ -177,7 +175,8 @@ impl<'a> Scanner<'a> {
         {
             // Half a round less, or jitter would often add a whole round.
             let interval = pace.short_window_interval.saturating_sub(pace.round_interval / 2);
-            frontier.note_caught_up(asked, closed, interval.as_millis() as u64);
+            frontier
+                .note_caught_up(CaughtUp { asked, closed, resumed }, interval.as_millis() as u64);
         }
     }
 

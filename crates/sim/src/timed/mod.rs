@@ -3,6 +3,8 @@
 //! `producers` draws when each span enters which stream, `promise` says what is then owed for each
 //! trace, and `checkers` holds the output against that. Nodes and faults are drawn as for any seed.
 
+#[cfg(test)]
+mod backlogs;
 mod broker;
 mod checkers;
 mod producers;
@@ -94,40 +96,4 @@ pub(crate) fn draw(weather: Weather, seed: u64) -> Scenario {
         }
     }
     Scenario { seed: rng.u64(..), world, layout, episodes, trap: None, wait_max: None }
-}
-
-#[cfg(test)]
-mod tests {
-    use etg_core::Spread;
-
-    use super::*;
-    use crate::{Record, run};
-
-    fn traces_by(record: &Record, seconds: u64) -> usize {
-        let read = record.progress.iter().rfind(|read| read.0 <= Duration::from_secs(seconds));
-        let output = &record.output[..read.map_or(0, |read| read.1)];
-        output.windows(2).filter(|pair| pair == b"\n\n").count()
-    }
-
-    /// What came in while nothing could be planned does not wait out the reach again.
-    #[test]
-    fn a_backlog_keeps_its_times() {
-        let has_default_reach = |scenario: &Scenario| {
-            scenario
-                .world
-                .timing
-                .as_ref()
-                .is_some_and(|it| it.bounds.reach == Spread::millis(5_000))
-        };
-        let calm = (0..).map(|seed| draw(Weather::Calm, seed)).filter(has_default_reach);
-        let runs = calm.map(|scenario| (run(&scenario), scenario));
-        let busy = runs.filter(|(usual, _)| traces_by(usual, 10) < traces_by(usual, 15));
-        for (usual, mut scenario) in busy.take(10) {
-            let fault = Fault::StoreAway(scenario.layout.hosts());
-            scenario.episodes =
-                vec![Episode { fault, at: millis(2_000), lasts: Some(millis(28_000)) }];
-            scenario.world.streams.iter_mut().for_each(|stream| stream.ends_at += millis(30_000));
-            assert!(traces_by(&run(&scenario), 33) >= traces_by(&usual, 15));
-        }
-    }
 }
