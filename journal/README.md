@@ -20,7 +20,7 @@ was doing other work too. Every answer was right.
 - [When a trace is whole](when-a-trace-is-whole.md): when every stream is a reach past it. We wait, and never guess on a timer.
 - [The window rule](window-rule.md): a trace belongs to the first window that owns one of its error spans.
 - [Windows by time](windows-by-time.md): time is what the planner saw, by a clock that can only run slow.
-- [Late spans](late-spans.md): lateness follows from the plan like all else, and the horizon is a minute by default.
+- [Late spans](late-spans.md): lateness follows from the plan like all else, and the horizon is 30 s by default.
 
 ## Reading
 
@@ -32,6 +32,7 @@ was doing other work too. Every answer was right.
 
 - [No leader election](no-leader-election.md): the store's "create if absent" decides each window.
 - [Takeover](takeover.md): a late call is also sent to the next node, with no heartbeats.
+- [Catching up](catching-up.md): a backlog keeps its times by sightings, and a lost horizon is read again once, by all.
 - [Finding nodes](finding-nodes.md): an ordered list of names, read again from the configuration file.
 
 ## The store and its readers

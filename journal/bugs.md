@@ -202,7 +202,7 @@ The figures are in [many-machines.md](many-machines.md).
   `a_store_can_be_made_while_a_partition_is_between_leaders`, not reproduced. The likely cause: a new leader can answer a fetch
   with an end that is too low, and `--stop-file` took that as final. It failed once more on a slow machine before
   the fix. Each new leader must now list its end, which it refuses while that lags, before anything is fetched from it.
-- **Not fixed: with Kafka and a reach in time, a few faults in a row left the sale 148 s behind**, and it did not catch up.
+- **With Kafka and a reach in time, a few faults in a row left the sale 148 s behind**, and it did not catch up. [Mended](catching-up.md).
 
 ## Found on an idle machine
 
@@ -235,6 +235,24 @@ The figures are in [many-machines.md](many-machines.md).
 - **`etg up` ran past a lost old plan without a word.** It now lists the plans beside the work, and logs the first that is missing. A
   million take 4.6 s in a folder in memory, or some 2,000 requests, and a run that is done waits 2 s for that at most.
   `a_lost_plan_that_the_work_no_longer_needs_is_named`.
+
+## Found while mending the catching up
+
+The first three are older than that change. Each could cut a trace short, or lose one.
+
+- **A deposed Kafka leader passed for an idle partition.** Found by an independent check, which cut one broker off from the controller
+  for 25 s: 542 traces were cut short. [The cure](kafka.md#an-end-must-be-the-true-one).
+- **A span behind a transaction under a second old was not waited for.** The same check: 44 traces.
+  `a_span_behind_a_transaction_that_has_just_opened_is_waited_for`.
+- **An open transaction's outage ended when it was last seen, not when it was seen to be over**, a round too early. The simulation:
+  `an_open_transaction_is_an_outage_until_it_is_seen_to_be_over`.
+- **A plan made on the way to a sighting did not save a later outage**, so the next planner did not know of it.
+- **A topic could be ended without a partition that was added during a backlog.**
+- **One frozen copy of a file made every sighting call its stream silent.** Two collectors are now asked.
+
+A second reader found the last three with simulated runs of their own, two of which are now `sim/src/timed/backlogs.rs`. Our first copy of
+one of those failed, as it checked the named reach as if no fault had taken time from the clock. It now checks as that reader's did.
+The same reader found the corrected test of a halt (above) sound, and made it fail in two ways.
 
 ## A slip
 

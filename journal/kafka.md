@@ -18,6 +18,17 @@ Four collectors on one partition, counted at the broker: **1.004** times its byt
 600 KB, **1.029** with zstd. Where fetches take over 5 ms, several come at a time all the same
 ([why](many-machines.md#the-sale-on-kafka)); the waste of that was not measured.
 
+## An end must be the true one
+
+A broker that is cut off from the controller never hears that it was deposed, and goes on naming the end that it had. To a
+consumer that is a delay. To us it was silence, which proves traces whole. So an end counts only once the leader's in-sync
+replicas, one of which would be its successor, have each denied knowing of a later epoch. A majority would do only with
+`min.insync.replicas` set so; all of them cost nothing more, since producers also wait for one that is dead. New partitions are
+asked of several brokers for the same reason.
+
+Records behind an open transaction have entered, but cannot be read. A round therefore counts only when later ones have passed
+the high watermarks that it saw (`planner/hidden.rs`).
+
 ## Other choices
 
 - **Bytes are kept in one ring**, not in a buffer for each block: many small blocks would use up the buffers.
@@ -63,9 +74,10 @@ The suspicion was that a slow scan counts as an outage and starts the reach anew
 did, not even in the one that took 10.4 s. But there two rounds in a row stopped short of the end, and **no cut is made until a
 round catches up in every partition**, with the reach on top. The two worst runs had no such log.
 
+That has [since been mended](catching-up.md).
+
 ## Open
 
-- **A cluster that is only a little behind outputs nothing until it has caught up**, as above.
 - **Five minutes of the generator's OTLP do not fit 512 MB.** The wrong guess was 12 bytes of index a span. With a resource
   for every few spans it is over 30, and once indexes are dropped, each window scans all of its gather again.
 - A reach longer than the ring costs a second fetch of nearly everything, as most batches hold a wanted span.

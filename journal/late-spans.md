@@ -48,8 +48,8 @@ its cores and more. The first figure is for the sale, the second for a burst.
 | Horizon | Budget | CPU-s a million spans, all nodes | Collector's peak, MiB | After the kill | Longest pause then, s |
 |---|---|---|---|---|---|
 | 0 | 512MB | 0.28, 0.64 | 21, 28 | 23, 32 | 1.2, 1.1 |
-| 30 s | 512MB | 0.37, 0.78 | 28, 35 | 37, 50 | 1.5, 1.3 |
-| **1 min** | 512MB | 0.44, 0.98 | 35, 47 | 51, 68 | 1.6, 1.7 |
+| **30 s** | 512MB | 0.37, 0.78 | 28, 35 | 37, 50 | 1.5, 1.3 |
+| 1 min | 512MB | 0.44, 0.98 | 35, 47 | 51, 68 | 1.6, 1.7 |
 | 5 min | 512MB | 1.08, 4.99 | 96, 127 | 174, 217 | 2.5, 3.9 |
 | 30 s | 64MiB | 0.38 | 29 | 33 | 1.2 |
 | 1 min | 64MiB | 4.69, 6.17 | 33, 36 | 34, 36 | 1.7, 2.5 |
@@ -59,8 +59,8 @@ its cores and more. The first figure is for the sale, the second for a burst.
 The last row is of the test profile's build. Its index needs 150 MB, but the load made the collectors stand in for each
 other 16 times, so each held most of both shares. Its takeover reads ten minutes of the stream again.
 
-**The default stays at a minute.** It costs about half as much again as none, and a takeover keeps within the 10 s. Five
-minutes costs four to eight times as much, and in an earlier run its takeover paused the output for 10 s.
+**The default was a minute, and is now 30 s**, which costs about a third more than none. On Kafka, a whole machine's share of a
+minute [could not be read again within the 10 s](catching-up.md#measured). Five minutes costs four to eight times as much, and in an earlier run its takeover paused the output for 10 s.
 
 **What does not fit is read again in every window.** At 64MiB a minute at this rate is right and within the budget, but the
 streams are read 36 times, and the collector says so. Give 96MiB, or 30 s. Before the cache dropped its earliest block

@@ -16,13 +16,14 @@ clock says when a span entered?
 In each round the planner notes when it asked and when all had answered. If every stream was read to an end observed
 in between, those ends are a **cut**: all that entered before the asking is in it, and all that is in it entered before
 the answer. A window may end at a cut once a later round, asked T after that cut's answer, has reached all ends too.
-Silence counts only if it was seen. A paused collector, a slow store or a backlog makes no cut, so it proves nothing.
+Silence counts only if it was seen. A paused collector makes no cut, so it proves nothing. While scans are behind, the ends are
+[measured without reading](catching-up.md), and become cuts when the scans get there.
 
 The times are on **the store's clock**. It runs with the planner's monotonic clock, is saved in each plan, and the next
 planner goes on from the saved value. What passes between two planners is lost, so the clock never gains on real time.
 Both uses need only that: "at least T has passed" before closing, and "at least this long ago" before forgetting.
 
-A scan that takes five times our patience, or an open Kafka transaction that holds a partition back, counts as an
+A look at the ends that takes five times our patience, or an open Kafka transaction that holds a partition back, counts as an
 outage. Its time is not counted and T starts again, since producers could not write either and are retrying. What enters
 within that T looks back from before the outage. An outage under about 2 s, or one that only a lost planner saw, earns
 producers no more time: what they retry too late becomes a late record.
@@ -43,7 +44,7 @@ Calls had the same problem, one for each block. A call now covers up to 256 bloc
 
 - The wait is T plus up to 1.4 s: cuts are a second apart, rounds 0.2 s. Cutting in every round would save 0.8 s and
   probe each fingerprint five times as often.
-- **A backlog has no times.** All that is found at once lies in one cut, so it is one window, and nothing comes out
+- **A backlog that no planner saw come has no times.** All that is found at once lies in one cut, so it is one window, and nothing comes out
   until it is all scanned. It is right at any size, but once its indexes outgrow the collectors it is read again for
   each shard. Producers that can promise a reach in lines as well should give both.
 - Where machines have their own copies of a file, a span has entered when it is in every copy.
