@@ -80,23 +80,30 @@ fell 7 s behind by the end. The waits in the first seconds of the second column 
 sale writes, and the cluster caught up at only 1.6 times the sale's pace. Where fetches are slow, up to 2 MB now come at once.
 That helped, but is not the cure.
 
-**Open: with a reach in time, the sale does not recover from a few faults in a row.** What was seen: for up to a minute only
-windows without output were planned, then one window took all that traffic, and needed 81 s (after the fix) or over 160 s.
-Meanwhile collectors were so slow to answer that assemblers gave up on one after another. What we infer from the code, and have
-not shown:
+**With a reach in time, the sale did not recover from a few faults in a row.** [Catching up](catching-up.md) has the causes and the
+cure. These are the runs after it, at the default reach and a horizon of 30 s, with faults 25 s apart. **Every answer was right.**
+The machines were hired twice. The second time their hosts kept the brokers waiting for 1 to 2.6 cores each, against 0.2 or less.
 
-1. No cut is made while any stream has more to read, and a scan that took 1.5 s counts as an outage, which stops the clock.
-2. The window that follows is longer than the 15 s that collectors keep, so each of its shards fetches the topic again.
-3. Those pulls are late, so they also go to other collectors, which must read the blocks from the start.
-4. Scans queue behind all that, which leads back to 1.
+| Longest wait (s) | Quiet, before leaders were confirmed | Starved, ca6ff2d, twice | Starved, 9a17a12 | The same, OTLP |
+|---|---|---|---|---|
+| No fault, from the 20th second | 6.7 | 8.6; 7.2 | 7.9 | **11.1** |
+| No fault, in the first 15 s | 6.9 | **12.0**; **11.5** | **11.9** | **12.9** |
+| A machine of collectors loses power | 9.0 | **13.4**; **12.4** | **13.4** | **16.4** |
+| The planner's machine does | 7.8 | **11.4**; 8.3 | 9.6 | **12.2** |
+| A machine of collectors is cut off | 9.7 | **16.5**; **11.5** | **10.7** | **17.9** |
+| What the planner's machine sends is lost | 8.9 | **17.7**; 9.3 | **10.5** | |
+| What assemblers send to one machine is lost | **10.1** | **17.7**; **11.5** | **11.1** | |
+| 80 ms and 1% loss | 21.5 | | 10.3 (we cannot explain the difference) | |
+| The planner's clock is an hour ahead | | | 11.9 | |
+| A machine of collectors is destroyed | | | **10.3** | |
+| Its empty replacement joins, a minute later | | | 9.4 | |
 
-To try: cuts from the topic's end offsets, which need no scan, so that a backlog keeps its times; and no second call while a
-collector is reading again. With a reach in lines a backlog is cut into short windows, and none of this happened.
+Waits include the producers' own queue, which in the first run at ca6ff2d grew to 5.6 s and gave 281 late spans. The quiet run went on to
+330 s, but once the brokers began to delete from their logs in memory, the producers fell 27 s behind. So did they, by 18 s, in the next run on
+those brokers. Both were right, with over 100,000 late spans each and waits of up to 22 s, but say nothing of the faults in them.
 
-Since then, against 2 and 3: a window that owns over 256 MB of some partition is marked as a backlog. It gets no more shards than
-memory requires, and its part and pulls are given 30 s and 5 s more before another node is asked. On one busy machine, with
-1M spans/s of OTLP on 8 partitions for 80 s and all collectors paused for 25 s of them, single runs gave a median wait of 6.6 s for
-11.7, a longest of 41 s for 46, and fetched the topic 1.42 times for 1.83. **It was not run on separate machines**, and 1 is untouched.
+With OTLP a partition is 45 MB/s, and a scan of 7 MB took 70 ms, mostly waiting for a starved broker. The slowest partition then sets
+the pace, and the cluster stayed 1 to 3 s behind. Fetching ahead of the scan would be the next thing to try.
 
 **SIGTERM**, with a reach in lines: the longest wait in a second was 0.8 to 1.4 s before, at most 1.1 s while a machine's 16
 collectors left, and 0.8 s while the planner did. Later in that run **a broker was killed** for 16 s. Two of the four producers
