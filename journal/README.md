@@ -53,5 +53,6 @@ was doing other work too. Every answer was right.
 - [Against the Collector](against-the-collector.md): CPU, memory and lost traces beside OpenTelemetry's tail sampler.
 - [Many machines](many-machines.md): 32M spans a second, and the sale on Kafka through faults, with the runs that went badly.
 - [The independent checks](independent-check.md): every promise held against a record made from outside, twice over.
+- [The last independent check](last-independent-check.md): a third, of the finished program, which first found a deposed Kafka leader cutting traces short.
 - [A security review](security-review.md): what was attacked, what gave way, and what held.
 - [Bugs](bugs.md): each one, and what found it.
