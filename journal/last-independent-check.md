@@ -35,7 +35,7 @@ the exporters and of the query API have no such test.
 | Horizon: early spans in the trace, late ones once, no second trace | Held | 165,000 late records, also during and after backlogs longer than the horizon |
 | Brokers killed, paused or deposed; transactions; added partitions; five codecs | Held | `k-brokers`, `k-deposed`, `k-split`, `k-fenced`, `k-txn`, `k-added` |
 | Nothing before `etg-needed` or "needed from" is read again | Held | `k-trim`, `f-horizon` |
-| A gap halts the cluster; traces near it are named unproven | Held | `k-gap`; the other traces were whole |
+| A gap halts the cluster; traces near it are named unproven | Held | `k-gap`; the other traces that kept the reach were whole |
 | On files, one lost node costs under 3 s | Held | 1.0 s in `f-sale` |
 | Out within 2 s after the reach in time | Mostly | At most 1.6 s when calm; 2.2 and 3.0 s in `k-txn`; 10.4 s in `k-small` |
 | Kafka exporter: exactly once, in pieces, late records after their trace | Held | Two exporters, killed and paused, in `k-restart` and `k-brokers` |
@@ -82,6 +82,7 @@ All other runs:
 |---|---|---|---|
 | 9a17a12 | 730417 | `k-deposed`, `k-restart`, first try | **Failed** the horizon's rules (340 and 1,394 traces twice). The checker was wrong: see below |
 | 9a17a12 | 918273 | `k-deposed`, `k-split`, `k-fenced`, `k-txn`, `k-backlogs`, `k-store` | ok |
+| Between the two | 9101, 7301 | `k-deposed`, `k-split`, `k-txn`, `k-fenced`, `k-brokers`, to try the fixes | ok, but for `k-deposed` at 7301, by the same wrong horizon |
 | Earlier | 1 | `k-deposed`, `k-split` | **Breach 1**: 542 and 62 traces cut short, 10 and 18 twice |
 | Earlier | 2 | `k-fenced` | **Breach 1**: 114 cut short, 21 twice |
 | Earlier | 1, 2 | `k-txn` | **Breach 2**: 44 and 61 cut short, 1 and 3 twice |
