@@ -91,11 +91,13 @@ All other runs:
 | Earlier | 1 | `k-gap` | **Failed**: 20 traces lacked late spans. The checker was wrong: see below. Seed 2 was then ok |
 | Earlier | 1 | The other 13 scenarios but `k-defaults`, and `edges` | ok |
 
-The checker was corrected twice. No limit, timing, workload or seed changed. **Nobody else has reviewed these two changes.**
+The checker was corrected twice. No limit, timing, workload or seed changed. A second reader found both faults real.
 
 - It relied on a default horizon of 60 s, which 9a17a12 made 30 s. Even the narrowest trace that it flagged was wider than 30 s. It now passes
   `--horizon 60s`, and the two runs were repeated with the same seed. `k-defaults` was added for the new default.
-- `k-gap` asked for late spans of traces whose spans it had itself deleted from Kafka. It no longer does for those traces.
+- `k-gap` asked for late spans of traces whose spans it had itself deleted from Kafka. Its first correction was too loose, that reader said.
+  It now asks for each surviving span within the horizon of a surviving error, and seeds 1 and 730417 pass. This showed that a trace which was
+  output just before a gap can lose late spans without being marked, which kafka.md now says.
 
 ## Breaches, all in the earlier build
 
