@@ -251,8 +251,16 @@ The first three are older than that change. Each could cut a trace short, or los
 - **One frozen copy of a file made every sighting call its stream silent.** Two collectors are now asked.
 
 A second reader found the last three with simulated runs of their own, two of which are now `sim/src/timed/backlogs.rs`. Our first copy of
-one of those failed, as it checked the named reach as if no fault had taken time from the clock. It now checks as that reader's did.
+one of those failed, as it checked the named reach as if no fault had taken time from the clock. It now checks as that reader's did,
+which another reader found right, and still able to catch its bug.
 The same reader found the corrected test of a halt (above) sound, and made it fail in two ways.
+
+That other reader found two more:
+
+- **A topic that was told to end could end without a partition that was added while the last round's scans were held up.** Partitions are
+  now counted again at the end. `so_is_one_that_is_added_while_the_last_round_is_held_up`.
+- **A planner panicked when brokers named fewer partitions than they had for an earlier sighting.** Shown by making simulated counts stale;
+  it has no test of its own.
 
 ## A slip
 

@@ -59,7 +59,7 @@ now 30 s**. In the capture of real services, no trace's spans end between 15 and
 
 ## What went wrong on the way
 
-The simulation, a second reader and an independent check found six ways to a wrong answer, three of them older than this
+The simulation, second readers and an independent check found seven ways to a wrong answer, four of them older than this
 change: see [bugs.md](bugs.md#found-while-mending-the-catching-up).
 
 ## Left

@@ -49,8 +49,8 @@ impl<'a> Rounds<'a> {
         stop: impl Fn(Position) -> Position,
         needed_from: &Front,
     ) -> Result<(Findings, Vec<u64>), Halt> {
+        self.take_in(frontier, goal.map_or(0, |goal| goal.written.len()));
         let before: Vec<Cursor> = frontier.scanned().copied().collect();
-        self.planner.assembler.board.note_streams(before.len());
         self.silent_rounds.resize(before.len(), 0);
         let streams = (0..).map(StreamId).zip(frontier.blocks_mut()).zip(&before);
         let scans = streams.map(|((id, blocks), before)| {
@@ -58,31 +58,42 @@ impl<'a> Rounds<'a> {
             self.scan_stream(id, blocks, until, stop(before.position), needed_from)
         });
         // In every round: a cut that missed a new stream would prove nothing.
-        let count = async {
-            let Assembler { manifest, pulse, .. } = &*self.planner.assembler;
-            match manifest.topic {
-                Some(_) => pulse.during(self.planner.count_streams()).await,
-                None => Ok(before.len()),
-            }
-        };
-        let (scanned, count) = futures::try_join!(try_join_all(scans), count)?;
+        let (scanned, mut count) = futures::try_join!(try_join_all(scans), self.count_streams())?;
         let (found, written): (Vec<_>, _) = scanned.into_iter().unzip();
         for (index, now) in frontier.scanned().enumerate() {
             let is_silent = *now == before[index] && !found[index].has_more;
             self.silent_rounds[index] = if is_silent { self.silent_rounds[index] + 1 } else { 0 };
         }
-        let has_new_streams = count > before.len();
-        if has_new_streams {
-            info!("there are {count} streams now, {} of them new", count - before.len());
-            frontier.grow_to(count);
-            self.planner.assembler.board.note_streams(count);
+        if frontier.has_ended() {
+            // The end is for good, and a partition may have been added while scans were held up.
+            count = self.count_streams().await?;
         }
+        let has_new_streams = self.take_in(frontier, count);
         let found = Findings {
             is_crowded: found.iter().any(|found| found.is_crowded),
             has_more: has_new_streams || found.iter().any(|found| found.has_more),
             is_held_back: found.iter().any(|found| found.is_held_back),
         };
         Ok((found, written))
+    }
+
+    async fn count_streams(&self) -> Result<usize, Halt> {
+        let Assembler { manifest, pulse, .. } = &*self.planner.assembler;
+        match manifest.topic {
+            Some(_) => pulse.during(self.planner.count_streams()).await,
+            None => Ok(manifest.streams.len()),
+        }
+    }
+
+    /// Sees that `frontier` has `count` streams at least. Returns whether any of them is new.
+    fn take_in(&self, frontier: &mut Frontier, count: usize) -> bool {
+        let known = frontier.scanned().len();
+        if count > known {
+            info!("there are {count} streams now, {} of them new", count - known);
+            frontier.grow_to(count);
+        }
+        self.planner.assembler.board.note_streams(count.max(known));
+        count > known
     }
 
     /// How many of a stream's collectors to pass over in this round, for a second opinion.

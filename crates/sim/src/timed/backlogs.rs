@@ -5,7 +5,7 @@ use std::time::Duration;
 use etg_core::Spread;
 use fastrand::Rng;
 
-use super::{Timing, check, draw};
+use super::{Outage, Timing, check, draw};
 use crate::{Episode, Fault, Record, Scenario, Weather, millis, run};
 
 fn timing(scenario: &Scenario) -> &Timing {
@@ -18,6 +18,10 @@ fn calm_scenarios() -> impl Iterator<Item = (u64, Scenario)> {
     scenarios.filter(|(_, it)| {
         it.layout.streams < 16 && timing(it).bounds.reach == Spread::millis(5_000)
     })
+}
+
+fn growing_topics() -> impl Iterator<Item = (u64, Scenario)> {
+    calm_scenarios().filter(|(_, it)| timing(it).outage.is_none() && timing(it).adds_streams())
 }
 
 fn take_store_away(scenario: &mut Scenario, at: Duration, lasts: Duration) {
@@ -71,10 +75,21 @@ fn an_outage_meanwhile_is_seen_and_is_passed_on_to_the_next_planner() {
 
 #[test]
 fn a_partition_that_is_added_meanwhile_is_read_before_the_topic_ends() {
-    let growing = |it: &Scenario| timing(it).outage.is_none() && timing(it).adds_streams();
-    for (seed, mut scenario) in calm_scenarios().filter(|(_, it)| growing(it)).take(300) {
+    for (seed, mut scenario) in growing_topics().take(300) {
         let lasts = scenario.world.ends_at() + millis(2_000);
         take_store_away(&mut scenario, millis(500), lasts);
+        assert_right(seed, &scenario, &run(&scenario));
+    }
+}
+
+#[test]
+fn so_is_one_that_is_added_while_the_last_round_is_held_up() {
+    for (seed, mut scenario) in growing_topics().filter(|(_, it)| it.layout.streams == 1).take(30) {
+        let end = scenario.world.ends_at() + millis(1_000);
+        let timing = scenario.world.timing.as_mut().unwrap();
+        let during = timing.added_at[1].saturating_sub(millis(500))..end;
+        timing.outage = Some(Outage { stream: 0, during, is_held_back: false });
+        timing.weather = Weather::Storm;
         assert_right(seed, &scenario, &run(&scenario));
     }
 }
