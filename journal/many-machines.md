@@ -50,6 +50,8 @@ Every answer was right. Waits are p50, p99 and longest, in seconds.
 
 Wrong guesses: the planner's one thread (it took 0.24 of a core), plans (45 kB) and the S3 server (0.1 of a core) were no limit.
 
+Growth was not measured again after 0f47193, nor was a longer burst run: no machines were to be had when we tried.
+
 ## The sale on Kafka
 
 15 machines: three brokers (three copies, mutual TLS), four of producers, four of 16 collectors, two of two assemblers, the store
