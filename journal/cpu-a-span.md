@@ -28,8 +28,10 @@ At the end, alternating again, with 30 s of the sale and 20 s of the burst:
 |---|---|---|---|
 | `baseline` | 418, 397, 409 | 949, 944, 905 | 441, 453, 435 |
 | 8f8dc2c | 208, 222, 206 | 610, 599, 548 | 207, 204, 204 |
+| `baseline`, on another such machine | 414, 420, 398 | 937, 961, 950 | 396, 424, 467 |
+| 9a17a12, alternating with that | 217, 221, 230 | 598, 596, 632 | 213, 185, 216 |
 
-The backlog costs a tenth more than at 7cca97b. Those two did not alternate, so it may be the machine or the code.
+At 8f8dc2c the backlog cost a tenth more than at 7cca97b. Those two did not alternate, so it may be the machine or the code.
 
 ## Profiles
 

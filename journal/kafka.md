@@ -59,7 +59,9 @@ The long reaches ran at 31,250 spans/s a collector. One minute in 128 MB is five
 
 | Machine | Traffic | Wait: p50, longest (s) | CPU-s a million | Fetched |
 |---|---|---|---|---|
-| Idle, its memory used once before; at 8f8dc2c | 30 s | 5.9, 7.4 | 0.94 | |
+| Idle, its memory used once before; three runs at 9a17a12 | 30 s | 5.8, 7.2; 5.8, 6.8; 5.8, 7.1 | 0.95, 0.94, 0.94 | 1.003 to 1.005 |
+| The same, alternating with those, at 51a4140 | 30 s | 5.8, 6.5; 5.8, 7.3; 5.8, 6.9 | 0.88, 0.95, 0.91 | 1.003 to 1.004 |
+| The same, at 8f8dc2c | 30 s | 5.9, 7.4 | 0.94 | |
 | The same, at 0f47193 | 30 s | 5.8, 7.1 | 0.90 | 1.003 |
 | Idle, the first run on a new virtual machine | 20 s | 13.1, **22.6: failed** | 2.44 | 1.53 |
 | A load of about 50 | 15 s, 14 s | 9.2, **17.6: failed**; 5.6, 7.0 | 0.86, 0.93 | 1.00 |
