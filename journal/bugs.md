@@ -262,6 +262,13 @@ That other reader found two more:
 - **A planner panicked when brokers named fewer partitions than they had for an earlier sighting.** Shown by making simulated counts stale;
   it has no test of its own.
 
+Ten thousand fresh seeds then found two more:
+
+- **A run with a reach in time could hang in its last window**, behind the calls of a look that nothing drove any more.
+  `the_last_window_does_not_wait_behind_an_abandoned_look`.
+- **A stand-in that began near the end of an outage did not count it.** A stream that is unreadable in a planner's first round is now always one.
+  `a_planner_that_starts_during_an_outage_counts_it`.
+
 ## A slip
 
 - **ccaac7a dropped the limit on a filter's size** while removing the switches of the trade-offs, so a pull could be larger than

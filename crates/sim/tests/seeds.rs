@@ -88,3 +88,15 @@ fn stand_ins_do_not_overtake_each_other_after_a_real_outage() {
 fn an_open_transaction_is_an_outage_until_it_is_seen_to_be_over() {
     check_seed(TIMED_SEEDS + 2_910).unwrap();
 }
+
+/// After the last plan, a look that was no longer driven held all places for calls to the only collector.
+#[test]
+fn the_last_window_does_not_wait_behind_an_abandoned_look() {
+    check_seed(TIMED_SEEDS + 200_074).unwrap();
+}
+
+/// Each stand-in was stuck in turn, and the last had seen too little of the outage to count it.
+#[test]
+fn a_planner_that_starts_during_an_outage_counts_it() {
+    check_seed(TIMED_SEEDS + 200_950).unwrap();
+}

@@ -70,6 +70,8 @@ struct Log {
     /// The start of the last look, or round, that saw every stream's end.
     looked_at: Instant,
     looking_since: Option<Instant>,
+    /// No round has ended yet.
+    is_new: bool,
     /// For each stream. One that has ended is not looked at, as its file may be gone.
     has_ended: Vec<bool>,
     /// Those that scans have yet to reach, oldest first.
@@ -104,6 +106,7 @@ impl<'a> Lookout<'a> {
             held_back_at: None,
             looked_at: Instant::now(),
             looking_since: None,
+            is_new: true,
             has_ended: Vec::new(),
             sightings: VecDeque::new(),
         };
@@ -209,8 +212,16 @@ impl<'a> Lookout<'a> {
 
     /// Takes note of a round towards the streams' present ends, which was `started` then.
     pub fn note_round(&self, started: Instant, found: Findings) {
-        if !found.has_more && self.planner.assembler.manifest.bounds.needs_time() {
-            self.log().note_look(started, found.is_held_back);
+        if !self.planner.assembler.manifest.bounds.needs_time() {
+            return;
+        }
+        let mut log = self.log();
+        // A new planner cannot know for how long that had been so.
+        if std::mem::take(&mut log.is_new) && found.was_unreadable {
+            log.note_outage();
+        }
+        if !found.has_more {
+            log.note_look(started, found.is_held_back);
         }
     }
 

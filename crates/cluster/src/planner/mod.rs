@@ -173,7 +173,7 @@ impl Planner {
         let unplanned = || store.check_unplanned(frontier.window());
         pulse.during(self.persist(unplanned)).await?;
         let lookout = Lookout::new(self, &frontier);
-        let mut watch = std::pin::pin!(lookout.keep_watch());
+        let mut watch = Box::pin(lookout.keep_watch());
         let mut scanner = Scanner::new(self, &lookout);
         let mut last = latest.filter(|latest| latest.is_last());
         let last = loop {
@@ -211,6 +211,8 @@ impl Planner {
             frontier = self.frontier_after(&plan, frontier.inherited().to_vec());
             last = plan.is_last().then_some(plan);
         };
+        // A look that is left under way would keep its places among the calls to collectors.
+        drop(watch);
         unfinished.wait_until_at_most(0).await?;
         let receipts = unfinished.take_receipts();
         // Best effort, and before `end`, at which the nodes stop.

@@ -1,6 +1,9 @@
 //! One round: every stream is scanned to its present end or a sighted one, or as far as is useful.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use etg_core::{Block, Cursor, Format, Front, Frontier, Garbled, Position, StreamId};
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use tokio::time::Instant;
 use tracing::{info, warn};
@@ -26,6 +29,8 @@ pub struct Findings {
     pub has_more: bool,
     /// An open transaction hides the stream's newer records.
     pub is_held_back: bool,
+    /// At first no collector could read the stream.
+    pub was_unreadable: bool,
 }
 
 pub struct Rounds<'a> {
@@ -73,6 +78,7 @@ impl<'a> Rounds<'a> {
             is_crowded: found.iter().any(|found| found.is_crowded),
             has_more: has_new_streams || found.iter().any(|found| found.has_more),
             is_held_back: found.iter().any(|found| found.is_held_back),
+            was_unreadable: found.iter().any(|found| found.was_unreadable),
         };
         Ok((found, written))
     }
@@ -127,9 +133,12 @@ impl<'a> Rounds<'a> {
             let order =
                 ScanOrder { stream, block: *block, bytes_max, until, needed_from, passed_over };
             assembler.board.note_asking(stream, Instant::now());
-            let scan = self.planner.persist(|| self.scan(&order));
+            let has_failed = AtomicBool::new(false);
+            let attempt = || self.scan(&order).inspect_err(|_| has_failed.store(true, Relaxed));
+            let scan = self.planner.persist(attempt);
             let (end, scanned) = assembler.pulse.during(scan).await?;
             self.report(stream, &scanned, &end);
+            found.was_unreadable |= has_failed.load(Relaxed);
             found.is_crowded |= scanned.is_crowded;
             found.is_held_back |= scanned.is_held_back;
             block.end = end;
