@@ -269,6 +269,11 @@ Ten thousand fresh seeds then found two more:
 - **A stand-in that began near the end of an outage did not count it.** A stream that is unreadable in a planner's first round is now always one.
   `a_planner_that_starts_during_an_outage_counts_it`.
 
+And the tests, on a loaded machine:
+
+- **The Kafka exporter took 141 MB over a giant trace**, against the 128 MiB of `a_giant_trace_appears_all_at_once_*`. glibc kept freed pages
+  for each thread, by chance: three more runs took 91 to 100 MB. Exporters now return them, as `etg query` does, and three runs took 77 to 78 MB.
+
 ## A slip
 
 - **ccaac7a dropped the limit on a filter's size** while removing the switches of the trade-offs, so a pull could be larger than

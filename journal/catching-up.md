@@ -59,8 +59,8 @@ now 30 s**. In the capture of real services, no trace's spans end between 15 and
 
 ## What went wrong on the way
 
-The simulation, second readers and an independent check found seven ways to a wrong answer, four of them older than this
-change: see [bugs.md](bugs.md#found-while-mending-the-catching-up).
+The simulation, second readers and an independent check found eight ways to a wrong answer, five of them older than this
+change, and a hang: see [bugs.md](bugs.md#found-while-mending-the-catching-up).
 
 ## Left
 

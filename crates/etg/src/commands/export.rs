@@ -102,6 +102,7 @@ enum Protocol {
 }
 
 pub async fn run(command: Command) -> Result<()> {
+    super::return_freed_memory();
     log::start("export".into());
     match command {
         Command::Kafka(args) => to_kafka(args).await,

@@ -42,7 +42,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     log::start("query".into());
-    return_freed_memory();
+    super::return_freed_memory();
     let index_folder = args.index.map_or_else(default_index_folder, Ok)?;
     let cluster_tls = args.tls.as_deref().map(TlsFlags::read).transpose()?;
     let access = Access { tls: args.tls_cert.zip(args.tls_key), token_file: args.token_file };
@@ -63,17 +63,6 @@ pub async fn run(args: Args) -> Result<()> {
         result = etg_query::serve(listener, options) => result,
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
-    }
-}
-
-/// Left to itself, glibc keeps tens of megabytes for each thread that once handled a giant trace.
-fn return_freed_memory() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    #[allow(unsafe_code, reason = "the allocator has no safe interface")]
-    // SAFETY: both calls only set a number, and no other thread exists yet.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
     }
 }
 
