@@ -26,6 +26,9 @@ timeouts, not the machine. A seed's meaning changes whenever the code or the dra
 
 ## Numbers
 
+From seed 200,000 of each range, 10,000 were run at 9a17a12. Two with a reach in time [failed](bugs.md#found-while-mending-the-catching-up); with
+their fixes all 10,000 of that range pass.
+
 The first 20,000 seeds of each range pass, on the code of b85c268 or shortly before. Many were run again on cebdaa9, and
 none failed. Earlier, 100,000 from 0 passed, in 19 ms of CPU each: 846 simulated hours and 65 million calls.
 
