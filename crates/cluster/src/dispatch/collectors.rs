@@ -12,7 +12,7 @@ use tracing::warn;
 
 use super::holders::Holders;
 use super::peers::{Handover, Peers};
-use super::placement::{Placement, Readable};
+use super::placement::{Placement, Readable, rotated};
 use super::stagger::Stagger;
 use crate::protocol::{Answer, Call, CallError, Node, wire};
 use crate::throttle::Throttle;
@@ -215,8 +215,7 @@ impl Collectors {
         call: Call,
     ) -> Result<Answer, CallError> {
         let roster = self.roster();
-        let order = roster.placement.preference(stream, turn);
-        let order = order.clone().skip(passed_over).chain(order.take(passed_over));
+        let order = rotated(roster.placement.preference(stream, turn), passed_over);
         let asking = roster.peers.ask(order, call, Handover::After(Duration::ZERO));
         Ok(self.await_answer(stream, asking).await?.1)
     }

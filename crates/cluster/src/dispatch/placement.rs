@@ -71,16 +71,19 @@ impl Placement {
     pub fn preference(&self, stream: StreamId, turn: u64) -> impl Iterator<Item = usize> + Clone {
         let (Readers { at_home, guests }, seat) = (self.readers(stream), self.seat(stream, turn));
         let (owner, seats) = (at_home.get(seat), at_home.len().max(1) as u64);
-        let others = rotated(at_home, seat).skip(1);
-        let passed_over = (turn / seats % (seats - 1).max(1)) as usize;
-        let others = others.clone().skip(passed_over).chain(others.take(passed_over));
+        let others = rotated(at_home.iter().copied(), seat).skip(1);
+        let others = rotated(others, (turn / seats % (seats - 1).max(1)) as usize);
         let next_door = guests.partition_point(|guest| Some(guest) < owner);
-        owner.copied().into_iter().chain(others).chain(rotated(guests, next_door))
+        owner.copied().into_iter().chain(others).chain(rotated(guests.iter().copied(), next_door))
     }
 }
 
-fn rotated(list: &[usize], start: usize) -> impl Iterator<Item = usize> + Clone {
-    list[start..].iter().chain(&list[..start]).copied()
+/// `order`, with so many of its first nodes last.
+pub fn rotated(
+    order: impl Iterator<Item = usize> + Clone,
+    passed_over: usize,
+) -> impl Iterator<Item = usize> + Clone {
+    order.clone().skip(passed_over).chain(order.take(passed_over))
 }
 
 #[cfg(test)]

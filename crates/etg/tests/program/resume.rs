@@ -174,8 +174,7 @@ fn nor_does_it_beside_nodes_that_were_started_by_hand() {
     world.assert_completes(&mut nodes[0]);
 }
 
-#[test]
-fn a_lost_plan_that_the_work_no_longer_needs_is_named() {
+fn killed_after_a_dozen_windows() -> World {
     let world = World::new(1);
     let mut up = world.up_live("--collectors 1 --reach 0");
     for traces in 1..=12 {
@@ -183,6 +182,12 @@ fn a_lost_plan_that_the_work_no_longer_needs_is_named() {
         world.await_traces(&mut up, traces);
     }
     world.kill_everything();
+    world
+}
+
+#[test]
+fn a_lost_plan_that_the_work_no_longer_needs_is_named() {
+    let world = killed_after_a_dozen_windows();
     let plan = &world.stored("plan")[3];
     fs::rename(plan, world.path("backup")).unwrap();
     let mut up = world.up_live("--collectors 1 --reach 0");
@@ -196,13 +201,7 @@ fn a_lost_plan_that_the_work_no_longer_needs_is_named() {
 
 #[test]
 fn a_window_whose_plan_was_lost_is_not_planned_anew() {
-    let world = World::new(1);
-    let mut up = world.up_live("--collectors 1 --reach 0");
-    for traces in 1..=12 {
-        world.append(0, span(&traces.to_string(), 1, "op", "error=1"));
-        world.await_traces(&mut up, traces);
-    }
-    world.kill_everything();
+    let world = killed_after_a_dozen_windows();
     let (output, plans) = (world.cat(), world.stored("plan"));
     // The search for the newest plan looks at this one, and at the last.
     for plan in [&plans[8], &plans[11]] {
