@@ -3,9 +3,9 @@
 use std::error::Error;
 use std::time::Duration;
 
-use etg_core::{BlockIndex, Cursor, Format, Rules};
+use etg_core::{BlockIndex, Counts, Format, Framing, Rules};
 
-/// As much as stays in the processor's cache, like a step of a scan.
+/// As much as stays in the processor's cache, like a step of indexing.
 const STEP_BYTES: usize = 512 << 10;
 const STEPS_MAX: usize = 200;
 
@@ -17,12 +17,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (format, stream, rules): (Format, _, _) =
         (format.parse()?, std::fs::read(file)?, Rules::new(&[]));
     let mut best = [Duration::MAX; STEPS_MAX];
-    let mut end = Cursor::default();
+    let mut counts = Counts::default();
     // The best of several passes, step by step, as a busy machine only ever adds time.
     for _ in 0..30 {
-        let mut index = BlockIndex::of_format(format, Cursor::default());
+        let mut index = BlockIndex::new(format, Framing::LineStart);
         for best in &mut best {
-            let rest = &stream[index.end().offset as usize..];
+            let rest = &stream[index.counts().bytes as usize..];
             let record_bytes =
                 format.split_first(rest).map_or(0, |(_, after)| rest.len() - after.len());
             let step = rest[..rest.len().min(STEP_BYTES).max(record_bytes)].to_vec();
@@ -30,10 +30,10 @@ fn main() -> Result<(), Box<dyn Error>> {
             index.feed(&step, &rules);
             *best = start.elapsed().min(*best);
         }
-        end = *index.end();
+        counts = index.counts();
     }
-    let spans = end.spans.max(end.position.0);
+    let spans = counts.spans;
     let nanos = best.iter().sum::<Duration>().as_nanos() as u64 / spans;
-    println!("{spans} spans of {} bytes: {nanos} ns a span", end.offset / spans);
+    println!("{spans} spans of {} bytes: {nanos} ns a span", counts.bytes / spans);
     Ok(())
 }

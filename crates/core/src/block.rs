@@ -1,204 +1,128 @@
-//! Places in a stream, and the stretches between them.
+//! Blocks: the immutable ranges in which streams are indexed, cached and read again.
 
-use std::fmt;
-use std::ops::{Add, Range, Sub};
+use std::ops::{AddAssign, Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Anchor;
+use crate::{Cursor, ErrorSpans, Interval, LogicalTime, Position, Positions, StreamId};
 
-/// A stream's place among the streams, which are ordered by name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct StreamId(pub u32);
-
-impl StreamId {
-    /// For looking the stream up in a list of all streams.
-    pub fn index(self) -> usize {
-        self.0 as usize
-    }
-}
-
-/// A line's or a record's number in its stream, from 0. Not a byte offset.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Position(pub u64);
-
-/// Consecutive positions, the last one excluded.
-pub type Positions = Range<Position>;
-
-impl Position {
-    /// The position that many lines earlier, or the first one.
-    pub fn back(self, lines: u64) -> Self {
-        Self(self.0.saturating_sub(lines))
-    }
-}
-
-impl Add<u64> for Position {
-    type Output = Self;
-
-    fn add(self, lines: u64) -> Self {
-        Self(self.0.saturating_add(lines))
-    }
-}
-
-impl Sub for Position {
-    type Output = u64;
-
-    /// The lines from `earlier` up to here; none if it is not earlier.
-    fn sub(self, earlier: Self) -> u64 {
-        self.0.saturating_sub(earlier.0)
-    }
-}
-
-impl fmt::Display for Position {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
-/// All that a reader needs to go on from some point in a stream.
-///
-/// Its totals run from the stream's start, so they depend on the bytes before it and not on who
-/// read them in which pieces. Reading a block again must therefore arrive at an equal cursor.
+/// What a range of a stream holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cursor {
-    /// The position of the next line.
-    pub position: Position,
-    /// The bytes before this point.
-    pub offset: u64,
-    /// What the next byte means.
-    pub framing: Framing,
-    /// The spans before this point, if they come in records. Lines are not counted.
-    #[serde(default, skip_serializing_if = "is_zero")]
+pub struct Counts {
+    /// Lines or records, malformed and empty ones included.
+    pub positions: u64,
+    /// Their size with their framing, after any decompression.
+    pub bytes: u64,
+    /// The spans in them. In a stream of lines, every line that is not malformed counts.
     pub spans: u64,
-    /// The error spans before this point.
+    /// The error spans among those.
     pub errors: u64,
-    /// The malformed lines before this point.
+    /// Lines, records and spans that belong to no trace.
     pub malformed: u64,
-    /// A running hash of the lines' trace IDs and lengths.
-    pub digest: u64,
-    /// A hash of the last bytes before this point. It tells a replaced stream at a glance.
-    pub seal: u64,
-    /// In a Kafka partition, where that is. It has no seal.
-    #[serde(default, skip_serializing_if = "Anchor::is_unset")]
-    pub anchor: Anchor,
 }
 
-fn is_zero(count: &u64) -> bool {
-    *count == 0
-}
-
-/// How the bytes after a [`Cursor`] are to be read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Framing {
-    /// A line or a record starts here.
-    #[default]
-    LineStart,
-    /// A line that is already too long goes on here, and is being skipped.
-    InsideLongLine,
-    /// A record whose length is too great goes on here, and is being skipped.
-    InsideLongRecord {
-        /// How far it is to the next record.
-        bytes_left: u32,
-    },
-    /// The stream has ended here.
-    Ended,
-}
-
-impl Cursor {
-    /// Whether nothing may follow.
-    pub fn has_ended(&self) -> bool {
-        self.framing == Framing::Ended
+impl AddAssign for Counts {
+    fn add_assign(&mut self, more: Self) {
+        self.positions = self.positions.saturating_add(more.positions);
+        self.bytes = self.bytes.saturating_add(more.bytes);
+        self.spans = self.spans.saturating_add(more.spans);
+        self.errors = self.errors.saturating_add(more.errors);
+        self.malformed = self.malformed.saturating_add(more.malformed);
     }
 }
 
-/// A stretch of one stream that one collector reads. A stream's newest block may still grow.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A range of one stream that a collector has indexed. It never changes.
+///
+/// A block says nothing of what came before it, so the blocks of one partition can be indexed in
+/// any order. Any collector can read a block again from this description alone, and must then
+/// arrive at the same digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
-    /// A stream's collectors take turns by this number. A turn lasts one block or a few.
-    pub turn: u64,
-    /// Where it starts, which is where the block before it ends.
+    /// The stream.
+    pub stream: StreamId,
+    /// Where the block starts.
     pub start: Cursor,
-    /// Where it ends.
+    /// Where the next block starts.
     pub end: Cursor,
+    /// What it holds.
+    pub counts: Counts,
+    /// A hash of the trace ID and the length of each span. Error rules have no part in it.
+    pub digest: u64,
 }
 
 impl Block {
-    /// The empty block that follows this one, in the next turn.
-    pub fn next(&self) -> Self {
-        Self { turn: self.turn + 1, start: self.end, end: self.end }
+    /// Indexing stops once a block has this many bytes.
+    pub const BYTES_MAX: usize = 8 << 20;
+    /// No block is larger, although the longest record may start just before indexing would stop.
+    const BYTES_POSSIBLE: u64 = 4 * Self::BYTES_MAX as u64;
+
+    /// The interval that must be read to get the block's bytes again.
+    pub fn interval(&self) -> Interval {
+        Interval { stream: self.stream, from: self.start, until: self.end.end() }
     }
 
-    /// Its length in bytes.
-    pub fn bytes(&self) -> u64 {
-        self.end.offset.saturating_sub(self.start.offset)
-    }
-
-    /// Its length in lines.
-    pub fn lines(&self) -> u64 {
-        self.end.position - self.start.position
-    }
-
-    /// The error spans in it.
-    pub fn errors(&self) -> u64 {
-        self.end.errors.saturating_sub(self.start.errors)
-    }
-
-    /// About how many spans are at `piece`, which lies in this block.
-    fn spans_at(&self, piece: &Positions) -> u64 {
-        let spans_each = self.end.spans.saturating_sub(self.start.spans).div_ceil(self.lines());
-        spans_each.max(1).saturating_mul(piece.end - piece.start)
-    }
-
-    /// At most this many error spans are at `piece`. One record may hold all of the block's.
-    fn errors_max_at(&self, piece: &Positions) -> u64 {
-        let has_records = self.end.spans > 0;
-        if has_records { self.errors() } else { self.errors().min(piece.end - piece.start) }
-    }
-
-    /// Those of `positions` that lie in this block, if any do.
-    pub fn overlap(&self, positions: &Positions) -> Option<Positions> {
-        let overlap =
-            positions.start.max(self.start.position)..positions.end.min(self.end.position);
-        (!overlap.is_empty()).then_some(overlap)
+    /// Whether indexing could have made this block. What passes is safe to compute with.
+    pub fn is_plausible(&self) -> bool {
+        let Counts { positions, bytes, spans, errors, .. } = self.counts;
+        let place = |cursor: Cursor| (cursor.offset, cursor.skip_bytes);
+        place(self.start) <= place(self.end)
+            && self.end.offset <= i64::MAX as u64
+            && bytes <= Self::BYTES_POSSIBLE
+            // The bytes of an overlong last line may all lie in earlier blocks.
+            && positions.max(spans) <= bytes + 1
+            && errors <= spans
     }
 }
 
-/// Those of some `positions` of a stream that lie in some `blocks`: what one call asks about.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Slice {
-    /// The stream.
-    pub stream: StreamId,
-    /// In order, but not always next to each other.
-    pub blocks: Vec<Block>,
-    /// The positions.
-    pub positions: Positions,
+/// One run of one collector's process. A collector that has restarted has an empty cache, so for
+/// the purpose of finding a block's index it is another node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeIncarnation {
+    /// The collector's place in the list of collectors.
+    pub node: u32,
+    /// Greater for each later run of that collector.
+    pub incarnation: u64,
 }
 
-impl Slice {
-    /// Each block that holds some of the positions, and which of them.
-    pub fn pieces(&self) -> impl Iterator<Item = (&Block, Positions)> {
-        self.blocks.iter().filter_map(|block| Some((block, block.overlap(&self.positions)?)))
+/// What indexing an interval yields.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexedBlock {
+    /// The range that was indexed.
+    pub block: Block,
+    /// Its error spans, by the rules that were in force.
+    pub errors: ErrorSpans,
+    /// The collector that has its index in memory. This only decides who is asked first.
+    pub indexed_by: NodeIncarnation,
+}
+
+impl IndexedBlock {
+    /// Whether indexing could have made this block and these error spans.
+    pub fn is_plausible(&self) -> bool {
+        let Counts { positions, errors, .. } = self.block.counts;
+        self.block.is_plausible() && self.errors.fits(positions, errors)
+    }
+}
+
+/// A block as a plan lists it, with its place in the stream and in time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockEntry {
+    /// The block.
+    pub indexed: IndexedBlock,
+    /// The position of its first line or record.
+    pub first: Position,
+    /// Everything in it entered the stream within this time, both ends included.
+    pub entered: Range<LogicalTime>,
+}
+
+impl BlockEntry {
+    /// The positions that the block holds.
+    pub fn positions(&self) -> Positions {
+        self.first..self.first + self.indexed.block.counts.positions
     }
 
-    /// How many lines it has.
-    pub fn lines(&self) -> u64 {
-        self.pieces().map(|(_, piece)| piece.end - piece.start).sum()
-    }
-
-    /// About how many spans it has.
-    pub fn spans(&self) -> u64 {
-        self.pieces().map(|(block, piece)| block.spans_at(&piece)).sum()
-    }
-
-    /// About how many bytes it has.
-    pub fn bytes(&self) -> u64 {
-        let line_bytes = |block: &Block| block.bytes() / block.lines();
-        self.pieces().map(|(block, piece)| line_bytes(block) * (piece.end - piece.start)).sum()
-    }
-
-    /// It has at most this many error spans.
-    pub fn errors_max(&self) -> u64 {
-        self.pieces().map(|(block, piece)| block.errors_max_at(&piece)).sum()
+    /// Which of the block's lines or records, numbered from 0, lie at `positions`, if any do.
+    pub fn lines_at(&self, positions: &Positions) -> Option<Range<u32>> {
+        let line = |at: Position| (at - self.first).min(self.indexed.block.counts.positions) as u32;
+        Some(line(positions.start)..line(positions.end)).filter(|lines| !lines.is_empty())
     }
 }

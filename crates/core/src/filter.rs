@@ -7,11 +7,16 @@
 //! bits: u8 | count: u32 | for each gap: its high part in unary, then its low bits
 //! ```
 
-use crate::{Fingerprint, Garbled};
+use crate::{DecodeError, Fingerprint};
 
 /// Keeps a message from making its reader use much memory.
 const COUNT_MAX: usize = 1 << 20;
-const GARBLED: Garbled = Garbled("filter");
+/// With this many buckets, 16 kB, a small filter passes so few hints that [`Filter::find`] skips
+/// nearly every group of fingerprints.
+const BUCKETS_MIN: usize = 2048;
+/// How many fingerprints [`Filter::find`] tests without a branch.
+const GROUP: usize = 16;
+const MALFORMED: DecodeError = DecodeError("filter");
 
 /// A set of shortened fingerprints that is quick to probe. It may pass some that were not put in.
 #[derive(Debug)]
@@ -60,9 +65,10 @@ impl Filter {
     }
 
     /// The filter in a message made by [`Self::encode`].
-    pub fn decode(message: &[u8]) -> Result<Self, Garbled> {
-        let (bits, values) = decode_values(message).ok_or(GARBLED)?;
-        let mut buckets = vec![Bucket::default(); values.len().next_power_of_two()];
+    pub fn decode(message: &[u8]) -> Result<Self, DecodeError> {
+        let (bits, values) = decode_values(message).ok_or(MALFORMED)?;
+        let mut buckets =
+            vec![Bucket::default(); values.len().next_power_of_two().max(BUCKETS_MIN)];
         for (index, &value) in values.iter().enumerate().rev() {
             let (bucket, hint) = place(value, buckets.len());
             buckets[bucket] = Bucket { hints: buckets[bucket].hints | hint, first: index as u32 };
@@ -70,14 +76,9 @@ impl Filter {
         Ok(Self { bits, values, buckets })
     }
 
-    /// How many bits of each fingerprint it has.
-    pub fn bits(&self) -> u32 {
-        self.bits
-    }
-
     /// Whether a span with this fingerprint may be wanted.
     #[inline]
-    pub fn passes(&self, fingerprint: Fingerprint) -> bool {
+    fn passes(&self, fingerprint: Fingerprint) -> bool {
         let value = fingerprint.0 & u32::MAX << (32 - self.bits);
         let (bucket, hint) = place(value, self.buckets.len());
         let Bucket { hints, first } = self.buckets[bucket];
@@ -85,14 +86,30 @@ impl Filter {
             && self.values[first as usize..].iter().find(|&&v| v >= value) == Some(&value)
     }
 
-    /// The message of a smaller filter that does the same to the fingerprints in `message`, which
-    /// must have been cut to [`Self::bits`]. `None` if it would pass none of them.
-    pub fn narrow_to(&self, message: &[u8]) -> Result<Option<Vec<u8>>, Garbled> {
-        let (_, mut values) =
-            decode_values(message).filter(|&(bits, _)| bits == self.bits).ok_or(GARBLED)?;
-        values.retain(|&value| self.passes(Fingerprint(value)));
-        Ok((!values.is_empty())
-            .then(|| Self::encode(self.bits, values.into_iter().map(Fingerprint))))
+    /// The places in `fingerprints` of those that pass, in order.
+    ///
+    /// Every window runs this over all spans of the lookback, and nearly none of them pass. So it
+    /// first tests a whole group's hints, which takes no branch for each fingerprint.
+    pub fn find<'a>(&'a self, fingerprints: &'a [Fingerprint]) -> impl Iterator<Item = usize> + 'a {
+        let kept_bits = u32::MAX << (32 - self.bits);
+        let has_hint = move |group: &[Fingerprint]| {
+            let hints = group.iter().map(|fingerprint| {
+                let (bucket, hint) = place(fingerprint.0 & kept_bits, self.buckets.len());
+                self.buckets[bucket].hints & hint
+            });
+            hints.fold(0, |all, hint| all | hint) != 0
+        };
+        let groups = (0..).step_by(GROUP).zip(fingerprints.chunks(GROUP));
+        let candidates = groups.filter(move |(_, group)| has_hint(group));
+        let candidates = candidates.flat_map(|(first, group)| (first..).zip(group));
+        candidates.filter(|&(_, &fingerprint)| self.passes(fingerprint)).map(|(place, _)| place)
+    }
+
+    /// The fingerprints in a message that [`Self::encode`] has made with so many `bits`. Their
+    /// dropped bits are zero.
+    pub(crate) fn list(message: &[u8], bits: u32) -> Result<Vec<Fingerprint>, DecodeError> {
+        let (_, values) = decode_values(message).filter(|list| list.0 == bits).ok_or(MALFORMED)?;
+        Ok(values.into_iter().map(Fingerprint).collect())
     }
 }
 
@@ -202,14 +219,11 @@ mod tests {
             bits in 1..=32u32, wanted in fingerprints(), others in fingerprints(),
         ) {
             let filter = Filter::decode(&Filter::encode(bits, wanted.iter().copied())).unwrap();
-            let held = [&wanted[..wanted.len() / 2], &others].concat();
-            let narrowed = filter.narrow_to(&Filter::encode(bits, held.iter().copied())).unwrap();
-            let narrowed = narrowed.map(|message| Filter::decode(&message).unwrap());
-            for probe in held {
-                let agrees = wanted.iter().any(|print| (print.0 ^ probe.0) >> (32 - bits) == 0);
-                prop_assert_eq!(filter.passes(probe), agrees);
-                prop_assert_eq!(narrowed.as_ref().is_some_and(|f| f.passes(probe)), agrees);
-            }
+            let probes = [&wanted[..wanted.len() / 2], &others].concat();
+            let agrees = |&place: &usize| {
+                wanted.iter().any(|print| (print.0 ^ probes[place].0) >> (32 - bits) == 0)
+            };
+            prop_assert!(filter.find(&probes).eq((0..probes.len()).filter(agrees)));
         }
 
         #[test]

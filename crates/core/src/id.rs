@@ -3,8 +3,6 @@
 use std::fmt;
 use std::str::FromStr;
 
-use crate::Garbled;
-
 /// A trace's ID: 1 to 32 lower-case hex digits. Leading zeros count, so `0a` is not `a`.
 ///
 /// The order (by value, then by length) is that of the traces in a part.
@@ -52,43 +50,27 @@ impl TraceId {
             && text.iter().fold(true, |hex, digit| hex & matches!(digit, b'0'..=b'9' | b'a'..=b'f'))
     }
 
-    fn new(value: u128, digits: u8) -> Self {
+    /// The ID that is `value`, spelt with so many hex `digits`.
+    pub fn new(value: u128, digits: u8) -> Self {
         Self { high: (value >> 64) as u64, low: value as u64, digits }
     }
 
-    fn value(self) -> u128 {
+    /// How many hex digits the ID is spelt with.
+    pub fn digits(self) -> u8 {
+        self.digits
+    }
+
+    /// The ID as a number.
+    pub fn value(self) -> u128 {
         u128::from(self.high) << 64 | u128::from(self.low)
     }
 
-    /// The fingerprint that a scan gives to this trace's spans.
+    /// The fingerprint that an index gives to this trace's spans.
     #[inline(always)]
     pub fn fingerprint(self) -> Fingerprint {
         let quarters = [self.high >> 32, self.high, self.low >> 32, self.low];
         let text = quarters.map(|quarter| hex_digits(quarter as u32));
         Fingerprint::of(&text.as_flattened()[Self::DIGITS_MAX - usize::from(self.digits)..])
-    }
-
-    /// Appends the ID to a packed list: its number of digits, then two digits to a byte.
-    pub fn pack(self, list: &mut Vec<u8>) {
-        list.push(self.digits);
-        list.extend(&self.value().to_le_bytes()[..usize::from(self.digits).div_ceil(2)]);
-    }
-
-    /// The IDs of a list made by [`Self::pack`].
-    pub fn unpack(mut list: &[u8]) -> Result<Vec<Self>, Garbled> {
-        const GARBLED: Garbled = Garbled("list of trace IDs");
-        let mut ids = Vec::new();
-        while let Some((&digits, rest)) = list.split_first() {
-            if !(1..=Self::DIGITS_MAX).contains(&digits.into()) {
-                return Err(GARBLED);
-            }
-            let packed;
-            (packed, list) = rest.split_at_checked(digits.div_ceil(2).into()).ok_or(GARBLED)?;
-            let mut value = [0; 16];
-            value[..packed.len()].copy_from_slice(packed);
-            ids.push(Self::new(u128::from_le_bytes(value), digits));
-        }
-        Ok(ids)
     }
 }
 
@@ -140,32 +122,22 @@ impl Fingerprint {
     }
 }
 
-/// One of the equal shares into which a window's traces are split.
+/// One of the equal shares into which a window's traces are split, so that several assemblers can
+/// work on one window. [`Plan::shard_of`](crate::Plan::shard_of) says which one a trace is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shard {
     index: u32,
-    count: u32,
 }
 
 impl Shard {
     /// Share number `index` of `count`, if there is one.
     pub fn new(index: u32, count: u32) -> Option<Self> {
-        (index < count).then_some(Self { index, count })
+        (index < count).then_some(Self { index })
     }
 
     /// Which share this is, from 0.
     pub fn index(self) -> u32 {
         self.index
-    }
-
-    /// How many shares there are.
-    pub fn count(self) -> u32 {
-        self.count
-    }
-
-    /// Whether traces with this fingerprint fall in this share.
-    pub fn holds(self, fingerprint: Fingerprint) -> bool {
-        fingerprint.0 % self.count == self.index
     }
 }
 
@@ -181,9 +153,6 @@ mod tests {
             let id = TraceId::parse(text.as_bytes()).unwrap();
             prop_assert_eq!(id.to_string(), text.clone());
             prop_assert_eq!(id.fingerprint(), Fingerprint::of(text.as_bytes()));
-            let mut list = Vec::new();
-            id.pack(&mut list);
-            prop_assert_eq!(TraceId::unpack(&list), Ok(vec![id]));
         }
     }
 

@@ -1,49 +1,50 @@
-//! What a span, a block and a window are. Nothing here does I/O or reads a clock.
+//! The engine's logic. Nothing in this crate does I/O or reads a clock.
 //!
 //! In the order in which a span meets them:
 //!
-//! - A stream has a [`Format`]. [`mod@line`] parses a span line, [`otlp`] walks a record of spans, and
-//!   [`Rules`] say whether a span is an error.
-//! - A [`BlockIndex`] remembers a [`Fingerprint`] for each line of a [`Block`], and the
-//!   [`TraceId`]s of its errors. A block lies between two [`Cursor`]s.
-//! - The [`Frontier`] knows how far each stream was scanned, and ends a window once every stream
-//!   has passed it by the reach of the [`Bounds`], in lines or by the [`Timeline`]. Its [`Plan`]
-//!   says what the window owns and what it gathers.
-//! - [`Wanted`] applies the window rule to the error IDs, and a [`Filter`] picks the lines to pull.
-//! - [`Strays`] counts the traces that broke the reach.
+//! - A stream has a [`Format`]. [`mod@line`] parses a span line, [`otlp`] walks a record of spans,
+//!   and [`Rules`] say whether a span is an error.
+//! - A [`BlockIndex`] holds a [`Fingerprint`] for each span of a [`Block`], which is an immutable
+//!   range of one stream. Indexing a block also yields its [`ErrorSpans`].
+//! - The [`planner`] is a state machine. It decides when to ask where the streams end, what to
+//!   index, and where each window ends. A window's [`Plan`] records that decision.
+//! - The window rule ([`Evidence`]) says which traces a window outputs, and a [`Filter`] picks
+//!   their spans out of the indexes.
 
 mod block;
+mod decode_error;
+mod error_spans;
 mod filter;
+mod fingerprint_set;
 mod format;
-mod frontier;
+mod gap;
 mod id;
 mod index;
 pub mod line;
 mod malformed;
 pub mod otlp;
 mod plan;
-mod reach;
+pub mod planner;
 mod rules;
+mod settings;
 mod skim;
-mod strays;
-mod topic;
-mod wanted;
+mod stream;
+mod time;
+mod window_rule;
 
-pub use block::{Block, Cursor, Framing, Position, Positions, Slice, StreamId};
+pub use block::{Block, BlockEntry, Counts, IndexedBlock, NodeIncarnation};
+pub use decode_error::DecodeError;
+pub use error_spans::{ErrorSpan, ErrorSpans};
 pub use filter::Filter;
+pub use fingerprint_set::FingerprintSet;
 pub use format::Format;
-pub use frontier::{CaughtUp, Front, Frontier};
+pub use gap::{Gap, Gaps};
 pub use id::{Fingerprint, Shard, TraceId};
-pub use index::{BlockIndex, ItemLayout, Layout, RECORD_INDEX_BYTES_MAX};
+pub use index::{BlockIndex, Item, Layout, RECORD_INDEX_BYTES_MAX};
 pub use malformed::{Malformed, MalformedLine};
-pub use plan::{Plan, Receipt, StreamPlan, Tally, WindowId};
-pub use reach::{Bounds, Cut, Moment, Spread, Timeline};
+pub use plan::{OutputCounts, PartSummary, Plan, RestartPoint, StreamPlan, WindowId};
 pub use rules::{Rule, RuleError, Rules};
-pub use strays::{Strays, Stretch};
-pub use topic::{Anchor, Gap, Gaps, TopicOutset};
-pub use wanted::Wanted;
-
-/// Bytes from another node that do not decode.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("garbled {0}")]
-pub struct Garbled(pub &'static str);
+pub use settings::{Bounds, Distance, Settings};
+pub use stream::{Cursor, Framing, Interval, Offset, Position, Positions, StreamEnd, StreamId};
+pub use time::{LogicalTime, Outages};
+pub use window_rule::Evidence;

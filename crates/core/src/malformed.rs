@@ -1,11 +1,12 @@
 //! What a stream may hold besides spans.
 
-use crate::Position;
+use serde::{Deserialize, Serialize};
+
 use crate::line::LINE_BYTES_MAX;
 use crate::otlp::RECORD_BYTES_MAX;
 
 /// Why a line, a record or one span of a record belongs to no trace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Malformed {
     /// Longer than [`LINE_BYTES_MAX`].
     #[error("it is longer than {LINE_BYTES_MAX} bytes")]
@@ -40,10 +41,10 @@ pub enum Malformed {
 }
 
 /// A line, a record or a span of one that belongs to no trace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MalformedLine {
-    /// Where it is.
-    pub position: Position,
+    /// The number of the line or record within its block, from 0.
+    pub line: u32,
     /// What is wrong with it.
     pub defect: Malformed,
 }

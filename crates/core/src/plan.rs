@@ -1,11 +1,17 @@
-//! A window's plan: all that its output depends on, besides the streams.
+//! A window's plan: all that its output depends on, besides the streams' bytes.
+//!
+//! The plans form a log. Each is stored together with the [`BlockEntry`](crate::BlockEntry) of every
+//! block that was indexed since the plan before it, and no block is listed twice. The blocks that a
+//! window reads are therefore found in the plans from [`Plan::first_plan_needed`] up to its own.
 
 use std::fmt;
-use std::sync::Arc;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, Cursor, Position, Positions, Shard, Slice, StreamId, Timeline};
+use crate::{
+    Counts, Cursor, Fingerprint, LogicalTime, Offset, Outages, Position, Positions, Settings, Shard,
+};
 
 /// A window's number, from 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -14,7 +20,7 @@ pub struct WindowId(pub u64);
 impl WindowId {
     /// The window after this one.
     pub fn next(self) -> Self {
-        Self(self.0 + 1)
+        Self(self.0.saturating_add(1))
     }
 }
 
@@ -24,130 +30,93 @@ impl fmt::Display for WindowId {
     }
 }
 
-/// The plan of one window. That it exists is the evidence that the window's traces are whole.
+/// The plan of one window. That it exists is the evidence that the window's traces are whole. The
+/// newest plan is also the checkpoint from which a planner resumes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     /// Which window this is.
     pub window: WindowId,
-    /// Every window before this number had all its parts when the plan was made.
+    /// The settings under which the window was closed and the plan's new blocks were indexed.
+    pub settings: Settings,
+    /// The window's ranges in each stream.
+    pub streams: Vec<StreamPlan>,
+    /// Which traces are output before the window that owns their error: see
+    /// [`Evidence`](crate::Evidence). Earlier windows have done so for traces that begin below
+    /// `early.start`, and this one does for those that begin below `early.end`.
+    pub early: Range<Position>,
+    /// The oldest plan that lists a block which this window, or a later one, may read.
+    pub first_plan_needed: WindowId,
+    /// How many parts the window has. 0 if it can have no output.
+    pub shards: u32,
+    /// Keys the hash that assigns traces to shards, so that producers cannot aim at one shard.
+    pub shard_key: u64,
+    /// At most this many error spans lie in what the window reads.
+    pub errors_max: u64,
+
+    /// The logical time at which the plan was made.
+    pub time: LogicalTime,
+    /// Everything that entered any stream before this time had been indexed by then.
+    pub indexed_until: LogicalTime,
+    /// Nothing that the window reads entered its stream before this time.
+    pub reads_from: LogicalTime,
+    /// The outages that later windows must still allow for.
+    pub outages: Outages,
+
+    /// Every window before this one had all its parts when the plan was made.
     pub finished_below: WindowId,
-    /// For the parts of the windows that no earlier plan knew to be finished.
-    pub receipts: Vec<Receipt>,
-    /// The size of all earlier plans, and of the parts of all receipts up to these.
+    /// The parts of the windows that no earlier plan knew to be finished.
+    pub part_summaries: Vec<PartSummary>,
+    /// The size of all earlier plans, and of all parts before `finished_below`.
     pub stored_bytes: u64,
     /// The output of all windows before `finished_below`.
-    #[serde(default)]
-    pub tally: Tally,
-    /// How many parts the window has. None if it can have no output.
-    pub shards: u32,
-    /// Earlier plans that list its older blocks and cuts, so that a long look back does not make
-    /// every plan long. See [`Self::with_inherited`].
-    pub inherits: Vec<WindowId>,
-    /// When the lines entered the streams.
-    pub timeline: Timeline,
-    /// One for each stream.
-    pub streams: Vec<StreamPlan>,
+    pub output: OutputCounts,
 }
 
-/// What was published as one part. It is the measure for a part that has to be made again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    /// The part's window.
-    pub window: WindowId,
-    /// The part's shard.
-    pub shard: u32,
-    /// A hash of its text, however that is cut into pages and compressed.
-    pub digest: u64,
-    /// Its size in the store, pages included.
-    pub bytes: u64,
-    /// What it holds.
-    #[serde(default)]
-    pub tally: Tally,
-}
-
-/// A count of output. It is only ever shown.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
-    /// Traces, late records aside.
-    pub traces: u64,
-    /// The spans in late records.
-    pub late_spans: u64,
-}
-
-impl Tally {
-    /// This, and what the parts with these `receipts` hold.
-    pub fn plus(self, receipts: &[Receipt]) -> Self {
-        receipts.iter().fold(self, |sum, Receipt { tally, .. }| Self {
-            traces: sum.traces.saturating_add(tally.traces),
-            late_spans: sum.late_spans.saturating_add(tally.late_spans),
-        })
-    }
-}
-
-/// A window's share of one stream.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A window's ranges in one stream. ARCHITECTURE.md has a drawing of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamPlan {
-    /// The error spans here make traces this window's business. Each line has one owner.
-    pub own: Positions,
-    /// Where the other spans of those traces can be.
-    pub gather: Positions,
-    /// No earlier window gathered anything from here on.
-    pub fresh_from: Position,
-    /// Consecutive blocks that cover `gather`, up to where the stream was scanned. At least one.
-    pub blocks: Vec<Block>,
+    /// An error span here makes its trace this window's business. Each position has one owner.
+    pub owned: Positions,
+    /// Where the other spans of those traces can be. From one window to the next, neither end of
+    /// this range ever moves back.
+    pub read: Positions,
+    /// Where the read range of the window before ended.
+    pub new_from: Position,
+    /// Neither this window nor a later one reads the stream before this.
+    pub needed_from: RestartPoint,
+    /// How far the stream was indexed.
+    pub indexed: Cursor,
+    /// What the stream holds up to `indexed`.
+    pub totals: Counts,
+}
+
+/// The start of a block, by both of a stream's ways of addressing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RestartPoint {
+    /// The position of the block's first line or record.
+    pub position: Position,
+    /// The offset from which the source must be read to get it.
+    pub offset: Offset,
 }
 
 impl StreamPlan {
-    /// How far the stream was scanned: the saved position from which a restart goes on.
-    pub fn scanned(&self) -> Cursor {
-        self.blocks.last().map(|block| block.end).unwrap_or_default()
+    /// What is read from before the owned range.
+    pub fn lookback(&self) -> Positions {
+        self.read.start..self.owned.start
     }
 
-    /// Where the error spans are that decide which traces the window has: `own`, and all before it.
-    pub fn deciding(&self) -> Positions {
-        self.gather.start..self.own.end
-    }
-
-    /// What no earlier window could see. A span here is late if its trace has an error span behind.
-    pub fn fresh(&self) -> Positions {
-        self.fresh_from..self.gather.end
-    }
-
-    /// What is gathered from before `own`.
-    pub fn behind(&self) -> Positions {
-        self.gather.start..self.own.start
+    /// What no earlier window has read.
+    pub fn new_range(&self) -> Positions {
+        self.new_from..self.read.end
     }
 }
 
 impl Plan {
-    /// This plan with all its blocks and cuts listed, taken from the plans that it inherits.
-    pub fn with_inherited(&self, inherited: &[Arc<Plan>]) -> Self {
-        let mut whole = Self { inherits: Vec::new(), ..self.clone() };
-        let cuts =
-            inherited.iter().map(AsRef::as_ref).chain([self]).flat_map(|plan| &plan.timeline.cuts);
-        whole.timeline.cuts = cuts.cloned().collect();
-        for (index, stream) in whole.streams.iter_mut().enumerate() {
-            let mut newest_first: Vec<Block> = stream.blocks.drain(..).rev().collect();
-            for earlier in inherited.iter().rev().filter_map(|plan| plan.streams.get(index)) {
-                // A plan's last block is its heir's first, unless the heir no longer needed it.
-                match (earlier.blocks.split_last(), newest_first.last()) {
-                    (Some((last, rest)), Some(first)) if last.start == first.start => {
-                        newest_first.extend(rest.iter().rev());
-                    }
-                    _ => break,
-                }
-            }
-            stream.blocks.extend(newest_first.into_iter().rev());
-        }
-        whole
-    }
-
-    /// Whether every stream has ended, and no line is left for another window.
+    /// Whether every stream has ended, and no position is left for another window.
     pub fn is_last(&self) -> bool {
-        self.streams.iter().all(|stream| {
-            let scanned = stream.scanned();
-            scanned.has_ended() && stream.own.end == scanned.position
-        })
+        let is_done =
+            |it: &StreamPlan| it.indexed.has_ended() && it.owned.end.0 == it.totals.positions;
+        self.streams.iter().all(is_done)
     }
 
     /// The window's shards, one for each part.
@@ -156,17 +125,74 @@ impl Plan {
         (0..count).filter_map(move |index| Shard::new(index, count))
     }
 
-    /// At most this many error spans have a say in which traces the window has.
-    pub fn errors_max(&self) -> u64 {
-        self.slices(StreamPlan::deciding).map(|slice| slice.errors_max()).sum()
+    /// The shard of the traces with this fingerprint, unless the window has no parts.
+    #[inline]
+    pub fn shard_of(&self, fingerprint: Fingerprint) -> Option<Shard> {
+        // Multiply-shift hashing: with a secret odd multiplier, any two inputs rarely collide.
+        let hash = u64::from(fingerprint.0).wrapping_mul(self.shard_key | 1) >> 32;
+        Shard::new(((hash * u64::from(self.shards)) >> 32) as u32, self.shards)
     }
 
-    /// The `chosen` positions of each stream, with the blocks that hold them.
-    pub fn slices(&self, chosen: fn(&StreamPlan) -> Positions) -> impl Iterator<Item = Slice> {
-        (0..).map(StreamId).zip(&self.streams).map(move |(stream, plan)| {
-            let positions = chosen(plan);
-            let blocks = plan.blocks.iter().filter(|block| block.overlap(&positions).is_some());
-            Slice { stream, blocks: blocks.copied().collect(), positions }
-        })
+    /// Whether a planner could have made this plan. A checksum shows only that a plan is what
+    /// someone wrote. What passes this test is also safe to compute with.
+    pub fn is_plausible(&self) -> bool {
+        let owning = self.streams.iter().filter(|it| !it.owned.is_empty());
+        let highest_owned = owning.map(|it| it.owned.end).max().unwrap_or_default();
+        let is_sound = |StreamPlan { owned, read, new_from, indexed, totals, .. }: &StreamPlan| {
+            let indexed_to = Position(totals.positions);
+            let is_past_reach = |reach| indexed.has_ended() || highest_owned + reach <= indexed_to;
+            [read.start, owned.start, owned.end, read.end, indexed_to].is_sorted()
+                && (owned.start..=read.end).contains(new_from)
+                && totals.positions.max(totals.bytes).max(indexed.offset) <= i64::MAX as u64
+                && (highest_owned.0 == 0
+                    || self.settings.bounds.lines_alone().is_none_or(is_past_reach))
+        };
+        self.streams.iter().all(is_sound)
+            && self.first_plan_needed.max(self.finished_below) <= self.window
+            && u64::from(self.shards) <= self.errors_max.min(u16::MAX.into())
+            && [self.reads_from, self.indexed_until, self.time].is_sorted()
+            && self.time.0 <= i64::MAX as u64
+    }
+}
+
+/// What was published as one part. A part that has to be made again must have the same digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartSummary {
+    /// The part's window.
+    pub window: WindowId,
+    /// The part's shard.
+    pub shard: u32,
+    /// A hash of its text, however that is divided into pages and compressed.
+    pub digest: u64,
+    /// Its size in the store, pages included.
+    pub bytes: u64,
+    /// What it holds.
+    pub output: OutputCounts,
+}
+
+/// How much was output. These counts are only ever shown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputCounts {
+    /// Traces, late records aside.
+    pub traces: u64,
+    /// Late records: groups of spans that came after their trace was output.
+    pub late_records: u64,
+    /// The spans in late records.
+    pub late_spans: u64,
+}
+
+impl OutputCounts {
+    /// The sum of these counts and `more`.
+    pub fn and(self, more: Self) -> Self {
+        Self {
+            traces: self.traces.saturating_add(more.traces),
+            late_records: self.late_records.saturating_add(more.late_records),
+            late_spans: self.late_spans.saturating_add(more.late_spans),
+        }
+    }
+
+    /// These counts, and what `parts` hold.
+    pub fn plus(self, parts: &[PartSummary]) -> Self {
+        parts.iter().fold(self, |sum, part| sum.and(part.output))
     }
 }

@@ -1,41 +1,56 @@
-//! Makes an item of one span of a record, by copying ranges that the index knows.
+//! Makes an item of one span, by copying the byte ranges of the block that the index knows.
+//!
+//! A line is its own item. The item of an OTLP span is a request that holds only that span, inside
+//! its own scope and resource.
 
 use std::ops::Range;
 
-use super::{BlockIndex, Layout};
+use super::block_index::BlockIndex;
+use super::layout::Layout;
 use crate::otlp::{Level, protobuf};
 use crate::{Fingerprint, Format};
 
-/// Where in its block the bytes of one OTLP item lie.
+/// Where in its block the bytes of one item lie.
 #[derive(Clone, Debug)]
-pub struct ItemLayout<'a> {
+pub struct Item<'a> {
     format: Format,
     fingerprint: Fingerprint,
-    /// The other fields of the messages around the span, from the outside in.
+    /// The other fields of the OTLP messages around the span, from the outside in.
     context: [&'a [Range<u32>]; 3],
     span: Range<u32>,
+    /// It is the last line of a stream, and has no newline there.
+    lacks_newline: bool,
 }
 
 impl BlockIndex {
-    /// The item of a span that [`Self::matching_spans`] found, by this index's `layout`.
-    pub fn item<'a>(&self, layout: &'a Layout, span: u32) -> ItemLayout<'a> {
-        ItemLayout {
-            format: self.format,
-            fingerprint: self.fingerprints[span as usize],
-            context: layout.levels.each_ref().map(|level| level.fields_around(span)),
-            span: layout.spans[span as usize].clone(),
-        }
+    /// The item of a span that [`Self::find`] found, by this index's [`Self::layout`].
+    #[inline]
+    pub fn item<'a>(&self, layout: &'a Layout, span: u32) -> Item<'a> {
+        let (format, number) = (self.format, span as usize);
+        let (context, span) = match format {
+            Format::Lines => ([&[][..]; 3], self.line_start(number)..self.line_ends[number]),
+            _ => {
+                let context = layout.levels.each_ref().map(|level| level.fields_around(span));
+                (context, layout.spans[number].clone())
+            }
+        };
+        let lacks_newline = self.lacks_last_newline && number + 1 == self.line_ends.len();
+        Item { format, fingerprint: self.fingerprints[number], context, span, lacks_newline }
     }
 }
 
-impl ItemLayout<'_> {
-    /// All that [`Self::write`] will ask for.
-    pub fn ranges(&self) -> impl Iterator<Item = Range<u32>> {
+impl Item<'_> {
+    /// All ranges of the block that the item is made of.
+    fn ranges(&self) -> impl Iterator<Item = Range<u32>> {
         self.context.iter().copied().flatten().chain([&self.span]).cloned()
     }
 
     /// The item's size, with its framing.
+    #[inline]
     pub fn framed_bytes(&self) -> usize {
+        if self.format == Format::Lines {
+            return self.span.len() + usize::from(self.lacks_newline);
+        }
         if self.format == Format::OtlpProto {
             return size_of::<u32>() + self.protobuf_bytes()[0];
         }
@@ -47,16 +62,17 @@ impl ItemLayout<'_> {
     }
 
     /// Appends the item to `out`, with its framing. `copy` appends some bytes of the block.
-    pub fn write<E>(
-        &self,
-        out: &mut Vec<u8>,
-        mut copy: impl FnMut(Range<u32>, &mut Vec<u8>) -> Result<(), E>,
-    ) -> Result<(), E> {
+    pub fn write(&self, out: &mut Vec<u8>, mut copy: impl FnMut(Range<u32>, &mut Vec<u8>)) {
+        if self.format == Format::Lines {
+            copy(self.span.clone(), out);
+            out.extend(self.lacks_newline.then_some(b'\n'));
+            return;
+        }
         if self.format == Format::OtlpProto {
             let bytes = self.protobuf_bytes();
             out.extend((bytes[0] as u32).to_be_bytes());
             for (level, fields) in Level::ALL.into_iter().zip(self.context) {
-                fields.iter().try_for_each(|fields| copy(fields.clone(), out))?;
+                fields.iter().for_each(|fields| copy(fields.clone(), out));
                 protobuf::put_header(level.children_number(), bytes[level as usize + 1], out);
             }
             return copy(self.span.clone(), out);
@@ -64,18 +80,21 @@ impl ItemLayout<'_> {
         for (level, members) in Level::ALL.into_iter().zip(self.context) {
             out.push(b'{');
             for members in members {
-                copy(members.clone(), out)?;
+                copy(members.clone(), out);
                 out.push(b',');
             }
             out.extend(level.children_opening());
         }
-        copy(self.span.clone(), out)?;
+        copy(self.span.clone(), out);
         out.extend(b"]}]}]}\n");
-        Ok(())
     }
 
     /// Whether what [`Self::write`] made of bytes that were read again is still the indexed span.
     pub fn recognises(&self, framed: &[u8]) -> bool {
+        if self.format == Format::Lines {
+            let id = &framed[..memchr::memchr(b'|', framed).unwrap_or(0)];
+            return Fingerprint::of(id) == self.fingerprint;
+        }
         let key = self.format.split_first(framed).and_then(|(item, _)| self.format.sort_key(item));
         key.is_some_and(|(id, _)| id.fingerprint() == self.fingerprint)
     }

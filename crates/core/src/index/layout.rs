@@ -1,12 +1,15 @@
 //! Where the spans of OTLP records lie in their block, and what lies around them.
 //!
-//! With a resource for every span or two this takes ten times the room of the fingerprints. But it
+//! With a resource for every span or two this takes ten times the memory of the fingerprints. But it
 //! is needed only for spans that are pulled, so that of a block which is merely looked back on can
-//! be packed.
+//! be compressed.
 
 use std::ops::Range;
 
-use super::held;
+/// The memory that `items` holds, its spare capacity included.
+pub(super) fn heap_bytes<T>(items: &Vec<T>) -> usize {
+    items.capacity() * size_of::<T>()
+}
 
 /// Bytes are counted from the block's start, and spans by their place among its fingerprints.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -55,8 +58,9 @@ impl Layout {
 
     /// The memory that it holds.
     pub(super) fn heap_bytes(&self) -> usize {
-        let levels = self.levels.iter().map(|level| held(&level.messages) + held(&level.fields));
-        held(&self.spans) + levels.sum::<usize>()
+        let levels =
+            self.levels.iter().map(|level| heap_bytes(&level.messages) + heap_bytes(&level.fields));
+        heap_bytes(&self.spans) + levels.sum::<usize>()
     }
 
     pub(super) fn shrink_to_fit(&mut self) {
@@ -67,38 +71,39 @@ impl Layout {
         }
     }
 
-    pub(super) fn pack(&self) -> PackedLayout {
+    pub(super) fn compress(&self) -> CompressedLayout {
         let level = |Messages { messages, fields }: &Messages| {
             let (spans, own) = (messages.iter().map(|m| &m.0), messages.iter().map(|m| &m.1));
-            [Column::pack(spans), Column::pack(own), Column::pack(fields.iter())]
+            [Column::compress(spans), Column::compress(own), Column::compress(fields.iter())]
         };
-        PackedLayout {
-            unpacked_bytes: self.bytes(),
-            spans: Column::pack(self.spans.iter()),
+        CompressedLayout {
+            spans: Column::compress(self.spans.iter()),
             levels: self.levels.each_ref().map(level),
         }
     }
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) struct PackedLayout {
-    pub unpacked_bytes: usize,
+pub(super) struct CompressedLayout {
     spans: Column,
     levels: [[Column; 3]; 3],
 }
 
-impl PackedLayout {
+impl CompressedLayout {
     pub fn heap_bytes(&self) -> usize {
         let columns = self.levels.as_flattened().iter().chain([&self.spans]);
-        size_of::<Self>() + columns.map(|column| column.packed.len()).sum::<usize>()
+        size_of::<Self>() + columns.map(|column| column.compressed.len()).sum::<usize>()
     }
 
-    pub fn unpack(&self) -> Layout {
+    pub fn decompress(&self) -> Layout {
         let level = |[spans, own, fields]: &[Column; 3]| Messages {
-            messages: spans.unpack().zip(own.unpack()).collect(),
-            fields: fields.unpack().collect(),
+            messages: spans.decompress().zip(own.decompress()).collect(),
+            fields: fields.decompress().collect(),
         };
-        Layout { spans: self.spans.unpack().collect(), levels: self.levels.each_ref().map(level) }
+        Layout {
+            spans: self.spans.decompress().collect(),
+            levels: self.levels.each_ref().map(level),
+        }
     }
 }
 
@@ -107,13 +112,13 @@ impl PackedLayout {
 #[derive(Debug, PartialEq, Eq)]
 struct Column {
     count: usize,
-    packed: Box<[u8]>,
+    compressed: Box<[u8]>,
 }
 
 impl Column {
     const PLANES: usize = size_of::<u64>();
 
-    fn pack<'a>(ranges: impl ExactSizeIterator<Item = &'a Range<u32>>) -> Self {
+    fn compress<'a>(ranges: impl ExactSizeIterator<Item = &'a Range<u32>>) -> Self {
         let count = ranges.len();
         let (mut planes, mut last_end) = (vec![0; Self::PLANES * count], 0);
         for (place, range) in ranges.enumerate() {
@@ -124,14 +129,14 @@ impl Column {
             }
         }
         // Copied, as shrinking in place would leave a hole behind each.
-        let packed = zstd::bulk::compress(&planes, 1).expect("zstd has its memory")[..].into();
-        Self { count, packed }
+        let compressed = zstd::bulk::compress(&planes, 1).expect("zstd has its memory")[..].into();
+        Self { count, compressed }
     }
 
-    fn unpack(&self) -> impl Iterator<Item = Range<u32>> {
+    fn decompress(&self) -> impl Iterator<Item = Range<u32>> {
         let count = self.count;
-        let planes =
-            zstd::bulk::decompress(&self.packed, Self::PLANES * count).expect("we packed it");
+        let planes = zstd::bulk::decompress(&self.compressed, Self::PLANES * count)
+            .expect("we compressed it");
         let mut last_end = 0u32;
         (0..count).map(move |place| {
             let word =
@@ -156,10 +161,10 @@ mod tests {
 
     proptest! {
         #[test]
-        fn packing_loses_nothing(spans in ranges(), a in ranges(), b in ranges(), fields in ranges()) {
+        fn compression_loses_nothing(spans in ranges(), a in ranges(), b in ranges(), fields in ranges()) {
             let level = Messages { messages: a.into_iter().zip(b).collect(), fields };
             let layout = Layout { spans, levels: [Messages::default(), level.clone(), level] };
-            prop_assert_eq!(layout.pack().unpack(), layout);
+            prop_assert_eq!(layout.compress().decompress(), layout);
         }
     }
 }

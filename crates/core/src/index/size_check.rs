@@ -5,18 +5,20 @@
 
 use std::ops::Range;
 
-use super::BlockIndex;
+use super::block_index::BlockIndex;
 use crate::otlp::{self, Facts, Level, Visitor};
-use crate::{Fingerprint, Malformed, Rules, TraceId};
+use crate::{ErrorSpan, Fingerprint, Malformed, Rules};
 
 /// A record that needs a larger index is refused, so that none can break a memory budget. That takes
 /// 16 MiB of spans with next to nothing in them.
 pub const RECORD_INDEX_BYTES_MAX: usize = 16 << 20;
-/// No byte of a record takes eight of the index, so a shorter record needs no census.
+/// So is a record with more spans, whose list of error spans might not fit a message between nodes.
+const RECORD_SPANS_MAX: usize = 300_000;
+/// No byte of a record takes eight of the index, so a shorter record need not be counted.
 const COUNTED_BYTES_MIN: usize = RECORD_INDEX_BYTES_MAX / 8;
 
 #[derive(Default)]
-struct Census {
+struct Sizes {
     spans: usize,
     errors: usize,
     /// For each level, its messages with other fields, and their runs of such fields.
@@ -25,7 +27,7 @@ struct Census {
     has_fields: [bool; 3],
 }
 
-impl Visitor for Census {
+impl Visitor for Sizes {
     fn span(&mut self, _: Range<usize>, facts: Result<Facts, Malformed>) {
         self.spans += usize::from(facts.is_ok());
         self.errors += usize::from(facts.is_ok_and(|facts| facts.is_error));
@@ -43,25 +45,25 @@ impl Visitor for Census {
 }
 
 impl BlockIndex {
-    /// Makes room for `record`, unless it must be refused.
-    pub(super) fn make_room_for(&mut self, record: &[u8], rules: &Rules) -> Result<(), Malformed> {
+    /// Allocates all that indexing `record` takes, unless it must be refused.
+    pub(super) fn reserve_for(&mut self, record: &[u8], rules: &Rules) -> Result<(), Malformed> {
         if record.len() < COUNTED_BYTES_MIN {
             return Ok(());
         }
-        let mut census = Census::default();
-        otlp::walk(self.format, record, Some(rules), &mut census).ok_or(Malformed::Record)?;
-        let Census { spans, errors, messages, fields, .. } = census;
+        let mut sizes = Sizes::default();
+        otlp::walk(self.format, record, Some(rules), &mut sizes).ok_or(Malformed::Record)?;
+        let Sizes { spans, errors, messages, fields, .. } = sizes;
         let ranges = spans + 2 * messages.iter().sum::<usize>() + fields.iter().sum::<usize>();
-        let bytes = ranges * size_of::<Range<u32>>()
-            + spans * size_of::<Fingerprint>()
-            + errors * size_of::<(u32, TraceId)>();
-        if bytes > RECORD_INDEX_BYTES_MAX {
+        let bytes = ranges * size_of::<Range<u32>>() + spans * size_of::<Fingerprint>();
+        // The number of errors has no part in this, as a block must read the same under any rules.
+        if spans > RECORD_SPANS_MAX || bytes + spans * ErrorSpan::BYTES_MAX > RECORD_INDEX_BYTES_MAX
+        {
             return Err(Malformed::RecordTooDense);
         }
         self.fingerprints.reserve_exact(spans);
-        self.errors.reserve_exact(errors);
-        self.records.layout.spans.reserve_exact(spans);
-        for (number, level) in self.records.layout.levels.iter_mut().enumerate() {
+        self.errors.reserve_exact(errors * ErrorSpan::BYTES_MAX);
+        self.layout.spans.reserve_exact(spans);
+        for (number, level) in self.layout.levels.iter_mut().enumerate() {
             level.messages.reserve_exact(messages[number]);
             level.fields.reserve_exact(fields[number]);
         }

@@ -1,0 +1,193 @@
+//! What the planner remembers of one stream's blocks: enough to place windows, and no error spans.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Instant;
+
+use crate::{
+    BlockEntry, Counts, Cursor, LogicalTime, Offset, Position, Positions, RestartPoint, StreamPlan,
+    WindowId,
+};
+
+/// The newest summaries are never merged, so that those within the reach keep their exact times.
+const UNMERGED: usize = 64;
+
+/// One block, or several consecutive ones.
+#[derive(Clone, Debug)]
+pub struct Summary {
+    pub positions: Positions,
+    offsets: Range<Offset>,
+    /// Running totals before and after it, from an arbitrary start.
+    totals: Range<Counts>,
+    /// From its first error span to just past its last.
+    errors: Positions,
+    pub entered: Range<LogicalTime>,
+    /// The real time after which it entered, if this planner saw that.
+    pub entered_after: Option<Instant>,
+    /// The first plan that lists any of it.
+    listed_in: WindowId,
+}
+
+impl Summary {
+    /// Whether it may have an error span at `positions`.
+    fn has_errors_at(&self, positions: &Positions) -> bool {
+        self.errors.start.max(positions.start) < self.errors.end.min(positions.end)
+    }
+
+    /// What a quantity that grows evenly over `values` in this summary is at `position`.
+    fn interpolate(&self, values: Range<u64>, position: Position) -> u64 {
+        let Range { start, end } = self.positions;
+        let growth = u128::from(values.end - values.start) * u128::from(position.min(end) - start);
+        values.start + (growth / u128::from(end - start)) as u64
+    }
+
+    fn absorb(&mut self, next: &Self) {
+        (self.positions.end, self.offsets.end) = (next.positions.end, next.offsets.end);
+        (self.totals.end, self.entered.end) = (next.totals.end, next.entered.end);
+        match (self.errors.is_empty(), next.errors.is_empty()) {
+            (_, true) => {}
+            (true, false) => self.errors = next.errors.clone(),
+            (false, false) => self.errors.end = next.errors.end,
+        }
+    }
+}
+
+/// One stream, from the oldest block that a window may still read up to where it is indexed.
+#[derive(Debug)]
+pub struct History {
+    /// Consecutive, and none without positions.
+    summaries: VecDeque<Summary>,
+    /// How far the stream is indexed.
+    pub cursor: Cursor,
+    /// What it holds up to there.
+    pub totals: Counts,
+    /// Where the next window's owned range starts.
+    pub owned_until: Position,
+    /// The last window's read range.
+    pub read: Positions,
+}
+
+impl History {
+    /// The stream as `last` left it. Its blocks must then be [added](Self::add) again.
+    pub fn after(last: &StreamPlan) -> Self {
+        Self {
+            summaries: VecDeque::new(),
+            cursor: last.indexed,
+            totals: last.totals,
+            owned_until: last.owned.end,
+            read: last.read.clone(),
+        }
+    }
+
+    /// The position after the last one that is indexed.
+    pub fn end(&self) -> Position {
+        Position(self.totals.positions)
+    }
+
+    /// Whether some window has yet to own a position of this stream.
+    pub fn has_more(&self) -> bool {
+        !self.cursor.has_ended() || self.owned_until < self.end()
+    }
+
+    /// Remembers the next block, within a bound of `summaries_max`. Older blocks are merged to keep
+    /// that bound, which makes windows read a little more and never less.
+    pub fn add(
+        &mut self,
+        entry: &BlockEntry,
+        listed_in: WindowId,
+        entered_after: Option<Instant>,
+        summaries_max: usize,
+    ) {
+        let block = &entry.indexed.block;
+        let before = self.summaries.back().map(|last| last.totals.end).unwrap_or_default();
+        let mut totals = before..before;
+        totals.end += block.counts;
+        let mut errors = entry.indexed.errors.iter().map(|span| entry.first + span.line.into());
+        let errors = errors.next().map(|first| first..errors.last().unwrap_or(first) + 1);
+        self.summaries.push_back(Summary {
+            positions: entry.positions(),
+            offsets: block.start.offset..block.end.offset,
+            totals,
+            errors: errors.unwrap_or_default(),
+            entered: entry.entered.clone(),
+            entered_after,
+            listed_in,
+        });
+        if self.summaries.len() > summaries_max.max(4 * UNMERGED) {
+            let newest = self.summaries.split_off(self.summaries.len() - UNMERGED);
+            let merged = self.summaries.make_contiguous().chunks(2).map(|pair| {
+                let mut merged = pair[0].clone();
+                pair[1..].iter().for_each(|next| merged.absorb(next));
+                merged
+            });
+            self.summaries = merged.chain(newest).collect();
+        }
+    }
+
+    pub fn forget_before(&mut self, position: Position) {
+        self.summaries.drain(..self.place_of(position));
+    }
+
+    fn place_of(&self, position: Position) -> usize {
+        self.summaries.partition_point(|summary| summary.positions.end <= position)
+    }
+
+    /// The summary that holds `position`, or the oldest if that one is forgotten.
+    pub fn at(&self, position: Position) -> Option<&Summary> {
+        self.summaries.get(self.place_of(position))
+    }
+
+    /// The position after the last summary whose times pass `is_old`, or 0 if none does. The test
+    /// must be true of the older summaries and false of the newer ones.
+    pub fn end_of_old(&self, is_old: impl Fn(&Range<LogicalTime>) -> bool) -> Position {
+        let old = self.summaries.partition_point(|summary| is_old(&summary.entered));
+        old.checked_sub(1).map_or(Position(0), |last| self.summaries[last].positions.end)
+    }
+
+    /// Where the source must be read from to get at `position`, and the first plan that lists a block
+    /// from there on, if any does.
+    pub fn restart_point(&self, position: Position) -> (RestartPoint, Option<WindowId>) {
+        match self.at(position) {
+            Some(Summary { positions, offsets, listed_in, .. }) => (
+                RestartPoint { position: positions.start, offset: offsets.start },
+                Some(*listed_in),
+            ),
+            None => (RestartPoint { position: self.end(), offset: self.cursor.offset }, None),
+        }
+    }
+
+    /// About the offset of `position`. It is exact between blocks.
+    pub fn offset_near(&self, position: Position) -> Offset {
+        let near = |summary: &Summary| summary.interpolate(summary.offsets.clone(), position);
+        self.at(position).map_or(self.cursor.offset, near)
+    }
+
+    /// The oldest summary with an error span at or after `position`.
+    pub fn first_with_errors(&self, position: Position) -> Option<&Summary> {
+        self.summaries.range(self.place_of(position)..).find(|it| position < it.errors.end)
+    }
+
+    /// About how many spans and bytes lie at `positions`, and at most how many error spans.
+    pub fn estimate(&self, positions: &Positions) -> Counts {
+        let last = self.at(positions.end.back(1)).filter(|_| !positions.is_empty());
+        let Some((first, last)) = self.at(positions.start).zip(last) else {
+            return Counts::default();
+        };
+        let between = |of: fn(&Counts) -> u64| {
+            let at = |it: &Summary, position| {
+                it.interpolate(of(&it.totals.start)..of(&it.totals.end), position)
+            };
+            at(last, positions.end) - at(first, positions.start)
+        };
+        let before =
+            if first.has_errors_at(positions) { first.totals.start } else { first.totals.end };
+        let after = if last.has_errors_at(positions) { last.totals.end } else { last.totals.start };
+        Counts {
+            positions: positions.end - positions.start,
+            bytes: between(|counts| counts.bytes),
+            spans: between(|counts| counts.spans),
+            errors: after.errors.saturating_sub(before.errors),
+            malformed: 0,
+        }
+    }
+}

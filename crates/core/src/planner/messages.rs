@@ -1,0 +1,135 @@
+//! What the planner asks of its driver, and what the driver tells it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockEntry, IndexedBlock, Interval, PartSummary, Plan, StreamEnd, StreamId, WindowId};
+
+/// Something for the driver to do. Any number of actions may be under way at once.
+#[derive(Debug)]
+pub enum Action {
+    /// Find out where the streams end, and answer with [`Event::Ends`].
+    QueryEnds {
+        /// The streams that have not ended.
+        streams: Vec<StreamId>,
+        /// How many streams are known. If the source has more by now, their ends are wanted too.
+        known: usize,
+    },
+    /// Have one block indexed from the start of each interval, and answer each request with
+    /// [`Event::Indexed`].
+    Index(Vec<IndexRequest>),
+    /// Store this plan with these blocks unless its window has a plan, and answer with
+    /// [`Event::PlanCreated`]. If the window has one, the planner must be dropped.
+    CreatePlan(Plan, Vec<BlockEntry>),
+    /// Have all parts of this window written, and answer with [`Event::WindowFinished`].
+    Assemble {
+        /// The window's plan, which is in the store.
+        plan: Arc<Plan>,
+        /// Another planner has made it, so some of its parts may exist already.
+        is_adopted: bool,
+    },
+    /// The streams have ended and every part is written. Record that, and drop the planner.
+    Finish {
+        /// The last window.
+        last: WindowId,
+        /// The summaries that are in no plan.
+        part_summaries: Vec<PartSummary>,
+    },
+}
+
+/// A request to index one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexRequest {
+    /// The block starts where this does, and ends there at the latest.
+    pub interval: Interval,
+    /// The block is to end once it has about this many bytes.
+    pub bytes_max: usize,
+    /// The planner has set aside this much memory for the block's error spans.
+    pub error_bytes_max: usize,
+    /// A stream's collectors take turns by this number.
+    pub turn: u64,
+}
+
+/// What became of an [`IndexRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexOutcome {
+    /// A block that is full. The interval has more.
+    Full(IndexedBlock),
+    /// A block, possibly empty, with all that was left of the interval.
+    Complete(IndexedBlock),
+    /// A block, possibly empty, with all that can be read before a transaction that is still open.
+    OpenTransaction(IndexedBlock),
+    /// The collector did not get to this request, which should be made again at once.
+    Deferred,
+    /// The block's error spans take this many bytes, which is more than was set aside.
+    TooManyErrors(usize),
+    /// No copy of the stream reaches the interval's end, although one once seemed to.
+    BeyondEnd,
+}
+
+/// How many spans collectors can keep in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capacity {
+    /// So many can be searched without reading their blocks again.
+    pub searchable_spans: u64,
+    /// So many can also be pulled without a fetch from a remote source.
+    pub pullable_spans: u64,
+}
+
+/// Something that has happened.
+#[derive(Debug)]
+pub enum Event {
+    /// The answer to [`Action::QueryEnds`]. Each end was read after that action was issued.
+    Ends(Vec<(StreamId, StreamEnd)>),
+    /// The answer to the [`IndexRequest`] for this interval.
+    Indexed(Interval, IndexOutcome),
+    /// The latest estimate of what all collectors together can keep.
+    Capacity(Capacity),
+    /// The answer to [`Action::CreatePlan`].
+    PlanCreated {
+        /// The size of the stored object.
+        bytes: u64,
+    },
+    /// The answer to [`Action::Assemble`].
+    WindowFinished(WindowId, Vec<PartSummary>),
+    /// A task is still under way, and this is what it is waiting for.
+    Delayed(Task, Failure),
+}
+
+/// What the planner can be waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Task {
+    /// The streams' ends.
+    QueryEnds,
+    /// A block of this stream.
+    Index(StreamId),
+    /// The store, to take a plan.
+    CreatePlan,
+    /// The parts of this window.
+    Assemble(WindowId),
+}
+
+/// Why a task is delayed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    /// What is to blame. Programs go by this alone.
+    pub cause: Cause,
+    /// The details, for people.
+    pub reason: String,
+}
+
+/// What is to blame for a delay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// Collectors answer, but the files or the brokers fail or are slow.
+    Source,
+    /// A producer's open transaction hides records that have already entered a partition.
+    OpenTransaction,
+    /// No collector answers.
+    Collectors,
+    /// The store fails.
+    Store,
+    /// No assembler answers, or none can write the part for a reason of its own.
+    Assemblers,
+}

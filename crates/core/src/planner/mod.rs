@@ -1,0 +1,36 @@
+//! The planner, as a state machine: [`Event`]s and the time go in, and [`Action`]s come out.
+//!
+//! ```text
+//! tick --QueryEnds--> cut --Index--> blocks --watermark--> plan --Assemble--> parts
+//! ```
+//!
+//! 1. **Cut** (`cuts`). Every few hundred milliseconds the planner asks where all streams end. That
+//!    reads no span, so it goes on however far behind indexing is. Cuts are the only source of time.
+//! 2. **Index** (`intervals`). Collectors index what lies between one cut and the next, in immutable
+//!    blocks. The planner adds up their counts, which gives each block its positions (`history`).
+//! 3. **Plan** (`windows`). The watermark is the point up to which every trace is known to be whole.
+//!    Once it has advanced, the planner closes a window there and records a [`Plan`](crate::Plan).
+//! 4. **Assemble.** Assemblers write the window's parts.
+//!
+//! A planner holds nothing that it could not get back from the plans and the streams, so it may be
+//! dropped at any point. Several may run at once: the store accepts one plan for each window, and a
+//! planner whose plan was refused must be dropped.
+//!
+//! Whoever drives the [`Planner`] performs each action until it succeeds, and reports failed
+//! attempts as [`Event::Delayed`].
+
+mod cuts;
+mod history;
+mod intervals;
+mod machine;
+mod messages;
+mod pace;
+mod progress;
+mod windows;
+
+pub use self::machine::{Planner, Setup};
+pub use self::messages::{
+    Action, Capacity, Cause, Event, Failure, IndexOutcome, IndexRequest, Task,
+};
+pub use self::pace::Pace;
+pub use self::progress::{Progress, StreamProgress, Wait};

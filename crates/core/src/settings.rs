@@ -1,0 +1,101 @@
+//! The settings that decide what is output: the reach, the lookback and the error rules.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Rule, Rules};
+
+/// A distance between spans. Where both measures are given, both hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Distance {
+    /// Between their positions, over all streams.
+    pub lines: Option<u64>,
+    /// Between the times at which they entered the streams.
+    pub millis: Option<u64>,
+}
+
+impl Distance {
+    /// A distance in lines alone.
+    pub fn lines(lines: u64) -> Self {
+        Self { lines: Some(lines), millis: None }
+    }
+
+    /// A distance in time alone.
+    pub fn millis(millis: u64) -> Self {
+        Self { lines: None, millis: Some(millis) }
+    }
+
+    /// The larger of the two in each measure.
+    pub fn max(self, other: Self) -> Self {
+        Self { lines: self.lines.max(other.lines), millis: self.millis.max(other.millis) }
+    }
+}
+
+impl fmt::Display for Distance {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let time = self.millis.map(Duration::from_millis);
+        match (self.lines, time) {
+            (Some(lines), Some(time)) => write!(f, "{lines} lines and {time:?}"),
+            (Some(lines), None) => write!(f, "{lines} lines"),
+            (None, Some(time)) => write!(f, "{time:?}"),
+            (None, None) => f.write_str("no limit"),
+        }
+    }
+}
+
+/// What producers promise, and how far we look in case they break it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    /// No two spans of one trace are further apart than this. It has at least one measure.
+    pub reach: Distance,
+    /// Up to this far from a trace's error, an earlier span is still output with the trace, and a
+    /// later one becomes a late record.
+    pub lookback: Option<Distance>,
+}
+
+impl Bounds {
+    /// A reach in lines, and no lookback.
+    pub fn lines(reach: u64) -> Self {
+        Self { reach: Distance::lines(reach), lookback: None }
+    }
+
+    /// The reach in lines, if nothing else can prove a trace whole.
+    pub fn lines_alone(&self) -> Option<u64> {
+        self.reach.lines.filter(|_| self.reach.millis.is_none())
+    }
+
+    /// Whether it matters when spans entered the streams.
+    pub fn needs_time(&self) -> bool {
+        self.reach.millis.is_some()
+            || self.lookback.is_some_and(|lookback| lookback.millis.is_some())
+    }
+}
+
+/// All settings that the output depends on.
+///
+/// Every plan records the settings under which its new blocks were indexed and its window was
+/// closed. Collectors and assemblers have none of their own: they are told the rules with each
+/// request, or read them from the plan. So settings belong to a range of cuts, not to the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// The reach and the lookback.
+    pub bounds: Bounds,
+    /// The error rules that the user has added to the built-in ones, sorted.
+    pub error_rules: Vec<Rule>,
+}
+
+impl Settings {
+    /// These bounds and rules. The order of the rules does not matter.
+    pub fn new(bounds: Bounds, mut error_rules: Vec<Rule>) -> Self {
+        error_rules.sort();
+        error_rules.dedup();
+        Self { bounds, error_rules }
+    }
+
+    /// Which spans are errors.
+    pub fn rules(&self) -> Rules {
+        Rules::new(&self.error_rules)
+    }
+}

@@ -1,0 +1,99 @@
+//! The window rule, which decides for each trace which window outputs it.
+//!
+//! **A trace belongs to the first window that owns one of its error spans.** A window can apply
+//! that rule alone, knowing nothing of what other windows have output: by the reach, any earlier
+//! error span of one of its traces lies in its lookback range.
+//!
+//! **A span is late** if it lies in a window's new range while its trace has an error span in that
+//! window's lookback range. The trace was then output by an earlier window, and no earlier window
+//! could see the span. As the new ranges of all windows are disjoint, it is reported only once.
+//!
+//! **Early output.** With a reach in lines, a trace is known to be whole once every stream is a
+//! reach past its *first* span, which can be up to a reach sooner than its error is owned. That is
+//! a fraction of a second on busy streams, but for ever if a stream stalls in between. So when the
+//! watermark is slow, the planner has a window also output the traces that begin below the
+//! watermark and have an error beyond it ([`Plan::early`]). Later windows recognise these traces by
+//! the same two facts, and leave them out.
+
+use std::ops::BitOr;
+
+use crate::{Plan, Position, StreamId};
+
+/// What a window has seen of one trace, as far as the window rule cares. Evidence from several
+/// spans is combined with `|`, in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Evidence(pub u8);
+
+impl Evidence {
+    /// A span that has no bearing on the rule.
+    pub const NONE: Self = Self(0);
+    /// An error span in the lookback range.
+    pub const EARLIER_ERROR: Self = Self(1);
+    /// An error span in the owned range.
+    const OWNED_ERROR: Self = Self(1 << 1);
+    /// An error span beyond the owned range, in a window that outputs traces early.
+    const ERROR_AHEAD: Self = Self(1 << 2);
+    /// A span below the position up to which this window outputs traces early.
+    const BEGINS_EARLY: Self = Self(1 << 3);
+    /// A span below the position up to which earlier windows have output traces early.
+    const BEGAN_EARLIER: Self = Self(1 << 4);
+    /// An error span that the last of those windows could see.
+    const ERROR_SEEN_EARLIER: Self = Self(1 << 5);
+
+    /// What an error span at `position` of `stream` means to the window of `plan`.
+    #[inline]
+    pub fn of_error(plan: &Plan, stream: StreamId, position: Position) -> Self {
+        let ranges = &plan.streams[stream.index()];
+        let kind = match position {
+            _ if !ranges.read.contains(&position) => return Self::NONE,
+            _ if position < ranges.owned.start => return Self::EARLIER_ERROR,
+            _ if position < ranges.owned.end => Self::OWNED_ERROR,
+            _ if plan.early.is_empty() => return Self::NONE,
+            _ => Self::ERROR_AHEAD,
+        };
+        let seen_below = plan.early.start + plan.settings.bounds.reach.lines.unwrap_or(0);
+        kind | Self::ERROR_SEEN_EARLIER.only_if(position < seen_below)
+    }
+
+    /// What any span at `position` means to the window of `plan`.
+    #[inline]
+    pub fn of_span(plan: &Plan, position: Position) -> Self {
+        Self::BEGINS_EARLY.only_if(position < plan.early.end)
+            | Self::BEGAN_EARLIER.only_if(position < plan.early.start)
+    }
+
+    /// Whether the trace's error spans make it worth pulling its other spans.
+    #[inline]
+    pub fn is_candidate(self) -> bool {
+        (self.has(Self::OWNED_ERROR) || self.has(Self::ERROR_AHEAD))
+            && !self.has(Self::EARLIER_ERROR)
+    }
+
+    /// Whether the window outputs the trace, given the evidence of all its spans.
+    pub fn is_output(self) -> bool {
+        self.is_candidate()
+            && (self.has(Self::OWNED_ERROR) || self.has(Self::BEGINS_EARLY))
+            && !self.has(Self::BEGAN_EARLIER | Self::ERROR_SEEN_EARLIER)
+    }
+
+    /// Whether the trace's spans in the window's new range are late.
+    pub fn is_late(self) -> bool {
+        self.has(Self::EARLIER_ERROR)
+    }
+
+    fn has(self, all_of: Self) -> bool {
+        self.0 & all_of.0 == all_of.0
+    }
+
+    fn only_if(self, holds: bool) -> Self {
+        if holds { self } else { Self::NONE }
+    }
+}
+
+impl BitOr for Evidence {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
