@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
 use etg_core::{
-    Block, Cursor, Front, Plan, Position, Receipt, Shard, Slice, StreamId, Tally, TraceId, WindowId,
+    Block, Cursor, Front, OutputCounts, PartSummary, Plan, Position, Shard, Slice, StreamId,
+    TraceId, WindowId,
 };
 use tokio::time::Instant;
 
@@ -28,7 +29,7 @@ pub struct Progress {
     /// The last step that failed and is being tried again.
     pub failure: Option<Failure>,
     /// All output so far.
-    pub tally: Tally,
+    pub output: OutputCounts,
 }
 
 /// How far one stream has got.
@@ -154,14 +155,14 @@ impl Board {
         progress.windows_planned = window.0.saturating_add(1);
     }
 
-    pub fn note_tally(&self, tally: Tally) {
-        self.progress().tally = tally;
+    pub fn record_output(&self, output: OutputCounts) {
+        self.progress().output = output;
     }
 
     /// Readers take windows in order, so one is output only once all before it are.
-    pub fn note_finished(&self, window: WindowId, receipts: &[Receipt]) {
-        let Progress { streams, unfinished, tally, .. } = &mut *self.progress();
-        *tally = tally.plus(receipts);
+    pub fn note_finished(&self, window: WindowId, part_summaries: &[PartSummary]) {
+        let Progress { streams, unfinished, output, .. } = &mut *self.progress();
+        *output = output.plus(part_summaries);
         unfinished.iter_mut().for_each(|open| open.has_all_parts |= open.window == window);
         while let Some(output) = unfinished.pop_front_if(|open| open.has_all_parts) {
             streams.iter_mut().zip(output.end).for_each(|(stream, end)| stream.output = end);
@@ -181,12 +182,12 @@ impl Assembler {
 
     /// Whether its planner has been waiting for a scan or for the store for too long.
     pub fn is_stuck(&self) -> bool {
-        self.pulse.is_stuck(self.collectors.roster().peers.patience())
+        self.pulse.is_stuck(self.collectors.members().peers.patience())
     }
 
     /// The collectors that it asks last, as it found them slow or silent.
     pub fn avoided_collectors(&self) -> Vec<usize> {
-        self.collectors.roster().peers.suspects()
+        self.collectors.members().peers.suspects()
     }
 
     /// How long `stream` is, in bytes or in a topic's offsets, if a collector tells in time.

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use etg_core::{
-    Anchor, Block, Cursor, Framing, Garbled, Position, Shard, Slice, Spread, Strays, StreamId,
+    Anchor, Block, Cursor, DecodeError, Distance, Framing, Position, Shard, Slice, Strays, StreamId,
 };
 pub use wire::reply::Answer;
 pub use wire::request::Call;
@@ -39,9 +39,9 @@ pub enum CallError {
     StreamChanged(String),
 }
 
-impl From<Garbled> for CallError {
-    fn from(garbled: Garbled) -> Self {
-        Self::Unable(garbled.to_string())
+impl From<DecodeError> for CallError {
+    fn from(malformed: DecodeError) -> Self {
+        Self::Unable(malformed.to_string())
     }
 }
 
@@ -109,12 +109,12 @@ impl From<Strays> for wire::Strays {
 impl From<wire::Strays> for Strays {
     fn from(strays: wire::Strays) -> Self {
         let wire::Strays { early_traces, late_traces, late_spans, .. } = strays;
-        let covering = Spread { lines: strays.covering_lines, millis: strays.covering_millis };
+        let covering = Distance { lines: strays.covering_lines, millis: strays.covering_millis };
         Self { early_traces, late_traces, late_spans, covering }
     }
 }
 
-pub(crate) fn decode_cursor(cursor: Option<wire::Cursor>) -> Result<Cursor, Garbled> {
+pub(crate) fn decode_cursor(cursor: Option<wire::Cursor>) -> Result<Cursor, DecodeError> {
     let wire::Cursor {
         position,
         offset,
@@ -128,8 +128,8 @@ pub(crate) fn decode_cursor(cursor: Option<wire::Cursor>) -> Result<Cursor, Garb
         record,
         skip_bytes,
         epochs,
-    } = cursor.ok_or(Garbled("cursor"))?;
-    let framing = match framing.try_into().map_err(|_| Garbled("cursor"))? {
+    } = cursor.ok_or(DecodeError("cursor"))?;
+    let framing = match framing.try_into().map_err(|_| DecodeError("cursor"))? {
         wire::Framing::LineStart => Framing::LineStart,
         wire::Framing::InsideLongLine => Framing::InsideLongLine,
         wire::Framing::InsideLongRecord => Framing::InsideLongRecord { bytes_left },
@@ -149,22 +149,22 @@ pub(crate) fn decode_cursor(cursor: Option<wire::Cursor>) -> Result<Cursor, Garb
 }
 
 /// The block's turn is not sent, as it only serves to choose the collector.
-pub(crate) fn decode_block(block: Option<wire::Block>) -> Result<Block, Garbled> {
-    let block = block.ok_or(Garbled("block"))?;
+pub(crate) fn decode_block(block: Option<wire::Block>) -> Result<Block, DecodeError> {
+    let block = block.ok_or(DecodeError("block"))?;
     Ok(Block { turn: 0, start: decode_cursor(block.start)?, end: decode_cursor(block.end)? })
 }
 
-pub(crate) fn decode_slice(slice: Option<wire::Slice>) -> Result<Slice, Garbled> {
-    let slice = slice.ok_or(Garbled("slice"))?;
+pub(crate) fn decode_slice(slice: Option<wire::Slice>) -> Result<Slice, DecodeError> {
+    let slice = slice.ok_or(DecodeError("slice"))?;
     let blocks = slice.blocks.into_iter().map(Some).map(decode_block);
     let blocks: Vec<_> = blocks.collect::<Result<_, _>>()?;
     if !blocks.iter().flat_map(|block| [block.start.position, block.end.position]).is_sorted() {
-        return Err(Garbled("slice"));
+        return Err(DecodeError("slice"));
     }
     let positions = Position(slice.from_position)..Position(slice.to_position);
     Ok(Slice { stream: StreamId(slice.stream), blocks, positions })
 }
 
-pub(crate) fn decode_shard(shard: Option<wire::Shard>) -> Result<Shard, Garbled> {
-    shard.and_then(|shard| Shard::new(shard.index, shard.count)).ok_or(Garbled("shard"))
+pub(crate) fn decode_shard(shard: Option<wire::Shard>) -> Result<Shard, DecodeError> {
+    shard.and_then(|shard| Shard::new(shard.index, shard.count)).ok_or(DecodeError("shard"))
 }

@@ -7,11 +7,11 @@
 //! bits: u8 | count: u32 | for each gap: its high part in unary, then its low bits
 //! ```
 
-use crate::{Fingerprint, Garbled};
+use crate::{DecodeError, Fingerprint};
 
 /// Keeps a message from making its reader use much memory.
 const COUNT_MAX: usize = 1 << 20;
-const GARBLED: Garbled = Garbled("filter");
+const MALFORMED: DecodeError = DecodeError("filter");
 
 /// A set of shortened fingerprints that is quick to probe. It may pass some that were not put in.
 #[derive(Debug)]
@@ -60,8 +60,8 @@ impl Filter {
     }
 
     /// The filter in a message made by [`Self::encode`].
-    pub fn decode(message: &[u8]) -> Result<Self, Garbled> {
-        let (bits, values) = decode_values(message).ok_or(GARBLED)?;
+    pub fn decode(message: &[u8]) -> Result<Self, DecodeError> {
+        let (bits, values) = decode_values(message).ok_or(MALFORMED)?;
         let mut buckets = vec![Bucket::default(); values.len().next_power_of_two()];
         for (index, &value) in values.iter().enumerate().rev() {
             let (bucket, hint) = place(value, buckets.len());
@@ -87,9 +87,9 @@ impl Filter {
 
     /// The message of a smaller filter that does the same to the fingerprints in `message`, which
     /// must have been cut to [`Self::bits`]. `None` if it would pass none of them.
-    pub fn narrow_to(&self, message: &[u8]) -> Result<Option<Vec<u8>>, Garbled> {
+    pub fn narrow_to(&self, message: &[u8]) -> Result<Option<Vec<u8>>, DecodeError> {
         let (_, mut values) =
-            decode_values(message).filter(|&(bits, _)| bits == self.bits).ok_or(GARBLED)?;
+            decode_values(message).filter(|&(bits, _)| bits == self.bits).ok_or(MALFORMED)?;
         values.retain(|&value| self.passes(Fingerprint(value)));
         Ok((!values.is_empty())
             .then(|| Self::encode(self.bits, values.into_iter().map(Fingerprint))))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::{
-    Block, Bounds, Cursor, Cut, Moment, Plan, Position, Spread, StreamId, StreamPlan, Timeline,
+    Block, Bounds, Cursor, Cut, Distance, Moment, Plan, Position, StreamId, StreamPlan, Timeline,
     WindowId,
 };
 
@@ -228,16 +228,16 @@ impl Frontier {
     /// Where the next window starts to gather. Nothing before that is needed any more.
     pub fn gather_start(&self) -> Front {
         let reach = self.back_from_start(self.bounds.reach);
-        let horizon = self.bounds.horizon.map(|horizon| self.back_from_start(horizon));
+        let lookback = self.bounds.lookback.map(|lookback| self.back_from_start(lookback));
         let starts = self.streams.iter().enumerate().map(|(index, stream)| {
-            let start = horizon.as_ref().map_or(reach[index], |far| far[index].min(reach[index]));
+            let start = lookback.as_ref().map_or(reach[index], |far| far[index].min(reach[index]));
             start.max(stream.gathered.start).min(stream.start)
         });
         starts.collect()
     }
 
     /// All that lies before the result is further than `spread` from all that is still to be owned.
-    fn back_from_start(&self, spread: Spread) -> Front {
+    fn back_from_start(&self, spread: Distance) -> Front {
         let unowned = self.streams.iter().filter(|stream| stream.has_more());
         let lowest = unowned.map(|stream| stream.start).min().unwrap_or(Position(u64::MAX));
         let by_lines = spread.lines.map(|lines| lowest.back(lines));
@@ -268,9 +268,9 @@ impl Frontier {
         Plan {
             window: self.window,
             finished_below: WindowId(0),
-            receipts: Vec::new(),
+            part_summaries: Vec::new(),
             stored_bytes: 0,
-            tally: Default::default(),
+            output: Default::default(),
             shards: 0,
             inherits: self.inherited.iter().map(|plan| plan.window).collect(),
             timeline: self.timeline.clone(),

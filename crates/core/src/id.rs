@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use crate::Garbled;
+use crate::DecodeError;
 
 /// A trace's ID: 1 to 32 lower-case hex digits. Leading zeros count, so `0a` is not `a`.
 ///
@@ -75,15 +75,15 @@ impl TraceId {
     }
 
     /// The IDs of a list made by [`Self::pack`].
-    pub fn unpack(mut list: &[u8]) -> Result<Vec<Self>, Garbled> {
-        const GARBLED: Garbled = Garbled("list of trace IDs");
+    pub fn unpack(mut list: &[u8]) -> Result<Vec<Self>, DecodeError> {
+        const MALFORMED: DecodeError = DecodeError("list of trace IDs");
         let mut ids = Vec::new();
         while let Some((&digits, rest)) = list.split_first() {
             if !(1..=Self::DIGITS_MAX).contains(&digits.into()) {
-                return Err(GARBLED);
+                return Err(MALFORMED);
             }
             let packed;
-            (packed, list) = rest.split_at_checked(digits.div_ceil(2).into()).ok_or(GARBLED)?;
+            (packed, list) = rest.split_at_checked(digits.div_ceil(2).into()).ok_or(MALFORMED)?;
             let mut value = [0; 16];
             value[..packed.len()].copy_from_slice(packed);
             ids.push(Self::new(u128::from_le_bytes(value), digits));

@@ -36,8 +36,8 @@ pub use frontier::{CaughtUp, Front, Frontier};
 pub use id::{Fingerprint, Shard, TraceId};
 pub use index::{BlockIndex, ItemLayout, Layout, RECORD_INDEX_BYTES_MAX};
 pub use malformed::{Malformed, MalformedLine};
-pub use plan::{Plan, Receipt, StreamPlan, Tally, WindowId};
-pub use reach::{Bounds, Cut, Moment, Spread, Timeline};
+pub use plan::{OutputCounts, PartSummary, Plan, StreamPlan, WindowId};
+pub use reach::{Bounds, Cut, Distance, Moment, Timeline};
 pub use rules::{Rule, RuleError, Rules};
 pub use strays::{Strays, Stretch};
 pub use topic::{Anchor, Gap, Gaps, TopicOutset};
@@ -45,5 +45,5 @@ pub use wanted::Wanted;
 
 /// Bytes from another node that do not decode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("garbled {0}")]
-pub struct Garbled(pub &'static str);
+#[error("malformed {0}")]
+pub struct DecodeError(pub &'static str);

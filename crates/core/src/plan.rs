@@ -32,12 +32,13 @@ pub struct Plan {
     /// Every window before this number had all its parts when the plan was made.
     pub finished_below: WindowId,
     /// For the parts of the windows that no earlier plan knew to be finished.
-    pub receipts: Vec<Receipt>,
-    /// The size of all earlier plans, and of the parts of all receipts up to these.
+    #[serde(alias = "receipts")]
+    pub part_summaries: Vec<PartSummary>,
+    /// The size of all earlier plans, and of the parts of all part summaries up to these.
     pub stored_bytes: u64,
     /// The output of all windows before `finished_below`.
-    #[serde(default)]
-    pub tally: Tally,
+    #[serde(default, alias = "tally")]
+    pub output: OutputCounts,
     /// How many parts the window has. None if it can have no output.
     pub shards: u32,
     /// Earlier plans that list its older blocks and cuts, so that a long look back does not make
@@ -51,7 +52,7 @@ pub struct Plan {
 
 /// What was published as one part. It is the measure for a part that has to be made again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
+pub struct PartSummary {
     /// The part's window.
     pub window: WindowId,
     /// The part's shard.
@@ -61,25 +62,25 @@ pub struct Receipt {
     /// Its size in the store, pages included.
     pub bytes: u64,
     /// What it holds.
-    #[serde(default)]
-    pub tally: Tally,
+    #[serde(default, alias = "tally")]
+    pub output: OutputCounts,
 }
 
 /// A count of output. It is only ever shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
+pub struct OutputCounts {
     /// Traces, late records aside.
     pub traces: u64,
     /// The spans in late records.
     pub late_spans: u64,
 }
 
-impl Tally {
-    /// This, and what the parts with these `receipts` hold.
-    pub fn plus(self, receipts: &[Receipt]) -> Self {
-        receipts.iter().fold(self, |sum, Receipt { tally, .. }| Self {
-            traces: sum.traces.saturating_add(tally.traces),
-            late_spans: sum.late_spans.saturating_add(tally.late_spans),
+impl OutputCounts {
+    /// This, and what the parts with these `part_summaries` hold.
+    pub fn plus(self, part_summaries: &[PartSummary]) -> Self {
+        part_summaries.iter().fold(self, |sum, PartSummary { output, .. }| Self {
+            traces: sum.traces.saturating_add(output.traces),
+            late_spans: sum.late_spans.saturating_add(output.late_spans),
         })
     }
 }

@@ -9,14 +9,14 @@ use crate::{Position, StreamId};
 
 /// A distance between spans. Where both measures are given, both hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Spread {
+pub struct Distance {
     /// Between their positions, over all streams.
     pub lines: Option<u64>,
     /// Between the moments when they entered the streams.
     pub millis: Option<u64>,
 }
 
-impl Spread {
+impl Distance {
     /// A distance in lines alone.
     pub fn lines(lines: u64) -> Self {
         Self { lines: Some(lines), millis: None }
@@ -33,7 +33,7 @@ impl Spread {
     }
 }
 
-impl fmt::Display for Spread {
+impl fmt::Display for Distance {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let time = self.millis.map(Duration::from_millis);
         match (self.lines, time) {
@@ -49,16 +49,17 @@ impl fmt::Display for Spread {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bounds {
     /// The spans of a trace are no further apart. It has at least one measure.
-    pub reach: Spread,
+    pub reach: Distance,
     /// Up to this far from a trace's error, an earlier span is still gathered with the trace, and a
     /// later one becomes a late record.
-    pub horizon: Option<Spread>,
+    #[serde(alias = "horizon")]
+    pub lookback: Option<Distance>,
 }
 
 impl Bounds {
-    /// A reach in lines, and no horizon.
+    /// A reach in lines, and no lookback.
     pub fn lines(reach: u64) -> Self {
-        Self { reach: Spread::lines(reach), horizon: None }
+        Self { reach: Distance::lines(reach), lookback: None }
     }
 
     /// The reach in lines, if nothing else can prove a trace whole.
@@ -68,7 +69,8 @@ impl Bounds {
 
     /// Whether it matters when spans entered the streams.
     pub fn needs_time(&self) -> bool {
-        self.reach.millis.is_some() || self.horizon.is_some_and(|horizon| horizon.millis.is_some())
+        self.reach.millis.is_some()
+            || self.lookback.is_some_and(|lookback| lookback.millis.is_some())
     }
 }
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Moment, Position, Spread, StreamId, Timeline};
+use crate::{Distance, Moment, Position, StreamId, Timeline};
 
 /// A count of broken promises.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct Strays {
     /// The spans in those records.
     pub late_spans: u64,
     /// A reach that is enough for all of them, in the measures of the present one.
-    pub covering: Spread,
+    pub covering: Distance,
 }
 
 impl Strays {
@@ -40,7 +40,7 @@ impl fmt::Display for Strays {
         write!(
             f,
             "{late_traces} late records with {late_spans} spans (`etg cat --late`), and \
-             {early_traces} traces that were whole only by luck or the horizon; a reach of \
+             {early_traces} traces that were whole only by luck or the lookback; a reach of \
              {covering} would have covered them"
         )
     }
@@ -73,14 +73,14 @@ impl Stretch {
     }
 
     /// Whether it is longer than `reach` for certain.
-    pub fn exceeds(&self, reach: Spread) -> bool {
+    pub fn exceeds(&self, reach: Distance) -> bool {
         reach.lines.is_some_and(|lines| self.highest - self.lowest > lines)
             || reach.millis.is_some_and(|millis| self.last.0.since(self.first.1) > millis)
     }
 
     /// A reach that covers it for certain, in the measures of `reach`.
-    pub fn covering(&self, reach: Spread) -> Spread {
-        Spread {
+    pub fn covering(&self, reach: Distance) -> Distance {
+        Distance {
             lines: reach.lines.map(|_| self.highest - self.lowest),
             millis: reach.millis.map(|_| self.last.1.since(self.first.0)),
         }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, Moment, Plan, Position, Spread, StreamId, StreamPlan, WindowId};
+use crate::{Block, Distance, Moment, Plan, Position, StreamId, StreamPlan, WindowId};
 
 /// Where a [`Cursor`](crate::Cursor) lies among a partition's records.
 ///
@@ -63,7 +63,7 @@ pub struct Gap {
 
 impl Gap {
     /// Whether spans of the window's traces may have been lost. `plan` must list all its cuts.
-    pub fn touches(&self, plan: &Plan, reach: Spread) -> bool {
+    pub fn touches(&self, plan: &Plan, reach: Distance) -> bool {
         let starts = || (0..).map(StreamId).zip(&plan.streams).map(|(id, s)| (id, s.gather.start));
         let by_time = reach.millis.is_some_and(|millis| {
             let mut cuts = plan.timeline.cuts.iter();

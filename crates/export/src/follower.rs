@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use etg_core::Format;
 use etg_otlp::Encoder;
-use etg_store::{Bookmark, Manifest, NextTrace, Piece, Sections, Store, StoreError, Traces};
+use etg_store::{Checkpoint, Manifest, NextTrace, Piece, Sections, Store, StoreError, Traces};
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
@@ -50,7 +50,7 @@ pub struct Batch {
     /// May be empty.
     pub traces: Vec<Found>,
     /// Where to resume once they are dealt with.
-    pub bookmark: Bookmark,
+    pub checkpoint: Checkpoint,
     /// Whether the output ends here.
     pub is_last: bool,
 }
@@ -70,7 +70,7 @@ pub struct Follower {
 
 impl Follower {
     /// A trace with more than `piece_bytes`, as stored, comes in pieces.
-    pub fn new(store: &Store, manifest: &Manifest, from: Bookmark, piece_bytes: usize) -> Self {
+    pub fn new(store: &Store, manifest: &Manifest, from: Checkpoint, piece_bytes: usize) -> Self {
         Self {
             traces: Traces::new(store.clone(), manifest.input, from)
                 .with_sections(Sections::All)
@@ -93,11 +93,11 @@ impl Follower {
             let is_last = match next {
                 NextTrace::Trace(piece) => {
                     bytes += piece.framed.len();
-                    let (id, bookmark) = (piece.id.to_string(), piece.end);
+                    let (id, checkpoint) = (piece.id.to_string(), piece.end);
                     let (encoder, span_count) = (self.encoder.clone(), piece.items().count());
                     traces.push(Found { id, piece, encoder, span_count });
                     if bytes >= BATCH_BYTES || started.elapsed() > BATCH_TIME {
-                        return Ok(Batch { traces, bookmark, is_last: false });
+                        return Ok(Batch { traces, checkpoint, is_last: false });
                     }
                     continue;
                 }
@@ -105,19 +105,21 @@ impl Follower {
                 NextTrace::End => true,
             };
             self.has_caught_up = true;
-            return Ok(Batch { traces, bookmark: self.traces.awaited(), is_last });
+            return Ok(Batch { traces, checkpoint: self.traces.awaited(), is_last });
         }
     }
 
     /// Stopping would bring nothing back, and would let retention take more.
     fn skip_if_expired<T>(&mut self, read: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
-        let Err(expired @ StoreError::Expired { floor, .. }) = &read else { return read.map(Some) };
-        if self.traces.awaited() == Bookmark::default() {
-            warn!("the export starts at window {floor}, as {expired}");
+        let Err(expired @ StoreError::Expired { low_watermark, .. }) = &read else {
+            return read.map(Some);
+        };
+        if self.traces.awaited() == Checkpoint::default() {
+            warn!("the export starts at window {low_watermark}, as {expired}");
         } else {
             error!("traces are lost to this export: {expired} before they were sent; retain more");
         }
-        self.traces.skip_to(*floor);
+        self.traces.skip_to(*low_watermark);
         Ok(None)
     }
 

@@ -105,7 +105,7 @@ fn unpack_snappy(body: &[u8]) -> io::Result<Vec<u8>> {
     // Room is taken for the size that a piece claims, before any of it is read.
     let unpack = |piece: &[u8]| {
         if snap::raw::decompress_len(piece)? / SNAPPY_RATIO_MAX > piece.len() {
-            return Err(garbled());
+            return Err(malformed());
         }
         Ok(snap::raw::Decoder::new().decompress_vec(piece)?)
     };
@@ -114,7 +114,7 @@ fn unpack_snappy(body: &[u8]) -> io::Result<Vec<u8>> {
     };
     let mut unpacked = Vec::new();
     while let Ok(bytes) = framed.try_get_u32() {
-        let piece = framed.split_off(..bytes as usize).ok_or_else(garbled)?;
+        let piece = framed.split_off(..bytes as usize).ok_or_else(malformed)?;
         unpacked.extend(unpack(piece)?);
     }
     Ok(unpacked)
@@ -143,7 +143,7 @@ impl Values {
         }
         self.records_left -= 1;
         let body = &mut self.body;
-        body.skip(self.record_end.checked_sub(body.taken_bytes).ok_or_else(garbled)?)?;
+        body.skip(self.record_end.checked_sub(body.taken_bytes).ok_or_else(malformed)?)?;
         self.record_end = body.length()? + body.taken_bytes;
         let (_attributes, _timestamp, delta) = (body.byte()?, body.length()?, body.length()?);
         let key_bytes = body.length()?;
@@ -186,7 +186,7 @@ impl Body {
         let mut window = Vec::with_capacity(UNPACK_BYTES);
         let read = self.packed.by_ref().take(UNPACK_BYTES as u64).read_to_end(&mut window);
         self.window = window.into();
-        if read.map_err(failure)? == 0 { Err(garbled()) } else { Ok(()) }
+        if read.map_err(failure)? == 0 { Err(malformed()) } else { Ok(()) }
     }
 
     fn advance(&mut self, bytes: usize) {
@@ -220,12 +220,12 @@ impl Body {
                 return Ok(if zigzag & 1 == 0 { zigzag >> 1 } else { 0 });
             }
         }
-        Err(garbled())
+        Err(malformed())
     }
 }
 
-fn garbled() -> io::Error {
-    failure("a batch is garbled")
+fn malformed() -> io::Error {
+    failure("a batch is malformed")
 }
 
 #[cfg(test)]
@@ -238,6 +238,9 @@ mod tests {
         let packed = snap::raw::Encoder::new().compress_vec(&zeros).unwrap();
         assert!(unpack_snappy(&packed).unwrap() == zeros);
         let four_gigabytes = [0xff, 0xff, 0xff, 0xff, 0x0f, 0, 0];
-        assert_eq!(unpack_snappy(&four_gigabytes).unwrap_err().to_string(), garbled().to_string());
+        assert_eq!(
+            unpack_snappy(&four_gigabytes).unwrap_err().to_string(),
+            malformed().to_string()
+        );
     }
 }

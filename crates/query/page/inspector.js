@@ -91,15 +91,15 @@ export function describeSpan(span, isOrigin) {
   ];
 }
 
-export function describeEvidence({ evidence, spans, is_unproven: isUnproven }) {
+export function describeEvidence({ evidence, spans, is_possibly_incomplete: isPossiblyIncomplete }) {
   if (evidence.trouble)
     return [h('h2', 'The evidence cannot be read'), h('p.callout.warn', evidence.trouble)];
   const { window, reach, streams } = evidence;
   const isLate = spans.some((span) => span.is_late);
   const stretch = ([start, end]) => (start < end ? `${count(start)} – ${count(end - 1)}` : '—');
   return [
-    h('h2', isUnproven || isLate ? 'What was searched for this trace' : 'Why this trace is whole'),
-    isUnproven &&
+    h('h2', isPossiblyIncomplete || isLate ? 'What was searched for this trace' : 'Why this trace is whole'),
+    isPossiblyIncomplete &&
       h(
         'p.callout.warn',
         'Records near it were lost from a stream before they were read, so spans may be missing.',

@@ -11,11 +11,11 @@ function wholeness(trace, onclick) {
   const orphans = trace.spans.filter((span) => span.missing_parent).length;
   const {
     evidence: { trouble },
-    is_unproven: isUnproven,
+    is_possibly_incomplete: isPossiblyIncomplete,
   } = trace;
   const [tone, words] = late
     ? ['warn', plural(late, 'late span')]
-    : isUnproven
+    : isPossiblyIncomplete
       ? ['warn', 'Not proven whole']
       : trouble
         ? ['warn', 'No evidence at hand']

@@ -7,15 +7,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use etg_core::WindowId;
-use etg_store::{Bookmark, Manifest, NextTrace, Sections, Store, StoreError, Traces};
+use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, Traces};
 use serde::Serialize;
 use tracing::{info, warn};
 
-use crate::index::{Batch, Batcher, Checkpoint, Index, Writer};
+use crate::index::{Batch, Batcher, Index, IndexProgress, Writer};
 use crate::{App, Source};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How often it looks at the store as a whole: its newest plan, its floor, and whether it is the
+/// How often it looks at the store as a whole: its newest plan, its low watermark, and whether it is the
 /// same.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 /// While it catches up, what it has read becomes visible at least this often.
@@ -139,14 +139,15 @@ fn open(app: &App, store: Store, manifest: Manifest) -> Result<Arc<Source>> {
 /// Returns when the store was replaced.
 fn follow(app: &App, source: &Source) -> Result<()> {
     let writer = source.index.writer(app.limits.cache_bytes)?;
-    let checkpoint = source.index.reader()?.checkpoint()?;
-    let batcher = Batcher::new(&source.index, checkpoint, app.limits.trace_bytes)?;
+    let progress = source.index.reader()?.progress()?;
+    let batcher = Batcher::new(&source.index, progress, app.limits.trace_bytes)?;
     let (sender, receiver) = mpsc::sync_channel(1);
-    let mut follower = Follower { app, source, batcher, sender, floor: WindowId(0), goal: None };
-    follower.check_history(checkpoint)?;
+    let mut follower =
+        Follower { app, source, batcher, sender, low_watermark: WindowId(0), goal: None };
+    follower.check_history(progress)?;
     thread::scope(|scope| {
         let writing = scope.spawn(|| write(app, writer, receiver));
-        let read = follower.read(checkpoint.bookmark);
+        let read = follower.read(progress.checkpoint);
         drop(follower);
         writing.join().expect("a panic ends the process").and(read)
     })
@@ -159,7 +160,7 @@ fn write(app: &App, mut writer: Writer, work: mpsc::Receiver<Work>) -> Result<()
                 writer.add(&batch)?;
                 app.freshness.lock().unwrap().trouble = None;
             }
-            Work::DropBelow(floor) => writer.drop_below(floor)?,
+            Work::DropBelow(low_watermark) => writer.drop_below(low_watermark)?,
             Work::CaughtUp => note_caught_up(app),
             Work::Complete { at, has_ended } => {
                 note_caught_up(app);
@@ -176,32 +177,32 @@ struct Follower<'a> {
     source: &'a Source,
     batcher: Batcher,
     sender: SyncSender<Work>,
-    floor: WindowId,
+    low_watermark: WindowId,
     /// The newest window at the start, until it is passed. In a burst the end keeps moving away.
     goal: Option<WindowId>,
 }
 
 impl Follower<'_> {
     /// A store that was put back from a backup has its old ID, and may have gone another way since.
-    fn check_history(&self, checkpoint: Checkpoint) -> Result<()> {
-        let (store, window) = (&self.source.store, checkpoint.bookmark.window);
-        if checkpoint.rows == 0 || window < self.store_floor()? {
+    fn check_history(&self, progress: IndexProgress) -> Result<()> {
+        let (store, window) = (&self.source.store, progress.checkpoint.window);
+        if progress.rows == 0 || window < self.store_low_watermark()? {
             return Ok(());
         }
         let plan = self.app.runtime.block_on(store.plan(window))?;
-        let differs = plan.is_none_or(|plan| Checkpoint::hash_of(&plan) != checkpoint.plan_hash);
-        if differs && window >= self.store_floor()? {
+        let differs = plan.is_none_or(|plan| IndexProgress::hash_of(&plan) != progress.plan_hash);
+        if differs && window >= self.store_low_watermark()? {
             self.source.index.discard();
             bail!("the store is not the one that was indexed, so the index is rebuilt");
         }
         Ok(())
     }
 
-    fn store_floor(&self) -> Result<WindowId> {
-        Ok(self.app.runtime.block_on(self.source.store.floor())?.window)
+    fn store_low_watermark(&self) -> Result<WindowId> {
+        Ok(self.app.runtime.block_on(self.source.store.low_watermark())?.window)
     }
 
-    fn read(&mut self, mut at: Bookmark) -> Result<()> {
+    fn read(&mut self, mut at: Checkpoint) -> Result<()> {
         let Source { store, manifest, .. } = self.source;
         let mut traces =
             Traces::new(store.clone(), manifest.input, at).with_sections(Sections::All);
@@ -239,9 +240,9 @@ impl Follower<'_> {
                         committed = Instant::now();
                     }
                 }
-                Err(StoreError::Expired { floor, .. }) => {
-                    at = Bookmark { window: floor, ..Bookmark::default() };
-                    traces.skip_to(floor);
+                Err(StoreError::Expired { low_watermark, .. }) => {
+                    at = Checkpoint { window: low_watermark, ..Checkpoint::default() };
+                    traces.skip_to(low_watermark);
                 }
                 next => {
                     self.commit()?;
@@ -268,11 +269,11 @@ impl Follower<'_> {
         if !is_same || self.source.index.is_unfit() {
             return Ok(false);
         }
-        let floor = self.store_floor()?;
-        // While it reads below the floor it still adds rows that have to go.
-        if floor > std::mem::replace(&mut self.floor, floor.min(reading)) {
+        let low_watermark = self.store_low_watermark()?;
+        // While it reads below the low watermark it still adds rows that have to go.
+        if low_watermark > std::mem::replace(&mut self.low_watermark, low_watermark.min(reading)) {
             self.commit()?;
-            self.sender.send(Work::DropBelow(floor))?;
+            self.sender.send(Work::DropBelow(low_watermark))?;
             self.batcher.recount_groups(&self.source.index)?;
         }
         if !is_idle {

@@ -2,7 +2,7 @@
 //!
 //! [`serve`] runs two things side by side:
 //!
-//! - `follow` reads the store from a bookmark, and adds each trace to the `index`: one SQLite file
+//! - `follow` reads the store from a checkpoint, and adds each trace to the `index`: one SQLite file
 //!   outside the store, with a row, search terms and a copy for each trace, and counts by group.
 //! - `http` answers from that index: the files in `page/`, the page's own API, and `jaeger`'s.
 //!

@@ -46,7 +46,7 @@ pub struct Expected {
     pub(crate) indexes: HashMap<TraceId, u32>,
     pub(crate) reach: Option<u64>,
     pub(crate) rules: Rules,
-    /// Only where there is a horizon.
+    /// Only where there is a lookback.
     pub(crate) late: Option<Late>,
     /// Sorted, and so grouped by trace.
     failing_spans: Vec<FailingSpan>,

@@ -1,4 +1,4 @@
-//! Late records: spans that a store with a horizon holds apart from their traces.
+//! Late records: spans that a store with a lookback holds apart from their traces.
 
 use std::collections::BTreeMap;
 use std::io::BufRead;
@@ -14,11 +14,11 @@ use crate::{Expected, Flaw, Report};
 pub(crate) struct Late {
     by_trace: BTreeMap<TraceId, Vec<Vec<Digest>>>,
     /// Entries that are not the spans of one trace, followed by an empty line.
-    garbled: u64,
+    malformed: u64,
 }
 
 impl Expected {
-    /// Expects a store with a horizon, given the bytes of `etg cat --format items --late`. A trace
+    /// Expects a store with a lookback, given the bytes of `etg cat --format items --late`. A trace
     /// and its late records must then hold all its spans together, each of them once.
     pub fn with_late_records(mut self, records: impl BufRead) -> Result<Self> {
         let mut late = Late::default();
@@ -26,9 +26,9 @@ impl Expected {
             Printed { id: Some(id), digests, strangers: 0, .. } => {
                 late.by_trace.entry(id).or_default().push(digests);
             }
-            _ => late.garbled += 1,
+            _ => late.malformed += 1,
         });
-        late.garbled += u64::from(!is_framed.context("cannot read the late records")?);
+        late.malformed += u64::from(!is_framed.context("cannot read the late records")?);
         self.late = Some(late);
         Ok(self)
     }
@@ -48,7 +48,7 @@ impl Late {
                 report.add(Flaw::Healthy, || format!("trace {id} has a late record, but no error"));
             }
         }
-        for _ in 0..self.garbled {
+        for _ in 0..self.malformed {
             report.add(Flaw::Unframed, || "a late record is not the spans of one trace".into());
         }
     }

@@ -8,7 +8,7 @@
 //!   spans, which it then sorts. It keeps 48 bytes for each of those spans, not the span itself.
 //! - [`Expected::check`] holds the bytes of `etg cat --format items` against that answer, and gives
 //!   a [`Report`] that names each [`Flaw`].
-//! - [`Expected::with_late_records`] is for stores with a horizon.
+//! - [`Expected::with_late_records`] is for stores with a lookback.
 //!
 //! ```
 //! use etg_reference::{Expected, Flaw, Rules};

@@ -89,7 +89,7 @@ impl Bucket {
             (true, Ok(_)) => state.record.changed_objects.push(name.to_string()),
             (true, Err(_)) => state.record.lost_races.push(name.to_string()),
             (false, _) => {
-                // Plans and floors can be made for ever without getting anywhere.
+                // Plans and low watermarks can be made for ever without getting anywhere.
                 if matches!(name.extension(), Some("part" | "page")) {
                     state.excused_until = state.excused_until.max(now);
                 }

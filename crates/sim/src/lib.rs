@@ -5,7 +5,7 @@
 //!   limits, and [`Episode`]s of [`Fault`]s. A [`Trap`] adds a fault at an exact [`Moment`].
 //! - [`run()`] plays it, while a follower reads the output, and returns a [`Record`].
 //! - [`check`] holds the record against each promise.
-//! - Seeds from [`TIMED_SEEDS`] on have a reach in time or a horizon, and checkers of their own.
+//! - Seeds from [`TIMED_SEEDS`] on have a reach in time or a lookback, and checkers of their own.
 //!   From [`RETAINED_SEEDS`] on there is retention too.
 //!
 //! ```

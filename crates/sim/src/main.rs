@@ -20,7 +20,7 @@ struct Args {
     /// With --seed: also show every message and store operation
     #[arg(long, requires = "seed")]
     verbose: bool,
-    /// The first seed. From 1000000000 on, there is a reach in time or a horizon, and from
+    /// The first seed. From 1000000000 on, there is a reach in time or a lookback, and from
     /// 2000000000 on retention
     #[arg(long, default_value_t = 0)]
     from: u64,

@@ -77,7 +77,7 @@ impl Deletions {
         self.deceived.extend(plan_of(name).map(|window| (host, window)));
     }
 
-    /// Whoever has seen the floor goes on above it, so not with the very next window.
+    /// Whoever has seen the low watermark goes on above it, so not with the very next window.
     pub(crate) fn note_write(&mut self, host: Host, name: &Path) {
         let Some(window) = plan_of(name) else { return };
         if self.deceived.remove(&host).is_some_and(|deleted| deleted.next() == window) {
@@ -88,12 +88,13 @@ impl Deletions {
 
 /// Judges the deletion of `name`, which is about to happen.
 pub async fn note_deletion(sim: &Sim, name: &Path) {
-    let floor = Store::new(Arc::new(sim.objects.clone())).floor().await.expect("it is memory");
+    let low_watermark =
+        Store::new(Arc::new(sim.objects.clone())).low_watermark().await.expect("it is memory");
     let Retention { age, bytes, .. } = sim.scenario.layout.retention;
     let (now, deletions) = (sim.now(), &mut sim.state().record.deletions);
     deletions.objects += 1;
-    if window_of(name).is_none_or(|window| window >= floor.window) {
-        deletions.offences.push(("floor_before_deletion", name.to_string()));
+    if window_of(name).is_none_or(|window| window >= low_watermark.window) {
+        deletions.offences.push(("low_watermark_before_deletion", name.to_string()));
     }
     // Spare pages may be of any age. The store's clock is rounded up, twice.
     let lived = now - deletions.created[name] + millis(2);
@@ -120,11 +121,11 @@ pub async fn read_slowly(sim: Arc<Sim>) {
             }
             Ok(Next::Pending) | Err(StoreError::Unavailable(_)) => {}
             Ok(Next::End) => break compare(&sim, from..WindowId(u64::MAX), &text, true).await,
-            Err(StoreError::Expired { window, floor }) => {
+            Err(StoreError::Expired { window, low_watermark }) => {
                 compare(&sim, from..window, &std::mem::take(&mut text), false).await;
                 sim.state().record.deletions.skips += 1;
-                output.skip_to(floor);
-                from = floor;
+                output.skip_to(low_watermark);
+                from = low_watermark;
             }
             Err(damage) => break sim.state().record.damage.push(damage.to_string()),
         }

@@ -22,7 +22,7 @@ const OPERATOR_DELAY: Duration = Duration::from_secs(5);
 pub struct Sim {
     pub scenario: Scenario,
     pub objects: InMemory,
-    /// The first version of every object but the floors. Without retention, `objects` itself.
+    /// The first version of every object but the low watermarks. Without retention, `objects` itself.
     pub archive: InMemory,
     /// Spares the follower from polling a store in which nothing is new.
     pub object_created: Notify,

@@ -41,7 +41,7 @@ pub struct World {
     pub(crate) streams: Vec<Script>,
     /// The lowest and the highest position of each trace.
     pub(crate) traces: BTreeMap<Vec<u8>, (u64, u64)>,
-    /// Only where there is a reach in time or a horizon.
+    /// Only where there is a reach in time or a lookback.
     pub(crate) timing: Option<Timing>,
 }
 

@@ -12,7 +12,7 @@ fn promises_hold() {
 }
 
 #[test]
-fn promises_hold_with_a_reach_in_time_and_a_horizon() {
+fn promises_hold_with_a_reach_in_time_and_a_lookback() {
     for seed in TIMED_SEEDS..TIMED_SEEDS + 200 {
         if let Err(failure) = check_seed(seed) {
             panic!("{failure}");

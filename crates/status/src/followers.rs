@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use etg_cluster::grpc::{Intake, Membership, OTHER_STORE, Remote};
+use etg_cluster::grpc::{CallLimits, Credentials, OTHER_STORE, Remote};
 use etg_cluster::protocol::wire;
 use etg_store::{Store, StoreError};
 use futures::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::report::{self, Note};
+use crate::report::{self, ClusterInfo};
 
 /// Spread over the list. A thousand that start together must not each ask all.
 const ASKED_MAX: usize = 16;
@@ -29,10 +29,11 @@ pub enum Followers {
 
 impl Followers {
     /// Asks some of them.
-    pub async fn ask(store: &Store, membership: &Membership) -> Result<Self, StoreError> {
-        let collectors = store.note::<Note>().await?.unwrap_or_default().addresses.collectors;
+    pub async fn ask(store: &Store, credentials: &Credentials) -> Result<Self, StoreError> {
+        let collectors =
+            store.cluster_info::<ClusterInfo>().await?.unwrap_or_default().addresses.collectors;
         let asked = collectors.iter().step_by(collectors.len() / ASKED_MAX + 1);
-        let answers = join_all(asked.map(|address| Self::at(address, membership))).await;
+        let answers = join_all(asked.map(|address| Self::at(address, credentials))).await;
         Ok(match answers[..] {
             _ if answers.contains(&Self::Found) => Self::Found,
             [_, ..] if !answers.contains(&Self::NotFound) => Self::Silent,
@@ -40,10 +41,10 @@ impl Followers {
         })
     }
 
-    async fn at(address: &str, membership: &Membership) -> Self {
+    async fn at(address: &str, credentials: &Credentials) -> Self {
         let listens =
             async || matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_)));
-        let Ok(node) = Remote::new(address, membership, Intake::COLLECTOR) else {
+        let Ok(node) = Remote::new(address, credentials, CallLimits::COLLECTOR) else {
             return Self::NotFound;
         };
         match report::ask(&node, wire::Report::default(), PATIENCE).await {

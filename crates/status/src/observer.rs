@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etg_cluster::Node;
-use etg_cluster::grpc::{Intake, Membership, Remote, Tls};
+use etg_cluster::grpc::{CallLimits, Credentials, Remote, Tls};
 use etg_cluster::protocol::wire;
-use etg_core::{StreamId, Tally, TraceId};
+use etg_core::{OutputCounts, StreamId, TraceId};
 use etg_store::{Manifest, Store};
 use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::report::{self, Addresses, Detail, NodeReport, Note, Overview, now_millis};
+use crate::report::{self, Addresses, ClusterInfo, Detail, NodeReport, Overview, now_millis};
 use crate::saved::unread_unit;
 use crate::words::defuse;
 use crate::{ClusterStatus, Condition, Counts, NodeState, NodeStatus, Role, Saved, Verdict};
@@ -49,7 +49,7 @@ pub struct Sighting {
 }
 
 struct State {
-    membership: Membership,
+    credentials: Credentials,
     remotes: BTreeMap<String, Arc<dyn Node>>,
     addresses: Addresses,
     collectors: Option<(Instant, Answers)>,
@@ -61,8 +61,8 @@ impl Observer {
     /// For `store`, whose nodes are called with `tls` if they use it.
     pub fn new(store: Store, manifest: Manifest, tls: Option<Tls>) -> Self {
         let (remotes, addresses, collectors, last) = Default::default();
-        let membership = Membership { store_id: manifest.id, tls };
-        let state = Mutex::new(State { membership, remotes, addresses, collectors, last });
+        let credentials = Credentials { store_id: manifest.id, tls };
+        let state = Mutex::new(State { credentials, remotes, addresses, collectors, last });
         Self { store, manifest, asks_collectors: true, state }
     }
 
@@ -100,7 +100,7 @@ impl Observer {
         let mut assemblers = state.ask_assemblers().await;
         let mut note = None;
         if !best_overview(&assemblers).is_some_and(|overview| overview.is_planning) {
-            let read = timeout(STORE_PATIENCE, self.store.note::<Note>()).await;
+            let read = timeout(STORE_PATIENCE, self.store.cluster_info::<ClusterInfo>()).await;
             note = read.ok().and_then(Result::ok).flatten();
             if note.as_ref().is_some_and(|note| state.move_to(&note.addresses)) {
                 assemblers = state.ask_assemblers().await;
@@ -129,14 +129,19 @@ impl Observer {
             (status.streams, status.history) = (overview.detail.streams, overview.detail.history);
         }
         if planner.is_none() {
-            let lacks_tls = state.addresses.uses_tls && state.membership.tls.is_none();
+            let lacks_tls = state.addresses.uses_tls && state.credentials.tls.is_none();
             self.fill_from_store(&mut status, note, lacks_tls).await;
         }
         status
     }
 
     /// Says what can be said without a planner.
-    async fn fill_from_store(&self, status: &mut ClusterStatus, note: Option<Note>, no_tls: bool) {
+    async fn fill_from_store(
+        &self,
+        status: &mut ClusterStatus,
+        note: Option<ClusterInfo>,
+        no_tls: bool,
+    ) {
         let is_running = status.nodes.iter().any(|node| node.state != NodeState::Unreachable);
         let (saved, halt) = tokio::join!(
             timeout(STORE_PATIENCE, Saved::read(&self.store, &self.manifest)),
@@ -153,8 +158,8 @@ impl Observer {
             status.oldest_error_seconds = Some(age_millis as f64 / 1e3);
         }
         if let Ok(saved) = saved {
-            let Saved { windows, windows_open, has_ended, tally, .. } = saved;
-            let Tally { traces, late_spans } = tally;
+            let Saved { windows, windows_open, has_ended, output, .. } = saved;
+            let OutputCounts { traces, late_spans } = output;
             status.streams = saved.streams(&self.manifest);
             status.counts = Counts { traces, late_spans, windows, windows_open, ..status.counts }
                 .having_read(&status.streams);
@@ -246,7 +251,7 @@ impl State {
         if let Some(known) = self.remotes.get(&address) {
             return Ok(known.clone());
         }
-        let remote = Remote::new(&address, &self.membership, Intake::COLLECTOR);
+        let remote = Remote::new(&address, &self.credentials, CallLimits::COLLECTOR);
         let remote = Arc::new(remote.map_err(|error| error.to_string())?);
         Ok(self.remotes.entry(address).or_insert(remote).clone())
     }

@@ -70,7 +70,7 @@ pub struct Addresses {
 /// The planner's note in the store: how to find the nodes, and what must outlive them all.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Note {
+pub struct ClusterInfo {
     pub addresses: Addresses,
     /// Every error that entered a stream before this is output.
     pub output_until_millis: u64,
@@ -84,9 +84,9 @@ pub async fn ask(
 ) -> Result<NodeReport, String> {
     match timeout(patience, node.call(Call::Report(question))).await {
         Ok(Ok(Answer::Reported(reported))) => {
-            serde_json::from_slice(&reported.json).map_err(|_| "its report is garbled".into())
+            serde_json::from_slice(&reported.json).map_err(|_| "its report is malformed".into())
         }
-        Ok(Ok(_)) => Err("its report is garbled".into()),
+        Ok(Ok(_)) => Err("its report is malformed".into()),
         Ok(Err(error)) => Err(error.to_string()),
         Err(_) => Err(format!("no answer within {patience:?}")),
     }

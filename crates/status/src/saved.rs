@@ -1,7 +1,7 @@
 //! What the store alone says.
 
-use etg_core::{Cursor, Format, Position, StreamId, Tally, WindowId};
-use etg_store::{Claim, Manifest, Store, StoreError};
+use etg_core::{Cursor, Format, OutputCounts, Position, StreamId, WindowId};
+use etg_store::{Manifest, PartStatus, Store, StoreError};
 
 use crate::{Counts, StreamState, StreamStatus};
 
@@ -9,7 +9,7 @@ use crate::{Counts, StreamState, StreamStatus};
 #[derive(Clone, Debug, Default)]
 pub struct Saved {
     /// For each stream: every error span before this is output, with its trace.
-    pub output: Vec<Position>,
+    pub output_until: Vec<Position>,
     /// For each stream, the saved position.
     pub scanned: Vec<Cursor>,
     /// The windows that have a plan.
@@ -17,7 +17,7 @@ pub struct Saved {
     /// Those that are not yet output.
     pub windows_open: u64,
     /// What the windows before those hold.
-    pub tally: Tally,
+    pub output: OutputCounts,
     /// Whether all the work is done.
     pub has_ended: bool,
 }
@@ -28,39 +28,41 @@ impl Saved {
         let has_ended = store.has_ended().await?;
         let Some(latest) = store.latest_plan().await? else {
             let count = manifest.streams.len();
-            let (output, scanned) = (vec![Position(0); count], vec![Cursor::default(); count]);
-            return Ok(Self { output, scanned, ..Self::default() });
+            let (output_until, scanned) =
+                (vec![Position(0); count], vec![Cursor::default(); count]);
+            return Ok(Self { output_until, scanned, ..Self::default() });
         };
         let mut saved = Self {
-            output: latest.streams.iter().map(|stream| stream.own.end).collect(),
+            output_until: latest.streams.iter().map(|stream| stream.own.end).collect(),
             scanned: latest.streams.iter().map(|stream| stream.scanned()).collect(),
             windows: latest.window.0.saturating_add(1),
             windows_open: 0,
-            tally: latest.tally,
+            output: latest.output,
             has_ended,
         };
         for window in (latest.finished_below.0..saved.windows).map(WindowId) {
             let plan = store.existing_plan(window).await?;
-            let mut receipts = Vec::new();
+            let mut part_summaries = Vec::new();
             for shard in plan.shards() {
-                match store.claim(window, shard).await? {
-                    Claim::Written(receipt) => receipts.push(receipt),
-                    Claim::Illegible => {}
-                    Claim::Absent => {
-                        saved.output = plan.streams.iter().map(|stream| stream.own.start).collect();
-                        saved.output.resize(saved.scanned.len(), Position(0));
+                match store.part_status(window, shard).await? {
+                    PartStatus::Written(part_summary) => part_summaries.push(part_summary),
+                    PartStatus::Damaged => {}
+                    PartStatus::Absent => {
+                        saved.output_until =
+                            plan.streams.iter().map(|stream| stream.own.start).collect();
+                        saved.output_until.resize(saved.scanned.len(), Position(0));
                         saved.windows_open = saved.windows - window.0;
                         return Ok(saved);
                     }
                 }
             }
-            saved.tally = saved.tally.plus(&receipts);
+            saved.output = saved.output.plus(&part_summaries);
         }
         Ok(saved)
     }
 
     pub(crate) fn streams(&self, manifest: &Manifest) -> Vec<StreamStatus> {
-        let streams = (0..).map(StreamId).zip(&self.scanned).zip(&self.output);
+        let streams = (0..).map(StreamId).zip(&self.scanned).zip(&self.output_until);
         let mut streams: Vec<_> =
             streams.map(|((id, at), &output)| stream_at(manifest, id, at, output)).collect();
         compare(&mut streams);

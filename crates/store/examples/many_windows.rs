@@ -1,4 +1,4 @@
-//! Ages a store, for measuring restarts: `many_windows FOLDER WINDOWS [FLOOR]`.
+//! Ages a store, for measuring restarts: `many_windows FOLDER WINDOWS [LOW_WATERMARK]`.
 //!
 //! It repeats the newest plan, without parts, until there are so many. The store must have no `end`.
 
@@ -13,19 +13,27 @@ use object_store::local::LocalFileSystem;
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
-    let [folder, windows, floor @ ..] = &arguments[..] else {
-        return Err("give FOLDER WINDOWS [FLOOR]".into());
+    let [folder, windows, low_watermark @ ..] = &arguments[..] else {
+        return Err("give FOLDER WINDOWS [LOW_WATERMARK]".into());
     };
     // Unlike a real store, it syncs nothing.
     let store = Store::new(Arc::new(LocalFileSystem::new_with_prefix(folder)?));
     let latest = store.latest_plan().await?.ok_or("the store has no plan")?;
     let creations = (latest.window.next().0..windows.parse()?).map(WindowId).map(|window| {
-        let (finished_below, receipts) = (window, Vec::new());
-        store.create_plan(Plan { window, finished_below, receipts, shards: 0, ..latest.clone() })
+        let (finished_below, part_summaries) = (window, Vec::new());
+        store.create_plan(Plan {
+            window,
+            finished_below,
+            part_summaries,
+            shards: 0,
+            ..latest.clone()
+        })
     });
     stream::iter(creations).buffer_unordered(32).try_for_each(async |_| Ok(())).await?;
-    if let [floor] = floor {
-        store.raise_floor(&store.existing_plan(WindowId(floor.parse()?)).await?).await?;
+    if let [low_watermark] = low_watermark {
+        store
+            .raise_low_watermark(&store.existing_plan(WindowId(low_watermark.parse()?)).await?)
+            .await?;
         println!("{} objects deleted", store.sweep().await?);
     }
     Ok(())

@@ -7,41 +7,41 @@
 //! | `windows/G/N-S.part` | The traces of its shard S, from a [`PartWriter`] |
 //! | `windows/G/N-S.HASH.page` | Earlier pages of a part that is too large for one object |
 //! | `gaps/N` | A [`Gap`](etg_core::Gap) in a topic that an operator has accepted |
-//! | `floors/N` | The Nth [`Floor`]: where the output starts, once retention has deleted some |
-//! | `exports/NAME/...` | An exporter's [`Ledger`] |
+//! | `floors/N` | The Nth [`LowWatermark`]: where the output starts, once retention has deleted some |
+//! | `exports/NAME/...` | An exporter's [`CheckpointLog`] |
 //! | `note`, `halt` | Where the nodes are, and why they halted. They alone are replaced, and no output depends on them |
 //! | `end` | Says that the streams have ended and every part is there |
 //!
 //! Each is a checksummed zstd file. [`Output`] reads the traces back, in an order that is fixed,
-//! a page at a time. [`Traces`] does so a trace at a time, from any [`Bookmark`].
+//! a page at a time. [`Traces`] does so a trace at a time, from any [`Checkpoint`].
 
 mod ahead;
 mod bucket;
+mod checkpoint_log;
+mod cluster_info;
 mod envelope;
-mod floor;
 mod folder;
 mod gaps;
-mod ledger;
 mod location;
+mod low_watermark;
 mod manifest;
-mod note;
 mod output;
 mod part;
-mod receipts;
+mod part_summaries;
 mod store;
 mod sweep;
 mod traces;
 
+pub use checkpoint_log::CheckpointLog;
 use etg_core::WindowId;
-pub use floor::Floor;
-pub use ledger::Ledger;
 pub use location::Location;
+pub use low_watermark::LowWatermark;
 pub use manifest::Manifest;
 pub use output::{Next, Output};
 pub use part::{Page, PartWriter, Sections};
-pub use receipts::Claim;
+pub use part_summaries::PartStatus;
 pub use store::{Store, StoredPlan};
-pub use traces::{Bookmark, NextTrace, Piece, Traces};
+pub use traces::{Checkpoint, NextTrace, Piece, Traces};
 
 /// Why the store could not do something.
 #[derive(Debug, thiserror::Error)]
@@ -57,13 +57,13 @@ pub enum StoreError {
         /// What is wrong with it.
         defect: &'static str,
     },
-    /// Tell the user, as these traces are gone for good. The output goes on at `floor`.
-    #[error("retention has deleted windows {window} to {}", floor.0 - 1)]
+    /// Tell the user, as these traces are gone for good. The output goes on at `low_watermark`.
+    #[error("retention has deleted windows {window} to {}", low_watermark.0 - 1)]
     Expired {
         /// The window that was wanted.
         window: WindowId,
         /// The oldest that is kept.
-        floor: WindowId,
+        low_watermark: WindowId,
     },
     /// This place cannot hold a store.
     #[error("{0}")]

@@ -20,7 +20,7 @@ pub struct Manifest {
     /// And how it stood when the store was made.
     #[serde(rename = "origin", default, skip_serializing_if = "Option::is_none")]
     pub outset: Option<TopicOutset>,
-    /// The reach and the horizon.
+    /// The reach and the lookback.
     pub bounds: Bounds,
     /// The rules that the user added, sorted.
     pub error_rules: Vec<Rule>,

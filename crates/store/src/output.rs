@@ -21,10 +21,10 @@ use crate::{Page, Sections, Store, StoreError, StoredPlan};
 pub struct Output {
     store: Store,
     window: WindowId,
-    /// It starts at the floor, and has not looked where that is.
-    seeks_floor: bool,
+    /// It starts at the low watermark, and has not looked where that is.
+    seeks_low_watermark: bool,
     plan: Option<Arc<StoredPlan>>,
-    /// The floor was looked at after `plan` was read.
+    /// The low watermark was looked at after `plan` was read.
     is_plan_retained: bool,
     next_plan: Option<Arc<StoredPlan>>,
     shard: u32,
@@ -54,7 +54,7 @@ pub enum Next {
 impl Output {
     /// Reads `store` from the first trace that it has kept.
     pub fn new(store: Store) -> Self {
-        Self { seeks_floor: true, ..Self::from_part(store, WindowId(0), 0) }
+        Self { seeks_low_watermark: true, ..Self::from_part(store, WindowId(0), 0) }
     }
 
     /// Reads `store` from the first trace of a part.
@@ -62,7 +62,7 @@ impl Output {
         Self {
             store,
             window,
-            seeks_floor: false,
+            seeks_low_watermark: false,
             plan: None,
             is_plan_retained: false,
             next_plan: None,
@@ -78,9 +78,9 @@ impl Output {
         }
     }
 
-    /// After [`StoreError::Expired`]: goes on at the floor.
-    pub fn skip_to(&mut self, floor: WindowId) {
-        (self.window, self.shard) = (floor, 0);
+    /// After [`StoreError::Expired`]: goes on at the low watermark.
+    pub fn skip_to(&mut self, low_watermark: WindowId) {
+        (self.window, self.shard) = (low_watermark, 0);
         (self.plan, self.next_plan, self.is_plan_retained) = (None, None, false);
     }
 
@@ -121,8 +121,8 @@ impl Output {
     }
 
     /// After [`Next::Page`]: whether its traces lie near a gap in the streams, and may lack spans.
-    pub fn is_unproven(&self) -> bool {
-        self.part.as_ref().is_some_and(|part| part.is_unproven)
+    pub fn is_possibly_incomplete(&self) -> bool {
+        self.part.as_ref().is_some_and(|part| part.is_possibly_incomplete)
     }
 
     /// The window and the shard that are read next.
@@ -132,8 +132,9 @@ impl Output {
 
     /// Moves on. After an error, another call tries the same thing again.
     pub async fn next(&mut self) -> Result<Next, StoreError> {
-        if self.seeks_floor {
-            (self.window, self.seeks_floor) = (self.store.floor().await?.window, false);
+        if self.seeks_low_watermark {
+            (self.window, self.seeks_low_watermark) =
+                (self.store.low_watermark().await?.window, false);
         }
         match self.advance().await {
             Err(error) if self.part.is_none() => Err(self.store.explain(self.window, error).await),
@@ -186,7 +187,7 @@ impl Output {
         self.ahead.fetch(&self.store, parts.skip(self.shard as usize + 1));
     }
 
-    /// Looks at the floor and for the next plan meanwhile, so that a window takes one round trip.
+    /// Looks at the low watermark and for the next plan meanwhile, so that a window takes one round trip.
     async fn open_part(
         &mut self,
         plan: &StoredPlan,

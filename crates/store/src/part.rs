@@ -7,7 +7,7 @@
 
 use std::io::{Read, Seek, SeekFrom, Write};
 
-use etg_core::{Format, Receipt, Shard, Strays, Tally, WindowId};
+use etg_core::{Format, OutputCounts, PartSummary, Shard, Strays, WindowId};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tempfile::SpooledTempFile;
@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::envelope::{CONTENT_BYTES_MAX, Content, Envelope};
 use crate::store::{part_name, window_object};
 use crate::sweep::window_of;
-use crate::{Claim, Store, StoreError, StoredPlan};
+use crate::{PartStatus, Store, StoreError, StoredPlan};
 
 /// Beyond this, a reader keeps a part's pages in a temporary file.
 const SPOOL_BYTES: usize = 4 << 20;
@@ -29,8 +29,8 @@ pub(crate) struct Header {
     /// The checksums of the pages before the last.
     pages: Vec<u64>,
     /// Its traces may lack spans that the streams no longer had.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_unproven: bool,
+    #[serde(default, alias = "is_unproven", skip_serializing_if = "std::ops::Not::not")]
+    is_possibly_incomplete: bool,
     /// So many of them hold late records. They come first.
     late_pages: usize,
     strays: Strays,
@@ -44,10 +44,10 @@ pub(crate) struct Header {
 
 impl Header {
     /// `bytes` is the size of the part's own object.
-    pub fn receipt(&self, window: WindowId, bytes: u64) -> Receipt {
+    pub fn part_summary(&self, window: WindowId, bytes: u64) -> PartSummary {
         let bytes = bytes.saturating_add(self.pages_bytes);
-        let tally = Tally { traces: self.traces, late_spans: self.strays.late_spans };
-        Receipt { window, shard: self.shard, digest: self.digest, bytes, tally }
+        let output = OutputCounts { traces: self.traces, late_spans: self.strays.late_spans };
+        PartSummary { window, shard: self.shard, digest: self.digest, bytes, output }
     }
 }
 
@@ -104,8 +104,8 @@ impl<'a> PartWriter<'a> {
     }
 
     /// Says whether its traces may lack spans that the streams no longer had.
-    pub fn set_unproven(&mut self, is_unproven: bool) {
-        self.header.is_unproven = is_unproven;
+    pub fn set_possibly_incomplete(&mut self, is_possibly_incomplete: bool) {
+        self.header.is_possibly_incomplete = is_possibly_incomplete;
     }
 
     /// Ends the current trace.
@@ -144,16 +144,17 @@ impl<'a> PartWriter<'a> {
         Ok(())
     }
 
-    /// Publishes the part. If another writer was first, the receipt is for what that one wrote.
-    pub async fn finish(self, strays: Strays) -> Result<Receipt, StoreError> {
+    /// Publishes the part. If another writer was first, the part summary is for what that one wrote.
+    pub async fn finish(self, strays: Strays) -> Result<PartSummary, StoreError> {
         let header = Header { strays, digest: self.digest(), ..self.header };
         let (name, part) = (part_name(self.window, self.shard), Envelope::new(&header, self.text));
         if !self.store.create(&name, &part).await?
-            && let Claim::Written(first) = self.store.claim(self.window, self.shard).await?
+            && let PartStatus::Written(first) =
+                self.store.part_status(self.window, self.shard).await?
         {
             return Ok(first);
         }
-        Ok(header.receipt(self.window, part.bytes().len() as u64))
+        Ok(header.part_summary(self.window, part.bytes().len() as u64))
     }
 }
 
@@ -180,7 +181,7 @@ pub(crate) struct PartReader {
     /// The text of the first pages, until it is read.
     unpacked: [Option<Vec<u8>>; 2],
     pages_read: usize,
-    pub is_unproven: bool,
+    pub is_possibly_incomplete: bool,
     late_pages: usize,
     pub strays: Strays,
 }
@@ -207,7 +208,7 @@ impl PartReader {
             spool.write_all(&page.bytes())?;
             earlier_pages.push((start, spool.stream_position()?));
         }
-        let Header { strays, is_unproven, .. } = header;
+        let Header { strays, is_possibly_incomplete, .. } = header;
         let late_pages = header.late_pages.min(header.pages.len());
         Ok(Some(Self {
             name,
@@ -216,7 +217,7 @@ impl PartReader {
             last_page,
             unpacked: Default::default(),
             pages_read: 0,
-            is_unproven,
+            is_possibly_incomplete,
             late_pages,
             strays,
         }))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use etg_core::{Plan, Receipt, Shard, WindowId};
+use etg_core::{PartSummary, Plan, Shard, WindowId};
 use futures::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -12,8 +12,8 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Envelope;
-use crate::floor::{KnownFloor, floor_name};
 use crate::folder::Folder;
+use crate::low_watermark::{KnownLowWatermark, low_watermark_name};
 use crate::{Manifest, StoreError};
 
 pub(crate) const MANIFEST: &str = "manifest";
@@ -29,7 +29,7 @@ pub struct Store {
     pub(crate) folder: Option<Folder>,
     /// Each request costs money.
     pub(crate) is_billed: bool,
-    pub(crate) known_floor: Arc<KnownFloor>,
+    pub(crate) known_low_watermark: Arc<KnownLowWatermark>,
     /// Every window below this had a plan at some time.
     pub(crate) known_plans: Arc<AtomicU64>,
 }
@@ -39,7 +39,8 @@ pub struct Store {
 pub(crate) struct End {
     last: WindowId,
     /// Those that are in no plan.
-    pub receipts: Vec<Receipt>,
+    #[serde(alias = "receipts")]
+    pub part_summaries: Vec<PartSummary>,
 }
 
 /// A plan that is in the store: the only kind from which a part can be written.
@@ -90,8 +91,8 @@ pub(crate) fn part_name(window: WindowId, shard: Shard) -> Path {
 impl Store {
     /// A store on `objects`, whose writes must be durable once they are visible.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        let (known_floor, known_plans) = Default::default();
-        Self { objects, folder: None, is_billed: false, known_floor, known_plans }
+        let (known_low_watermark, known_plans) = Default::default();
+        Self { objects, folder: None, is_billed: false, known_low_watermark, known_plans }
     }
 
     /// A store in the folder `root`, which must exist.
@@ -127,7 +128,7 @@ impl Store {
     /// Initialises the store unless someone has. Returns the manifest that it has afterwards.
     pub async fn initialise(&self, manifest: &Manifest) -> Result<Manifest, StoreError> {
         let has_windows = self.objects.head(&plan_name(WindowId(0))).await.is_ok()
-            || self.objects.head(&floor_name(0)).await.is_ok();
+            || self.objects.head(&low_watermark_name(0)).await.is_ok();
         match self.manifest().await? {
             Some(existing) => return Ok(existing),
             None if has_windows => return Err(StoreError::damaged(&MANIFEST.into(), "missing")),
@@ -159,22 +160,23 @@ impl Store {
 
     /// Whether `window` has a plan, or had one that retention deleted.
     pub async fn was_planned(&self, window: WindowId) -> Result<bool, StoreError> {
-        Ok(self.is_visible(&plan_name(window)).await? || self.floor().await?.window > window)
+        Ok(self.is_visible(&plan_name(window)).await?
+            || self.low_watermark().await?.window > window)
     }
 
     /// The newest plan.
     pub async fn latest_plan(&self) -> Result<Option<StoredPlan>, StoreError> {
-        let mut floor = self.floor().await?.window;
+        let mut low_watermark = self.low_watermark().await?.window;
         loop {
-            // The floor's own window has a plan, unless both are the first.
-            let known = floor.0 + u64::from(floor.0 > 0);
+            // The low watermark's own window has a plan, unless both are the first.
+            let known = low_watermark.0 + u64::from(low_watermark.0 > 0);
             let known = known.max(self.known_plans.load(Ordering::Relaxed));
             let planned = self.first_absent(known, |window| plan_name(WindowId(window))).await?;
             let latest = WindowId(planned.saturating_sub(1));
             let plan = if planned > 0 { self.plan(latest).await? } else { None };
             // Plans that were deleted during the search would have cut it short.
-            floor = self.floor().await?.window;
-            if floor > latest {
+            low_watermark = self.low_watermark().await?.window;
+            if low_watermark > latest {
                 continue;
             }
             if planned > 0 && plan.is_none() {
@@ -193,7 +195,10 @@ impl Store {
         let was_used =
             later.try_next().await?.is_some() || self.is_visible(&plan_name(window.next())).await?;
         // In this order: another planner may be at work, and retention behind it.
-        if was_used && !self.is_visible(&name).await? && self.floor().await?.window <= window {
+        if was_used
+            && !self.is_visible(&name).await?
+            && self.low_watermark().await?.window <= window
+        {
             return Err(StoreError::damaged(&name, "missing"));
         }
         Ok(())
@@ -223,7 +228,7 @@ impl Store {
     pub async fn create_plan(&self, plan: Plan) -> Result<Option<StoredPlan>, StoreError> {
         let envelope = Envelope::of_json(&plan);
         let is_ours = self.create(&plan_name(plan.window), &envelope).await?
-            && self.floor().await?.window <= plan.window;
+            && self.low_watermark().await?.window <= plan.window;
         self.known_plans.fetch_max(plan.window.next().0, Ordering::Relaxed);
         Ok(is_ours.then(|| StoredPlan::new(plan, &envelope)))
     }
@@ -233,10 +238,14 @@ impl Store {
         self.exists(&part_name(window, shard)).await
     }
 
-    /// Records that `last` and every window before it is finished, with the receipts still due.
-    pub async fn end(&self, last: &StoredPlan, receipts: &[Receipt]) -> Result<(), StoreError> {
+    /// Records that `last` and every window before it is finished, with the part summaries still due.
+    pub async fn end(
+        &self,
+        last: &StoredPlan,
+        part_summaries: &[PartSummary],
+    ) -> Result<(), StoreError> {
         assert!(last.is_last(), "the streams have not ended");
-        let end = End { last: last.window, receipts: receipts.to_vec() };
+        let end = End { last: last.window, part_summaries: part_summaries.to_vec() };
         self.create(&END.into(), &Envelope::of_json(&end)).await.map(drop)
     }
 

@@ -1,4 +1,4 @@
-//! The work that lists the whole store: deleting what no reader will look at (all below the floor, and
+//! The work that lists the whole store: deleting what no reader will look at (all below the low watermark, and
 //! what writers left behind), and looking for lost plans.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,20 +16,20 @@ pub(crate) fn window_of(file_name: &str) -> Option<WindowId> {
 }
 
 impl Store {
-    /// Deletes what is below the floor, whoever left it there. Returns how many objects that were.
+    /// Deletes what is below the low watermark, whoever left it there. Returns how many objects that were.
     pub async fn sweep(&self) -> Result<usize, StoreError> {
-        let floor = self.floor().await?;
+        let low_watermark = self.low_watermark().await?;
         let is_expired = |name: &Path| {
             let is_plan = name.extension() == Some("plan");
-            let kept_from = if is_plan { floor.plans_from } else { floor.window };
+            let kept_from = if is_plan { low_watermark.plans_from } else { low_watermark.window };
             name.filename().and_then(window_of).is_some_and(|window| window < kept_from)
         };
         let mut deleted = 0;
-        for (first, windows) in self.folders().await?.range(..floor.window) {
+        for (first, windows) in self.folders().await?.range(..low_watermark.window) {
             let expired = self.list(Some(windows)).await?.into_iter().filter(is_expired).collect();
             deleted += self.delete_all(expired).await?;
             if let Some(folder) = &self.folder
-                && first.0 + WINDOWS_PER_FOLDER <= floor.plans_from.0
+                && first.0 + WINDOWS_PER_FOLDER <= low_watermark.plans_from.0
             {
                 folder.remove(windows).await?;
             }
@@ -61,14 +61,14 @@ impl Store {
         Ok(deleted)
     }
 
-    /// Fails with the oldest plan that is missing between the floor and the newest. On a bucket it
+    /// Fails with the oldest plan that is missing between the low watermark and the newest. On a bucket it
     /// takes a request for 1,000 objects.
     pub async fn check_plans(&self) -> Result<(), StoreError> {
         let Some(latest) = self.latest_plan().await? else { return Ok(()) };
-        let (floor, mut listed) = (self.floor().await?.window.0, BTreeSet::new());
-        for window in floor..latest.window.0 {
+        let (low_watermark, mut listed) = (self.low_watermark().await?.window.0, BTreeSet::new());
+        for window in low_watermark..latest.window.0 {
             let name = plan_name(WindowId(window));
-            if window == floor || window % WINDOWS_PER_FOLDER == 0 {
+            if window == low_watermark || window % WINDOWS_PER_FOLDER == 0 {
                 listed = self.list_beside(&name).await?.into_iter().collect();
             }
             if !listed.contains(&name) && !self.was_planned(WindowId(window)).await? {

@@ -1,4 +1,4 @@
-//! Reading the output trace by trace, from any [`Bookmark`].
+//! Reading the output trace by trace, from any [`Checkpoint`].
 
 use std::fmt;
 use std::str::FromStr;
@@ -15,10 +15,10 @@ const PIECE_BYTES_DEFAULT: usize = 4 << 20;
 
 /// A place in the output, between two spans. It stays valid for good, also when a part is rebuilt.
 ///
-/// Bookmarks are ordered as the output is, and are written `WINDOW-SHARD-SPANS`.
+/// Checkpoints are ordered as the output is, and are written `WINDOW-SHARD-SPANS`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct Bookmark {
+pub struct Checkpoint {
     /// The window of the part that it is in.
     pub window: WindowId,
     /// That part's shard.
@@ -27,13 +27,13 @@ pub struct Bookmark {
     pub spans: u64,
 }
 
-impl fmt::Display for Bookmark {
+impl fmt::Display for Checkpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}-{}", self.window, self.shard, self.spans)
     }
 }
 
-impl FromStr for Bookmark {
+impl FromStr for Checkpoint {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
@@ -43,11 +43,11 @@ impl FromStr for Bookmark {
             let window = WindowId(window.parse().ok()?);
             Some(Self { window, shard: shard.parse().ok()?, spans: spans.parse().ok()? })
         };
-        parse().ok_or("a bookmark is WINDOW-SHARD-SPANS, such as 12-0-340")
+        parse().ok_or("a checkpoint is WINDOW-SHARD-SPANS, such as 12-0-340")
     }
 }
 
-impl TryFrom<String> for Bookmark {
+impl TryFrom<String> for Checkpoint {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
@@ -55,9 +55,9 @@ impl TryFrom<String> for Bookmark {
     }
 }
 
-impl From<Bookmark> for String {
-    fn from(bookmark: Bookmark) -> Self {
-        bookmark.to_string()
+impl From<Checkpoint> for String {
+    fn from(checkpoint: Checkpoint) -> Self {
+        checkpoint.to_string()
     }
 }
 
@@ -73,11 +73,11 @@ pub struct Piece {
     /// The plan of its window: the evidence that it is whole.
     pub plan: Arc<StoredPlan>,
     /// It lies near a gap in the streams, and may lack spans all the same.
-    pub is_unproven: bool,
+    pub is_possibly_incomplete: bool,
     /// Where this piece starts, which names its part. A reader from here gets it again.
-    pub start: Bookmark,
+    pub start: Checkpoint,
     /// Where to resume once this piece is dealt with.
-    pub end: Bookmark,
+    pub end: Checkpoint,
     /// How many of the trace's spans are in earlier pieces.
     pub spans_before: u64,
     /// Whether the trace ends with this piece.
@@ -116,9 +116,9 @@ pub struct Traces {
     format: Format,
     piece_bytes: usize,
     /// Spans before this are passed over.
-    from: Bookmark,
+    from: Checkpoint,
     /// Of the next span in the page.
-    at: Bookmark,
+    at: Checkpoint,
     page: Vec<u8>,
     page_offset: usize,
     /// The spans of the current trace before `at`.
@@ -127,24 +127,24 @@ pub struct Traces {
 }
 
 impl Traces {
-    /// Reads `store`, whose manifest names `format`, from a bookmark. The default one is the start.
-    /// If the bookmark is below the floor, or comes to be, reading fails with [`StoreError::Expired`].
-    pub fn new(store: Store, format: Format, from: Bookmark) -> Self {
+    /// Reads `store`, whose manifest names `format`, from a checkpoint. The default one is the start.
+    /// If the checkpoint is below the low watermark, or comes to be, reading fails with [`StoreError::Expired`].
+    pub fn new(store: Store, format: Format, from: Checkpoint) -> Self {
         Self::of_output(Output::from_part(store, from.window, from.shard), format, from)
     }
 
-    /// Reads from a bookmark to the end of its part only.
-    pub fn of_part(store: Store, format: Format, from: Bookmark) -> Self {
+    /// Reads from a checkpoint to the end of its part only.
+    pub fn of_part(store: Store, format: Format, from: Checkpoint) -> Self {
         Self::of_output(Output::of_part(store, from.window, from.shard), format, from)
     }
 
-    fn of_output(output: Output, format: Format, from: Bookmark) -> Self {
-        let (at, piece_bytes) = (Bookmark { spans: 0, ..from }, PIECE_BYTES_DEFAULT);
+    fn of_output(output: Output, format: Format, from: Checkpoint) -> Self {
+        let (at, piece_bytes) = (Checkpoint { spans: 0, ..from }, PIECE_BYTES_DEFAULT);
         let (page, page_offset, trace_spans, piece) = Default::default();
         Self { output, format, piece_bytes, from, at, page, page_offset, trace_spans, piece }
     }
 
-    /// Reads these sections, not just the traces. Bookmarks mean the same whichever are read.
+    /// Reads these sections, not just the traces. Checkpoints mean the same whichever are read.
     pub fn with_sections(self, sections: Sections) -> Self {
         Self { output: self.output.with_sections(sections), ..self }
     }
@@ -169,7 +169,7 @@ impl Traces {
             }
             let (plan, shard) = self.output.current_part();
             if (plan.window, shard) != (self.at.window, self.at.shard) {
-                self.at = Bookmark { window: plan.window, shard, spans: 0 };
+                self.at = Checkpoint { window: plan.window, shard, spans: 0 };
             }
             self.at.spans = self.at.spans.max(self.output.spans_passed_over());
         }
@@ -177,14 +177,14 @@ impl Traces {
 
     /// After [`NextTrace::Pending`] or [`NextTrace::End`]: where to resume. Unlike the end of the
     /// last trace, it lies after the empty windows that followed.
-    pub fn awaited(&self) -> Bookmark {
+    pub fn awaited(&self) -> Checkpoint {
         let (window, shard) = self.output.awaited();
-        self.from.max(Bookmark { window, shard, ..Bookmark::default() })
+        self.from.max(Checkpoint { window, shard, ..Checkpoint::default() })
     }
 
-    /// After [`StoreError::Expired`]: goes on at the floor.
-    pub fn skip_to(&mut self, floor: WindowId) {
-        self.output.skip_to(floor);
+    /// After [`StoreError::Expired`]: goes on at the low watermark.
+    pub fn skip_to(&mut self, low_watermark: WindowId) {
+        self.output.skip_to(low_watermark);
     }
 
     /// After [`NextTrace::Pending`]: fails if what is awaited is not late but lost.
@@ -238,7 +238,7 @@ impl Traces {
             is_late: self.output.is_late(),
             format: self.format,
             plan: self.output.current_part().0.clone(),
-            is_unproven: self.output.is_unproven(),
+            is_possibly_incomplete: self.output.is_possibly_incomplete(),
             start: self.at,
             end: self.at,
             spans_before: self.trace_spans,

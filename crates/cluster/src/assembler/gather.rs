@@ -5,7 +5,8 @@ use std::sync::Mutex;
 
 use bytes::Bytes;
 use etg_core::{
-    Filter, Format, Garbled, Plan, Position, Positions, Shard, Slice, StreamPlan, TraceId, Wanted,
+    DecodeError, Filter, Format, Plan, Position, Positions, Shard, Slice, StreamPlan, TraceId,
+    Wanted,
 };
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -152,7 +153,7 @@ impl Gathering<'_> {
             for (item, &step) in self.format.items(&framed).zip(&spans.steps) {
                 position = position + step;
                 // The filter passes some spans of other traces. Whole IDs decide.
-                let (id, start_time) = self.format.sort_key(item).ok_or(Garbled("span"))?;
+                let (id, start_time) = self.format.sort_key(item).ok_or(DecodeError("span"))?;
                 if let Some(trace) = pulling.wanted.rank(id) {
                     let (stream, sequence) = (slice.stream.0, position.0);
                     sink(SortKey { trace, start_time, stream, sequence }, item)?;
@@ -168,12 +169,12 @@ fn had_no_room(slice: &Slice, spans: &wire::Spans) -> bool {
 }
 
 /// Where an answer about `slice` stopped. It must have got somewhere.
-fn answered_up_to(slice: &Slice, resume_at: Option<u64>) -> Result<Position, Garbled> {
+fn answered_up_to(slice: &Slice, resume_at: Option<u64>) -> Result<Position, DecodeError> {
     match resume_at.map(Position) {
         None => Ok(slice.positions.end),
         Some(position) if slice.positions.start < position && position < slice.positions.end => {
             Ok(position)
         }
-        Some(_) => Err(Garbled("answer")),
+        Some(_) => Err(DecodeError("answer")),
     }
 }

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
-use etg_core::{Garbled, Plan, Receipt, Shard, Strays, WindowId};
+use etg_core::{DecodeError, PartSummary, Plan, Shard, Strays, WindowId};
 use etg_store::{Manifest, PartWriter, Store, StoreError, StoredPlan};
 use tokio::sync::Semaphore;
 
@@ -109,7 +109,7 @@ impl Assembler {
     /// Connects to every collector ahead of need, or the first part would wait for hundreds of
     /// handshakes. Each assembler starts elsewhere in the list, by its `id`.
     pub async fn greet_collectors(&self, id: usize) -> std::convert::Infallible {
-        self.collectors.roster().peers.greet(id).await;
+        self.collectors.members().peers.greet(id).await;
         std::future::pending().await
     }
 
@@ -122,10 +122,10 @@ impl Assembler {
     async fn assemble(&self, window: WindowId, shard: u32) -> Result<wire::Assembled, CallError> {
         let _permit = self.parts.acquire().await.expect("the semaphore is never closed");
         let plan = self.store.existing_plan(window).await?;
-        let shard = Shard::new(shard, plan.shards).ok_or(Garbled("shard"))?;
+        let shard = Shard::new(shard, plan.shards).ok_or(DecodeError("shard"))?;
         let (part, strays) = self.prepare(&plan, shard).await?;
-        let Receipt { digest, bytes, tally, .. } = part.finish(strays).await?;
-        Ok(wire::Assembled { strays: Some(strays.into()), digest, bytes, traces: tally.traces })
+        let PartSummary { digest, bytes, output, .. } = part.finish(strays).await?;
+        Ok(wire::Assembled { strays: Some(strays.into()), digest, bytes, traces: output.traces })
     }
 
     /// All of a part's making but the last step, so that a repair can look at it first.
@@ -142,10 +142,10 @@ impl Assembler {
         let part = PartWriter::new(&self.store, plan, shard, input, self.limits.page_bytes);
         let spare = self.spare_sorters.lock().unwrap().pop();
         let mut sorter = spare.unwrap_or_else(|| Sorter::new(self.limits.sort_bytes));
-        let is_unproven = self.is_unproven(&whole);
+        let is_possibly_incomplete = self.is_possibly_incomplete(&whole);
         let maker =
             PartMaker { gathering, bounds, sorter: &mut sorter, part, strays: Strays::default() };
-        let made = maker.run(is_unproven).await?;
+        let made = maker.run(is_possibly_incomplete).await?;
         self.spare_sorters.lock().unwrap().push(sorter);
         Ok(made)
     }

@@ -84,7 +84,7 @@ impl Assembler {
 
     /// Whether the traces of `plan` may lack spans that the topic no longer had. To be asked after
     /// gathering, so that it knows of every gap that a collector has left out.
-    pub(super) async fn is_unproven(&self, plan: &Plan) -> Result<bool, StoreError> {
+    pub(super) async fn is_possibly_incomplete(&self, plan: &Plan) -> Result<bool, StoreError> {
         let Some(outset) = &self.manifest.outset else { return Ok(false) };
         let mut gaps = self.store.gaps().await?.0.into_iter().chain(TopicOutset::gap(outset));
         Ok(gaps.any(|gap| gap.touches(plan, self.manifest.bounds.reach)))

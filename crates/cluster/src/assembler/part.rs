@@ -1,4 +1,4 @@
-//! The making of one part: its late records, if there is a horizon, and its traces.
+//! The making of one part: its late records, if there is a lookback, and its traces.
 
 use std::collections::BTreeSet;
 
@@ -22,18 +22,18 @@ pub struct PartMaker<'a, 'store> {
 
 impl<'store> PartMaker<'_, 'store> {
     /// The part, ready to be published, and how its traces kept the reach.
-    /// `is_unproven` is awaited once all is gathered.
+    /// `is_possibly_incomplete` is awaited once all is gathered.
     pub async fn run(
         mut self,
-        is_unproven: impl Future<Output = Result<bool, etg_store::StoreError>>,
+        is_possibly_incomplete: impl Future<Output = Result<bool, etg_store::StoreError>>,
     ) -> Result<(PartWriter<'store>, Strays), CallError> {
         let (owned, earlier) = self.gathering.list_errors().await?;
         let wanted = Wanted::new(owned, &earlier);
-        if self.bounds.horizon.is_some() {
+        if self.bounds.lookback.is_some() {
             self.add_late_records(earlier).await?;
         }
         self.add_traces(&wanted).await?;
-        self.part.set_unproven(is_unproven.await?);
+        self.part.set_possibly_incomplete(is_possibly_incomplete.await?);
         Ok((self.part, self.strays))
     }
 
@@ -66,14 +66,14 @@ impl<'store> PartMaker<'_, 'store> {
         self.write_sorted().await.map(drop)
     }
 
-    /// Pulls all that the window gathers of `traces`, into the sorter if `keeps`. With a horizon,
+    /// Pulls all that the window gathers of `traces`, into the sorter if `keeps`. With a lookback,
     /// returns how far each of them stretches.
     async fn pull_whole(
         &mut self,
         traces: &Wanted,
         keeps: bool,
     ) -> Result<Vec<Stretch>, CallError> {
-        let measured = if self.bounds.horizon.is_some() { traces.fingerprints().len() } else { 0 };
+        let measured = if self.bounds.lookback.is_some() { traces.fingerprints().len() } else { 0 };
         let mut stretches = vec![Stretch::default(); measured];
         let timeline = &self.gathering.plan.timeline;
         let mut take = |key: SortKey, item: &[u8]| {

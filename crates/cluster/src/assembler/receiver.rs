@@ -1,12 +1,12 @@
 //! Follows the replies to one pull: where to resume, and the fragments of a giant span.
 
 use bytes::Bytes;
-use etg_core::{Format, Garbled, Position, Slice};
+use etg_core::{DecodeError, Format, Position, Slice};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::protocol::wire;
 
-const GARBLED: Garbled = Garbled("answer");
+const MALFORMED: DecodeError = DecodeError("answer");
 
 pub struct Receiver<'a> {
     format: Format,
@@ -28,15 +28,15 @@ impl<'a> Receiver<'a> {
         &mut self,
         slice: &mut Slice,
         spans: &wire::Spans,
-    ) -> Result<Bytes, Garbled> {
+    ) -> Result<Bytes, DecodeError> {
         let resume = match spans.resume_at.map(Position) {
             None => (slice.positions.end, 0),
             Some(position) if position < slice.positions.end => (position, spans.skip_bytes),
-            Some(_) => return Err(GARBLED),
+            Some(_) => return Err(MALFORMED),
         };
         // An answer must have got somewhere.
         if resume <= (slice.positions.start, self.skip_bytes) {
-            return Err(GARBLED);
+            return Err(MALFORMED);
         }
         (slice.positions.start, self.skip_bytes) = resume;
 
@@ -53,7 +53,7 @@ impl<'a> Receiver<'a> {
             return Ok(giant.into());
         }
         if self.skip_bytes == 0 || giant.len() > self.format.record_bytes_max() + size_of::<u32>() {
-            return Err(GARBLED);
+            return Err(MALFORMED);
         }
         self.giant = Some((giant, room));
         Ok(Bytes::new())

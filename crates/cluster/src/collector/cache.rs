@@ -87,13 +87,13 @@ impl Cache {
             if self.warnings.allows() {
                 warn!(
                     "what windows look back on does not fit this collector's memory, so blocks are \
-                     read again; if this goes on, give more --memory, or a shorter horizon or reach"
+                     read again; if this goes on, give more --memory, or a shorter lookback or reach"
                 );
             }
         }
     }
 
-    /// The earliest block of the stream that has the most. Every window goes through the horizon from
+    /// The earliest block of the stream that has the most. Every window goes through the lookback from
     /// its start, so the block that was used longest ago is the very one to be needed next.
     fn first_to_go(&self) -> Option<Key> {
         let keys: Vec<Key> = self.blocks.keys().copied().collect();
@@ -123,7 +123,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_horizon_a_little_too_long_is_read_again_only_in_part() {
+    fn a_lookback_a_little_too_long_is_read_again_only_in_part() {
         let load = |offset| {
             let mut index = BlockIndex::new(Cursor { offset, ..Cursor::default() });
             index.feed(b"\n", &Rules::new(&[]));

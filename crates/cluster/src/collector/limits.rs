@@ -52,13 +52,13 @@ impl CollectorLimits {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::{Bounds, Spread};
+    use etg_core::{Bounds, Distance};
 
     use super::*;
 
     #[test]
     fn the_default_budget_holds_five_minutes_each_way_of_a_sale_for_two_collectors() {
-        let bounds = Bounds { reach: Spread::millis(300_000), horizon: None };
+        let bounds = Bounds { reach: Distance::millis(300_000), lookback: None };
         for topic in [None, Some("spans".to_owned())] {
             let manifest = Manifest { topic, ..Manifest::new(1, Vec::new(), bounds, Vec::new()) };
             let limits = CollectorLimits::for_store(512_000_000, &manifest);

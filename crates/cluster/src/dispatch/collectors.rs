@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use etg_core::{Block, Front, Garbled, Position, Shard, Slice, StreamId};
+use etg_core::{Block, DecodeError, Front, Position, Shard, Slice, StreamId};
 use etg_store::Manifest;
 use tokio::time::timeout;
 use tracing::warn;
@@ -26,7 +26,7 @@ const CALL_BLOCKS_MAX: usize = 256;
 const STREAMS_MAX: u32 = 100_000;
 /// A stand-in would be busy with more blocks for so long that its own calls became late too.
 const HANDOVER_BLOCKS_MAX: usize = 12;
-const WRONG_ANSWER: Garbled = Garbled("answer");
+const WRONG_ANSWER: DecodeError = DecodeError("answer");
 
 /// What the planner wants scanned.
 pub struct ScanOrder<'a> {
@@ -42,19 +42,19 @@ pub struct ScanOrder<'a> {
 
 pub struct Collectors {
     /// Replaced as a whole when collectors are added or removed. A call keeps the one it began with.
-    roster: Mutex<Arc<Roster>>,
+    members: Mutex<Arc<Membership>>,
     manifest: Manifest,
     notices: Throttle,
     stagger: Stagger,
 }
 
-pub struct Roster {
+pub struct Membership {
     pub peers: Peers,
     placement: Placement,
     holders: Holders,
 }
 
-impl Roster {
+impl Membership {
     fn new(collectors: Vec<(Arc<dyn Node>, Readable)>, manifest: &Manifest) -> Arc<Self> {
         let (nodes, readable): (_, Vec<_>) = collectors.into_iter().unzip();
         let placement = Placement::new(manifest.streams.len(), &readable);
@@ -72,10 +72,11 @@ impl Roster {
 
 impl Collectors {
     pub fn new(nodes: Vec<Arc<dyn Node>>, manifest: Manifest) -> Self {
-        let roster = Roster::new(nodes.into_iter().map(|node| (node, None)).collect(), &manifest);
+        let members =
+            Membership::new(nodes.into_iter().map(|node| (node, None)).collect(), &manifest);
         let stagger = Stagger::new(manifest.streams.len());
         Self {
-            roster: roster.into(),
+            members: members.into(),
             stagger,
             manifest,
             notices: Throttle::new(16, Duration::from_secs(1)),
@@ -83,19 +84,19 @@ impl Collectors {
     }
 
     pub fn replace(&self, collectors: Vec<(Arc<dyn Node>, Readable)>) {
-        *self.roster.lock().unwrap() = Roster::new(collectors, &self.manifest);
+        *self.members.lock().unwrap() = Membership::new(collectors, &self.manifest);
     }
 
-    pub fn roster(&self) -> Arc<Roster> {
-        self.roster.lock().unwrap().clone()
+    pub fn members(&self) -> Arc<Membership> {
+        self.members.lock().unwrap().clone()
     }
 
     /// Splits `slice` by the collectors that hold its blocks, or are to, so that each is called once.
     pub fn split(&self, slice: Slice) -> Vec<Slice> {
-        let roster = self.roster();
+        let members = self.members();
         let holder = |block: &Block| {
-            let mut order = roster.askable(slice.stream, block.turn);
-            order.clone().find(|&node| !roster.peers.is_down(node)).or(order.next())
+            let mut order = members.askable(slice.stream, block.turn);
+            order.clone().find(|&node| !members.peers.is_down(node)).or(order.next())
         };
         let mut shares = BTreeMap::<_, Vec<Block>>::new();
         for (block, _) in slice.pieces() {
@@ -134,10 +135,10 @@ impl Collectors {
 
     /// A stream's extent. It asks one collector once, so that it has no bearing on who does the work.
     pub async fn glance_at(&self, stream: StreamId) -> Option<u64> {
-        let roster = self.roster();
-        let mut order = roster.placement.preference(stream, 0);
-        let node = order.find(|&node| !roster.peers.is_suspect(node))?;
-        match roster.peers.tell(node, Call::Measure(wire::Measure { stream: stream.0 })).await? {
+        let members = self.members();
+        let mut order = members.placement.preference(stream, 0);
+        let node = order.find(|&node| !members.peers.is_suspect(node))?;
+        match members.peers.tell(node, Call::Measure(wire::Measure { stream: stream.0 })).await? {
             Answer::Measured(measured) => Some(measured.extent),
             _ => None,
         }
@@ -214,19 +215,19 @@ impl Collectors {
         passed_over: usize,
         call: Call,
     ) -> Result<Answer, CallError> {
-        let roster = self.roster();
-        let order = rotated(roster.placement.preference(stream, turn), passed_over);
-        let asking = roster.peers.ask(order, call, Handover::After(Duration::ZERO));
+        let members = self.members();
+        let order = rotated(members.placement.preference(stream, turn), passed_over);
+        let asking = members.peers.ask(order, call, Handover::After(Duration::ZERO));
         Ok(self.await_answer(stream, asking).await?.1)
     }
 
     /// Asks the collector that holds the start of `slice`, and remembers who answered for what.
     async fn ask_holder(&self, slice: &Slice, call: Call) -> Result<Answer, CallError> {
-        let (roster, stream) = (self.roster(), slice.stream);
+        let (members, stream) = (self.members(), slice.stream);
         let turn = slice.pieces().next().map_or(0, |(block, _)| block.turn);
         let is_dear = slice.pieces().count() > HANDOVER_BLOCKS_MAX;
         let handover = if is_dear { Handover::LastResort } else { Handover::After(Duration::ZERO) };
-        let asking = roster.peers.ask(roster.askable(stream, turn), call, handover);
+        let asking = members.peers.ask(members.askable(stream, turn), call, handover);
         let (node, answer) = self.await_answer(stream, asking).await?;
         let resume_at = match &answer {
             Answer::ErrorIds(wire::ErrorIds { resume_at, .. })
@@ -235,8 +236,8 @@ impl Collectors {
             _ => 0,
         };
         for (block, _) in slice.pieces().take_while(|(_, piece)| piece.start.0 < resume_at) {
-            let is_owner = roster.placement.preference(stream, block.turn).next() == Some(node);
-            roster.holders.note(stream, block.turn, (!is_owner).then_some(node));
+            let is_owner = members.placement.preference(stream, block.turn).next() == Some(node);
+            members.holders.note(stream, block.turn, (!is_owner).then_some(node));
         }
         Ok(answer)
     }

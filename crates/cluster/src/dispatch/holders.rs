@@ -1,7 +1,7 @@
 //! Which collector has each turn's blocks now, where that is not the one whose turn it was.
 //!
 //! A stand-in has read them again at some cost. If they went back to their owner on its return, with
-//! its empty cache, the whole horizon would be read a third time.
+//! its empty cache, the whole lookback would be read a third time.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;

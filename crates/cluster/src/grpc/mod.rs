@@ -43,7 +43,7 @@ pub const OTHER_STORE: &str = "it works for another store; give all the same --s
 
 /// What makes a node one of this cluster.
 #[derive(Clone)]
-pub struct Membership {
+pub struct Credentials {
     /// From the store's manifest, which holds all the settings that nodes must agree on.
     pub store_id: u64,
     /// With this, both ends of every connection prove who they are.
@@ -72,7 +72,7 @@ fn check_headers(request: Request<()>, store_id: u64) -> Result<Request<()>, Sta
 
 /// What a node of one role takes on. Both ends keep to it, which bounds the memory of messages.
 #[derive(Clone, Copy, Debug)]
-pub struct Intake {
+pub struct CallLimits {
     request_bytes: usize,
     calls_per_caller: usize,
     calls: usize,
@@ -80,7 +80,7 @@ pub struct Intake {
     call_time: Option<Duration>,
 }
 
-impl Intake {
+impl CallLimits {
     /// A collector takes few requests at a time, which may be large, and answers at once.
     pub const COLLECTOR: Self = Self {
         request_bytes: 1 << 20,
@@ -104,10 +104,10 @@ impl Remote {
     /// The node at `address`, a host and a port. A name is looked up for each new connection.
     pub fn new(
         address: &str,
-        membership: &Membership,
-        intake: Intake,
+        credentials: &Credentials,
+        call_limits: CallLimits,
     ) -> Result<Self, TransportError> {
-        let endpoint = match &membership.tls {
+        let endpoint = match &credentials.tls {
             Some(tls) => {
                 Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls.client())?
             }
@@ -120,8 +120,8 @@ impl Remote {
             .max_frame_size(FRAME_BYTES_MAX)
             .connect_lazy();
         let client = NodeClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
-        let calls = Semaphore::new(intake.calls_per_caller);
-        Ok(Self { client, store_id: membership.store_id, calls })
+        let calls = Semaphore::new(call_limits.calls_per_caller);
+        Ok(Self { client, store_id: credentials.store_id, calls })
     }
 }
 
@@ -174,29 +174,29 @@ impl node_server::Node for Service {
 pub async fn serve(
     listener: TcpListener,
     node: Arc<dyn Node>,
-    membership: &Membership,
-    intake: Intake,
+    credentials: &Credentials,
+    call_limits: CallLimits,
 ) -> Result<(), TransportError> {
-    let store_id = membership.store_id;
+    let store_id = credentials.store_id;
     let strangers = Arc::new(Strangers::default());
     let service = NodeServer::new(Service { node, strangers: strangers.clone() });
-    let service = service.max_decoding_message_size(intake.request_bytes);
+    let service = service.max_decoding_message_size(call_limits.request_bytes);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
     let incoming =
         incoming.try_filter(|socket| std::future::ready(strangers.admit(socket).is_ok()));
     let mut server = Server::builder()
         .http2_keepalive_interval(Some(IDLE_KEEPALIVE_INTERVAL))
         // Twice, as abandoned calls linger for a moment.
-        .max_concurrent_streams(2 * intake.calls_per_caller as u32)
+        .max_concurrent_streams(2 * call_limits.calls_per_caller as u32)
         .initial_connection_window_size(128 << 10);
-    if let Some(tls) = &membership.tls {
+    if let Some(tls) = &credentials.tls {
         server = server.tls_config(tls.server())?;
     }
-    if let Some(call_time) = intake.call_time {
+    if let Some(call_time) = call_limits.call_time {
         server = server.timeout(call_time);
     }
     server
-        .layer(GlobalConcurrencyLimitLayer::new(intake.calls))
+        .layer(GlobalConcurrencyLimitLayer::new(call_limits.calls))
         .add_service(InterceptedService::new(service, move |call| check_headers(call, store_id)))
         .serve_with_incoming(incoming)
         .await

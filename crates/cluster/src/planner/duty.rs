@@ -26,7 +26,7 @@ impl Planner {
     /// Runs for as long as the assembler does, and its collectors are the same.
     /// Returns if it saw the work through to its end.
     pub async fn run(&self) -> Result<(), Halt> {
-        let collectors = self.assembler.collectors.roster();
+        let collectors = self.assembler.collectors.members();
         tokio::select! {
             biased;
             never = collectors.peers.watch_suspects() => match never {},

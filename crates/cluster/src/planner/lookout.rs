@@ -147,7 +147,7 @@ impl<'a> Lookout<'a> {
     async fn look(&self) -> Result<(), Halt> {
         let collectors = &self.planner.assembler.collectors;
         let (started, asked) = (Instant::now(), self.earliest());
-        let patience = collectors.roster().peers.patience();
+        let patience = collectors.members().peers.patience();
         self.log().looking_since = Some(started);
         let streams = self.planner.count_streams().await?;
         let ends = try_join_all((0..streams as u32).map(|id| self.measure(StreamId(id)))).await?;

@@ -19,8 +19,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use etg_core::{Frontier, Plan, Receipt, Shard, Tally, WindowId};
-use etg_store::{Claim, StoreError, StoredPlan};
+use etg_core::{Frontier, OutputCounts, PartSummary, Plan, Shard, WindowId};
+use etg_store::{PartStatus, StoreError, StoredPlan};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use tracing::{debug, warn};
@@ -164,8 +164,8 @@ impl Planner {
     ) -> Result<Outcome, Halt> {
         let Assembler { store, manifest, pulse, board, .. } = &*self.assembler;
         let mut stored_bytes = latest.as_ref().map_or(0, StoredPlan::stored_bytes_after);
-        let mut tally = latest.as_ref().map(|latest| latest.tally).unwrap_or_default();
-        board.note_tally(tally);
+        let mut output = latest.as_ref().map(|latest| latest.output).unwrap_or_default();
+        board.record_output(output);
         let (mut frontier, mut unfinished) = match &latest {
             Some(latest) => self.resume_after(latest).await?,
             None => (Frontier::new(manifest.streams.len(), manifest.bounds), Unfinished::default()),
@@ -191,11 +191,11 @@ impl Planner {
             let whole = plan.with_inherited(frontier.inherited());
             plan.shards = self.pace.shards(&whole, manifest, self.assemblers.count());
             plan.finished_below = unfinished.oldest_window().unwrap_or(plan.window);
-            plan.receipts = unfinished.take_receipts();
-            let sizes = plan.receipts.iter().map(|receipt| receipt.bytes);
+            plan.part_summaries = unfinished.take_part_summaries();
+            let sizes = plan.part_summaries.iter().map(|part_summary| part_summary.bytes);
             plan.stored_bytes = sizes.fold(stored_bytes, u64::saturating_add);
-            tally = tally.plus(&plan.receipts);
-            plan.tally = tally;
+            output = output.plus(&plan.part_summaries);
+            plan.output = output;
             let create = pulse.during(self.persist(|| store.create_plan(plan.clone())));
             let created = tokio::select! {
                 biased;
@@ -214,10 +214,10 @@ impl Planner {
         // A look that is left under way would keep its places among the calls to collectors.
         drop(watch);
         unfinished.wait_until_at_most(0).await?;
-        let receipts = unfinished.take_receipts();
+        let part_summaries = unfinished.take_part_summaries();
         // Best effort, and before `end`, at which the nodes stop.
         _ = self.retainer.enforce(store).await;
-        pulse.during(self.persist(|| store.end(&last, &receipts))).await?;
+        pulse.during(self.persist(|| store.end(&last, &part_summaries))).await?;
         Ok(Outcome::AllDone)
     }
 
@@ -256,34 +256,34 @@ impl Planner {
     }
 
     /// Returns once every part of the window is in the store.
-    async fn finish(&self, job: Job) -> Result<Vec<Receipt>, Halt> {
+    async fn finish(&self, job: Job) -> Result<Vec<PartSummary>, Halt> {
         let plan = &job.plan;
         let parts = plan.shards().map(|shard| self.finish_part(&job, shard));
         let parts = stream::iter(parts).buffer_unordered(self.assemblers.count()).boxed();
-        let receipts: Vec<_> = parts.try_collect().await?;
-        let receipts: Vec<_> = receipts.into_iter().flatten().collect();
-        self.assembler.board.note_finished(plan.window, &receipts);
+        let part_summaries: Vec<_> = parts.try_collect().await?;
+        let part_summaries: Vec<_> = part_summaries.into_iter().flatten().collect();
+        self.assembler.board.note_finished(plan.window, &part_summaries);
         debug!(window = plan.window.0, "window {} has all its parts", plan.window);
-        Ok(receipts)
+        Ok(part_summaries)
     }
 
-    /// A part that is found damaged has no receipt. It holds up readers, but not later windows.
-    async fn finish_part(&self, job: &Job, shard: Shard) -> Result<Option<Receipt>, Halt> {
+    /// A part that is found damaged has no part summary. It holds up readers, but not later windows.
+    async fn finish_part(&self, job: &Job, shard: Shard) -> Result<Option<PartSummary>, Halt> {
         let window = job.plan.window;
         if job.author == Author::Another {
-            let claim = self.persist(|| self.assembler.store.claim(window, shard));
-            match self.assembler.pulse.during(claim).await? {
-                Claim::Written(receipt) => return Ok(Some(receipt)),
-                Claim::Illegible => return Ok(None),
-                Claim::Absent => {}
+            let part_status = self.persist(|| self.assembler.store.part_status(window, shard));
+            match self.assembler.pulse.during(part_status).await? {
+                PartStatus::Written(part_summary) => return Ok(Some(part_summary)),
+                PartStatus::Damaged => return Ok(None),
+                PartStatus::Absent => {}
             }
         }
         let wire::Assembled { strays, digest, bytes, traces } =
             self.persist(|| self.have_assembled(job, shard)).await?;
         let strays = strays.unwrap_or_default();
         self.strays.add(&strays.into(), self.assembler.manifest.bounds.reach);
-        let tally = Tally { traces, late_spans: strays.late_spans };
-        Ok(Some(Receipt { window, shard: shard.index(), digest, bytes, tally }))
+        let output = OutputCounts { traces, late_spans: strays.late_spans };
+        Ok(Some(PartSummary { window, shard: shard.index(), digest, bytes, output }))
     }
 
     async fn have_assembled(&self, job: &Job, shard: Shard) -> Result<wire::Assembled, Setback> {
@@ -297,7 +297,7 @@ impl Planner {
         let Assembler { store, pulse, .. } = &*self.assembler;
         match self.assemblers.ask(order, call, Handover::After(job.grace)).await {
             Ok((_, Answer::Assembled(assembled))) => Ok(assembled),
-            Ok(_) => Err(Setback::Passing("an assembler's answer is garbled".into())),
+            Ok(_) => Err(Setback::Passing("an assembler's answer is malformed".into())),
             Err(error) => match pulse.during(store.check_retained(window)).await {
                 Err(expired @ StoreError::Expired { .. }) => Err(expired.into()),
                 _ => Err(error.into()),

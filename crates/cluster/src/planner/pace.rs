@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_core::{Block, Format, Frontier, Plan, Spread, StreamPlan};
+use etg_core::{Block, Distance, Format, Frontier, Plan, StreamPlan};
 use etg_store::Manifest;
 
 /// Seven seconds of a stream of the sale. With the reach, that is about what its collectors keep.
@@ -80,7 +80,7 @@ impl Pace {
             (own.bytes() / own.spans() * spans).max(1)
         });
         let for_time = output_bytes.sum::<u64>().div_ceil(self.shard_bytes);
-        let may_have_late_spans = manifest.bounds.horizon.is_some()
+        let may_have_late_spans = manifest.bounds.lookback.is_some()
             && plan.streams.iter().any(|stream| !stream.fresh().is_empty())
             && plan.slices(StreamPlan::behind).any(|behind| behind.errors_max() > 0);
         if for_time == 0 && !may_have_late_spans {
@@ -97,7 +97,7 @@ impl Pace {
         &self,
         frontier: &Frontier,
         input: Format,
-        reach: Spread,
+        reach: Distance,
         is_crowded: bool,
     ) -> u64 {
         let share = self.window_lines_max / frontier.scanned().len() as u64;

@@ -1,4 +1,4 @@
-//! Retention: deciding where the floor should be, and deleting what is below it.
+//! Retention: deciding where the low watermark should be, and deleting what is below it.
 //!
 //! Each plan carries the store's clock and a running total of bytes. Both only rise, so the windows
 //! to give up are found by bisection, with no listing. No wall clock has a say.
@@ -8,11 +8,11 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use etg_core::{Plan, WindowId};
-use etg_store::{Floor, Store, StoreError, StoredPlan};
+use etg_store::{LowWatermark, Store, StoreError, StoredPlan};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-/// The floor moves in steps of this share of a limit, as every floor is kept for good.
+/// The low watermark moves in steps of this share of a limit, as every low watermark is kept for good.
 const STEP_DIVISOR: u32 = 32;
 
 /// How much of the output to keep. The default is all of it.
@@ -31,7 +31,7 @@ pub struct Retainer {
     retention: Retention,
     /// The newest window, and when it was first seen. An idle store's clock is in no plan.
     newest: Mutex<Option<(WindowId, Instant)>>,
-    swept: Mutex<Floor>,
+    swept: Mutex<LowWatermark>,
 }
 
 impl Retainer {
@@ -62,16 +62,19 @@ impl Retainer {
         if self.is_off() {
             return Ok(());
         }
-        let mut floor = store.floor().await?;
-        if let Some(witness) = self.find_witness(store, floor.window).await?
-            && witness.finished_below > floor.window
+        let mut low_watermark = store.low_watermark().await?;
+        if let Some(witness) = self.find_witness(store, low_watermark.window).await?
+            && witness.finished_below > low_watermark.window
         {
-            floor = store.raise_floor(&witness).await?;
+            low_watermark = store.raise_low_watermark(&witness).await?;
         }
-        if *self.swept.lock().unwrap() != floor {
+        if *self.swept.lock().unwrap() != low_watermark {
             let deleted = store.sweep().await?;
-            info!("retention deleted {deleted} objects; output starts at window {}", floor.window);
-            *self.swept.lock().unwrap() = floor;
+            info!(
+                "retention deleted {deleted} objects; output starts at window {}",
+                low_watermark.window
+            );
+            *self.swept.lock().unwrap() = low_watermark;
         }
         Ok(())
     }
@@ -80,7 +83,7 @@ impl Retainer {
     async fn find_witness(
         &self,
         store: &Store,
-        floor: WindowId,
+        low_watermark: WindowId,
     ) -> Result<Option<StoredPlan>, StoreError> {
         let Some(latest) = store.latest_plan().await? else { return Ok(None) };
         let idle = self.idle_since(latest.window).elapsed();
@@ -88,21 +91,22 @@ impl Retainer {
             Duration::from_millis(latest.timeline.now.since(plan.timeline.now)).saturating_add(idle)
         };
         let bytes_since = |plan: &Plan| latest.stored_bytes.saturating_sub(plan.stored_bytes);
-        let oldest = store.existing_plan(floor).await?;
+        let oldest = store.existing_plan(low_watermark).await?;
         let mut witness = None;
         // Nothing goes before its age, and a size is not exceeded for long: so the step is taken
         // late for the one, and in advance for the other.
         if let Some(limit) = self.retention.age
             && age(&oldest) >= limit.saturating_add(limit / STEP_DIVISOR)
         {
-            witness = Some(last(store, floor, latest.window, |plan| age(plan) >= limit).await?);
+            witness =
+                Some(last(store, low_watermark, latest.window, |plan| age(plan) >= limit).await?);
         }
         if let Some(limit) = self.retention.bytes
             && bytes_since(&oldest) > limit
         {
             let aim = limit - limit / u64::from(STEP_DIVISOR);
             let too_much =
-                last(store, floor, latest.window, |plan| bytes_since(plan) > aim).await?;
+                last(store, low_watermark, latest.window, |plan| bytes_since(plan) > aim).await?;
             witness = witness.max(Some(too_much.next().min(latest.window)));
         }
         match witness {

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use etg_core::{Block, Cursor, Format, Front, Frontier, Garbled, Position, StreamId};
+use etg_core::{Block, Cursor, DecodeError, Format, Front, Frontier, Position, StreamId};
 use futures::TryFutureExt;
 use futures::future::try_join_all;
 use tokio::time::Instant;
@@ -163,7 +163,7 @@ impl<'a> Rounds<'a> {
         let (block, end) = (order.block, decode_cursor(scanned.end)?);
         let growth = Block { start: block.end, end, ..block };
         if !plausible::block(&growth) || !plausible::block(&Block { end, ..block }) {
-            return Err(Garbled("scan").into());
+            return Err(DecodeError("scan").into());
         }
         Ok((end, scanned))
     }

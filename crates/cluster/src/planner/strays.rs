@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use etg_core::{Spread, Strays};
+use etg_core::{Distance, Strays};
 use tracing::warn;
 
 use crate::throttle::Throttle;
@@ -21,7 +21,7 @@ impl Default for StrayTally {
 }
 
 impl StrayTally {
-    pub fn add(&self, strays: &Strays, reach: Spread) {
+    pub fn add(&self, strays: &Strays, reach: Distance) {
         let mut total = self.total.lock().unwrap();
         total.add(strays);
         if !strays.is_empty() && self.reports.allows() {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use etg_core::{Front, Plan, Receipt, WindowId};
+use etg_core::{Front, PartSummary, Plan, WindowId};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
@@ -12,23 +12,23 @@ use super::Halt;
 /// Their work moves only while one of these methods is awaited.
 #[derive(Default)]
 pub struct Unfinished<'a> {
-    work: FuturesOrdered<BoxFuture<'a, Result<Vec<Receipt>, Halt>>>,
+    work: FuturesOrdered<BoxFuture<'a, Result<Vec<PartSummary>, Halt>>>,
     /// Each window with where it starts to gather, oldest first.
     windows: VecDeque<(WindowId, Front)>,
     /// For the windows that have finished since the last plan.
-    receipts: Vec<Receipt>,
+    part_summaries: Vec<PartSummary>,
 }
 
 impl<'a> Unfinished<'a> {
-    pub fn push(&mut self, plan: &Plan, work: BoxFuture<'a, Result<Vec<Receipt>, Halt>>) {
+    pub fn push(&mut self, plan: &Plan, work: BoxFuture<'a, Result<Vec<PartSummary>, Halt>>) {
         let start = plan.streams.iter().map(|stream| stream.gather.start).collect();
         self.windows.push_back((plan.window, start));
         self.work.push_back(work);
     }
 
-    /// The receipts of all windows before the oldest, as far as they were not taken before.
-    pub fn take_receipts(&mut self) -> Vec<Receipt> {
-        std::mem::take(&mut self.receipts)
+    /// The part summaries of all windows before the oldest, as far as they were not taken before.
+    pub fn take_part_summaries(&mut self) -> Vec<PartSummary> {
+        std::mem::take(&mut self.part_summaries)
     }
 
     pub fn oldest_window(&self) -> Option<WindowId> {
@@ -63,8 +63,8 @@ impl<'a> Unfinished<'a> {
     }
 
     async fn finish_oldest(&mut self) -> Result<(), Halt> {
-        let receipts = self.work.next().await.expect("each window has its work")?;
-        self.receipts.extend(receipts);
+        let part_summaries = self.work.next().await.expect("each window has its work")?;
+        self.part_summaries.extend(part_summaries);
         self.windows.pop_front();
         Ok(())
     }

@@ -39,14 +39,27 @@ pub fn arguments(cli: &Command) -> Result<Vec<OsString>> {
         }
     }
     let given: Vec<_> = words.iter().map(|word| word.to_string_lossy().into_owned()).collect();
-    let is_given = |flag: &String| given.iter().any(|word| name_of(word) == name_of(flag));
+    let is_given =
+        |flag: &String| given.iter().any(|word| name_of(command, word) == name_of(command, flag));
     let added = config.flags(cli, &names)?.into_iter().filter(|flag| !is_given(flag));
     words.splice(end..end, added.map(OsString::from));
     Ok(words)
 }
 
-fn name_of(flag: &str) -> &str {
-    flag.split_once('=').map_or(flag, |(name, _)| name)
+/// The current name of the flag of `command` that a word of the command line sets, if any.
+fn name_of<'a>(command: &'a Command, word: &str) -> Option<&'a str> {
+    let flag = word.strip_prefix("--")?;
+    current_name(command, flag.split_once('=').map_or(flag, |(name, _)| name))
+}
+
+/// The current name of the flag of `command` that is called `name`, or has `name` as an alias.
+fn current_name<'a>(command: &'a Command, name: &str) -> Option<&'a str> {
+    command.get_arguments().find(|flag| names_of(flag).any(|known| known == name))?.get_long()
+}
+
+/// A flag's long name, and the names that it had in earlier versions.
+fn names_of(flag: &clap::Arg) -> impl Iterator<Item = &str> {
+    flag.get_long().into_iter().chain(flag.get_all_aliases().unwrap_or_default())
 }
 
 /// The file that `--config` or the environment names.
@@ -114,13 +127,13 @@ impl Config {
                 None => false,
             };
             let own = table.iter().filter(|(key, value)| !value.is_table() && is_meant(key));
-            settings.extend(own.map(|(key, value)| (key.clone(), value.clone())));
+            settings.extend(own.filter_map(|(key, value)| {
+                Some((current_name(command, key)?.to_owned(), value.clone()))
+            }));
             section = names.get(depth).and_then(|&name| table.get(name)?.as_table());
         }
         let mut flags = Vec::new();
-        for (key, value) in
-            settings.iter().filter(|(key, _)| long_flags(command).contains(&&key[..]))
-        {
+        for (key, value) in &settings {
             push_flags(&mut flags, key, value).with_context(|| format!("key {key}"))?;
         }
         Ok(flags)
@@ -128,7 +141,7 @@ impl Config {
 }
 
 fn long_flags(command: &Command) -> Vec<&str> {
-    command.get_arguments().filter_map(clap::Arg::get_long).collect()
+    command.get_arguments().flat_map(names_of).collect()
 }
 
 fn long_flags_within(command: &Command) -> Vec<&str> {

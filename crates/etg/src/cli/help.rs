@@ -13,7 +13,11 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
     ("cat", "Watch error traces come out", "--store store --follow"),
     ("cat", "Slow failures of one service", "--store store --origin payments --min-duration 1s"),
     ("cat", "One user's, of the last hour", "--store store --tag user.id=42 --since 1h"),
-    ("cat", "Only what is new since the last run", "--store store --format lines --bookmark mark"),
+    (
+        "cat",
+        "Only what is new since the last run",
+        "--store store --format lines --checkpoint mark",
+    ),
     ("show", "A waterfall, or why there is none", "1d37a8b17db8568b --store store"),
     ("show", "Also tell healthy from unknown", "1d37a8b17db8568b --store store --streams streams"),
     ("status", "Is anything holding output up?", "--store store"),

@@ -43,7 +43,9 @@ pub async fn run(args: Args) -> Result<()> {
         println!("nothing that is needed has been deleted");
     } else if !args.dry_run {
         store.accept_gap(&Gap { resume_at, ..offsets.gap }).await?;
-        println!("accepted: the cluster can go on, and marks traces near the gap as unproven");
+        println!(
+            "accepted: the cluster can go on, and marks traces near the gap as possibly incomplete"
+        );
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use etg_cluster::grpc::Intake;
+use etg_cluster::grpc::CallLimits;
 use etg_cluster::{Assembler, AssemblerLimits, Pace, Planner};
 use etg_status::{Monitor, Role, Watch};
 use etg_store::{Store, StoreError};
@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, memory_after_connections};
-use crate::node::members::{MemberFlags, Roll};
+use crate::node::members::{MemberFlags, Membership};
 use crate::node::{NodeFlags, terminated, topic};
 
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -43,11 +43,13 @@ pub async fn run(args: Args) -> Result<()> {
     let monitor = Monitor::new(Role::Assembler, args.node.memory);
     let (store, manifest) = args.node.start(format!("assembler {name}"), &monitor).await?;
     prove_fit(&store).await?;
-    let membership = args.node.membership(&manifest)?;
-    let mut roll = Roll::call(args.members, &membership, args.id, args.node.listen).await?;
-    let memory = memory_after_connections(args.node.memory, roll.collector_count(), "--memory")?;
+    let credentials = args.node.credentials(&manifest)?;
+    let mut membership =
+        Membership::discover(args.members, &credentials, args.id, args.node.listen).await?;
+    let memory =
+        memory_after_connections(args.node.memory, membership.collector_count(), "--memory")?;
     let limits = AssemblerLimits::within(memory);
-    let collectors = roll.collectors(&manifest)?.into_iter().map(|(node, _)| node).collect();
+    let collectors = membership.collectors(&manifest)?.into_iter().map(|(node, _)| node).collect();
     let assembler = Arc::new(Assembler::new(store.clone(), manifest.clone(), collectors, limits));
     let client = match &args.streams {
         Some(Source::Topic(address)) => Some(args.kafka.client(address)?),
@@ -58,15 +60,15 @@ pub async fn run(args: Args) -> Result<()> {
     let mut terminated = std::pin::pin!(terminated(&monitor)?);
     let plan = async {
         loop {
-            assembler.set_collectors(roll.collectors(&manifest)?);
-            let (id, assemblers) = roll.assemblers()?;
-            let members = roll.members(&assemblers, membership.tls.is_some());
+            assembler.set_collectors(membership.collectors(&manifest)?);
+            let (id, assemblers) = membership.assemblers()?;
+            let members = membership.members(&assemblers, credentials.tls.is_some());
             let planner = Planner::new(assembler.clone(), id, assemblers, Pace::default())
                 .with_retention(args.retention.resolve());
             tokio::select! {
                 biased;
                 () = &mut terminated => {}
-                () = roll.changed(&manifest, args.node.memory) => continue,
+                () = membership.changed(&manifest, args.node.memory) => continue,
                 never = assembler.greet_collectors(id) => match never {},
                 planned = watch.over(&planner, members) => return Ok(planned?),
             }
@@ -76,7 +78,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     tokio::select! {
         biased;
-        served = args.node.serve(monitor.serve(assembler.clone()), Intake::ASSEMBLER, &store, &manifest) => served,
+        served = args.node.serve(monitor.serve(assembler.clone()), CallLimits::ASSEMBLER, &store, &manifest) => served,
         planned = plan => planned,
         never = topic::publish(&assembler, client, &args.group) => match never {},
     }

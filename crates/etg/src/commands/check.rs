@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anstyle::AnsiColor;
 use anyhow::{Context, Result, bail, ensure};
 use clap::CommandFactory;
-use etg_cluster::grpc::{Intake, Membership};
+use etg_cluster::grpc::{CallLimits, Credentials};
 use etg_cluster::protocol::{Call, wire};
 use etg_cluster::{CollectorLimits, Placement};
 use etg_core::{Format, StreamId};
@@ -63,9 +63,9 @@ impl Findings {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let mut findings = Findings::default();
     if let Some(roles) = findings.note("file", read_roles()) {
-        // Looking names up needs no membership, so any will do.
+        // Looking names up needs no credentials, so any will do.
         let mut directory =
-            Directory::new(Membership { store_id: 0, tls: None }, Intake::COLLECTOR);
+            Directory::new(Credentials { store_id: 0, tls: None }, CallLimits::COLLECTOR);
         let collectors = directory.members(&roles.assembler.members.collectors).await;
         let assemblers = directory.members(&roles.assembler.members.assemblers).await;
         findings.say("nodes", count_nodes(&roles, collectors.len(), assemblers.len()));
@@ -136,9 +136,9 @@ fn count_readers(manifest: &Manifest, collectors: &[Member]) -> Result<String> {
 /// A node that is not running is no fault of the file. One that refuses us is.
 async fn try_nodes(roles: &Roles, stored: Option<&Manifest>, nodes: &[Member]) -> Result<String> {
     let store_id = stored.map_or(0, |manifest| manifest.id);
-    let membership = Membership { store_id, tls: roles.assembler.node.tls.load()? };
-    let security = if membership.tls.is_some() { "mutual TLS" } else { "plain text" };
-    let remotes = Directory::new(membership, Intake::COLLECTOR).connect(nodes)?;
+    let credentials = Credentials { store_id, tls: roles.assembler.node.tls.load()? };
+    let security = if credentials.tls.is_some() { "mutual TLS" } else { "plain text" };
+    let remotes = Directory::new(credentials, CallLimits::COLLECTOR).connect(nodes)?;
     let probe = Call::Probe(wire::Probe::default());
     let probes =
         remotes.iter().map(|node| tokio::time::timeout(PROBE_TIMEOUT, node.call(probe.clone())));
@@ -167,7 +167,7 @@ fn judge_memory(
     let index_bytes =
         CollectorLimits::for_store(roles.collector.node.memory, manifest).index_bytes as u64;
     let room_spans = index_bytes * collectors as u64 / span_bytes;
-    let (reach, behind) = (manifest.bounds.reach, manifest.bounds.horizon.unwrap_or_default());
+    let (reach, behind) = (manifest.bounds.reach, manifest.bounds.lookback.unwrap_or_default());
     let behind = behind.max(reach);
     let too_little =
         "answers would be right, but blocks read again and again; add collectors or memory";

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use etg_cluster::grpc::Intake;
+use etg_cluster::grpc::CallLimits;
 use etg_cluster::{Collector, CollectorLimits};
 use etg_status::{Monitor, Role};
 use tokio::time::timeout;
@@ -35,7 +35,7 @@ pub async fn run(args: Args) -> Result<()> {
     let _following = match supervised::is_supervised() {
         true => None,
         false => {
-            let membership = args.node.membership(&manifest)?;
+            let credentials = args.node.credentials(&manifest)?;
             let run = Run {
                 store: &store,
                 location: &args.node.store.location,
@@ -43,7 +43,7 @@ pub async fn run(args: Args) -> Result<()> {
                 source,
                 end: &args.end,
             };
-            run.guard(membership, Doubt::GoOn).await?
+            run.guard(credentials, Doubt::GoOn).await?
         }
     };
     if let Source::Folder(folder) = source {
@@ -60,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
         _ = timeout(args.node.drain, collector.leave()).await;
     };
     tokio::select! {
-        served = args.node.serve(monitor.serve(collector.clone()), Intake::COLLECTOR, &store, &manifest) => served,
+        served = args.node.serve(monitor.serve(collector.clone()), CallLimits::COLLECTOR, &store, &manifest) => served,
         () = leave => Ok(()),
         never = topic::watch_gaps(&store, topic) => match never {},
     }

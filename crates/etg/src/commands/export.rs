@@ -40,8 +40,8 @@ pub struct KafkaArgs {
     #[arg(long, default_value = "1MB", value_name = "SIZE", value_parser = size_bytes)]
     record_size: usize,
     /// The compacted topic in which the exporter keeps its place [default: TOPIC-bookmarks]
-    #[arg(long, value_name = "TOPIC")]
-    bookmarks_topic: Option<String>,
+    #[arg(long, value_name = "TOPIC", alias = "bookmarks-topic")]
+    checkpoints_topic: Option<String>,
     /// How long no exporter has to be at work before one that stands by takes over
     #[arg(long, default_value = "5s", value_name = "TIME", value_parser = humantime::parse_duration)]
     takeover: Duration,
@@ -122,7 +122,7 @@ async fn to_kafka(args: KafkaArgs) -> Result<()> {
     );
     let settings = kafka::Settings {
         client,
-        bookmarks_topic: args.bookmarks_topic.unwrap_or_else(|| format!("{topic}-bookmarks")),
+        checkpoints_topic: args.checkpoints_topic.unwrap_or_else(|| format!("{topic}-bookmarks")),
         topic,
         format: args.format,
         record_bytes_max: args.record_size,

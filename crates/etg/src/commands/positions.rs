@@ -68,12 +68,14 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn rows(store: &Store, manifest: &Manifest) -> Result<Vec<Row>, StoreError> {
-    let floor = store.floor().await?.window;
+    let low_watermark = store.low_watermark().await?.window;
     let (needed, repairable) = match store.latest_plan().await? {
-        Some(latest) => (starts(store, latest.finished_below).await?, starts(store, floor).await?),
+        Some(latest) => {
+            (starts(store, latest.finished_below).await?, starts(store, low_watermark).await?)
+        }
         None => Default::default(),
     };
-    store.check_retained(floor).await?;
+    store.check_retained(low_watermark).await?;
     let place = |starts: &[Cursor], index: usize| {
         let start = starts.get(index).copied().unwrap_or_default();
         let offset = match &manifest.outset {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits};
 use etg_core::{Shard, StreamId, StreamPlan, WindowId};
-use etg_store::{Claim, Manifest, Store, StoreError, StoredPlan};
+use etg_store::{Manifest, PartStatus, Store, StoreError, StoredPlan};
 
 use crate::flags::{EndFlags, StoreFlag, StreamsFlags};
 use crate::log;
@@ -56,11 +56,11 @@ struct Repair {
 impl Repair {
     async fn all_before(&self, end: WindowId) -> Result<()> {
         let (mut checked, mut rebuilt, mut refusals) = (0, 0, Vec::new());
-        let mut window = self.store.floor().await?.window;
+        let mut window = self.store.low_watermark().await?.window;
         while window < end {
             let plan = match self.store.existing_plan(window).await {
-                Err(StoreError::Expired { floor, .. }) => {
-                    window = floor;
+                Err(StoreError::Expired { low_watermark, .. }) => {
+                    window = low_watermark;
                     continue;
                 }
                 plan => plan?,
@@ -74,7 +74,7 @@ impl Repair {
                         println!("rebuilt {part}");
                         rebuilt += 1;
                     }
-                    Err(_) if self.store.floor().await?.window > window => {}
+                    Err(_) if self.store.low_watermark().await?.window > window => {}
                     Err(error) => refusals.push(error.context(format!("cannot rebuild {part}"))),
                 }
             }
@@ -93,11 +93,15 @@ impl Repair {
         if store.is_intact(plan, shard).await? {
             return Ok(false);
         }
-        let digest = match (store.receipt(window, shard).await?, store.claim(window, shard).await?)
-        {
-            (Some(receipt), _) | (None, Claim::Written(receipt)) => Some(receipt.digest),
+        let digest = match (
+            store.part_summary(window, shard).await?,
+            store.part_status(window, shard).await?,
+        ) {
+            (Some(part_summary), _) | (None, PartStatus::Written(part_summary)) => {
+                Some(part_summary.digest)
+            }
             // It is still to be written, and that is the cluster's work.
-            (None, Claim::Absent) if window >= self.finished_below => return Ok(false),
+            (None, PartStatus::Absent) if window >= self.finished_below => return Ok(false),
             (None, _) => None,
         };
         ensure!(

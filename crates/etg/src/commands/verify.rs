@@ -36,14 +36,14 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     // of the output to check is settled first.
     let (mut so_far, mut late) = (ByteCount(0), Vec::new());
     let mut is_finished = store.has_ended().await?;
-    if manifest.bounds.horizon.is_some() {
+    if manifest.bounds.lookback.is_some() {
         // These first, so that the trace of each is among those checked.
         let mut records = Output::new(store.clone()).with_sections(Sections::Late);
         is_finished = cat::copy(&mut records, &mut late).await?;
     }
     if !is_finished {
         let is_all = cat::copy(&mut Output::new(store.clone()), &mut so_far).await?;
-        is_finished = is_all && manifest.bounds.horizon.is_none();
+        is_finished = is_all && manifest.bounds.lookback.is_none();
     }
     let output_bytes = if is_finished { u64::MAX } else { so_far.0 };
     let input = manifest.input.to_string().parse()?;
@@ -62,7 +62,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     if let Some(reach) = manifest.bounds.lines_alone() {
         expected = expected.with_reach(reach);
     }
-    if manifest.bounds.horizon.is_some() {
+    if manifest.bounds.lookback.is_some() {
         expected = expected.with_late_records(&late[..])?;
     }
     let report = check(store.clone(), output_bytes, expected).await?;
@@ -71,11 +71,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let units = if input == Input::Lines { "lines" } else { "records or spans" };
     let mut out = crate::terminal::raw_stdout();
     writeln!(out, "the streams hold {spans} spans and {malformed} malformed {units}")?;
-    let floor = store.floor().await?.window;
-    if floor.0 > 0 {
+    let low_watermark = store.low_watermark().await?.window;
+    if low_watermark.0 > 0 {
         writeln!(
             out,
-            "retention has deleted {floor} windows, so {due} absent traces prove nothing"
+            "retention has deleted {low_watermark} windows, so {due} absent traces prove nothing"
         )?;
     } else if is_finished {
         writeln!(out, "{report}{}", if is_right { "; the store is complete" } else { "" })?;

@@ -1,16 +1,16 @@
-//! The flags for the reach and the horizon.
+//! The flags for the reach and the lookback.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use etg_core::{Bounds, Spread};
+use etg_core::{Bounds, Distance};
 
 const REACH_LINES: u64 = 20_000;
 /// The export interval of the OpenTelemetry SDKs. It leaves half of the promised 10 s for faults.
 const REACH_MILLIS: u64 = 5_000;
 /// So much of a lost machine's share can be read again in what the reach leaves of the 10 s.
-const HORIZON_MILLIS: u64 = 30_000;
-const HORIZON_LINES: u64 = 1_000_000;
+const LOOKBACK_MILLIS: u64 = 30_000;
+const LOOKBACK_LINES: u64 = 1_000_000;
 
 #[derive(clap::Args)]
 pub struct BoundsFlags {
@@ -23,11 +23,11 @@ pub struct BoundsFlags {
     reach_time: Option<u64>,
     /// If the reach is broken, earlier spans this close to the error are still gathered, and later
     /// ones become late records. 0 turns it off [default with a reach in time: 30s]
-    #[arg(long, value_name = "TIME", value_parser = millis)]
-    horizon: Option<u64>,
+    #[arg(long, value_name = "TIME", value_parser = millis, alias = "horizon")]
+    lookback: Option<u64>,
     /// The same as a distance in positions, which suits --reach
-    #[arg(long, value_name = "LINES")]
-    horizon_lines: Option<u64>,
+    #[arg(long, value_name = "LINES", alias = "horizon-lines")]
+    lookback_lines: Option<u64>,
 }
 
 fn millis(text: &str) -> Result<u64, String> {
@@ -40,26 +40,26 @@ impl BoundsFlags {
     /// With the defaults for files, or for Kafka if `is_topic`.
     pub fn resolve(&self, is_topic: bool) -> Result<Bounds> {
         let reach = match (self.reach, self.reach_time) {
-            (None, None) if is_topic => Spread::millis(REACH_MILLIS),
-            (None, None) => Spread::lines(REACH_LINES),
-            (lines, millis) => Spread { lines, millis },
+            (None, None) if is_topic => Distance::millis(REACH_MILLIS),
+            (None, None) => Distance::lines(REACH_LINES),
+            (lines, millis) => Distance { lines, millis },
         };
-        let horizon = match (self.horizon_lines, self.horizon) {
+        let lookback = match (self.lookback_lines, self.lookback) {
             (Some(0), _) | (_, Some(0)) => None,
             // A backlog has no times, so a reach in lines is what keeps its look back short.
-            (None, None) => reach.millis.map(|millis| Spread {
-                lines: reach.lines.map(|lines| lines.saturating_mul(10).max(HORIZON_LINES)),
-                millis: Some(millis.max(HORIZON_MILLIS)),
+            (None, None) => reach.millis.map(|millis| Distance {
+                lines: reach.lines.map(|lines| lines.saturating_mul(10).max(LOOKBACK_LINES)),
+                millis: Some(millis.max(LOOKBACK_MILLIS)),
             }),
-            (lines, millis) => Some(Spread { lines, millis }),
+            (lines, millis) => Some(Distance { lines, millis }),
         };
-        let Spread { lines, millis } = horizon.unwrap_or_default();
+        let Distance { lines, millis } = lookback.unwrap_or_default();
         ensure!(
             lines.is_none_or(|lines| reach.lines <= Some(lines))
                 && millis.is_none_or(|millis| reach.millis <= Some(millis)),
-            "the horizon is shorter than the reach; give a longer one, or 0 for none"
+            "the lookback is shorter than the reach; give a longer one, or 0 for none"
         );
-        Ok(Bounds { reach, horizon })
+        Ok(Bounds { reach, lookback })
     }
 }
 
@@ -67,13 +67,14 @@ impl BoundsFlags {
 pub fn flags(bounds: &Bounds) -> String {
     let time = |millis| humantime::format_duration(Duration::from_millis(millis)).to_string();
     let time = |millis| time(millis).replace(' ', "");
-    let horizon =
-        bounds.horizon.unwrap_or(Spread { lines: None, millis: bounds.reach.millis.and(Some(0)) });
+    let lookback = bounds
+        .lookback
+        .unwrap_or(Distance { lines: None, millis: bounds.reach.millis.and(Some(0)) });
     let flags = [
         bounds.reach.lines.map(|lines| format!("--reach {lines}")),
         bounds.reach.millis.map(|millis| format!("--reach-time {}", time(millis))),
-        horizon.millis.map(|millis| format!("--horizon {}", time(millis))),
-        horizon.lines.map(|lines| format!("--horizon-lines {lines}")),
+        lookback.millis.map(|millis| format!("--lookback {}", time(millis))),
+        lookback.lines.map(|lines| format!("--lookback-lines {lines}")),
     ];
     flags.into_iter().flatten().collect::<Vec<_>>().join(" ")
 }

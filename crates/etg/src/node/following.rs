@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use etg_cluster::grpc::Membership;
+use etg_cluster::grpc::Credentials;
 use etg_status::Followers;
 use etg_store::{Location, Manifest, Store};
 use etg_streams::Folder;
@@ -39,7 +39,7 @@ pub enum Doubt {
 
 impl Run<'_> {
     /// Hold the result for the whole run.
-    pub async fn guard(&self, membership: Membership, doubt: Doubt) -> Result<Option<File>> {
+    pub async fn guard(&self, credentials: Credentials, doubt: Doubt) -> Result<Option<File>> {
         let folder = match self.location {
             Location::Folder(folder) => Some(folder),
             Location::Bucket { .. } => None,
@@ -62,7 +62,7 @@ impl Run<'_> {
         }
         let followers = match folder {
             Some(folder) if is_marked(folder).await? => Followers::Found,
-            _ => Followers::ask(self.store, &membership).await?,
+            _ => Followers::ask(self.store, &credentials).await?,
         };
         match followers {
             Followers::Found => {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use etg_cluster::Node;
-use etg_cluster::grpc::{self, Intake, Membership};
+use etg_cluster::grpc::{self, CallLimits, Credentials};
 use etg_status::Monitor;
 use etg_store::{Manifest, Store};
 use tokio::net::TcpListener;
@@ -75,25 +75,25 @@ impl NodeFlags {
         Ok((store, manifest))
     }
 
-    pub fn membership(&self, manifest: &Manifest) -> Result<Membership> {
-        Ok(Membership { store_id: manifest.id, tls: self.tls.load()? })
+    pub fn credentials(&self, manifest: &Manifest) -> Result<Credentials> {
+        Ok(Credentials { store_id: manifest.id, tls: self.tls.load()? })
     }
 
     /// Answers calls until the store says that all work is done.
     pub async fn serve(
         &self,
         node: Arc<dyn Node>,
-        intake: Intake,
+        call_limits: CallLimits,
         store: &Store,
         manifest: &Manifest,
     ) -> Result<()> {
         let listener = TcpListener::bind(self.listen).await.with_context(|| {
             format!("cannot listen on {}; is this node running already?", self.listen)
         })?;
-        let membership = self.membership(manifest)?;
+        let credentials = self.credentials(manifest)?;
         let node = Arc::new(Watched::new(node));
         tokio::select! {
-            served = grpc::serve(listener, node.clone(), &membership, intake) => served.context("cannot serve"),
+            served = grpc::serve(listener, node.clone(), &credentials, call_limits) => served.context("cannot serve"),
             // Each look wakes two threads, which in many idle nodes adds up.
             () = node.ended(store), if !supervised::is_supervised() => Ok(()),
         }

@@ -21,8 +21,8 @@ const PARTITIONS: [i32; 8] = [0, 0, 0, 0, 1, 2, 3, 4];
 const SPEED: u32 = 10;
 /// Some records of the capture are larger than Kafka allows by default.
 const RECORD_BYTES_MAX: &str = "16777216";
-/// The default reach at that speed. The horizon is longer than the capture on the slowest machine.
-const BOUNDS: &str = "--reach-time 500ms --horizon 10m";
+/// The default reach at that speed. The lookback is longer than the capture on the slowest machine.
+const BOUNDS: &str = "--reach-time 500ms --lookback 10m";
 
 /// `astronomy-oteltraces.zst` of the project `splunk/stef`: a capture of the OpenTelemetry demo.
 pub fn capture() -> Option<PathBuf> {

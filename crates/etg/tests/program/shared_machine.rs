@@ -19,7 +19,7 @@ fn no_draft_is_written_through_a_link() {
     fs::write(world.path("victim"), "mine").unwrap();
     symlink(world.path("victim"), world.path("place.new")).unwrap();
     world.run("--collectors 1");
-    world.etg("cat --store store --bookmark place").succeeds();
+    world.etg("cat --store store --checkpoint place").succeeds();
     assert_eq!(fs::read_to_string(world.path("victim")).unwrap(), "mine");
 }
 

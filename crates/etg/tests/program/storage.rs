@@ -241,7 +241,7 @@ fn repair_deletes_what_writers_left_behind() {
 }
 
 #[test]
-fn a_part_without_a_receipt_is_rebuilt_only_on_the_operators_word() {
+fn a_part_without_a_part_summary_is_rebuilt_only_on_the_operators_word() {
     let world = World::new(1);
     let mut up = world.up_live(FLAGS);
     world.append(0, long_span("a", 2000, "error=1") + &"\n".repeat(200));

@@ -50,7 +50,7 @@ fn show_draws_a_trace_or_says_why_it_is_not_there() {
 fn show_marks_late_spans_and_knows_what_retention_has_deleted() {
     let world = World::new(1);
     world.append(0, span("a", 2, "pay", "error=1"));
-    let mut up = world.up_live("--collectors 1 --reach-time 200ms --horizon 10m");
+    let mut up = world.up_live("--collectors 1 --reach-time 200ms --lookback 10m");
     world.await_traces(&mut up, 1);
     world.append(0, span("a", 1, "audit", ""));
     up.runs_until("the late span", || printed(&world, "show a").contains("(late) checkout audit"));
@@ -91,12 +91,12 @@ fn cat_keeps_the_traces_that_meet_every_condition() {
 }
 
 #[test]
-fn reads_from_a_bookmark_add_up_to_the_output() {
+fn reads_from_a_checkpoint_add_up_to_the_output() {
     let world = World::new(2);
     let mut up = world.up_live(FLAGS);
     let mut output = Vec::new();
     let mut read_on = || {
-        let mut cat = world.etg("cat --store store --format lines --bookmark mark");
+        let mut cat = world.etg("cat --store store --format lines --checkpoint mark");
         output.extend(cat.succeeds().stdout());
         count_traces(&output)
     };
@@ -111,17 +111,17 @@ fn reads_from_a_bookmark_add_up_to_the_output() {
 
     fs::remove_dir_all(world.path("store")).unwrap();
     world.run(FLAGS);
-    assert!(world.etg("cat --store store --bookmark mark").fails().contains("another store"));
+    assert!(world.etg("cat --store store --checkpoint mark").fails().contains("another store"));
 }
 
 #[test]
 fn completions_are_a_script_that_the_shell_takes() {
     let world = World::new(0);
     fs::write(world.path("etg.bash"), world.etg("completions bash").succeeds().stdout()).unwrap();
-    let script = "source etg.bash; COMP_WORDS=(etg cat --boo); COMP_CWORD=2; _etg etg --boo cat; \
+    let script = "source etg.bash; COMP_WORDS=(etg cat --chec); COMP_CWORD=2; _etg etg --chec cat; \
                   echo $COMPREPLY";
     let offered = run(Command::new("bash").args(["-c", script]).current_dir(world.path("")));
-    assert_eq!(offered.unwrap(), "--bookmark\n");
+    assert_eq!(offered.unwrap(), "--checkpoint\n");
 }
 
 /// A terminal of 80 columns that runs a shell's command line, in which `etg` is the program.

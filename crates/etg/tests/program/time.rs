@@ -29,7 +29,7 @@ fn the_last_error_before_silence_comes_out_but_not_before_the_reach_has_passed()
 #[test]
 fn time_in_which_no_collector_looked_proves_nothing() {
     let world = World::new(2);
-    let mut up = world.up_live("--collectors 2 --reach-time 3s --horizon 0");
+    let mut up = world.up_live("--collectors 2 --reach-time 3s --lookback 0");
     let (error, other) = (span("a", 1, "pay", "error=1"), span("a", 2, "web", ""));
     world.append(0, &error);
     linger(1);
@@ -46,7 +46,7 @@ fn wall_clocks_that_jump_neither_hurry_nor_hold_up_a_trace() {
     let world = World::new(2);
     let mut up = world.etg_with_jumping_clock(
         "up --streams streams --store store --run-dir run --follow --collectors 2 --assemblers 2 \
-         --reach-time 4s --horizon 0",
+         --reach-time 4s --lookback 0",
     );
     up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
     let planner = world.nodes().into_iter().find(|node| !node.is_collector()).unwrap();
@@ -79,9 +79,9 @@ fn with_both_reaches_either_proves_a_trace_whole() {
 }
 
 #[test]
-fn within_the_horizon_early_spans_are_gathered_and_late_ones_recorded_once() {
+fn within_the_lookback_early_spans_are_gathered_and_late_ones_recorded_once() {
     let world = World::new(2);
-    let flags = "--collectors 3 --reach-time 500ms --horizon 10m";
+    let flags = "--collectors 3 --reach-time 500ms --lookback 10m";
     let mut up = world.up_live(flags);
     let (early, error) = (span("a", 1, "early", ""), span("a", 2, "pay", "error=1"));
     world.append(1, early.clone() + &span("b", 1, "healthy", ""));
@@ -109,9 +109,9 @@ fn within_the_horizon_early_spans_are_gathered_and_late_ones_recorded_once() {
 }
 
 #[test]
-fn a_horizon_in_lines_names_the_reach_that_would_have_done() {
+fn a_lookback_in_lines_names_the_reach_that_would_have_done() {
     let world = World::new(1);
-    let mut up = world.up_live("--collectors 1 --reach 5 --horizon-lines 1000");
+    let mut up = world.up_live("--collectors 1 --reach 5 --lookback-lines 1000");
     let (error, late) = (span("a", 1, "pay", "error=1"), span("a", 2, "audit", "error=1"));
     world.append(0, error.clone() + &padding(76));
     world.await_traces(&mut up, 1);
@@ -123,11 +123,24 @@ fn a_horizon_in_lines_names_the_reach_that_would_have_done() {
 }
 
 #[test]
-fn another_reach_or_horizon_is_refused() {
+fn another_reach_or_lookback_is_refused() {
     let world = World::new(1);
     world.run("--collectors 1 --reach-time 2s");
-    for flags in ["", "--reach-time 3s", "--reach-time 2s --reach 5", "--reach-time 2s --horizon 0"]
+    for flags in
+        ["", "--reach-time 3s", "--reach-time 2s --reach 5", "--reach-time 2s --lookback 0"]
     {
-        assert!(world.up(flags).fails().contains("--reach-time 2s --horizon 30s"), "{flags}");
+        assert!(world.up(flags).fails().contains("--reach-time 2s --lookback 30s"), "{flags}");
     }
+}
+
+#[test]
+fn the_lookback_can_still_be_given_as_horizon() {
+    let world = World::new(1);
+    world.run("--collectors 1 --reach 5 --reach-time 2s --horizon 1m --horizon-lines 70");
+    assert!(world.up("").fails().contains("--lookback 1m --lookback-lines 70"));
+
+    // The old names are keys of the configuration file too, and a flag overrides either name.
+    let config = "reach = 5\nreach-time = '2s'\nhorizon = '9m'\nhorizon-lines = 70\n";
+    std::fs::write(world.path("etg.toml"), config).unwrap();
+    world.run("--collectors 1 --config etg.toml --lookback 1m");
 }

@@ -1,25 +1,25 @@
 //! To a Kafka topic, exactly once for a `read_committed` consumer.
 //!
 //! An exporter works in *terms*. A term begins by fencing every other producer of this store and
-//! topic, then reads the last committed bookmark, and from there commits traces together with
-//! their bookmark. Any failure ends the term, be it a lost broker, a commit whose outcome is
+//! topic, then reads the last committed checkpoint, and from there commits traces together with
+//! their checkpoint. Any failure ends the term, be it a lost broker, a commit whose outcome is
 //! unknown or a rival. The exporter then stands by until no one commits, and begins another.
 //! So there is one way to recover, and it never has to know what went wrong.
 
-mod bookmarks;
+mod checkpoints;
 mod records;
 mod term;
 
 use std::time::{Duration, Instant};
 
 use etg_core::Format;
-use etg_store::{Bookmark, Manifest, Store, StoreError};
+use etg_store::{Checkpoint, Manifest, Store, StoreError};
 pub use rdkafka::ClientConfig;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::types::RDKafkaConfRes;
 use tracing::{info, warn};
 
-use self::bookmarks::Bookmarks;
+use self::checkpoints::Checkpoints;
 use self::records::RecordWriter;
 use self::term::Term;
 use crate::ExportError;
@@ -27,7 +27,7 @@ use crate::follower::Follower;
 
 /// The smallest limit on a record that leaves room for some of a trace.
 pub const RECORD_BYTES_MIN: usize = 1_024;
-/// How often an exporter with nothing to send commits its bookmark, within one takeover time.
+/// How often an exporter with nothing to send commits its checkpoint, within one takeover time.
 const SIGNS_OF_LIFE_PER_TAKEOVER: u32 = 5;
 /// Each stored span repeats its resource, so a trace that fits a record may be this much larger.
 const STORED_BYTES_PER_RECORD_BYTE: usize = 8;
@@ -41,8 +41,8 @@ pub struct Settings {
     pub client: ClientConfig,
     /// The topic for the traces, which must exist.
     pub topic: String,
-    /// The compacted topic for the bookmark, which is created if need be.
-    pub bookmarks_topic: String,
+    /// The compacted topic for the checkpoint, which is created if need be.
+    pub checkpoints_topic: String,
     /// How a trace is written. Only a store of lines can give lines.
     pub format: Format,
     /// The most that a record takes. It is halved if the broker takes less.
@@ -74,7 +74,7 @@ struct Exporter<'a> {
     store: &'a Store,
     manifest: &'a Manifest,
     settings: Settings,
-    bookmarks: Bookmarks,
+    checkpoints: Checkpoints,
     /// How long to stand by. It doubles with each term that commits nothing, so that two exporters
     /// whose transactions take longer than the takeover time do not fence each other for ever.
     patience: Duration,
@@ -86,9 +86,9 @@ pub async fn run(
     manifest: &Manifest,
     settings: Settings,
 ) -> Result<(), ExportError> {
-    let bookmarks = Bookmarks::new(&settings, manifest.id);
+    let checkpoints = Checkpoints::new(&settings, manifest.id);
     let patience = settings.takeover;
-    let mut exporter = Exporter { store, manifest, settings, bookmarks, patience };
+    let mut exporter = Exporter { store, manifest, settings, checkpoints, patience };
     loop {
         match exporter.serve_a_term().await {
             Ok(()) => return Ok(()),
@@ -107,7 +107,7 @@ pub async fn run(
                 warn!("standing by until no other exporter is at work: {failure}");
                 // At random, so that two that stand by do not take over together.
                 let silence = exporter.patience.mul_f64(1.0 + fastrand::f64() / 2.0);
-                exporter.bookmarks.wait_for_silence(silence);
+                exporter.checkpoints.wait_for_silence(silence);
             }
         }
     }
@@ -120,14 +120,14 @@ fn is_too_large(error: &KafkaError) -> bool {
 
 impl Exporter<'_> {
     async fn serve_a_term(&mut self) -> Result<(), Failure> {
-        self.bookmarks.prepare(&self.settings.topic).await?;
+        self.checkpoints.prepare(&self.settings.topic).await?;
         let term = Term::begin(&self.settings, self.manifest.id)?;
         self.patience = (2 * self.patience).min(PATIENCE_MAX.max(self.settings.takeover));
-        let bookmark: Bookmark = self.bookmarks.claim(&term)?.unwrap_or_default();
-        info!("exporting to {}, from {bookmark}", self.settings.topic);
+        let checkpoint: Checkpoint = self.checkpoints.claim(&term)?.unwrap_or_default();
+        info!("exporting to {}, from {checkpoint}", self.settings.topic);
 
         let piece_bytes = STORED_BYTES_PER_RECORD_BYTE * self.settings.record_bytes_max;
-        let mut follower = Follower::new(self.store, self.manifest, bookmark, piece_bytes);
+        let mut follower = Follower::new(self.store, self.manifest, checkpoint, piece_bytes);
         let mut writer = RecordWriter::new(&term, &self.settings);
         let mut last_commit = Instant::now();
         loop {
@@ -148,7 +148,7 @@ impl Exporter<'_> {
                 batch.traces.clear();
                 batch = follower.next_batch().await?;
             }
-            self.bookmarks.send(&term, &batch.bookmark)?;
+            self.checkpoints.send(&term, &batch.checkpoint)?;
             term.commit()?;
             (last_commit, self.patience) = (Instant::now(), self.settings.takeover);
             if batch.is_last {

@@ -44,7 +44,10 @@ impl<'a> RecordWriter<'a> {
         for (fragment, value) in (1..).zip(fragments) {
             let headers = [
                 found.piece.is_late.then(|| ("etg-late", "true".to_owned())),
-                found.piece.is_unproven.then(|| ("etg-unproven", "true".to_owned())),
+                found
+                    .piece
+                    .is_possibly_incomplete
+                    .then(|| ("etg-possibly-incomplete", "true".to_owned())),
                 is_cut.then(|| ("etg-piece", number.to_string())),
                 (is_cut && is_last).then(|| ("etg-last-piece", "true".to_owned())),
                 (fragment_count > 1)

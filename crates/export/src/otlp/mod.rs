@@ -12,7 +12,7 @@ mod target;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use etg_store::{Ledger, Manifest, Store};
+use etg_store::{CheckpointLog, Manifest, Store};
 use serde_json::json;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
@@ -33,7 +33,7 @@ const BACK_OFF_MAX: Duration = Duration::from_secs(10);
 pub struct Settings {
     /// The receiver.
     pub target: Target,
-    /// The name under which the bookmark is kept in the store.
+    /// The name under which the checkpoint is kept in the store.
     pub name: String,
     /// The most that a request takes. It is lowered if the receiver takes less.
     pub request_bytes_max: usize,
@@ -43,7 +43,7 @@ pub struct Settings {
 
 struct Exporter {
     client: Client,
-    ledger: Ledger,
+    checkpoint_log: CheckpointLog,
     settings: Settings,
     rejected_spans: u64,
 }
@@ -55,21 +55,23 @@ pub async fn run(
     settings: Settings,
 ) -> Result<u64, ExportError> {
     let client = Client::new(&settings.target)?;
-    let (ledger, saved) = patiently(async || Ledger::open(store, &settings.name).await).await?;
+    let (checkpoint_log, saved) =
+        patiently(async || CheckpointLog::open(store, &settings.name).await).await?;
     let mut saved = saved.unwrap_or_default();
     info!("exporting as {}, from {saved}", settings.name);
 
     let mut follower = Follower::new(store, manifest, saved, settings.request_bytes_max);
-    let mut exporter = Exporter { client, ledger, settings, rejected_spans: 0 };
+    let mut exporter = Exporter { client, checkpoint_log, settings, rejected_spans: 0 };
     let mut last_save = Instant::now();
     loop {
         let batch = follower.next_batch().await?;
         if !batch.traces.is_empty() {
             exporter.deliver(Request::of(&batch.traces)).await?;
         }
-        if batch.bookmark != saved && (batch.is_last || last_save.elapsed() > SAVE_INTERVAL) {
-            patiently(async || exporter.ledger.save_bookmark(&batch.bookmark).await).await?;
-            (saved, last_save) = (batch.bookmark, Instant::now());
+        if batch.checkpoint != saved && (batch.is_last || last_save.elapsed() > SAVE_INTERVAL) {
+            patiently(async || exporter.checkpoint_log.save_checkpoint(&batch.checkpoint).await)
+                .await?;
+            (saved, last_save) = (batch.checkpoint, Instant::now());
         }
         if batch.is_last {
             return Ok(exporter.rejected_spans);
@@ -131,7 +133,7 @@ impl Exporter {
         }
     }
 
-    /// The note is durable before the bookmark can move past it.
+    /// The note is durable before the checkpoint can move past it.
     async fn reject(
         &mut self,
         request: &Request<'_>,
@@ -148,7 +150,7 @@ impl Exporter {
             return Err(ExportError::Refused(what));
         }
         let report = json!({ "rejected_spans": spans, "reason": reason, "traces": ids });
-        let object = patiently(async || self.ledger.note_rejection(&report).await).await?;
+        let object = patiently(async || self.checkpoint_log.note_rejection(&report).await).await?;
         error!("{what}; noted in the store as {object}");
         self.rejected_spans += spans;
         Ok(())

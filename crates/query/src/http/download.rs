@@ -9,7 +9,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use etg_core::{Format, TraceId};
 use etg_otlp::JsonWriter;
-use etg_store::{Bookmark, NextTrace, Sections, Traces};
+use etg_store::{Checkpoint, NextTrace, Sections, Traces};
 use futures::SinkExt;
 use futures::channel::mpsc;
 use tokio::sync::Semaphore;
@@ -38,8 +38,8 @@ pub async fn download(
     let (mut sender, pieces) = mpsc::channel(0);
     tokio::spawn(async move {
         let _permit = DOWNLOADS.acquire().await;
-        let bookmarks = loaded.records.iter().map(|record| record.bookmark).collect();
-        if let Err(error) = send(&source, id, bookmarks, as_lines, &mut sender).await {
+        let checkpoints = loaded.records.iter().map(|record| record.checkpoint).collect();
+        if let Err(error) = send(&source, id, checkpoints, as_lines, &mut sender).await {
             // This breaks off the reply, so that nobody takes a part of a trace for all of it.
             _ = sender.send(Err(error)).await;
         }
@@ -56,13 +56,13 @@ pub async fn download(
 async fn send(
     source: &Source,
     id: TraceId,
-    bookmarks: Vec<Bookmark>,
+    checkpoints: Vec<Checkpoint>,
     as_lines: bool,
     sender: &mut mpsc::Sender<Result<Vec<u8>>>,
 ) -> Result<()> {
     let mut json = JsonWriter::default();
-    for bookmark in bookmarks {
-        let traces = Traces::of_part(source.store.clone(), source.manifest.input, bookmark);
+    for checkpoint in checkpoints {
+        let traces = Traces::of_part(source.store.clone(), source.manifest.input, checkpoint);
         let mut traces = traces.with_sections(Sections::All);
         let mut is_last = false;
         while !is_last {

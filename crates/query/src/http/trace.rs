@@ -26,7 +26,7 @@ pub async fn trace(
         let Some(loaded) = reader.load(source.manifest.input, id, bytes_max)? else {
             return Ok(None);
         };
-        Ok(Some((loaded.records[0].bookmark.window, members(source, &loaded)?)))
+        Ok(Some((loaded.records[0].checkpoint.window, members(source, &loaded)?)))
     });
     let (window, mut json) = found.await?.ok_or_else(|| Refusal::not_found("trace not found"))?;
     let source = app.source().context("the store was replaced")?;
@@ -52,7 +52,7 @@ fn members(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
         "start_ms": start_nanos as f64 / 1e6,
         "duration_us": trace.duration_nanos() as f64 / 1e3,
         "origin": trace.call_order().iter().position(|place| place.span == trace.origin_index()),
-        "is_unproven": loaded.is_unproven,
+        "is_possibly_incomplete": loaded.is_possibly_incomplete,
         "spans_left_out": loaded.spans_left_out(format),
     }))?;
     json.pop();

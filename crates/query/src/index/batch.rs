@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use etg_core::TraceId;
-use etg_store::{Bookmark, StoredPlan};
+use etg_store::{Checkpoint, StoredPlan};
 use etg_trace::{Decoder, Span, Trace, without_ids};
 use foldhash::{HashMap, HashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::terms::{Fact, Terms};
-use super::{CALLS_SLOT_NANOS, Checkpoint, Index, signed, weight};
+use super::{CALLS_SLOT_NANOS, Index, IndexProgress, signed, weight};
 
 /// Traces are compressed together up to this size: larger packs better, smaller reads faster.
 const COPY_BYTES: usize = 64 << 10;
@@ -27,8 +27,8 @@ const ENTRY_BYTES: usize = 256;
 pub struct Row {
     pub number: i64,
     pub id: TraceId,
-    pub bookmark: Bookmark,
-    pub is_unproven: bool,
+    pub checkpoint: Checkpoint,
+    pub is_possibly_incomplete: bool,
     pub copy_offset: usize,
     pub copy_bytes: usize,
     pub start_nanos: i64,
@@ -44,7 +44,7 @@ pub struct Row {
 /// What one transaction adds.
 #[derive(Default)]
 pub struct Batch {
-    pub checkpoint: Checkpoint,
+    pub progress: IndexProgress,
     pub rows: Vec<Row>,
     /// The last row, the size and the compressed spans.
     pub copies: Vec<(i64, usize, Vec<u8>)>,
@@ -60,7 +60,7 @@ pub struct Batch {
 /// A trace whose pieces are coming in.
 #[derive(Default)]
 struct Held {
-    bookmark: Option<Bookmark>,
+    checkpoint: Option<Checkpoint>,
     framed: Vec<u8>,
     weight: usize,
     /// The spans for which there was no room, and the errors among them.
@@ -72,7 +72,7 @@ pub struct Batcher {
     terms: Terms,
     trace_bytes: usize,
     known_groups: HashSet<i64>,
-    checkpoint: Checkpoint,
+    progress: IndexProgress,
     plan: Option<Arc<StoredPlan>>,
     held: Held,
     copy: Vec<u8>,
@@ -81,22 +81,12 @@ pub struct Batcher {
 }
 
 impl Batcher {
-    pub fn new(index: &Index, checkpoint: Checkpoint, trace_bytes: usize) -> Result<Self> {
+    pub fn new(index: &Index, progress: IndexProgress, trace_bytes: usize) -> Result<Self> {
         let mut compressor = zstd::bulk::Compressor::new(1)?;
         compressor.include_checksum(true)?;
         let (plan, held, copy, batch) = Default::default();
         let (terms, known_groups) = (index.terms, index.reader()?.group_ids()?);
-        Ok(Self {
-            terms,
-            trace_bytes,
-            known_groups,
-            checkpoint,
-            plan,
-            held,
-            copy,
-            compressor,
-            batch,
-        })
+        Ok(Self { terms, trace_bytes, known_groups, progress, plan, held, copy, compressor, batch })
     }
 
     /// About what the batch takes in memory.
@@ -113,7 +103,7 @@ impl Batcher {
     }
 
     pub fn push(&mut self, piece: etg_store::Piece, decoder: &Decoder) -> Result<()> {
-        let bookmark = *self.held.bookmark.get_or_insert(piece.start);
+        let checkpoint = *self.held.checkpoint.get_or_insert(piece.start);
         for item in piece.items() {
             let bulk_bytes = etg_otlp::bulk_bytes(piece.format, item);
             let bytes = self.held.weight + weight(bulk_bytes, 1);
@@ -134,14 +124,14 @@ impl Batcher {
         }
         let Held { framed, left_out, .. } = mem::take(&mut self.held);
         if let Some(trace) = decoder.trace(piece.format.items(&framed)) {
-            let mut row = self.row(&trace, bookmark, &piece);
+            let mut row = self.row(&trace, checkpoint, &piece);
             (row.spans, row.errors) = (row.spans + left_out.0, row.errors + left_out.1);
             (row.copy_offset, row.copy_bytes) = (self.copy.len(), framed.len());
             self.copy.extend(&framed);
             self.batch.bytes += ENTRY_BYTES + row.terms.len() + row.message.len();
             self.batch.rows.push(row);
         }
-        (self.checkpoint.bookmark, self.plan) = (piece.end, Some(piece.plan));
+        (self.progress.checkpoint, self.plan) = (piece.end, Some(piece.plan));
         if self.copy.len() >= COPY_BYTES { self.close_copy() } else { Ok(()) }
     }
 
@@ -149,8 +139,8 @@ impl Batcher {
     pub fn take(&mut self) -> Result<Option<Batch>> {
         let Some(plan) = self.plan.take() else { return Ok(None) };
         self.close_copy()?;
-        self.checkpoint.plan_hash = Checkpoint::hash_of(&plan);
-        Ok(Some(Batch { checkpoint: self.checkpoint, ..mem::take(&mut self.batch) }))
+        self.progress.plan_hash = IndexProgress::hash_of(&plan);
+        Ok(Some(Batch { progress: self.progress, ..mem::take(&mut self.batch) }))
     }
 
     fn close_copy(&mut self) -> Result<()> {
@@ -158,14 +148,14 @@ impl Batcher {
             let mut compressed = self.compressor.compress(&self.copy)?;
             compressed.shrink_to_fit();
             self.batch.bytes += compressed.len();
-            self.batch.copies.push((self.checkpoint.rows, self.copy.len(), compressed));
+            self.batch.copies.push((self.progress.rows, self.copy.len(), compressed));
             self.copy.clear();
             self.copy.shrink_to(2 * COPY_BYTES);
         }
         Ok(())
     }
 
-    fn row(&mut self, trace: &Trace, bookmark: Bookmark, piece: &etg_store::Piece) -> Row {
+    fn row(&mut self, trace: &Trace, checkpoint: Checkpoint, piece: &etg_store::Piece) -> Row {
         let group = (!piece.is_late).then(|| self.group(trace.origin()));
         let terms = match group {
             Some(group) => self.terms.of_trace(trace, group),
@@ -174,12 +164,12 @@ impl Batcher {
         if !piece.is_late {
             self.note_names(trace);
         }
-        self.checkpoint.rows += 1;
+        self.progress.rows += 1;
         Row {
-            number: self.checkpoint.rows,
+            number: self.progress.rows,
             id: trace.id,
-            bookmark,
-            is_unproven: piece.is_unproven,
+            checkpoint,
+            is_possibly_incomplete: piece.is_possibly_incomplete,
             copy_offset: 0,
             copy_bytes: 0,
             start_nanos: signed(trace.start_nanos()),

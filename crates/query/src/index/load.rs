@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
 use etg_core::{Format, TraceId, WindowId};
-use etg_store::Bookmark;
+use etg_store::Checkpoint;
 
 use super::terms::Fact;
 use super::{Reader, weight};
@@ -39,13 +39,13 @@ pub struct Loaded {
     /// In the order of the output.
     pub records: Vec<Stored>,
     /// Whether records near it were lost from a stream.
-    pub is_unproven: bool,
+    pub is_possibly_incomplete: bool,
     weight: usize,
 }
 
 #[derive(Debug)]
 pub struct Stored {
-    pub bookmark: Bookmark,
+    pub checkpoint: Checkpoint,
     pub is_late: bool,
     /// How many spans the store has. Of a giant trace, `framed` has fewer.
     pub spans: usize,
@@ -84,7 +84,7 @@ impl Reader {
     pub fn load(&self, format: Format, id: TraceId, bytes_max: usize) -> Result<Option<Loaded>> {
         type Row = (String, i64, u64, u32, u64, bool, bool, usize, usize, usize);
         let rows: Vec<Row> = self.rows(
-            "SELECT id, row, window, shard, spans_before, grp IS NULL, is_unproven, spans,
+            "SELECT id, row, window, shard, spans_before, grp IS NULL, is_possibly_incomplete, spans,
                     copy_offset, copy_bytes
              FROM terms CROSS JOIN traces ON row = terms.rowid
              WHERE terms MATCH ? ORDER BY terms.rowid LIMIT ?",
@@ -96,9 +96,19 @@ impl Reader {
 
         let (id, mut loaded) = (id.to_string(), Loaded::default());
         for row in rows.iter().filter(|row| row.0 == id) {
-            let &(_, row, window, shard, spans_before, is_late, is_unproven, spans, offset, bytes) =
-                row;
-            let bookmark = Bookmark { window: WindowId(window), shard, spans: spans_before };
+            let &(
+                _,
+                row,
+                window,
+                shard,
+                spans_before,
+                is_late,
+                is_possibly_incomplete,
+                spans,
+                offset,
+                bytes,
+            ) = row;
+            let checkpoint = Checkpoint { window: WindowId(window), shard, spans: spans_before };
             let mut framed = Vec::new();
             if loaded.bytes() < bytes_max {
                 self.burden.add(weight(bytes, spans), bytes_max);
@@ -108,8 +118,8 @@ impl Reader {
             let bulk_bytes: usize = bulks.sum();
             self.burden.add(bulk_bytes.saturating_sub(bytes), bytes_max);
             loaded.weight += weight(bulk_bytes, spans);
-            loaded.is_unproven |= is_unproven;
-            loaded.records.push(Stored { bookmark, is_late, spans, framed });
+            loaded.is_possibly_incomplete |= is_possibly_incomplete;
+            loaded.records.push(Stored { checkpoint, is_late, spans, framed });
         }
         Ok(Some(loaded))
     }

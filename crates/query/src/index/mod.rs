@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, anyhow};
 use etg_core::Plan;
-use etg_store::Bookmark;
+use etg_store::Checkpoint;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -47,15 +47,15 @@ pub struct Index {
 
 /// How far the store was read.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Checkpoint {
-    pub bookmark: Bookmark,
-    /// Of the plan of the bookmark's window.
+pub struct IndexProgress {
+    pub checkpoint: Checkpoint,
+    /// Of the plan of the checkpoint's window.
     pub plan_hash: i64,
     /// The number of the last row.
     pub rows: i64,
 }
 
-impl Checkpoint {
+impl IndexProgress {
     pub fn hash_of(plan: &Plan) -> i64 {
         xxh3_64(&serde_json::to_vec(plan).expect("a plan is stored as JSON")) as i64
     }
@@ -147,11 +147,11 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn checkpoint(&self) -> Result<Checkpoint> {
-        let (bookmark, plan_hash, rows): (String, _, _) =
-            self.sql.query_row("SELECT * FROM checkpoint", [], |row| row.try_into())?;
-        Ok(Checkpoint {
-            bookmark: bookmark.parse().map_err(|why| anyhow!("{why}"))?,
+    pub fn progress(&self) -> Result<IndexProgress> {
+        let (checkpoint, plan_hash, rows): (String, _, _) =
+            self.sql.query_row("SELECT * FROM progress", [], |row| row.try_into())?;
+        Ok(IndexProgress {
+            checkpoint: checkpoint.parse().map_err(|why| anyhow!("{why}"))?,
             plan_hash,
             rows,
         })

@@ -1,8 +1,8 @@
 -- Times and durations are nanoseconds. A slot is a time in seconds, divided by the slot's width.
 
 -- One row: how far the store was read. It changes in the same transaction as all else.
-CREATE TABLE checkpoint (bookmark TEXT NOT NULL, plan_hash INTEGER NOT NULL, rows INTEGER NOT NULL);
-INSERT INTO checkpoint VALUES ('0-0-0', 0, 0);
+CREATE TABLE progress (checkpoint TEXT NOT NULL, plan_hash INTEGER NOT NULL, rows INTEGER NOT NULL);
+INSERT INTO progress VALUES ('0-0-0', 0, 0);
 
 -- Traces and late records, numbered in the order of the output. A late record has no group.
 CREATE TABLE traces (
@@ -11,7 +11,7 @@ CREATE TABLE traces (
     window INTEGER NOT NULL,
     shard INTEGER NOT NULL,
     spans_before INTEGER NOT NULL,
-    is_unproven INTEGER NOT NULL,
+    is_possibly_incomplete INTEGER NOT NULL,
     copy_offset INTEGER NOT NULL,
     copy_bytes INTEGER NOT NULL,
     start INTEGER NOT NULL,

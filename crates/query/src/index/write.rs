@@ -38,12 +38,12 @@ impl Writer {
         add_groups(&sql, batch)?;
         add_names(&sql, batch)?;
         count(&sql, batch.rows.iter().filter_map(|row| Some((row.group?, row.start_nanos))), 1)?;
-        let checkpoint = params![
-            batch.checkpoint.bookmark.to_string(),
-            batch.checkpoint.plan_hash,
-            batch.checkpoint.rows
+        let progress = params![
+            batch.progress.checkpoint.to_string(),
+            batch.progress.plan_hash,
+            batch.progress.rows
         ];
-        sql.execute("UPDATE checkpoint SET bookmark = ?, plan_hash = ?, rows = ?", checkpoint)?;
+        sql.execute("UPDATE progress SET checkpoint = ?, plan_hash = ?, rows = ?", progress)?;
         // Last, as other statements can make FTS5 write out what it has gathered.
         let mut insert = sql.prepare_cached("INSERT INTO terms (rowid, text) VALUES (?, ?)")?;
         for row in &batch.rows {
@@ -53,14 +53,14 @@ impl Writer {
         Ok(sql.commit()?)
     }
 
-    /// Forgets the traces of all windows below `floor`, and takes them out of the counts.
-    pub fn drop_below(&mut self, floor: WindowId) -> Result<()> {
+    /// Forgets the traces of all windows below `low_watermark`, and takes them out of the counts.
+    pub fn drop_below(&mut self, low_watermark: WindowId) -> Result<()> {
         loop {
             let sql = self.sql.transaction()?;
             let mut oldest = sql.prepare_cached("SELECT window, row, grp, start FROM traces")?;
             let rows = oldest.query_map([], |row| <(i64, i64, Option<i64>, i64)>::try_from(row))?;
             let is_expired = |row: &Result<(i64, _, _, _), _>| {
-                row.as_ref().map_or(true, |row| row.0 < signed(floor.0))
+                row.as_ref().map_or(true, |row| row.0 < signed(low_watermark.0))
             };
             let rows: Vec<_> =
                 rows.take_while(is_expired).take(DROP_ROWS_MAX).collect::<Result<_, _>>()?;
@@ -89,10 +89,10 @@ fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
         insert.execute(params![
             row.number,
             row.id.to_string(),
-            row.bookmark.window.0,
-            row.bookmark.shard,
-            row.bookmark.spans,
-            row.is_unproven,
+            row.checkpoint.window.0,
+            row.checkpoint.shard,
+            row.checkpoint.spans,
+            row.is_possibly_incomplete,
             row.copy_offset,
             row.copy_bytes,
             row.start_nanos,
@@ -146,14 +146,14 @@ fn add_names(sql: &Transaction, batch: &Batch) -> Result<()> {
         "INSERT INTO operations VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET last_row = ?4",
     )?;
     for (service, operation, kind) in batch.operations.values() {
-        upsert.execute(params![service, operation, kind, batch.checkpoint.rows])?;
+        upsert.execute(params![service, operation, kind, batch.progress.rows])?;
     }
     let mut upsert = sql.prepare_cached(
         "INSERT INTO calls VALUES (?1, ?2, ?3, ?4, ?5)
          ON CONFLICT DO UPDATE SET calls = calls + ?4, last_row = ?5",
     )?;
     for ((slot, _), (caller, callee, calls)) in &batch.calls {
-        upsert.execute(params![slot, caller, callee, calls, batch.checkpoint.rows])?;
+        upsert.execute(params![slot, caller, callee, calls, batch.progress.rows])?;
     }
     Ok(())
 }

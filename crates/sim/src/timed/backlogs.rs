@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_core::Spread;
+use etg_core::Distance;
 use fastrand::Rng;
 
 use super::{Outage, Timing, check, draw};
@@ -16,7 +16,7 @@ fn timing(scenario: &Scenario) -> &Timing {
 fn calm_scenarios() -> impl Iterator<Item = (u64, Scenario)> {
     let scenarios = (0..).map(|seed| (seed, draw(Weather::Calm, seed)));
     scenarios.filter(|(_, it)| {
-        it.layout.streams < 16 && timing(it).bounds.reach == Spread::millis(5_000)
+        it.layout.streams < 16 && timing(it).bounds.reach == Distance::millis(5_000)
     })
 }
 

@@ -1,9 +1,9 @@
-//! One checker for each promise of the reach in time and of the horizon.
+//! One checker for each promise of the reach in time and of the lookback.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use etg_core::Spread;
+use etg_core::Distance;
 use etg_reference::{Expected, Rules};
 
 use super::Timing;
@@ -17,7 +17,7 @@ const CHECKERS: [(&str, Checker); 11] = [
     ("only_sorted_error_traces", only_sorted_error_traces),
     ("no_second_trace", no_second_trace),
     ("never_cut_short", never_cut_short),
-    ("each_span_once_within_the_horizon", each_span_once_within_the_horizon),
+    ("each_span_once_within_the_lookback", each_span_once_within_the_lookback),
     ("late_records_follow_their_trace", late_records_follow_their_trace),
     ("never_before_the_reach", never_before_the_reach),
     ("reference_agrees", reference_agrees),
@@ -110,8 +110,9 @@ impl<'a> Evidence<'a> {
 
     /// Whether all its spans are owed, be it late.
     fn is_owed(&self, trace: &FailingTrace) -> bool {
-        let horizon = self.timing.bounds.horizon;
-        self.keeps_reach(trace) || horizon.is_some_and(|far| trace.is_within_horizon(far, ENTERED))
+        let lookback = self.timing.bounds.lookback;
+        self.keeps_reach(trace)
+            || lookback.is_some_and(|far| trace.is_within_lookback(far, ENTERED))
     }
 
     fn read_at(&self, trace: &Entry) -> Duration {
@@ -164,7 +165,7 @@ fn never_cut_short(evidence: &Evidence) -> Result<(), String> {
     })
 }
 
-fn each_span_once_within_the_horizon(evidence: &Evidence) -> Result<(), String> {
+fn each_span_once_within_the_lookback(evidence: &Evidence) -> Result<(), String> {
     evidence.each(|trace, Shown { traces, late }| {
         let lines = || traces.iter().chain(late).flat_map(|entry| &entry.lines);
         let is_once = |line: &str| lines().filter(|&&other| other == line).count() == 1;
@@ -212,24 +213,24 @@ fn strays_are_counted(evidence: &Evidence) -> Result<(), String> {
     ensure(holds, || format!("{strays:?}, for {} late records", late().count()))
 }
 
-/// Of each trace that is no longer than the horizon, and is late or clearly breaks the reach.
+/// Of each trace that is no longer than the lookback, and is late or clearly breaks the reach.
 fn named_reach_covers(evidence: &Evidence) -> Result<(), String> {
     let Evidence { scenario, timing, record, .. } = evidence;
-    let (reach, Some(horizon)) = (timing.bounds.reach, timing.bounds.horizon) else {
+    let (reach, Some(lookback)) = (timing.bounds.reach, timing.bounds.lookback) else {
         return Ok(());
     };
     // The store's clock loses the time of a fault.
     let is_clock_true = scenario.episodes.is_empty() && timing.outage.is_none();
     let millis = reach.millis.filter(|_| is_clock_true);
-    let clearly = Spread { millis: millis.map(|millis| millis + VAGUENESS_MILLIS), ..reach };
+    let clearly = Distance { millis: millis.map(|millis| millis + VAGUENESS_MILLIS), ..reach };
     let named = record.strays.covering;
-    let named = Spread {
+    let named = Distance {
         lines: reach.lines.map(|_| named.lines.unwrap_or(0)),
         millis: millis.map(|_| named.millis.unwrap_or(0)),
     };
     let covers = evidence.each(|trace, shown| {
         let is_stray = !shown.late.is_empty() || !trace.keeps(clearly, ENTERED);
-        !is_stray || !trace.keeps(horizon, ENTERED) || trace.keeps(named, ENTERED)
+        !is_stray || !trace.keeps(lookback, ENTERED) || trace.keeps(named, ENTERED)
     });
     covers.map_err(|detail| format!("{named} was named, but {detail}"))
 }

@@ -1,4 +1,4 @@
-//! Scenarios with a reach in time, a horizon, or both: those of the seeds from [`TIMED_SEEDS`] on.
+//! Scenarios with a reach in time, a lookback, or both: those of the seeds from [`TIMED_SEEDS`] on.
 //!
 //! `producers` draws when each span enters which stream, `promise` says what is then owed for each
 //! trace, and `checkers` holds the output against that. Nodes and faults are drawn as for any seed.
@@ -20,7 +20,7 @@ pub(crate) use self::checkers::{check, longest_wait};
 use self::promise::FailingTrace;
 use crate::{Episode, Fault, Scenario, Weather, millis, scenario};
 
-/// The first seed of this kind. Those below it have a reach in lines and no horizon.
+/// The first seed of this kind. Those below it have a reach in lines and no lookback.
 pub const TIMED_SEEDS: u64 = 1_000_000_000;
 /// Streams stay silent for this long before they end, as their end would prove every trace whole.
 const LAST_SILENCE: Duration = Duration::from_secs(17);

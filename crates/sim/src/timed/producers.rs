@@ -1,10 +1,10 @@
 //! Producers that work by the clock. Most keep the reach, and only just. Others stray up to the
-//! horizon, and a few beyond it.
+//! lookback, and a few beyond it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use etg_core::{Bounds, Spread};
+use etg_core::{Bounds, Distance};
 use fastrand::Rng;
 
 use super::promise::{FailingTrace, Span};
@@ -21,7 +21,7 @@ const OUTAGE_MILLIS_MIN: u64 = 2_000;
 #[derive(Clone, Copy)]
 struct Habits {
     reach_millis: u64,
-    horizon_millis: u64,
+    lookback_millis: u64,
     straying_percent: u32,
 }
 
@@ -30,8 +30,9 @@ pub fn draw(rng: &mut Rng, weather: Weather, streams: usize) -> World {
         Weather::OneFault => REACH_MILLIS,
         _ => pick(rng, &[0, 300, 1_000, REACH_MILLIS]),
     };
-    let horizon_millis = reach_millis * pick(rng, &[1, 3, 6]) + pick(rng, &[0, 4_000]);
-    let habits = Habits { reach_millis, horizon_millis, straying_percent: pick(rng, &[0, 30, 70]) };
+    let lookback_millis = reach_millis * pick(rng, &[1, 3, 6]) + pick(rng, &[0, 4_000]);
+    let habits =
+        Habits { reach_millis, lookback_millis, straying_percent: pick(rng, &[0, 30, 70]) };
     let traces = draw_traces(rng, weather, habits);
     let last_millis = traces.iter().flatten().map(|&(due, _)| due).max().unwrap_or(0);
 
@@ -44,7 +45,7 @@ pub fn draw(rng: &mut Rng, weather: Weather, streams: usize) -> World {
         let during = start..start + millis(rng.u64(OUTAGE_MILLIS_MIN..20_000));
         Outage { stream: rng.usize(..streams), during, is_held_back: rng.bool() }
     });
-    let bounds = Bounds { reach: Spread::millis(reach_millis), horizon: None };
+    let bounds = Bounds { reach: Distance::millis(reach_millis), lookback: None };
     let mut timing = Timing { bounds, weather, added_at, outage, traces: Vec::new() };
     let streams = write(rng, &mut timing, &traces, habits);
     timing.bounds = draw_bounds(rng, &timing, habits);
@@ -86,20 +87,20 @@ fn draw_spans(rng: &mut Rng, habits: Habits) -> Vec<(u64, bool)> {
     if !chance(rng, habits.straying_percent) {
         return spans;
     }
-    let (mut error_at, horizon) = (spans[sure_error].0, habits.horizon_millis);
+    let (mut error_at, lookback) = (spans[sure_error].0, habits.lookback_millis);
     match rng.u8(..10) {
         0..=2 => {
-            spans.iter_mut().for_each(|span| span.0 += horizon);
-            spans.push((error_at + horizon - up_to(rng, horizon), false));
+            spans.iter_mut().for_each(|span| span.0 += lookback);
+            spans.push((error_at + lookback - up_to(rng, lookback), false));
         }
-        3..=5 => spans.push((error_at + up_to(rng, horizon), false)),
+        3..=5 => spans.push((error_at + up_to(rng, lookback), false)),
         6..=8 => {
             for _ in 0..rng.usize(1..=3) {
-                error_at += up_to(rng, horizon);
+                error_at += up_to(rng, lookback);
                 spans.push((error_at, chance(rng, 80)));
             }
         }
-        _ => spans.push((error_at + horizon + rng.u64(..5_000), rng.bool())),
+        _ => spans.push((error_at + lookback + rng.u64(..5_000), rng.bool())),
     }
     spans
 }
@@ -157,12 +158,12 @@ fn draw_bounds(rng: &mut Rng, timing: &Timing, habits: Habits) -> Bounds {
     let (near, far) = (distances[reach_at], distances[rng.usize(reach_at..distances.len())]);
     let mut draw = |lines, millis, lines_alone| match rng.u8(..5) {
         // A new stream starts at position 0, so no distance in lines can be promised.
-        _ if timing.adds_streams() => Spread::millis(millis),
-        0 if lines_alone => Spread::lines(lines),
-        1 => Spread { lines: Some(lines), millis: Some(millis) },
-        _ => Spread::millis(millis),
+        _ if timing.adds_streams() => Distance::millis(millis),
+        0 if lines_alone => Distance::lines(lines),
+        1 => Distance { lines: Some(lines), millis: Some(millis) },
+        _ => Distance::millis(millis),
     };
     let reach = draw(near, habits.reach_millis, timing.weather != Weather::OneFault);
-    let horizon = draw(far, habits.horizon_millis, true);
-    Bounds { reach, horizon: chance(rng, 75).then_some(horizon) }
+    let lookback = draw(far, habits.lookback_millis, true);
+    Bounds { reach, lookback: chance(rng, 75).then_some(lookback) }
 }

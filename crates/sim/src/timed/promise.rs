@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_core::Spread;
+use etg_core::Distance;
 
 #[derive(Clone, Debug)]
 pub struct Span {
@@ -26,23 +26,23 @@ pub struct FailingTrace {
 pub type Time = fn(&Span) -> Duration;
 
 /// Whether `limit` holds between two spans, in each of its measures.
-fn are_within(a: &Span, b: &Span, limit: Spread, time: Time) -> bool {
+fn are_within(a: &Span, b: &Span, limit: Distance, time: Time) -> bool {
     limit.lines.is_none_or(|lines| a.position.abs_diff(b.position) <= lines)
         && limit.millis.is_none_or(|millis| time(a).abs_diff(time(b)) <= crate::millis(millis))
 }
 
 impl FailingTrace {
-    pub fn keeps(&self, limit: Spread, time: Time) -> bool {
+    pub fn keeps(&self, limit: Distance, time: Time) -> bool {
         self.spans.iter().all(|a| self.spans.iter().all(|b| are_within(a, b, limit, time)))
     }
 
-    /// Whether its errors form one chain with links no longer than `horizon`, and each other span is
+    /// Whether its errors form one chain with links no longer than `lookback`, and each other span is
     /// as near to one of them.
-    pub fn is_within_horizon(&self, horizon: Spread, time: Time) -> bool {
+    pub fn is_within_lookback(&self, lookback: Distance, time: Time) -> bool {
         let mut rest: Vec<&Span> = self.spans.iter().collect();
         let mut links: Vec<_> = self.errors().take(1).collect();
         while let Some(link) = links.pop() {
-            let near = rest.extract_if(.., |span| are_within(link, span, horizon, time));
+            let near = rest.extract_if(.., |span| are_within(link, span, lookback, time));
             links.extend(near.filter(|span| span.is_error));
         }
         rest.is_empty()

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::arrears::Arrears;
 use super::verdict::Situation;
-use crate::report::{Note, Overview, now_millis};
+use crate::report::{ClusterInfo, Overview, now_millis};
 use crate::saved::{compare, extent_of, stream_at};
 use crate::{Condition, Counts, Sample, StreamState, StreamStatus, Verdict};
 
@@ -52,7 +52,7 @@ struct Account {
 
 impl Books {
     /// Goes on from `note`. In a store that never had a planner, errors wait from now on.
-    pub fn open(note: Option<&Note>) -> Self {
+    pub fn open(note: Option<&ClusterInfo>) -> Self {
         let age_millis = note.map_or(0, |n| now_millis().saturating_sub(n.output_until_millis));
         Self {
             opened: Instant::now(),
@@ -133,8 +133,8 @@ impl Books {
             account.arrears.note_output(stream.output);
         }
         // A new term counts the unfinished windows again.
-        self.counts.traces = self.counts.traces.max(progress.tally.traces);
-        self.counts.late_spans = self.counts.late_spans.max(progress.tally.late_spans);
+        self.counts.traces = self.counts.traces.max(progress.output.traces);
+        self.counts.late_spans = self.counts.late_spans.max(progress.output.late_spans);
         (self.progress, self.is_stuck) = (progress, is_stuck);
         let until = self.accounts.iter().map(|account| account.arrears.output_until());
         if let Some(until) = until.reduce(f64::min) {

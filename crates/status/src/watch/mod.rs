@@ -20,7 +20,7 @@ use tracing::debug;
 
 use self::books::Books;
 use crate::Condition;
-use crate::report::{self, Addresses, Detail, Note, Overview, now_millis};
+use crate::report::{self, Addresses, ClusterInfo, Detail, Overview, now_millis};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -74,7 +74,7 @@ impl Watch {
         if let Err(halt) = &result {
             _ = timeout(LAST_NOTE_PATIENCE, self.store.write_halt(&halt.to_string())).await;
         }
-        _ = timeout(LAST_NOTE_PATIENCE, self.write_last_note()).await;
+        _ = timeout(LAST_NOTE_PATIENCE, self.write_last_cluster_info()).await;
         result
     }
 
@@ -93,7 +93,7 @@ impl Watch {
 
     async fn open_books(&self) -> Result<(), StoreError> {
         if self.books.lock().unwrap().is_none() {
-            let mut books = Books::open(self.store.note().await?.as_ref());
+            let mut books = Books::open(self.store.cluster_info().await?.as_ref());
             let asked = Instant::now();
             let overviews = self.ask_colleagues(None, false).await;
             overviews.into_iter().for_each(|(_, overview)| books.hear(overview, asked));
@@ -188,7 +188,7 @@ impl Watch {
                     let is_due = |&(at, before): &(Instant, _)| {
                         at.elapsed() >= NOTE_INTERVALS[usize::from(before == counts)]
                     };
-                    if noted.as_ref().is_none_or(is_due) && self.write_note().await {
+                    if noted.as_ref().is_none_or(is_due) && self.write_cluster_info().await {
                         noted = Some((Instant::now(), counts));
                     }
                 }
@@ -219,21 +219,21 @@ impl Watch {
         }
     }
 
-    async fn write_last_note(&self) {
+    async fn write_last_cluster_info(&self) {
         if self.assembler.progress().term > 0 && self.open_books().await.is_ok() {
             self.look();
-            self.write_note().await;
+            self.write_cluster_info().await;
         }
     }
 
-    async fn write_note(&self) -> bool {
+    async fn write_cluster_info(&self) -> bool {
         let Some(overview) = self.overview(true) else { return false };
         let age_millis = (overview.oldest_error_seconds * 1e3) as u64;
-        let note = Note {
+        let note = ClusterInfo {
             addresses: self.addresses(),
             output_until_millis: now_millis().saturating_sub(age_millis),
         };
-        let written = self.store.write_note(&note).await;
+        let written = self.store.write_cluster_info(&note).await;
         written.inspect_err(|error| debug!("the planner's note is not written: {error}")).is_ok()
     }
 

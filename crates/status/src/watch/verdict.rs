@@ -112,7 +112,7 @@ impl Situation<'_> {
 
 #[cfg(test)]
 mod tests {
-    use etg_core::{Bounds, Spread};
+    use etg_core::{Bounds, Distance};
     use etg_store::StoreError;
 
     use super::*;
@@ -121,7 +121,7 @@ mod tests {
     fn blames_the_cause_and_not_its_effects() {
         use {Condition::*, StreamState::*};
         let judge = |reach, states: [StreamState; 2], oldest_error_seconds, failure| {
-            let manifest = Manifest::new(0, vec![], Bounds { reach, horizon: None }, vec![]);
+            let manifest = Manifest::new(0, vec![], Bounds { reach, lookback: None }, vec![]);
             let stream =
                 |n| StreamStatus { state: states[n], position: n as u64, ..<_>::default() };
             let (manifest, streams) = (&manifest, &[stream(0), stream(1)]);
@@ -136,7 +136,7 @@ mod tests {
             };
             situation.verdict().condition
         };
-        let (lines, time) = (Spread::lines(10), Spread::millis(30_000));
+        let (lines, time) = (Distance::lines(10), Distance::millis(30_000));
         let full = StoreError::Unavailable("no space".into()).to_string();
         assert_eq!(judge(lines, [Silent, Behind], 60.0, None), SilentStream);
         assert_eq!(judge(lines, [Live, Behind], 60.0, None), LaggingStream);

@@ -90,7 +90,7 @@ pub async fn copy(output: &mut Output, out: &mut impl Write) -> Result<bool> {
 }
 
 /// The same, or all that is to come if it should `follow`.
-/// Given the store's `input`, it also names the traces that are unproven.
+/// Given the store's `input`, it also names the traces that are possibly incomplete.
 async fn copy_naming(
     output: &mut Output,
     follow: bool,
@@ -105,8 +105,8 @@ async fn copy_naming(
         }
         match next {
             Ok(Next::Page(Page(text))) => {
-                if let Some(input) = input.filter(|_| output.is_unproven()) {
-                    name_unproven(input, &text);
+                if let Some(input) = input.filter(|_| output.is_possibly_incomplete()) {
+                    name_possibly_incomplete(input, &text);
                 }
                 out.write_all(&text)?;
                 out.flush()?;
@@ -116,9 +116,9 @@ async fn copy_naming(
             Ok(Next::End) => return Ok(true),
             Ok(Next::Pending) if !follow => return Ok(false),
             Ok(Next::Pending) => {}
-            Err(error @ StoreError::Expired { floor, .. }) => {
+            Err(error @ StoreError::Expired { low_watermark, .. }) => {
                 warn!("traces are skipped: {error} before they were read");
-                output.skip_to(floor);
+                output.skip_to(low_watermark);
                 continue;
             }
             Err(error) => waiting.endure(error)?,
@@ -127,11 +127,13 @@ async fn copy_naming(
     }
 }
 
-fn name_unproven(input: etg_core::Format, page: &[u8]) {
+fn name_possibly_incomplete(input: etg_core::Format, page: &[u8]) {
     let mut ids: Vec<_> =
         input.items(page).filter_map(|item| Some(input.sort_key(item)?.0)).collect();
     ids.dedup();
     for id in ids {
-        warn!("trace {id} is unproven: it lies near a gap in the topic, and may lack spans");
+        warn!(
+            "trace {id} is possibly incomplete: it lies near a gap in the topic, and may lack spans"
+        );
     }
 }

@@ -1,4 +1,4 @@
-//! Printing some of the traces: those that meet conditions, from a bookmark on.
+//! Printing some of the traces: those that meet conditions, from a checkpoint on.
 
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use etg_core::TraceId;
-use etg_store::{Bookmark, Manifest, NextTrace, Piece, Sections, Store, StoreError, Traces};
+use etg_store::{Checkpoint, Manifest, NextTrace, Piece, Sections, Store, StoreError, Traces};
 use etg_trace::{Criteria, Decoder, parse_duration_nanos};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -47,12 +47,12 @@ pub struct Selection {
     /// That started at this time or earlier
     #[arg(long, value_name = "WHEN", value_parser = time_nanos)]
     until: Option<u64>,
-    /// From this bookmark on, as `etg show` prints it
-    #[arg(long, value_name = "BOOKMARK")]
-    from: Option<Bookmark>,
-    /// Resume from the bookmark in this file, if there is one, and keep it up to date
-    #[arg(long, value_name = "FILE", visible_alias = "cursor")]
-    bookmark: Option<PathBuf>,
+    /// From this checkpoint on, as `etg show` prints it
+    #[arg(long, value_name = "CHECKPOINT")]
+    from: Option<Checkpoint>,
+    /// Resume from the checkpoint in this file, if there is one, and keep it up to date
+    #[arg(long, value_name = "FILE", visible_alias = "cursor", alias = "bookmark")]
+    checkpoint: Option<PathBuf>,
 }
 
 fn tag(text: &str) -> Result<(String, String), &'static str> {
@@ -68,21 +68,21 @@ fn time_nanos(text: &str) -> Result<u64, &'static str> {
     nanos.ok_or("write a time in UTC, such as 2026-06-01T10:00:00Z, or an age such as 15m")
 }
 
-/// What `--bookmark` keeps.
+/// What `--checkpoint` keeps.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Place {
     store: u64,
-    bookmark: Bookmark,
+    checkpoint: Checkpoint,
 }
 
 impl Place {
-    fn load(path: &Path, store: u64) -> Result<Option<Bookmark>> {
+    fn load(path: &Path, store: u64) -> Result<Option<Checkpoint>> {
         let place: Self = match std::fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             bytes => serde_json::from_slice(&bytes?)?,
         };
         ensure!(place.store == store, "it is of another store; delete it to start afresh");
-        Ok(Some(place.bookmark))
+        Ok(Some(place.checkpoint))
     }
 
     fn save(self, path: &Path) -> Result<()> {
@@ -110,10 +110,10 @@ impl Selection {
     }
 
     pub fn is_everything(&self) -> bool {
-        self.criteria() == Criteria::default() && self.from.is_none() && self.bookmark.is_none()
+        self.criteria() == Criteria::default() && self.from.is_none() && self.checkpoint.is_none()
     }
 
-    /// Writes the chosen traces to `out` as items. The bookmark moves only past what was flushed.
+    /// Writes the chosen traces to `out` as items. The checkpoint moves only past what was flushed.
     pub async fn copy(
         &self,
         (store, manifest): (Store, Manifest),
@@ -142,9 +142,9 @@ impl Selection {
                     at = traces.awaited();
                     (true, !follow || matches!(next, NextTrace::End))
                 }
-                Err(error @ StoreError::Expired { floor, .. }) => {
+                Err(error @ StoreError::Expired { low_watermark, .. }) => {
                     warn!("traces are skipped: {error} before they were read");
-                    traces.skip_to(floor);
+                    traces.skip_to(low_watermark);
                     continue;
                 }
                 Err(error) => {
@@ -154,8 +154,8 @@ impl Selection {
             };
             if is_idle || saved.1.elapsed() >= SAVE_INTERVAL {
                 out.flush()?;
-                if let Some(path) = self.bookmark.as_ref().filter(|_| saved.0 != Some(at)) {
-                    let save = Place { store: manifest.id, bookmark: at }.save(path);
+                if let Some(path) = self.checkpoint.as_ref().filter(|_| saved.0 != Some(at)) {
+                    let save = Place { store: manifest.id, checkpoint: at }.save(path);
                     save.with_context(|| format!("cannot write {}", path.display()))?;
                 }
                 saved = (Some(at), Instant::now());
@@ -168,14 +168,17 @@ impl Selection {
         }
     }
 
-    async fn start(&self, store: &Store, manifest: &Manifest) -> Result<Bookmark> {
+    async fn start(&self, store: &Store, manifest: &Manifest) -> Result<Checkpoint> {
         let load = |path: &PathBuf| {
             let place = Place::load(path, manifest.id);
             place.with_context(|| format!("cannot resume from {}", path.display()))
         };
-        match self.bookmark.as_ref().map(load).transpose()?.flatten().or(self.from) {
-            Some(bookmark) => Ok(bookmark),
-            None => Ok(Bookmark { window: store.floor().await?.window, ..Bookmark::default() }),
+        match self.checkpoint.as_ref().map(load).transpose()?.flatten().or(self.from) {
+            Some(checkpoint) => Ok(checkpoint),
+            None => Ok(Checkpoint {
+                window: store.low_watermark().await?.window,
+                ..Checkpoint::default()
+            }),
         }
     }
 }
@@ -199,8 +202,8 @@ impl Sieve {
         self.held.extend(&piece.framed);
         if self.passes.is_none() {
             self.passes = self.judge(&piece);
-            if self.passes == Some(true) && piece.is_unproven {
-                super::name_unproven(piece.format, &piece.framed);
+            if self.passes == Some(true) && piece.is_possibly_incomplete {
+                super::name_possibly_incomplete(piece.format, &piece.framed);
             }
         }
         if piece.is_last {

@@ -76,18 +76,24 @@ pub async fn explain(
         (None, Some(folder)) => search(Source::Folder(folder)).await.ok(),
         (None, None) => None,
     };
-    let floor = store.floor().await?.window;
-    let kept_from = match floor.0 {
+    let low_watermark = store.low_watermark().await?.window;
+    let kept_from = match low_watermark.0 {
         0 => Vec::new(),
-        _ => store.existing_plan(floor).await?.streams.iter().map(|s| s.own.start.0).collect(),
+        _ => store
+            .existing_plan(low_watermark)
+            .await?
+            .streams
+            .iter()
+            .map(|s| s.own.start.0)
+            .collect(),
     };
     let (state, sentence) = match (sighting.waiting_in, found) {
         (Some(stream), _) => waiting(&format!("in stream {}", name(stream)), &status),
         (None, Some(found)) if found.errors.is_empty() => without_error(&found, manifest, saved),
         (None, Some(found)) => with_error(&found, &kept_from, saved, &status, name),
-        (None, None) => unsearched(floor.0, saved),
+        (None, None) => unsearched(low_watermark.0, saved),
     };
-    let output_positions = (0..).map(StreamId).zip(&saved.output);
+    let output_positions = (0..).map(StreamId).zip(&saved.output_until);
     let output_positions = output_positions
         .map(|(id, position)| StreamPosition { stream: name(id), position: position.0 })
         .collect();
@@ -122,7 +128,7 @@ fn with_error(
         let is_before = |(id, at): &&(StreamId, u64)| front.get(id.index()).is_some_and(|f| at < f);
         found.errors.iter().find(is_before).map(place)
     };
-    let output: Vec<_> = saved.output.iter().map(|position| position.0).collect();
+    let output: Vec<_> = saved.output_until.iter().map(|position| position.0).collect();
     match (before(kept_from), before(&output)) {
         (Some(place), _) => {
             let how = "It was output, and retention has since deleted its window";
@@ -155,12 +161,12 @@ fn without_error(found: &Traceable, manifest: &Manifest, saved: &Saved) -> (Stat
     (State::HealthySoFar, format!("{spans}. More may come within the reach."))
 }
 
-fn unsearched(floor: u64, saved: &Saved) -> (State, String) {
-    let mut sentence = match floor {
+fn unsearched(low_watermark: u64, saved: &Saved) -> (State, String) {
+    let mut sentence = match low_watermark {
         0 => "No error span of it".to_owned(),
         _ => format!(
             "Retention has deleted the first {}, and it may have been in one. Else no error span of it",
-            several(floor, "window")
+            several(low_watermark, "window")
         ),
     };
     sentence += match saved.has_ended {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use etg_core::{TraceId, WindowId};
-use etg_store::{Bookmark, Manifest, NextTrace, Sections, Store, StoreError, StoredPlan, Traces};
+use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, StoredPlan, Traces};
 
 /// Of a giant trace, about this much is held.
 const HELD_BYTES_MAX: usize = 32 << 20;
@@ -17,8 +17,8 @@ pub struct Stored {
     pub late: Vec<u8>,
     pub spans_left_out: u64,
     pub plan: Arc<StoredPlan>,
-    pub bookmark: Bookmark,
-    pub is_unproven: bool,
+    pub checkpoint: Checkpoint,
+    pub is_possibly_incomplete: bool,
 }
 
 #[derive(Default)]
@@ -37,17 +37,26 @@ pub async fn find(
     oldest: u64,
 ) -> Result<Option<Stored>, StoreError> {
     let Some(latest) = store.latest_plan().await? else { return Ok(None) };
-    let windows = oldest.max(store.floor().await?.window.0)..latest.window.0 + 1;
+    let windows = oldest.max(store.low_watermark().await?.window.0)..latest.window.0 + 1;
     let bar = super::progress_bar("Looking in the store", windows.clone().count() as u64);
     let mut search = Search::default();
     for window in windows.rev().map(WindowId) {
         match search.read_window(store, manifest, ids, window).await {
-            Err(_) if window < store.floor().await?.window => break,
+            Err(_) if window < store.low_watermark().await?.window => break,
             read => read?,
         }
-        if let Some(etg_store::Piece { plan, start: bookmark, is_unproven, .. }) = search.found {
+        if let Some(etg_store::Piece { plan, start: checkpoint, is_possibly_incomplete, .. }) =
+            search.found
+        {
             let Search { framed, late, spans_left_out, .. } = search;
-            return Ok(Some(Stored { framed, late, spans_left_out, plan, bookmark, is_unproven }));
+            return Ok(Some(Stored {
+                framed,
+                late,
+                spans_left_out,
+                plan,
+                checkpoint,
+                is_possibly_incomplete,
+            }));
         }
         bar.inc(1);
     }
@@ -66,7 +75,7 @@ impl Search {
         for shard in
             plan.shards().filter(|shard| ids.iter().any(|id| shard.holds(id.fingerprint())))
         {
-            let from = Bookmark { window, shard: shard.index(), spans: 0 };
+            let from = Checkpoint { window, shard: shard.index(), spans: 0 };
             let traces = Traces::of_part(store.clone(), manifest.input, from);
             let mut traces = traces.with_sections(Sections::All);
             while let NextTrace::Trace(piece) = traces.next().await? {

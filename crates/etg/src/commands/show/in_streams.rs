@@ -120,7 +120,7 @@ impl Search<'_> {
         if input.sort_key(item).is_some_and(|(id, _)| self.ids.contains(&id)) {
             found.spans += 1;
             found.lowest = Some(found.lowest.map_or(position, |lowest| lowest.min(position)));
-            found.is_passed |= position < self.saved.output[stream.index()].0;
+            found.is_passed |= position < self.saved.output_until[stream.index()].0;
             let is_first = found.errors.last().is_none_or(|&(last, _)| last != stream);
             if is_first && Encoder::new(input, self.manifest.rules()).is_error(item) {
                 found.errors.push((stream, position));

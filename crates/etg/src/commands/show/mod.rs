@@ -105,7 +105,7 @@ fn progress_bar(what: &'static str, length: u64) -> ProgressBar {
 
 /// Why the trace is whole, or why it may not be.
 fn evidence(stored: &Stored, manifest: &Manifest, verbose: bool, width: usize) -> Result<String> {
-    let Stored { plan, bookmark, .. } = stored;
+    let Stored { plan, checkpoint, .. } = stored;
     let (reach, streams) = (manifest.bounds.reach, several(plan.streams.len() as u64, "stream"));
     let from = plan.streams.iter().map(|stream| stream.gather.start.0).min().unwrap_or(0);
     let to = plan.streams.iter().map(|stream| stream.gather.end.0).max().unwrap_or(0);
@@ -118,9 +118,10 @@ fn evidence(stored: &Stored, manifest: &Manifest, verbose: bool, width: usize) -
     );
     let late = manifest.input.items(&stored.late).count() as u64;
     let (style, sentence) = match late {
-        _ if stored.is_unproven => {
-            (YELLOW, "▲ Unproven: it lies near a gap in the topic, and may lack spans.".into())
-        }
+        _ if stored.is_possibly_incomplete => (
+            YELLOW,
+            "▲ Possibly incomplete: it lies near a gap in the topic, and may lack spans.".into(),
+        ),
         0 => (GREEN, format!("✓ Whole: {gathered}.")),
         _ => {
             let late = several(late, "late span");
@@ -138,7 +139,7 @@ fn evidence(stored: &Stored, manifest: &Manifest, verbose: bool, width: usize) -
         let rest = several(stored.spans_left_out, "more span");
         writeln!(text, "  It has {rest}; `etg cat --id ID --format lines` prints them all.")?;
     }
-    writeln!(text, "{DIM}  It is at bookmark {bookmark}.{DIM:#}")?;
+    writeln!(text, "{DIM}  It is at checkpoint {checkpoint}.{DIM:#}")?;
     Ok(text)
 }
 
@@ -170,13 +171,13 @@ fn to_json(trace: &Trace, on_time: usize, stored: &Stored, manifest: &Manifest) 
     json!({
         "id": trace.id.to_string(),
         "state": "output",
-        "bookmark": stored.bookmark,
+        "checkpoint": stored.checkpoint,
         "spans": spans.collect::<Value>(),
         "spans_left_out": stored.spans_left_out,
         "evidence": {
             "window": stored.plan.window,
             "reach": manifest.bounds.reach.to_string(),
-            "is_unproven": stored.is_unproven,
+            "is_possibly_incomplete": stored.is_possibly_incomplete,
             "streams": streams.collect::<Value>(),
         },
     })

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use etg_cluster::grpc::Membership;
+use etg_cluster::grpc::Credentials;
 use etg_core::Cursor;
 use etg_status::Observer;
 use etg_status::Role;
@@ -89,8 +89,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let (store, manifest) = init::run(&args.init).await?;
     let (location, source) = (&args.init.store.location, &args.init.streams.source);
     let run = Run { store: &store, location, manifest: &manifest, source, end: &args.end };
-    let membership = Membership { store_id: manifest.id, tls: tls.clone() };
-    let _following = run.guard(membership, Doubt::Refuse).await?;
+    let credentials = Credentials { store_id: manifest.id, tls: tls.clone() };
+    let _following = run.guard(credentials, Doubt::Refuse).await?;
     let audit = tokio::spawn(name_lost_plan(store.clone()));
     let observer =
         || Observer::new(store.clone(), manifest.clone(), tls.clone()).without_collectors();

@@ -1,6 +1,6 @@
 //! Finding the other nodes: lists of addresses, DNS names, and how they change.
 
-mod roll;
+mod membership;
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use etg_cluster::grpc::{Intake, Membership, Remote};
+use etg_cluster::grpc::{CallLimits, Credentials, Remote};
 use etg_cluster::{Node, Readable};
 use etg_core::StreamId;
 use etg_store::Manifest;
 use tokio::net::lookup_host;
 
-pub use self::roll::Roll;
+pub use self::membership::Membership;
 
 /// An address that has left DNS keeps its place this long, since a restarting node drops out for a
 /// moment, and a changed list moves blocks between collectors.
@@ -115,16 +115,16 @@ impl Member {
 
 /// The nodes of one role, and the connections to them.
 pub struct Directory {
-    membership: Membership,
-    intake: Intake,
+    credentials: Credentials,
+    call_limits: CallLimits,
     /// When each address was last among those of its name.
     looked_up: BTreeMap<String, BTreeMap<SocketAddr, Instant>>,
     remotes: BTreeMap<String, Arc<dyn Node>>,
 }
 
 impl Directory {
-    pub fn new(membership: Membership, intake: Intake) -> Self {
-        Self { membership, intake, looked_up: BTreeMap::new(), remotes: BTreeMap::new() }
+    pub fn new(credentials: Credentials, call_limits: CallLimits) -> Self {
+        Self { credentials, call_limits, looked_up: BTreeMap::new(), remotes: BTreeMap::new() }
     }
 
     /// The nodes that `entries` stand for just now.
@@ -160,7 +160,7 @@ impl Directory {
             let remote = match former.get(address) {
                 Some(remote) => remote.clone(),
                 None => {
-                    let remote = Remote::new(address, &self.membership, self.intake);
+                    let remote = Remote::new(address, &self.credentials, self.call_limits);
                     Arc::new(remote.with_context(|| format!("cannot call {address}"))?)
                 }
             };

@@ -60,7 +60,7 @@ fn a_trace_is_a_record_in_each_format_unless_it_or_a_span_is_too_large() {
         assert_same(&span_ids(pieces.map(|piece| decode(&piece))), &stored_span_ids(&world));
     }
 
-    let forgetful = export(&world, &brokers, "lines", "--bookmarks-topic json").fails();
+    let forgetful = export(&world, &brokers, "lines", "--checkpoints-topic json").fails();
     assert!(forgetful.contains("set it to compact"), "{forgetful}");
 }
 
@@ -118,7 +118,7 @@ fn exactly_once_through_kills_pauses_and_outages_with_two_exporters() {
         feeder.feed(1 + noise(round, 0) % 8);
     }
 
-    // The one at work sleeps through a takeover, and wakes with a bookmark that is out of date.
+    // The one at work sleeps through a takeover, and wakes with a checkpoint that is out of date.
     let terms_before = terms(&exporters[0]);
     exporters[1].signal(Signal::STOP);
     while terms(&exporters[0]) == terms_before {
@@ -190,7 +190,7 @@ fn a_commit_of_unknown_outcome_neither_repeats_nor_loses_a_trace() {
 fn a_late_record_follows_its_trace_under_the_same_key() {
     let world = World::new(1);
     let kafka = kafka_with(&["traces"], &[]);
-    let mut up = world.up_live("--collectors 1 --reach 5 --horizon-lines 1000");
+    let mut up = world.up_live("--collectors 1 --reach 5 --lookback-lines 1000");
     let (error, late) = (span("a", 1, "pay", "error=1"), span("a", 2, "audit", ""));
     world.append(0, error.clone() + &padding(76));
     world.await_traces(&mut up, 1);

@@ -87,7 +87,7 @@ fn from_an_sdk_to_jaeger_and_a_topic_while_collectors_exporters_and_the_broker_a
     let _collector = start_collector(&world, port, "kafka", &settings);
 
     let streams = format!("--streams kafka://{brokers}/otlp_spans --input otlp-proto");
-    let flags = format!("--collectors 4 --reach-time {}s --horizon 5m", REACH.as_secs());
+    let flags = format!("--collectors 4 --reach-time {}s --lookback 5m", REACH.as_secs());
     let mut up = world.etg(&format!("up {streams} --store store --run-dir run {flags}"));
     up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
     let targets = [

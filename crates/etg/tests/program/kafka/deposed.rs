@@ -71,7 +71,7 @@ impl Site {
 #[test]
 fn traces_stay_whole_and_keep_coming_also_from_a_new_partition() {
     let mut site = Site::separable(3);
-    let mut up = site.up_live("--reach-time 1s --horizon 0 --collectors 3");
+    let mut up = site.up_live("--reach-time 1s --lookback 0 --collectors 3");
     let mut round = |site: &mut Site, id| {
         // To nodes that see nothing meanwhile, the slowest producer keeps the reach.
         let nodes = site.world.nodes();

@@ -176,7 +176,7 @@ fn a_span_behind_a_transaction_that_has_just_opened_is_waited_for() {
     site.world.append(0, span("b2", 1, "to connect", ""));
     site.world.append(1, span("b2", 2, "to connect", "error=1"));
     site.send_with(&plain);
-    let mut up = site.up_live("--reach-time 4s --horizon 0 --collectors 2");
+    let mut up = site.up_live("--reach-time 4s --lookback 0 --collectors 2");
     site.world.await_all_traces(&mut up);
 
     let began = Instant::now();
@@ -257,7 +257,7 @@ fn the_last_error_comes_out_of_idle_partitions_and_the_lag_falls_to_nothing() {
     let mut up = site.up_live("--collectors 3 --group watchers");
     assert_eq!(count_traces(&site.world.await_all_traces(&mut up)), 1);
     up.runs_until("no lag", || site.group("watchers") == [(2, 0), (0, 0), (1, 0), (0, 0)]);
-    assert_eq!(site.group("watchers-needed")[0], (0, 2), "the horizon still needs them");
+    assert_eq!(site.group("watchers-needed")[0], (0, 2), "the lookback still needs them");
     site.finish(&mut up);
 }
 

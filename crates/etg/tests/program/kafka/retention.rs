@@ -5,9 +5,9 @@ use std::fs;
 use super::{BY_LINES, Site};
 use crate::harness::{Traffic, count_traces, span};
 
-const BY_TIME: &str = "--reach-time 1s --horizon 0 --collectors 3";
+const BY_TIME: &str = "--reach-time 1s --lookback 0 --collectors 3";
 
-fn unproven(site: &Site) -> String {
+fn possibly_incomplete(site: &Site) -> String {
     site.world.etg("cat --store store").succeeds().stderr()
 }
 
@@ -25,7 +25,7 @@ fn all_before_the_published_offsets_may_be_deleted() {
     Traffic::SMALL.append(&site.world, 30_000..40_000);
     site.send();
     site.finish(&mut site.up(BY_LINES));
-    assert_eq!(unproven(&site), "");
+    assert_eq!(possibly_incomplete(&site), "");
 }
 
 #[test]
@@ -68,17 +68,20 @@ fn after_a_gap_work_goes_on_only_at_the_operators_word() {
     let mut up = site.up_live(BY_TIME);
     let rest = span("b2", 2, "kept", "") + &span("b2", 3, "failing", "error=1") + "\n";
     assert_eq!(site.world.await_traces(&mut up, 2), [before, rest.into()].concat());
-    assert!(unproven(&site).contains("b2 is unproven") && !unproven(&site).contains("trace a1"));
+    assert!(
+        possibly_incomplete(&site).contains("b2 is possibly incomplete")
+            && !possibly_incomplete(&site).contains("trace a1")
+    );
 
     // Once the gap lies beyond the reach, traces are proven again.
     let (mut traces, mut is_proven) = (2, false);
     while !is_proven {
         traces += 1;
-        assert!(traces < 30, "traces stay unproven");
+        assert!(traces < 30, "traces stay possibly incomplete");
         site.world.append(0, span(&format!("c{traces}"), 1, "after", "error=1"));
         site.send();
         site.world.await_traces(&mut up, traces);
-        is_proven = !unproven(&site).contains(&format!("trace c{traces} "));
+        is_proven = !possibly_incomplete(&site).contains(&format!("trace c{traces} "));
     }
 }
 
@@ -99,11 +102,11 @@ fn an_unfinished_window_whose_records_are_gone_halts_and_then_finishes() {
     site.etg("accept-gap").succeeds();
     site.up(BY_TIME).succeeds();
     assert_eq!(site.world.cat(), (span("a1", 2, "kept", "error=1") + "\n").as_bytes());
-    assert!(unproven(&site).contains("trace a1 is unproven"));
+    assert!(possibly_incomplete(&site).contains("trace a1 is possibly incomplete"));
 }
 
 #[test]
-fn the_first_traces_after_a_start_in_mid_stream_are_unproven() {
+fn the_first_traces_after_a_start_in_mid_stream_are_possibly_incomplete() {
     let mut site = Site::new(1);
     site.world.append(0, span("a1", 1, "skipped", "error=1") + &span("b2", 1, "skipped", ""));
     site.send();
@@ -112,5 +115,5 @@ fn the_first_traces_after_a_start_in_mid_stream_are_unproven() {
     site.send();
     site.etg("up --run-dir run --input lines --collectors 1 --stop-at-end").succeeds();
     assert_eq!(site.world.cat(), (span("b2", 2, "read", "error=1") + "\n").as_bytes());
-    assert!(unproven(&site).contains("trace b2 is unproven"));
+    assert!(possibly_incomplete(&site).contains("trace b2 is possibly incomplete"));
 }

@@ -165,7 +165,7 @@ fn it_fills_by_itself_and_names_what_holds_output_up() {
     let query = Query::start(&world, "");
     let browser = open(&world, &query.url);
     after(&browser, "", ".empty", "Waiting for the store");
-    let _up = world.up_live("--collectors 3 --reach 5 --horizon-lines 1000 --no-restart");
+    let _up = world.up_live("--collectors 3 --reach 5 --lookback-lines 1000 --no-restart");
     after(&browser, "", ".empty", "No error traces yet");
     world.append(0, span("a", 1, "pay", "error=1"));
     world.pad_streams(10);

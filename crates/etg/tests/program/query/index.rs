@@ -90,7 +90,7 @@ fn it_waits_for_a_store_follows_it_and_shows_late_spans() {
     let query = Query::start(&world, "");
     assert_eq!(query.get("/api/services")["total"], 0);
     assert_eq!(get(&query.url, "/api/traces/a").0, 404);
-    let _up = world.up_live("--collectors 1 --reach 5 --horizon-lines 1000");
+    let _up = world.up_live("--collectors 1 --reach 5 --lookback-lines 1000");
     // These are two traces, and one ID to Jaeger.
     world.append(0, span("a", 1, "first", "error=1") + &span("0a", 1, "other", "error=1"));
     world.pad_streams(10);
@@ -217,7 +217,7 @@ fn follows_retention(world: &World) {
     query.await_traces(count_traces(&world.cat()));
     assert_eq!(query.get("/api/services")["data"], serde_json::json!(["checkout"]));
     assert!(query.search("expiring").is_empty());
-    // One that starts from nothing starts at the floor.
+    // One that starts from nothing starts at the low watermark.
     assert_eq!(
         Query::of_ended(world, "").get("/api/etg/groups")["counts"],
         query.get("/api/etg/groups")["counts"]

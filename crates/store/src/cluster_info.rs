@@ -1,4 +1,4 @@
-//! The planner's note, and the reason for a halt: the only objects that are replaced. No output
+//! The planner's cluster info, and the reason for a halt: the only objects that are replaced. No output
 //! depends on them, and losing them costs only some of what `etg status` says.
 
 use serde::Serialize;
@@ -7,19 +7,19 @@ use serde::de::DeserializeOwned;
 use crate::envelope::Envelope;
 use crate::{Store, StoreError};
 
-const NOTE: &str = "note";
-/// Apart from the note, which any stand-in replaces at once.
+const CLUSTER_INFO: &str = "note";
+/// Apart from the cluster info, which any stand-in replaces at once.
 const HALT: &str = "halt";
 
 impl Store {
-    /// The note, unless there is none that can be read as a `T`.
-    pub async fn note<T: DeserializeOwned>(&self) -> Result<Option<T>, StoreError> {
-        self.legible(NOTE).await
+    /// The cluster info, unless there is none that can be read as a `T`.
+    pub async fn cluster_info<T: DeserializeOwned>(&self) -> Result<Option<T>, StoreError> {
+        self.legible(CLUSTER_INFO).await
     }
 
-    /// Replaces the note.
-    pub async fn write_note(&self, note: &impl Serialize) -> Result<(), StoreError> {
-        self.replace(&NOTE.into(), &Envelope::of_json(note)).await
+    /// Replaces the cluster info.
+    pub async fn write_cluster_info(&self, info: &impl Serialize) -> Result<(), StoreError> {
+        self.replace(&CLUSTER_INFO.into(), &Envelope::of_json(info)).await
     }
 
     /// Why a planner halted, unless one has worked well since.

@@ -10,7 +10,7 @@ fn plan(window: u64) -> Plan {
 }
 
 #[tokio::test]
-async fn a_plan_below_the_floor_counts_neither_for_its_writer_nor_for_a_reader() {
+async fn a_plan_below_the_low_watermark_counts_neither_for_its_writer_nor_for_a_reader() {
     let objects = std::sync::Arc::new(object_store::memory::InMemory::new());
     let [store, sleeper, reader] = [(); 3].map(|()| Store::new(objects.clone()));
     let mut output = Output::new(reader);
@@ -18,10 +18,13 @@ async fn a_plan_below_the_floor_counts_neither_for_its_writer_nor_for_a_reader()
 
     store.create_plan(plan(0)).await.unwrap().unwrap();
     let witness = store.create_plan(plan(1)).await.unwrap().unwrap();
-    store.raise_floor(&witness).await.unwrap();
+    store.raise_low_watermark(&witness).await.unwrap();
     assert_eq!(store.sweep().await.unwrap(), 1);
 
     assert!(sleeper.create_plan(plan(0)).await.unwrap().is_none());
-    assert!(matches!(output.next().await, Err(StoreError::Expired { floor: WindowId(1), .. })));
+    assert!(matches!(
+        output.next().await,
+        Err(StoreError::Expired { low_watermark: WindowId(1), .. })
+    ));
     assert_eq!(store.sweep().await.unwrap(), 1);
 }

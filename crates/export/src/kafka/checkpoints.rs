@@ -1,10 +1,10 @@
-//! The compacted topic that holds the bookmark, and shows whether an exporter is at work.
+//! The compacted topic that holds the checkpoint, and shows whether an exporter is at work.
 //!
-//! It has two keys for each store: one for the bookmark, and one for the claims that begin terms.
+//! It has two keys for each store: one for the checkpoint, and one for the claims that begin terms.
 
 use std::time::{Duration, Instant};
 
-use etg_store::Bookmark;
+use etg_store::Checkpoint;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
 use rdkafka::client::DefaultClientContext;
 use rdkafka::consumer::{BaseConsumer, Consumer};
@@ -18,10 +18,10 @@ use crate::ExportError;
 
 const PARTITION: i32 = 0;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How far from its end the topic is first searched for the bookmark.
+/// How far from its end the topic is first searched for the checkpoint.
 const LOOK_BACK_OFFSETS: i64 = 64;
 
-pub struct Bookmarks {
+pub struct Checkpoints {
     client: ClientConfig,
     topic: String,
     key: String,
@@ -29,19 +29,19 @@ pub struct Bookmarks {
     timeout: Duration,
 }
 
-impl Bookmarks {
+impl Checkpoints {
     pub fn new(settings: &Settings, store_id: u64) -> Self {
         let key = format!("{}/{store_id:016x}", settings.topic);
         Self {
             client: settings.client.clone(),
-            topic: settings.bookmarks_topic.clone(),
+            topic: settings.checkpoints_topic.clone(),
             claim_key: format!("{key}/claim"),
             key,
             timeout: settings.timeout,
         }
     }
 
-    /// Checks that `traces_topic` exists, and that ours does and will not forget the bookmark.
+    /// Checks that `traces_topic` exists, and that ours does and will not forget the checkpoint.
     pub async fn prepare(&self, traces_topic: &str) -> Result<(), Failure> {
         let admin: AdminClient<DefaultClientContext> = self.client.create()?;
         let metadata = admin.inner().fetch_metadata(Some(traces_topic), self.timeout)?;
@@ -62,7 +62,7 @@ impl Bookmarks {
         match policy.as_deref() {
             Some("compact") => Ok(()),
             Some(policy) => Err(Failure::Fatal(ExportError::Refused(format!(
-                "{} has cleanup.policy={policy} and would lose the bookmark; set it to compact",
+                "{} has cleanup.policy={policy} and would lose the checkpoint; set it to compact",
                 self.topic
             )))),
             None => {
@@ -71,9 +71,9 @@ impl Bookmarks {
         }
     }
 
-    /// Commits a claim, and returns the last bookmark before it. Reading up to a record of our own
+    /// Commits a claim, and returns the last checkpoint before it. Reading up to a record of our own
     /// proves that we saw every earlier commit, which no end offset does while others are open.
-    pub fn claim(&self, term: &Term) -> Result<Option<Bookmark>, Failure> {
+    pub fn claim(&self, term: &Term) -> Result<Option<Checkpoint>, Failure> {
         let consumer = self.consumer("read_committed")?;
         let (first, end) = consumer.fetch_watermarks(&self.topic, PARTITION, self.timeout)?;
         let claim = format!("{:032x}", fastrand::u128(..));
@@ -84,19 +84,19 @@ impl Bookmarks {
         loop {
             let from = first.max(end - look_back);
             match self.last_before(&claim, from)? {
-                Some(bookmark) => return self.parse(&bookmark).map(Some),
+                Some(checkpoint) => return self.parse(&checkpoint).map(Some),
                 None if from == first => return Ok(None),
                 None => look_back *= 16,
             }
         }
     }
 
-    /// Adds `bookmark` to the transaction, after the brokers have its traces. So if a broker
+    /// Adds `checkpoint` to the transaction, after the brokers have its traces. So if a broker
     /// without KIP-890 tears the transaction in two, traces may be repeated but are not lost.
-    pub fn send(&self, term: &Term, bookmark: &Bookmark) -> KafkaResult<()> {
+    pub fn send(&self, term: &Term, checkpoint: &Checkpoint) -> KafkaResult<()> {
         term.flush()?;
-        let bookmark = serde_json::to_vec(bookmark).expect("a bookmark is plain data");
-        term.send(self.record(&self.key, &bookmark))
+        let checkpoint = serde_json::to_vec(checkpoint).expect("a checkpoint is plain data");
+        term.send(self.record(&self.key, &checkpoint))
     }
 
     /// Returns once no exporter of this store has been heard for `silence`.
@@ -117,23 +117,23 @@ impl Bookmarks {
 
     fn last_before(&self, claim: &str, from: i64) -> Result<Option<Vec<u8>>, Failure> {
         let consumer = self.assign(self.consumer("read_committed")?, Offset::Offset(from))?;
-        let (mut bookmark, mut last_heard) = (None, Instant::now());
+        let (mut checkpoint, mut last_heard) = (None, Instant::now());
         while last_heard.elapsed() < self.timeout {
             let Some(record) = consumer.poll(POLL_INTERVAL).transpose()? else { continue };
             last_heard = Instant::now();
             if record.payload() == Some(claim.as_bytes()) {
-                return Ok(bookmark);
+                return Ok(checkpoint);
             } else if record.key() == Some(self.key.as_bytes()) {
-                bookmark = record.payload().map(Vec::from);
+                checkpoint = record.payload().map(Vec::from);
             }
         }
         Err(Failure::Unready(format!("{} does not show our claim", self.topic)))
     }
 
-    fn parse(&self, bookmark: &[u8]) -> Result<Bookmark, Failure> {
-        serde_json::from_slice(bookmark).map_err(|error| {
+    fn parse(&self, checkpoint: &[u8]) -> Result<Checkpoint, Failure> {
+        serde_json::from_slice(checkpoint).map_err(|error| {
             let Self { topic, key, .. } = self;
-            ExportError::Refused(format!("{key} in {topic} is not a bookmark: {error}")).into()
+            ExportError::Refused(format!("{key} in {topic} is not a checkpoint: {error}")).into()
         })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use etg_cluster::grpc::{Intake, Membership};
+use etg_cluster::grpc::{CallLimits, Credentials};
 use etg_cluster::{Node, Readable};
 use etg_store::Manifest;
 use tokio::time::sleep;
@@ -18,7 +18,7 @@ use crate::flags::memory_after_connections;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
-pub struct Roll {
+pub struct Membership {
     flags: MemberFlags,
     given_id: Option<usize>,
     listen: SocketAddr,
@@ -34,22 +34,22 @@ struct Lists {
     own_place: usize,
 }
 
-impl Roll {
+impl Membership {
     /// Waits until DNS knows of a collector, and of this assembler.
-    pub async fn call(
+    pub async fn discover(
         flags: MemberFlags,
-        membership: &Membership,
+        credentials: &Credentials,
         given_id: Option<usize>,
         listen: SocketAddr,
     ) -> Result<Self> {
-        let collectors = Directory::new(membership.clone(), Intake::COLLECTOR);
-        let assemblers = Directory::new(membership.clone(), Intake::ASSEMBLER);
-        let mut roll =
+        let collectors = Directory::new(credentials.clone(), CallLimits::COLLECTOR);
+        let assemblers = Directory::new(credentials.clone(), CallLimits::ASSEMBLER);
+        let mut membership =
             Self { flags, given_id, listen, collectors, assemblers, lists: Lists::default() };
         loop {
-            match roll.look().await {
-                Ok(lists) => return Ok(Self { lists, ..roll }),
-                Err(error) if given_id.is_some() && !roll.may_change() => return Err(error),
+            match membership.look().await {
+                Ok(lists) => return Ok(Self { lists, ..membership }),
+                Err(error) if given_id.is_some() && !membership.may_change() => return Err(error),
                 Err(error) => warn!("waiting: {error:#}"),
             }
             sleep(REFRESH_INTERVAL).await;

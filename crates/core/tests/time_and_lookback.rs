@@ -8,7 +8,7 @@ mod common;
 use std::collections::{BTreeMap, BTreeSet};
 
 use common::{advance, cursor, places};
-use etg_core::{Block, Bounds, CaughtUp, Frontier, Moment, Plan, Spread, StreamPlan};
+use etg_core::{Block, Bounds, CaughtUp, Distance, Frontier, Moment, Plan, StreamPlan};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -150,15 +150,15 @@ proptest! {
     #[test]
     fn within_the_reach_every_trace_is_whole_and_nothing_is_late(
         world in worlds(6),
-        horizon in prop::option::of(0..30u64),
+        lookback in prop::option::of(0..30u64),
     ) {
-        let bounds = Bounds { reach: Spread::millis(6), horizon: horizon.map(Spread::millis) };
+        let bounds = Bounds { reach: Distance::millis(6), lookback: lookback.map(Distance::millis) };
         prop_assert_eq!(world.output(bounds), (world.model(), Records::new()));
     }
 
     #[test]
-    fn within_the_horizon_each_span_is_in_its_one_trace_or_in_one_late_record(world in worlds(30)) {
-        let bounds = Bounds { reach: Spread::millis(3), horizon: Some(Spread::millis(30)) };
+    fn within_the_lookback_each_span_is_in_its_one_trace_or_in_one_late_record(world in worlds(30)) {
+        let bounds = Bounds { reach: Distance::millis(3), lookback: Some(Distance::millis(30)) };
         let (mut traces, late) = world.output(bounds);
         for (trace, spans) in late {
             let emitted = traces.iter_mut().find(|(emitted, _)| *emitted == trace);
@@ -169,18 +169,18 @@ proptest! {
     }
 }
 
-/// Errors at 0, 40 and 80 with a horizon of 50: each is within it of the one before.
+/// Errors at 0, 40 and 80 with a lookback of 50: each is within it of the one before.
 #[test]
 fn a_chain_of_errors_makes_one_trace() {
     let error = |entered| Span { trace: 0, entered, is_error: true };
     let round = Round { pause: 1, lost: 0, delays: [0; STREAMS], shortfall: 0, makes_plan: true };
     let streams = [[0, 40, 80].map(error).into(), vec![], vec![]];
     let world = World { streams, rounds: vec![round; 200], cut_interval: 1 };
-    let bounds = Bounds { reach: Spread::millis(3), horizon: Some(Spread::millis(50)) };
+    let bounds = Bounds { reach: Distance::millis(3), lookback: Some(Distance::millis(50)) };
     let record = |position| (0, vec![(0, position)]);
     assert_eq!(world.output(bounds), (vec![record(0)], vec![record(1), record(2)]));
 
-    // Once the horizon has passed in silence, nothing is gathered or inherited any more.
+    // Once the lookback has passed in silence, nothing is gathered or inherited any more.
     let last = &world.plans(bounds)[199];
     assert!(last.streams[0].gather.is_empty() && last.timeline.cuts.is_empty());
 }
