@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use etg_tools::{helm, run, validate_manifests};
+use etg_harness::{helm, run, validate_manifests};
 
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 const VALUES: &str = r#"

@@ -1,12 +1,13 @@
 //! The benchmark's fault scenarios, small: real processes, signals and cuts, on light traffic.
 //!
 //! These assert answers, completion, memory and the log. What depends on the machine's speed is for
-//! `etg bench faults` to judge.
+//! `etg-lab bench faults` to judge.
 
 use std::io::Write;
-use std::process::Command;
 use std::thread;
 
+use clap::Parser;
+use etg_lab::Cli;
 use serde_json::Value;
 
 const SMALL: &str = "--json --seed 1 --streams 2 --collectors 6 --rate 20000 --reach 2000";
@@ -22,11 +23,12 @@ fn survive(scenarios: &[&str]) {
 }
 
 fn run(scenario: &str) {
-    let mut bench = Command::new(env!("CARGO_BIN_EXE_etg"));
-    bench.args(["bench", scenario]).args(SMALL.split(' ')).args(["--", "--assemblers", "3"]);
-    let output = bench.output().unwrap();
-    let figures: Value = serde_json::from_slice(&output.stdout)
-        .unwrap_or_else(|_| panic!("{scenario}: {}", String::from_utf8_lossy(&output.stderr)));
+    let bench = ["etg-lab", "--etg", env!("CARGO_BIN_EXE_etg"), "bench", scenario];
+    let words = bench.into_iter().chain(SMALL.split(' ')).chain(["--", "--assemblers", "3"]);
+    let mut output = Vec::new();
+    let result = Cli::parse_from(words).run(&mut output);
+    let figures: Value =
+        serde_json::from_slice(&output).unwrap_or_else(|_| panic!("{scenario}: {result:?}"));
     if let Some(reason) = figures["skipped"].as_str() {
         // Not `eprintln!`, which the harness would hide.
         let notice = format!("SKIPPED {scenario}, as {reason}\n");

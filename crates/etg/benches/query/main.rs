@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use anyhow::{Result, ensure};
-use etg_tools::{Daemon, free_port};
+use etg_harness::{Daemon, free_port};
 
 use self::feed::Feed;
 use self::requests::Client;

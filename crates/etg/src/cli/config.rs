@@ -16,7 +16,7 @@ use crate::commands;
 
 pub const VARIABLE: &str = "ETG_CONFIG";
 /// These make up their own streams and clusters, so keys at the top are not for them.
-const SELF_CONTAINED: [&str; 3] = ["generate", "bench", "demo"];
+const SELF_CONTAINED: [&str; 2] = ["generate", "demo"];
 /// `etg up` takes counts by these names, where all others take addresses.
 const NOT_FOR_UP: [&str; 2] = ["collectors", "assemblers"];
 

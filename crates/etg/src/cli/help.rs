@@ -56,7 +56,6 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
         "--store store --listen 0.0.0.0:7400 --tls tls --collectors 'c{0..63}:7400' --assemblers a0:7400,a1:7400",
     ),
     ("generate", "A million spans on four streams", "streams --streams 4 --spans 1000000"),
-    ("bench", "Measure the sale for ten seconds", "sale --seconds 10"),
     ("demo", "Run for half a minute", "--seconds 30"),
     ("completions", "For this bash, with `source <(...)` around it", "bash"),
     ("completions", "For fish, into ~/.config/fish/completions/etg.fish", "fish"),

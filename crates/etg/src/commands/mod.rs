@@ -6,6 +6,7 @@ mod cat;
 mod certs;
 mod check;
 mod collector;
+mod demo;
 mod export;
 pub mod init;
 mod positions;
@@ -24,11 +25,11 @@ use clap::{CommandFactory, Subcommand};
 use crate::cli::Cli;
 use crate::terminal;
 
-// In the order of `--help`: trying it, reading traces, running on many machines, mending, measuring.
+// In the order of `--help`: trying it, reading traces, running on many machines, repairing.
 #[derive(Subcommand)]
 pub enum Command {
     /// Watch error traces come out of live traffic
-    Demo(etg_bench::demo::Args),
+    Demo(demo::Args),
     /// Run a whole cluster on this machine
     Up(up::Args),
     /// Serve the web page and Jaeger's HTTP API for a store
@@ -65,15 +66,13 @@ pub enum Command {
     AcceptGap(accept_gap::Args),
     /// Write streams of made-up traffic
     Generate(etg_traffic::Args),
-    /// Measure a real cluster, and check every answer
-    Bench(etg_bench::bench::Args),
     /// Print the completions for a shell
     Completions { shell: clap_complete::Shell },
 }
 
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Demo(args) => etg_bench::demo::run(args),
+        Command::Demo(args) => block_on(demo::run(args)),
         Command::Up(args) => return block_on(up::run(args)),
         Command::Query(args) => block_on(query::run(args)),
         Command::Cat(args) => block_on(cat::run(args)),
@@ -91,7 +90,6 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Positions(args) => block_on(positions::run(args)),
         Command::AcceptGap(args) => block_on(accept_gap::run(args)),
         Command::Generate(args) => etg_traffic::run(args),
-        Command::Bench(args) => etg_bench::bench::run(args),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "etg", &mut script);

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use etg_tools::{Fate, Proxy, S3};
+use etg_harness::{Fate, Proxy, S3};
 
 use crate::harness::{SMALL_BUDGET_BYTES, Traffic, World, linger, long_span, noise};
 

@@ -7,8 +7,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use etg_core::Format::OtlpProto;
+use etg_harness::Kafka;
 use etg_otlp::ExportTraceServiceRequest;
-use etg_tools::Kafka;
 use prost::Message;
 use rdkafka::ClientConfig;
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
@@ -58,7 +58,7 @@ fn play(records: &[u8], kafka: &Kafka) {
 #[test]
 fn each_error_trace_comes_out_once_and_late_records_hold_the_rest() {
     let Some(path) = capture() else {
-        return etg_tools::skip("set ETG_OTLP_CAPTURE to the path of astronomy-oteltraces.zst");
+        return etg_harness::skip("set ETG_OTLP_CAPTURE to the path of astronomy-oteltraces.zst");
     };
     let records = zstd::decode_all(File::open(path).unwrap()).unwrap();
     let (world, kafka) = (World::new(0), Kafka::start().unwrap());

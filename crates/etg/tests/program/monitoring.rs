@@ -6,7 +6,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 
-use etg_tools::{Prometheus, free_port, promtool, run};
+use etg_harness::{Prometheus, free_port, promtool, run};
 use serde_json::Value;
 
 use crate::harness::{SMALL_BUDGET_BYTES, Traffic, World, http_get, span, wait_for};

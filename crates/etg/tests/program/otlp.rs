@@ -239,7 +239,7 @@ fn generated_traffic_with_a_killed_collector_a_rule_and_a_repair() {
 #[test]
 fn a_capture_of_real_services() {
     let Some(path) = capture() else {
-        return etg_tools::skip("set ETG_OTLP_CAPTURE to the path of astronomy-oteltraces.zst");
+        return etg_harness::skip("set ETG_OTLP_CAPTURE to the path of astronomy-oteltraces.zst");
     };
     let capture = zstd::decode_all(std::fs::File::open(path).unwrap()).unwrap();
     let world = World::new(4);

@@ -142,13 +142,13 @@ fn a_run_without_follow_does_not_end_a_store_that_is_being_followed() {
 #[test]
 fn nor_does_it_on_a_bucket_even_while_the_nodes_are_paused_but_once_they_are_dead() {
     let mut world = World::new(2);
-    let _bucket = crate::bucket::serve(&mut world, |_, _| etg_tools::Fate::Pass);
+    let _bucket = crate::bucket::serve(&mut world, |_, _| etg_harness::Fate::Pass);
     let _first = world.up_live("--collectors 2 --reach 100");
     Traffic::SMALL.append(&world, 0..1_000);
     world.await_condition("flowing");
     let second = "up --streams streams --store store --run-dir other --collectors 2 --reach 100";
     assert!(world.etg(second).fails().contains("--follow"));
-    let collector = format!("collector --listen 127.0.0.1:{}", etg_tools::free_port().unwrap());
+    let collector = format!("collector --listen 127.0.0.1:{}", etg_harness::free_port().unwrap());
     let mut collector = world.etg(&format!("{collector} --streams streams --store store"));
     assert!(collector.fails().contains("--follow"));
     world.nodes().iter().for_each(|node| node.signal(Signal::STOP));

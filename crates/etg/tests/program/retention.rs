@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
-use etg_tools::Fate;
+use etg_harness::Fate;
 use rustix::process::Signal;
 
 use crate::harness::{Process, Traffic, World, count_traces, linger, long_span, wait_for};

@@ -208,7 +208,7 @@ fn a_cluster_on_tls_answers_only_those_with_its_certificates() {
     world.etg("certs tls").succeeds();
     world.etg("init --streams streams --store store").succeeds();
     let [collector, assembler] =
-        [(); 2].map(|()| format!("127.0.0.1:{}", etg_tools::free_port().unwrap()));
+        [(); 2].map(|()| format!("127.0.0.1:{}", etg_harness::free_port().unwrap()));
     let _nodes = [
         format!("collector --listen {collector} --streams streams --follow"),
         format!("assembler --listen {assembler} --assemblers {assembler} --collectors {collector}"),

@@ -200,7 +200,7 @@ impl Drop for Tmpfs {
 fn output_waits_while_the_store_is_full() {
     let world = World::new(2);
     let Some(_mounted) = Tmpfs::mount(world.path("store"), "32m") else {
-        return etg_tools::skip("this user may not mount a tmpfs");
+        return etg_harness::skip("this user may not mount a tmpfs");
     };
     Traffic::SMALL.append(&world, 0..20_000);
     let mut up = world.up_live(FLAGS);

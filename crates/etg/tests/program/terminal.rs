@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use etg_tools::run;
+use etg_harness::run;
 
 use crate::harness::{Traffic, World, count_traces, padding, span, wait_for};
 
@@ -130,7 +130,7 @@ struct Terminal<'a>(&'a World);
 impl<'a> Terminal<'a> {
     fn open(world: &'a World, line: &str) -> Option<Self> {
         if run(Command::new("tmux").arg("-V")).is_err() {
-            etg_tools::skip("there is no tmux");
+            etg_harness::skip("there is no tmux");
             return None;
         }
         let line = line.replace("etg ", &format!("{} ", env!("CARGO_BIN_EXE_etg")));

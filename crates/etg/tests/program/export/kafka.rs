@@ -1,6 +1,6 @@
 //! `etg export kafka`.
 
-use etg_tools::Kafka;
+use etg_harness::Kafka;
 use rustix::process::Signal;
 
 use super::proxy::{Loss, Proxy};

@@ -1,7 +1,7 @@
 //! `etg export otlp`.
 
 use etg_core::Format;
-use etg_tools::{free_port, start_otelcol};
+use etg_harness::{free_port, start_otelcol};
 
 use super::receiver::{Answer, Receiver, THROTTLE};
 use super::*;

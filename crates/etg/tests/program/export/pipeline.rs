@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use etg_tools::{Daemon, Jaeger, Kafka, Shop, free_port, start_otelcol};
+use etg_harness::{Daemon, Jaeger, Kafka, Shop, free_port, start_otelcol};
 use rustix::process::Signal;
 
 use super::topic::{self, PARTITIONS, Record};

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use etg_tools::proc;
+use etg_harness::proc;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 

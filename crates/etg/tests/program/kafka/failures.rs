@@ -1,6 +1,6 @@
 //! Brokers and collectors that die, and topics that are not what they were.
 
-use etg_tools::KafkaOptions;
+use etg_harness::KafkaOptions;
 
 use super::{BY_LINES, Site, TOPIC};
 use crate::harness::{Traffic, wait_for};

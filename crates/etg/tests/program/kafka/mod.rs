@@ -13,8 +13,8 @@ use std::fs;
 use std::time::Duration;
 
 use etg_core::TopicOutset;
+use etg_harness::{Kafka, KafkaOptions};
 use etg_kafka::{Client, Delimiter, Ending, Properties, Topic};
-use etg_tools::{Kafka, KafkaOptions};
 use rdkafka::ClientConfig;
 use rdkafka::error::KafkaError;
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};

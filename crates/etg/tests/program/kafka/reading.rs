@@ -189,7 +189,7 @@ fn a_span_behind_a_transaction_that_has_just_opened_is_waited_for() {
     site.world.append(1, span("a1", 2, "hidden", ""));
     site.send_with(&plain);
     if began.elapsed() >= Duration::from_secs(4) {
-        return etg_tools::skip("this machine is too slow for the producer to keep the reach");
+        return etg_harness::skip("this machine is too slow for the producer to keep the reach");
     }
     linger(4);
     slow.commit_transaction(PATIENCE).unwrap();

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use etg_tools::KafkaOptions;
+use etg_harness::KafkaOptions;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
 use super::{BY_LINES, Site, TOPIC};

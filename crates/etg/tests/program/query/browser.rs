@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use etg_tools::Browser;
+use etg_harness::Browser;
 use rustix::process::Signal;
 
 use super::access::{SECURE, TOKEN, make_secrets};

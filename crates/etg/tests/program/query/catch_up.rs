@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use etg_tools::Fate;
+use etg_harness::Fate;
 
 use super::{Query, agent, generated, get, get_bytes, list, text};
 use crate::harness::{World, count_traces, span, wait_for};

@@ -5,7 +5,7 @@ use std::fs;
 use std::process::Command;
 
 use etg_core::{Format, Rules};
-use etg_tools::Fate;
+use etg_harness::Fate;
 use etg_trace::{Criteria, Decoder, Trace};
 use rustix::process::Signal;
 

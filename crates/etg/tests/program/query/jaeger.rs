@@ -3,7 +3,7 @@
 //! What its API leaves open is evened out first: the order of lists, the names of processes, and
 //! fields with default values. So are the warnings about clocks, which we do not adjust.
 
-use etg_tools::Jaeger;
+use etg_harness::Jaeger;
 use serde_json::{Value, json};
 
 use super::{Query, agent, escape, generated, get, list, otlp_json, text};

@@ -1,0 +1,105 @@
+//! What scripts check besides the answer, the wait and the memory budget.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use crate::bench::cluster::{ASSEMBLER, COLLECTOR, Node};
+use crate::bench::figures::Check;
+use crate::bench::trial::Running;
+
+/// Several turns of each assembler, in a sale.
+const SHARE_TIME: Duration = Duration::from_millis(2500);
+/// With this on top, a turn of each of a stream's four collectors. In less, a healthy one may have none.
+pub const MORE_FOR_A_COLLECTOR: Duration = Duration::from_secs(2);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// What a level may gain from early to late and still be flat: a factor, and a little on top.
+const GROWTH_MAX: f64 = 1.25;
+const NOISE_MEGABYTES: f64 = 16.0;
+const NOISE_FILES: f64 = 8.0;
+
+/// Lets time pass until `left` remains of the traffic.
+fn pass_until_left(running: &mut Running, left: Duration) -> Result<()> {
+    let traffic = &running.setup.traffic;
+    let length = traffic.time_at(traffic.lines_per_stream());
+    running.pass(length.saturating_sub(left + running.began.elapsed()))
+}
+
+/// At the end of the traffic, the victim reads at least half as much as others of its role. That
+/// is streams for a collector, and for an assembler the plans of its parts.
+pub fn share_is_back(running: &mut Running) -> Result<()> {
+    let is_collector = running.victim()?.role == COLLECTOR;
+    let time = SHARE_TIME + MORE_FOR_A_COLLECTOR * is_collector.into();
+    pass_until_left(running, time + SAMPLE_INTERVAL)?;
+    let (victim, before) = (running.victim()?, running.cluster.sample());
+    running.pass(time)?;
+    let after = running.cluster.sample();
+    let read = |node| Some((after.get(node)?.read_bytes - before.get(node)?.read_bytes) as f64);
+    let others = after.keys().filter(|&node| node.role == victim.role && *node != victim);
+    let others: Vec<_> = others.filter_map(read).collect();
+    let share = read(&victim).unwrap_or(0.0) * others.len() as f64 / others.iter().sum::<f64>();
+    let text = format!("back, it reads {share:.2} times what the others of its role do");
+    running.findings.checks.push(Check { name: "share", holds: share >= 0.5, text });
+    Ok(())
+}
+
+/// Some line of the log so far has all of `words`.
+pub fn log_says(running: &mut Running, words: &[&str]) -> Result<()> {
+    if running.setup.show_log {
+        return Ok(());
+    }
+    let log = fs::read_to_string(running.scratch.log())?;
+    let line = log.lines().find(|line| words.iter().all(|word| line.contains(word)));
+    let text = line.map_or_else(|| format!("no line has {words:?}"), str::to_owned);
+    running.findings.checks.push(Check { name: "log", holds: line.is_some(), text });
+    Ok(())
+}
+
+/// Memory and open files are no higher in the last tenth of the run than in the second.
+pub fn levels_are_flat(running: &mut Running) -> Result<()> {
+    let tenth = Duration::from_secs(running.setup.seconds) / 10;
+    running.pass(tenth)?;
+    let early = highest_levels(running, tenth)?;
+    pass_until_left(running, tenth + 2 * SAMPLE_INTERVAL)?;
+    let late = highest_levels(running, tenth)?;
+    for ((role, early), late) in [COLLECTOR, ASSEMBLER].into_iter().zip(early).zip(late) {
+        let holds = late.megabytes <= early.megabytes * GROWTH_MAX + NOISE_MEGABYTES
+            && late.files <= early.files * GROWTH_MAX + NOISE_FILES;
+        let text = format!(
+            "the largest {role} had {:.0} MB and {} open files early, {:.0} MB and {} late",
+            early.megabytes, early.files, late.megabytes, late.files
+        );
+        running.findings.checks.push(Check { name: "growth", holds, text });
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, Default)]
+struct Levels {
+    megabytes: f64,
+    files: f64,
+}
+
+/// Of any collector, and of any assembler, while `time` passes.
+fn highest_levels(running: &mut Running, time: Duration) -> Result<[Levels; 2]> {
+    let mut highest = [Levels::default(); 2];
+    let start = std::time::Instant::now();
+    while start.elapsed() < time {
+        for (role, highest) in [COLLECTOR, ASSEMBLER].into_iter().zip(&mut highest) {
+            for now in running.nodes(|node| node.role == role).iter().filter_map(levels) {
+                highest.megabytes = highest.megabytes.max(now.megabytes);
+                highest.files = highest.files.max(now.files);
+            }
+        }
+        running.pass(SAMPLE_INTERVAL)?;
+    }
+    Ok(highest)
+}
+
+fn levels(node: &Node) -> Option<Levels> {
+    let kibibytes = etg_harness::proc::number(&format!("{}/status", node.pid), "VmRSS:")?;
+    let megabytes = (kibibytes * 1024) as f64 / 1e6;
+    let files = fs::read_dir(format!("/proc/{}/fd", node.pid)).ok()?.count() as f64;
+    Some(Levels { megabytes, files })
+}

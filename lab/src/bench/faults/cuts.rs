@@ -1,0 +1,58 @@
+//! A node that is cut off from others, without a word to either side.
+
+use anyhow::{Context, Result};
+
+use super::{LEAD, checks};
+use crate::bench::cluster::{ASSEMBLER, COLLECTOR, Node};
+use crate::bench::trial::Running;
+
+/// Which of the victim's packets are lost.
+#[derive(Clone, Copy, PartialEq)]
+enum Lost {
+    Incoming,
+    Outgoing,
+    Both,
+}
+
+pub fn both_ways(running: &mut Running) -> Result<()> {
+    cut(running, Lost::Both, |_| true)
+}
+
+pub fn incoming(running: &mut Running) -> Result<()> {
+    cut(running, Lost::Incoming, |_| true)
+}
+
+pub fn outgoing(running: &mut Running) -> Result<()> {
+    cut(running, Lost::Outgoing, |_| true)
+}
+
+/// From every other assembler. Those include the planner, or else its first standby.
+pub fn from_some_assemblers(running: &mut Running) -> Result<()> {
+    let victim = running.victim()?;
+    cut(running, Lost::Both, |other| other.role == ASSEMBLER && other.id % 2 != victim.id % 2)
+}
+
+pub fn from_collectors(running: &mut Running) -> Result<()> {
+    cut(running, Lost::Both, |other| other.role == COLLECTOR)
+}
+
+fn cut(running: &mut Running, lost: Lost, from: impl Fn(&Node) -> bool) -> Result<()> {
+    let victim = running.victim()?;
+    let others = running.nodes(|other| *other != victim && from(other));
+    let mut pairs = Vec::new();
+    for other in &others {
+        pairs.extend((lost != Lost::Outgoing).then_some((other, &victim)));
+        pairs.extend((lost != Lost::Incoming).then_some((&victim, other)));
+    }
+    running.pass(LEAD)?;
+    drop_only(running, &pairs)?;
+    running.pass_fault()?;
+    drop_only(running, &[])?;
+    checks::log_says(running, &["others take over"])?;
+    checks::share_is_back(running)
+}
+
+fn drop_only(running: &Running, pairs: &[(&Node, &Node)]) -> Result<()> {
+    let lan = running.cluster.lan.as_ref().context("the nodes share an address")?;
+    lan.drop_only(&running.cluster.network, pairs)
+}

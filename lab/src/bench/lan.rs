@@ -1,0 +1,138 @@
+//! Nodes with an address each, between which packets can really be dropped.
+//!
+//! Each assembler has a network namespace, joined to a bridge in the cluster's. The collectors live
+//! on the bridge itself: they only ever answer, so their packets bear the address they listen on.
+
+use std::io::Write;
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::bench::cluster::{ASSEMBLER, COLLECTOR, Cluster, Node};
+use crate::bench::faults::NotPermitted;
+use crate::bench::network::Network;
+use crate::bench::scenario::Setup;
+use crate::bench::scratch::Scratch;
+
+const PORT: u16 = 7000;
+const START_PATIENCE: Duration = Duration::from_secs(60);
+const EMPTY_FILTER: &str = "add table ip cut
+    add chain ip cut arriving { type filter hook input priority 0; }
+    flush chain ip cut arriving\n";
+
+pub struct Lan {
+    assemblers: Vec<Network>,
+}
+
+impl Lan {
+    /// Lays the network out, and starts every node in it by hand.
+    pub fn start_nodes(cluster: &mut Cluster, setup: &Setup, scratch: &Scratch) -> Result<Self> {
+        let assemblers = match setup.up_values("--assemblers").last() {
+            Some(count) => count.parse()?,
+            None => (setup.collectors / 16).clamp(2, 16),
+        };
+        let lan = Self::wire(&cluster.network, setup.collectors, assemblers).map_err(|error| {
+            NotPermitted(format!("it needs network namespaces, `ip` and `nft`: {error:#}"))
+        })?;
+
+        let mut init = Command::new(&setup.program);
+        init.arg("init").arg("--streams").arg(scratch.streams());
+        init.arg("--store").arg(scratch.store());
+        init.arg(setup.reach_argument());
+        init.args(setup.up_values("--horizon").iter().map(|time| format!("--horizon={time}")));
+        init.args(setup.up_values("--error-rule").iter().map(|r| format!("--error-rule={r}")));
+        ensure!(init.status()?.success(), "`etg init` failed");
+
+        let socket = |role, id| format!("{}:{PORT}", address(role, id));
+        let list = |role, count| (0..count).map(|id| socket(role, id)).collect::<Vec<_>>();
+        let node = |network: &Network, role, id| {
+            let mut node = network.command(&setup.program);
+            node.args([role, "--listen", &socket(role, id), "--store"]).arg(scratch.store());
+            node.arg("--no-tls");
+            node
+        };
+        for id in 0..setup.collectors {
+            let mut collector = node(&cluster.network, COLLECTOR, id);
+            collector.arg("--streams").arg(scratch.streams()).arg("--follow");
+            collector.arg(format!("--memory={}", setup.memory_bytes));
+            cluster.spawn(COLLECTOR, id, collector)?;
+        }
+        await_listeners(&cluster.network, setup.collectors)?;
+        for (id, network) in (0..).zip(&lan.assemblers) {
+            let mut assembler = node(network, ASSEMBLER, id);
+            assembler.arg(format!("--id={id}"));
+            assembler.args(["--collectors", &list(COLLECTOR, setup.collectors).join(",")]);
+            assembler.args(["--assemblers", &list(ASSEMBLER, assemblers).join(",")]);
+            let memory = setup.up_values("--assembler-memory").pop();
+            assembler.args(memory.map(|size| format!("--memory={size}")));
+            cluster.spawn(ASSEMBLER, id, assembler)?;
+        }
+        lan.assemblers.iter().try_for_each(|network| await_listeners(network, 1))?;
+        Ok(lan)
+    }
+
+    fn wire(hub: &Network, collectors: u32, assemblers: u32) -> Result<Self> {
+        let assemblers = (0..assemblers).map(|_| hub.another()).collect::<Option<Vec<_>>>();
+        let lan = Self { assemblers: assemblers.context("`unshare --net` was refused")? };
+        // Without an address of its own, the bridge would change it as links are added.
+        let mut script = "link add lan up address 02:00:00:00:00:01 type bridge\n".to_owned();
+        for id in 0..collectors {
+            script += &format!("address add {}/8 dev lan\n", address(COLLECTOR, id));
+        }
+        for (id, network) in lan.assemblers.iter().enumerate() {
+            let pid = network.pid();
+            script += &format!("link add a{id} up master lan type veth peer eth0 netns {pid}\n");
+        }
+        configure(hub, "ip", "-batch", &script)?;
+        for (id, network) in (0..).zip(&lan.assemblers) {
+            let address = address(ASSEMBLER, id);
+            let script = format!("address add {address}/8 dev eth0\nlink set eth0 up\n");
+            configure(network, "ip", "-batch", &script)?;
+        }
+        lan.drop_only(hub, &[])?;
+        Ok(lan)
+    }
+
+    /// From now on, loses all that the first node of a pair sends to the second, and nothing else.
+    /// Packets are dropped as they arrive, so their sender learns nothing.
+    pub fn drop_only(&self, hub: &Network, pairs: &[(&Node, &Node)]) -> Result<()> {
+        let mut script = EMPTY_FILTER.to_owned();
+        for (from, to) in pairs {
+            let (from, to) = (address(&from.role, from.id), address(&to.role, to.id));
+            script += &format!("add rule ip cut arriving ip saddr {from} ip daddr {to} drop\n");
+        }
+        let mut networks = self.assemblers.iter().chain([hub]);
+        networks.try_for_each(|network| configure(network, "nft", "-f", &script))
+    }
+}
+
+fn address(role: &str, id: u32) -> Ipv4Addr {
+    let first = Ipv4Addr::new(10, if role == COLLECTOR { 1 } else { 2 }, 0, 1);
+    Ipv4Addr::from_bits(first.to_bits() + id)
+}
+
+/// Has `tool` run `script` in `network`. `flag` is what makes it read a script.
+fn configure(network: &Network, tool: &str, flag: &str, script: &str) -> Result<()> {
+    let mut command = network.command(Path::new(tool));
+    command.env("PATH", env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin");
+    let mut child =
+        command.args([flag, "-"]).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    let written = child.stdin.take().expect("it is piped").write_all(script.as_bytes());
+    let output = child.wait_with_output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(written?)
+}
+
+fn await_listeners(network: &Network, count: u32) -> Result<()> {
+    let (start, listener) = (Instant::now(), format!(":{PORT:04X} 00000000:0000 0A"));
+    let table = format!("/proc/{}/net/tcp", network.pid());
+    while fs::read_to_string(&table)?.matches(&listener).count() < count as usize {
+        ensure!(start.elapsed() < START_PATIENCE, "the nodes did not start");
+        thread::sleep(Duration::from_millis(10));
+    }
+    Ok(())
+}

@@ -1,0 +1,223 @@
+//! Holds what was shown against what the streams hold.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fmt;
+
+use anyhow::{Result, ensure};
+
+use crate::fleet::record::{Shown, Sum, Tally, TraceId};
+use crate::fleet::timelines::Timelines;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Flaw {
+    Missing,
+    Repeated,
+    /// Its spans are not just those that the streams hold.
+    Partial,
+    Healthy,
+    Misshapen,
+}
+
+#[derive(Default)]
+pub struct Verdict {
+    /// For each trace that was shown, the highest position of its spans.
+    pub last_positions: Vec<u64>,
+    /// And when the last of them entered its stream.
+    pub entered_us: Vec<u64>,
+    pub fed_spans: u64,
+    spans: u64,
+    late_spans: u64,
+    flaws: BTreeMap<Flaw, HashSet<TraceId>>,
+}
+
+pub fn judge(
+    shown: &[Shown],
+    late: &[Shown],
+    tallies: impl Iterator<Item = Result<Vec<Tally>>>,
+    timelines: &Timelines,
+) -> Result<Verdict> {
+    let (last_positions, entered_us) = (vec![0; shown.len()], vec![0; shown.len()]);
+    let mut verdict = Verdict { last_positions, entered_us, ..Verdict::default() };
+    let mut places = HashMap::with_capacity(shown.len());
+    for (place, trace) in shown.iter().enumerate() {
+        let is_first = *places.entry(trace.id).or_insert(place) == place;
+        verdict.blame_unless(is_first, Flaw::Repeated, trace.id);
+        verdict.blame_unless(trace.errors > 0, Flaw::Healthy, trace.id);
+        verdict.blame_unless(trace.misfits == 0, Flaw::Misshapen, trace.id);
+        verdict.spans += trace.sum.spans;
+    }
+    let mut output: Vec<_> = shown.iter().map(|trace| trace.sum).collect();
+    for record in late {
+        let place = places.get(&record.id).inspect(|&&place| output[place].add(record.sum));
+        verdict.blame_unless(place.is_some() && record.misfits == 0, Flaw::Misshapen, record.id);
+        verdict.late_spans += record.sum.spans;
+    }
+    let mut input = vec![Sum::default(); shown.len()];
+    let mut untallied = timelines.lengths();
+    for tallies in tallies {
+        for Tally { stream, length, spans, held } in tallies? {
+            ensure!(
+                untallied.remove(&stream) == Some(length),
+                "stream {stream} is tallied twice, or not as it was fed; is --input right?"
+            );
+            verdict.fed_spans += spans;
+            for held in held {
+                verdict.blame_unless(places.contains_key(&held.id), Flaw::Missing, held.id);
+                let Some(&place) = places.get(&held.id) else { continue };
+                input[place].add(held.sum);
+                verdict.extend(
+                    place,
+                    held.last_position,
+                    timelines.reached_us(stream, held.last_position),
+                );
+            }
+        }
+    }
+    ensure!(untallied.is_empty(), "streams {:?} are in no tally", untallied.keys());
+    for (id, place) in places {
+        verdict.blame_unless(output[place] == input[place], Flaw::Partial, id);
+    }
+    Ok(verdict)
+}
+
+impl Verdict {
+    pub fn is_right(&self) -> bool {
+        self.flaws.is_empty()
+    }
+
+    fn extend(&mut self, place: usize, position: u64, entered_us: u64) {
+        self.last_positions[place] = self.last_positions[place].max(position);
+        self.entered_us[place] = self.entered_us[place].max(entered_us);
+    }
+
+    fn blame_unless(&mut self, is_right: bool, flaw: Flaw, id: TraceId) {
+        if !is_right {
+            self.flaws.entry(flaw).or_default().insert(id);
+        }
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Self { spans, late_spans, .. }, traces) = (self, self.last_positions.len());
+        let word = if self.is_right() { "right" } else { "WRONG" };
+        writeln!(f, "{word}: {traces} traces with {spans} spans, and {late_spans} late spans")?;
+        for (flaw, ids) in &self.flaws {
+            let example = String::from_utf8_lossy(ids.iter().min().expect("one was blamed"));
+            writeln!(f, "{flaw:?}: {}, such as {}", ids.len(), example.trim_end_matches('\0'))?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_reference::Input;
+    use prost::encoding::{bytes, fixed64, uint64};
+
+    use super::*;
+    use crate::fleet::tally::tally;
+    use crate::fleet::watch::watch;
+
+    /// A trace, a start time, a service, and whether the span failed.
+    type Span = (u8, u64, &'static str, bool);
+
+    const A_EARLY: Span = (0xa1, 5, "web", false);
+    const A_ERROR: Span = (0xa1, 7, "pay", true);
+    const B_ERROR: Span = (0xb2, 6, "pay", true);
+    const HEALTHY: Span = (0xc3, 6, "web", false);
+    /// Stands for what ends a trace.
+    const END: Span = (0, 0, "", false);
+    const INPUTS: [Input; 2] = [Input::Lines, Input::OtlpProto];
+
+    fn field(number: u32, content: &[u8]) -> Vec<u8> {
+        let mut field = Vec::new();
+        bytes::encode(number, &content.to_vec(), &mut field);
+        field
+    }
+
+    /// A record of all `spans`, with the service as each one's resource, or a line for each.
+    fn record(input: Input, spans: &[Span]) -> Vec<u8> {
+        let line = |&(id, start, service, failed): &Span| match id {
+            0 => "\n".into(),
+            _ => format!("{id:x}|{start}|s|p|1|{service}|GET|h|error={failed}\n").into_bytes(),
+        };
+        let resource_spans = |&(id, start, service, failed): &Span| {
+            let (mut span, mut status) = (field(1, &[id; 16]), Vec::new());
+            fixed64::encode(7, &start, &mut span);
+            uint64::encode(3, &(2 * u64::from(failed)), &mut status);
+            span.extend(field(15, &status));
+            field(1, &[field(1, service.as_bytes()), field(2, &field(2, &span))].concat())
+        };
+        if input == Input::Lines {
+            return spans.iter().flat_map(line).collect();
+        }
+        let request: Vec<_> =
+            spans.iter().filter(|&&s| s != END).flat_map(resource_spans).collect();
+        [&(request.len() as u32).to_be_bytes(), &request[..]].concat()
+    }
+
+    /// Two machines with a stream each. The first is fed later, at 100 µs and 200 µs.
+    fn judged(input: Input, output: &[Span], late: &[Span], tallied: &[u64]) -> Result<Verdict> {
+        let watch = |spans: &[Span]| {
+            let items: Vec<_> = spans.iter().flat_map(|&span| record(input, &[span])).collect();
+            watch(input, &items[..]).unwrap()
+        };
+        let streams = [
+            [record(input, &[A_ERROR]), record(input, &[B_ERROR])].concat(),
+            [record(input, &[HEALTHY, HEALTHY]), record(input, &[A_EARLY])].concat(),
+        ];
+        let length = if input == Input::Lines { 3 } else { 2 };
+        let timelines = Timelines([(0, vec![(1, 100), (2, 200)]), (1, vec![(length, 50)])].into());
+        let shown = watch(output);
+        let ids = shown.iter().map(|trace| trace.id).collect();
+        let tally = |&n: &u64| Ok(vec![tally(input, n, &streams[n as usize][..], &ids)?]);
+        judge(&shown, &watch(late), tallied.iter().map(tally), &timelines)
+    }
+
+    #[test]
+    fn whole_traces_are_right_and_end_with_their_last_span() {
+        for (input, last_positions) in INPUTS.into_iter().zip([[2, 1], [1, 1]]) {
+            let verdict =
+                judged(input, &[A_EARLY, A_ERROR, END, B_ERROR, END], &[], &[0, 1]).unwrap();
+            assert!(verdict.is_right());
+            assert_eq!(verdict.last_positions, last_positions);
+            assert_eq!((verdict.entered_us, verdict.fed_spans), (vec![100, 200], 5));
+        }
+    }
+
+    #[test]
+    fn a_late_record_completes_its_trace() {
+        for input in INPUTS {
+            let verdict = judged(input, &[A_ERROR, END, B_ERROR, END], &[A_EARLY, END], &[0, 1]);
+            assert!(verdict.unwrap().is_right());
+        }
+    }
+
+    #[test]
+    fn each_stream_must_be_tallied_once() {
+        for tallied in [&[0][..], &[0, 1, 1]] {
+            assert!(judged(Input::Lines, &[A_ERROR, END, B_ERROR, END], &[], tallied).is_err());
+        }
+    }
+
+    #[test]
+    fn every_kind_of_wrong_output_is_caught() {
+        for input in INPUTS {
+            let flaws = |output: &[&[Span]]| {
+                Vec::from_iter(
+                    judged(input, &output.concat(), &[], &[0, 1]).unwrap().flaws.into_keys(),
+                )
+            };
+            let (a, b) = (&[A_EARLY, A_ERROR, END][..], &[B_ERROR, END][..]);
+            assert_eq!(flaws(&[a]), [Flaw::Missing]);
+            assert_eq!(flaws(&[a, b, a]), [Flaw::Repeated]);
+            assert_eq!(flaws(&[&[A_ERROR, END], b]), [Flaw::Partial]);
+            assert_eq!(flaws(&[&[A_EARLY], a, b]), [Flaw::Partial]);
+            assert_eq!(flaws(&[&[(0xa1, 5, "wed", false), A_ERROR, END], b]), [Flaw::Partial]);
+            assert_eq!(flaws(&[a, b, &[HEALTHY, HEALTHY, END]]), [Flaw::Healthy]);
+            assert_eq!(flaws(&[&[A_ERROR, A_EARLY, END], b]), [Flaw::Misshapen]);
+            assert_eq!(flaws(&[a, &[B_ERROR]]), [Flaw::Misshapen]);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Starts either sampler between the two topics, and measures its processes.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use etg_harness::{Daemon, start_otelcol_with};
+
+use crate::versus::trial::Trial;
+use crate::versus::workload::Workload;
+
+/// The Collector has room for the traces of its `decision_wait`, and of this much more.
+const HEADROOM: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Kind {
+    Etg,
+    Otelcol,
+}
+
+/// A sampler that is running. Dropping it is a `kill -9`, which `etg up` takes its nodes into.
+pub struct Contender {
+    _daemons: Vec<Daemon>,
+    pids: Vec<u32>,
+}
+
+impl Contender {
+    /// Returns once it is ready. It keeps its files in `folder`, where it may have been before.
+    pub fn start(trial: &Trial<'_>, workload: &Workload, folder: &Path) -> Result<Self> {
+        match trial.kind {
+            Kind::Etg => Self::etg(trial, folder),
+            Kind::Otelcol => Self::otelcol(trial, workload, folder),
+        }
+    }
+
+    fn etg(trial: &Trial<'_>, folder: &Path) -> Result<Self> {
+        let url = |topic| format!("kafka://{}/{topic}", trial.kafka.bootstrap());
+        let mut up = Command::new(trial.program);
+        up.args(["up", "--input", "otlp-proto", "--streams", &url(trial.input())]);
+        up.arg("--store").arg(folder.join("store")).arg("--run-dir").arg(folder);
+        up.args(["--collectors", &trial.args.collectors.to_string()]);
+        up.args(["--reach-time", &format!("{}ms", trial.args.reach.as_millis())]);
+        up.args(&trial.args.up_args);
+        let mut export = Command::new(trial.program);
+        export.args(["export", "kafka", "--to", &url(trial.output())]);
+        export.arg("--store").arg(folder.join("store"));
+
+        let mut up = Daemon::start(&up, &folder.join("up.log"))?;
+        let mut export = Daemon::start(&export, &folder.join("export.log"))?;
+        up.wait_for_text("are up")?;
+        export.wait_for_text("exporting to")?;
+        let nodes: Vec<serde_json::Value> =
+            serde_json::from_slice(&fs::read(folder.join("nodes.json"))?)?;
+        let nodes = nodes.iter().filter_map(|node| u32::try_from(node["pid"].as_u64()?).ok());
+        Ok(Self {
+            pids: nodes.chain([up.pid(), export.pid()]).collect(),
+            _daemons: vec![up, export],
+        })
+    }
+
+    /// One process, with no tier before it to route spans by trace ID, and no metrics of its own.
+    fn otelcol(trial: &Trial<'_>, workload: &Workload, folder: &Path) -> Result<Self> {
+        let (args, brokers) = (trial.args, trial.kafka.bootstrap());
+        let traces_per_second = workload.traces / args.seconds;
+        let config = format!(
+            r#"
+            receivers:
+              kafka:
+                brokers: ["{brokers}"]
+                traces: {{topics: [{input}]}}
+                group_id: {input}
+                # It gets its partitions back at once after a crash.
+                group_instance_id: only
+                initial_offset: earliest
+                message_marking: {{after: true}}
+                max_fetch_size: 16777216
+            processors:
+              tail_sampling:
+                decision_wait: {wait_ms}ms
+                num_traces: {num_traces}
+                expected_new_traces_per_sec: {traces_per_second}
+                num_shards: {shards}
+                block_on_overflow: true
+                sample_on_first_match: true
+                decision_cache: {{sampled_cache_size: 100000, non_sampled_cache_size: {num_traces}}}
+                policies: [{{name: errors, type: status_code, status_code: {{status_codes: [ERROR]}}}}]
+            exporters:
+              kafka:
+                brokers: ["{brokers}"]
+                traces: {{topic: {output}}}
+                producer: {{required_acks: all, compression: lz4}}
+                sending_queue: {{block_on_overflow: true, queue_size: 10000}}
+            service:
+              pipelines: {{traces: {{receivers: [kafka], processors: [tail_sampling], exporters: [kafka]}}}}
+              telemetry: {{metrics: {{level: none}}}}
+            "#,
+            input = trial.input(),
+            output = trial.output(),
+            wait_ms = args.reach.as_millis(),
+            num_traces = traces_per_second * (args.reach + HEADROOM).as_secs(),
+            shards = args.shards,
+        );
+        let daemon = start_otelcol_with(&config, &folder.join("otelcol"), |command| {
+            command.env("GOGC", &args.gogc).env("GOMAXPROCS", &args.gomaxprocs);
+            command.args(args.feature_gates.iter().map(|gates| format!("--feature-gates={gates}")));
+        })?;
+        Ok(Self { pids: vec![daemon.pid()], _daemons: vec![daemon] })
+    }
+
+    /// Of all its processes, since they started.
+    pub fn cpu(&self) -> Result<Duration> {
+        cpu_of(&self.pids)
+    }
+
+    /// The sum of its processes' peaks.
+    pub fn peak_bytes(&self) -> Result<u64> {
+        let peaks = self.pids.iter().copied().map(etg_harness::proc::peak_bytes);
+        peaks.sum::<Option<_>>().context("a process has died")
+    }
+}
+
+pub fn cpu_of(pids: &[u32]) -> Result<Duration> {
+    let times = pids.iter().copied().map(etg_harness::proc::cpu);
+    times.sum::<Option<_>>().context("a process has died, or this is not Linux")
+}

@@ -1,0 +1,193 @@
+//! One run of one contender.
+
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use etg_harness::Kafka;
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer, ThreadedProducer};
+use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+
+use crate::versus::Args;
+use crate::versus::contender::{Contender, Kind, cpu_of};
+use crate::versus::workload::{Workload, spans_of};
+
+/// For a contender to find its partitions. Its CPU time is counted from the end of it.
+const SETTLING: Duration = Duration::from_secs(2);
+/// What has not come after this much silence, beyond the reach, is lost.
+const SILENCE: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fault {
+    None,
+    /// Halfway through the traffic.
+    Kill,
+}
+
+pub struct Trial<'a> {
+    pub args: &'a Args,
+    pub program: &'a Path,
+    pub kafka: &'a Kafka,
+    pub kind: Kind,
+    pub fault: Fault,
+    pub number: usize,
+}
+
+pub struct Run {
+    pub kind: Kind,
+    pub fault: Fault,
+    /// CPU-seconds per million spans.
+    pub cpu: f64,
+    /// The same of the broker, which includes its taking the traffic in.
+    pub broker_cpu: f64,
+    pub peak_bytes: u64,
+    pub answer: Answer,
+}
+
+/// How the output compares with the workload, in traces.
+#[derive(Default)]
+pub struct Answer {
+    pub missing: usize,
+    pub partial: usize,
+    /// Those with a span that came twice, or should not have come.
+    pub surplus: usize,
+    /// Of whole traces, sorted: from sending the last span to reading the last.
+    pub waits: Vec<Duration>,
+}
+
+impl Answer {
+    pub fn is_right(&self) -> bool {
+        self.missing + self.partial + self.surplus == 0
+    }
+}
+
+/// The IDs of each trace's spans as they came, and when the last did.
+type Output = HashMap<u128, (Vec<u64>, Instant)>;
+
+impl Trial<'_> {
+    pub fn input(&self) -> String {
+        format!("spans-{}", self.number)
+    }
+
+    pub fn output(&self) -> String {
+        format!("errors-{}", self.number)
+    }
+
+    pub fn run(&self, workload: &Workload) -> Result<Run> {
+        let folder = tempfile::TempDir::with_prefix_in("etg-versus-", &self.args.dir)?;
+        self.kafka.create_topic(&self.input(), self.args.partitions as u32, &[])?;
+        self.kafka.create_topic(&self.output(), 1, &[])?;
+        let mut contender = Contender::start(self, workload, folder.path())?;
+        thread::sleep(SETTLING);
+
+        let (cpu_before, broker_cpu_before) = (contender.cpu()?, cpu_of(&self.kafka.pids())?);
+        let (mut cpu, mut peak_bytes) = (Duration::ZERO, 0);
+        let (sent, output, contender) = thread::scope(|scope| {
+            let feeder = scope.spawn(|| self.feed(workload));
+            let reader = scope.spawn(|| self.read(workload));
+            if self.fault == Fault::Kill {
+                thread::sleep(workload.length / 2);
+                (cpu, peak_bytes) = (contender.cpu()?, contender.peak_bytes()?);
+                drop(contender);
+                contender = Contender::start(self, workload, folder.path())?;
+            }
+            let panicked = "a thread has panicked";
+            anyhow::Ok((
+                feeder.join().expect(panicked)?,
+                reader.join().expect(panicked)?,
+                contender,
+            ))
+        })?;
+        let per_million = |cpu: Duration| cpu.as_secs_f64() * 1e6 / workload.spans as f64;
+        let run = Run {
+            kind: self.kind,
+            fault: self.fault,
+            cpu: per_million(cpu + contender.cpu()? - cpu_before),
+            broker_cpu: per_million(cpu_of(&self.kafka.pids())? - broker_cpu_before),
+            peak_bytes: peak_bytes.max(contender.peak_bytes()?),
+            answer: check(workload, &sent, &output),
+        };
+        drop(contender);
+        self.kafka.tool("TopicCommand", &["--delete", "--topic", &self.input()])?;
+        Ok(run)
+    }
+
+    fn client(&self) -> ClientConfig {
+        let mut config = ClientConfig::new();
+        config.set("bootstrap.servers", self.kafka.bootstrap());
+        config
+    }
+
+    /// Returns when each record was sent.
+    fn feed(&self, workload: &Workload) -> Result<Vec<Instant>> {
+        let mut config = self.client();
+        config.set("enable.idempotence", "true").set("compression.type", &self.args.compression);
+        let producer: ThreadedProducer<DefaultProducerContext> = config.create()?;
+        let (topic, started, mut sent) = (self.input(), Instant::now(), Vec::new());
+        let pace = workload.length / workload.records.len() as u32;
+        for (number, (partition, record)) in (0..).zip(&workload.records) {
+            thread::sleep((started + number * pace).saturating_duration_since(Instant::now()));
+            sent.push(Instant::now());
+            let record =
+                BaseRecord::<(), _>::to(&topic).partition(*partition as i32).payload(record);
+            producer.send(record).map_err(|(error, _)| error)?;
+        }
+        producer.flush(Duration::from_secs(60))?;
+        let lag = started.elapsed().saturating_sub(workload.length);
+        ensure!(lag < self.args.reach / 2, "the broker fell {lag:.1?} behind; lower --rate");
+        Ok(sent)
+    }
+
+    /// Reads until it has as many spans as it should, or nothing more comes.
+    fn read(&self, workload: &Workload) -> Result<Output> {
+        let mut config = self.client();
+        config.set("group.id", "versus").set("enable.auto.commit", "false");
+        let consumer: BaseConsumer = config.set("fetch.queue.backoff.ms", "5").create()?;
+        let mut partitions = TopicPartitionList::new();
+        partitions.add_partition_offset(&self.output(), 0, Offset::Beginning)?;
+        consumer.assign(&partitions)?;
+
+        let failing = workload.failing.values();
+        let mut awaited: HashSet<_> = failing.flat_map(|trace| &trace.span_ids).copied().collect();
+        let (mut output, traffic_end) = (Output::new(), Instant::now() + workload.length);
+        let mut last_news = traffic_end;
+        while last_news.elapsed() < self.args.reach + SILENCE
+            && !(awaited.is_empty() && Instant::now() > traffic_end + self.args.reach)
+        {
+            let Some(record) = consumer.poll(POLL_INTERVAL).transpose()? else { continue };
+            let now = Instant::now();
+            for span in spans_of(record.payload().unwrap_or_default())? {
+                let (span_ids, last_at) = output.entry(span.trace_id).or_insert((Vec::new(), now));
+                span_ids.push(span.id);
+                *last_at = now;
+                awaited.remove(&span.id);
+            }
+            last_news = last_news.max(now);
+        }
+        Ok(output)
+    }
+}
+
+fn check(workload: &Workload, sent: &[Instant], output: &Output) -> Answer {
+    let surplus = output.keys().filter(|id| !workload.failing.contains_key(id)).count();
+    let mut answer = Answer { surplus, ..Answer::default() };
+    for (id, trace) in &workload.failing {
+        let Some((span_ids, last_at)) = output.get(id) else {
+            answer.missing += 1;
+            continue;
+        };
+        let right: HashSet<_> = span_ids.iter().filter(|id| trace.span_ids.contains(id)).collect();
+        answer.surplus += usize::from(right.len() < span_ids.len());
+        if right.len() < trace.span_ids.len() {
+            answer.partial += 1;
+        } else {
+            answer.waits.push(*last_at - sent[trace.last_record]);
+        }
+    }
+    answer.waits.sort();
+    answer
+}
