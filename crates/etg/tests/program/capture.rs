@@ -7,8 +7,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use etg_core::Format::OtlpProto;
+use etg_harness::Kafka;
 use etg_otlp::ExportTraceServiceRequest;
-use etg_tools::Kafka;
 use prost::Message;
 use rdkafka::ClientConfig;
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
@@ -21,8 +21,8 @@ const PARTITIONS: [i32; 8] = [0, 0, 0, 0, 1, 2, 3, 4];
 const SPEED: u32 = 10;
 /// Some records of the capture are larger than Kafka allows by default.
 const RECORD_BYTES_MAX: &str = "16777216";
-/// The default reach at that speed. The horizon is longer than the capture on the slowest machine.
-const BOUNDS: &str = "--reach-time 500ms --horizon 10m";
+/// The default reach at that speed. The lookback is longer than the capture on the slowest machine.
+const BOUNDS: &str = "--reach-time 500ms --lookback 10m";
 
 /// `astronomy-oteltraces.zst` of the project `splunk/stef`: a capture of the OpenTelemetry demo.
 pub fn capture() -> Option<PathBuf> {
@@ -58,7 +58,7 @@ fn play(records: &[u8], kafka: &Kafka) {
 #[test]
 fn each_error_trace_comes_out_once_and_late_records_hold_the_rest() {
     let Some(path) = capture() else {
-        return etg_tools::skip("set ETG_OTLP_CAPTURE to the path of astronomy-oteltraces.zst");
+        return etg_harness::skip("set ETG_OTLP_CAPTURE to the path of astronomy-oteltraces.zst");
     };
     let records = zstd::decode_all(File::open(path).unwrap()).unwrap();
     let (world, kafka) = (World::new(0), Kafka::start().unwrap());

@@ -200,7 +200,7 @@ impl Drop for Tmpfs {
 fn output_waits_while_the_store_is_full() {
     let world = World::new(2);
     let Some(_mounted) = Tmpfs::mount(world.path("store"), "32m") else {
-        return etg_tools::skip("this user may not mount a tmpfs");
+        return etg_harness::skip("this user may not mount a tmpfs");
     };
     Traffic::SMALL.append(&world, 0..20_000);
     let mut up = world.up_live(FLAGS);
@@ -241,7 +241,7 @@ fn repair_deletes_what_writers_left_behind() {
 }
 
 #[test]
-fn a_part_without_a_receipt_is_rebuilt_only_on_the_operators_word() {
+fn a_part_without_a_part_summary_is_rebuilt_only_on_the_operators_word() {
     let world = World::new(1);
     let mut up = world.up_live(FLAGS);
     world.append(0, long_span("a", 2000, "error=1") + &"\n".repeat(200));

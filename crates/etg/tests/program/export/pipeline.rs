@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use etg_tools::{Daemon, Jaeger, Kafka, Shop, free_port, start_otelcol};
+use etg_harness::{Daemon, Jaeger, Kafka, Shop, free_port, start_otelcol};
 use rustix::process::Signal;
 
 use super::topic::{self, PARTITIONS, Record};
@@ -87,7 +87,7 @@ fn from_an_sdk_to_jaeger_and_a_topic_while_collectors_exporters_and_the_broker_a
     let _collector = start_collector(&world, port, "kafka", &settings);
 
     let streams = format!("--streams kafka://{brokers}/otlp_spans --input otlp-proto");
-    let flags = format!("--collectors 4 --reach-time {}s --horizon 5m", REACH.as_secs());
+    let flags = format!("--collectors 4 --reach-time {}s --lookback 5m", REACH.as_secs());
     let mut up = world.etg(&format!("up {streams} --store store --run-dir run {flags}"));
     up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
     let targets = [

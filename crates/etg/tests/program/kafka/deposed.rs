@@ -5,9 +5,9 @@
 use std::fs;
 
 use etg_core::{Block, BlockIndex, Rules, StreamId};
+use etg_harness::KafkaOptions;
 use etg_kafka::{Ending, Topic};
 use etg_streams::{BLOCK_BYTES_MAX, BlockReader, LoadedBlock, ReadError, Streams};
-use etg_tools::KafkaOptions;
 use rdkafka::metadata::MetadataPartition;
 use rdkafka::producer::Producer;
 use rustix::process::Signal;
@@ -71,7 +71,7 @@ impl Site {
 #[test]
 fn traces_stay_whole_and_keep_coming_also_from_a_new_partition() {
     let mut site = Site::separable(3);
-    let mut up = site.up_live("--reach-time 1s --horizon 0 --collectors 3");
+    let mut up = site.up_live("--reach-time 1s --lookback 0 --collectors 3");
     let mut round = |site: &mut Site, id| {
         // To nodes that see nothing meanwhile, the slowest producer keeps the reach.
         let nodes = site.world.nodes();
