@@ -3,7 +3,7 @@
 
 use etg_core::{Block, Cursor, Plan, StreamPlan};
 use etg_store::{Manifest, StoreError};
-use etg_streams::BLOCK_BYTES_POSSIBLE;
+use etg_source::BLOCK_BYTES_POSSIBLE;
 
 /// Whether scans could have led from the block's start to its end.
 pub fn block(block: &Block) -> bool {

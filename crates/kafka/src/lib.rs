@@ -6,7 +6,7 @@
 //!
 //! From the outside in:
 //!
-//! - [`Topic`] is the [`Streams`](etg_streams::Streams). It decides what to fetch and how much.
+//! - [`Topic`] is the [`Streams`](etg_source::Streams). It decides what to fetch and how much.
 //! - `fetched` turns the batches of one fetch into the bytes that a file would hold, leaving out
 //!   aborted transactions, and `batch` unpacks one batch.
 //! - [`Client`] knows which broker leads which partition from a `listing`, and `connection` talks to one.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use etg_core::{Anchor, Gaps, StreamId, TopicOutset};
-use etg_streams::{Filled, Measured, Opened, ReadError, Recent, RecordStream, Streams};
+use etg_source::{Filled, Measured, Opened, ReadError, Recent, RecordStream, Streams};
 use kafka_protocol::messages::fetch_response::PartitionData;
 
 use crate::fetched::Fetched;

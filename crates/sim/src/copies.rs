@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use etg_core::StreamId;
-use etg_streams::{ByteStream, Extent, Opened, Streams};
+use etg_source::{ByteStream, Extent, Opened, Streams};
 
 use crate::sim::Sim;
 use crate::{Fault, Host};

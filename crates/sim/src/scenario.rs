@@ -139,7 +139,7 @@ pub(crate) fn cramped(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
         window_lines_max: pick(rng, &[1, 30, 4 << 20]),
         unfinished_max: rng.usize(1..=4),
         block_bytes: match has_overlong_line {
-            true => etg_streams::BLOCK_BYTES_MAX,
+            true => etg_source::BLOCK_BYTES_MAX,
             false => pick(rng, &[16, 150, 600, 1 << 16]),
         },
         shard_errors: pick(rng, &[1, 4, 1_000]),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use etg_core::TraceId;
 use etg_core::line::LINE_BYTES_MAX;
-use etg_streams::Extent;
+use etg_source::Extent;
 use fastrand::Rng;
 
 use crate::timed::Timing;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use etg_core::{Block, BlockIndex, Format, StreamId};
-use etg_streams::LoadedBlock;
+use etg_source::LoadedBlock;
 use tracing::warn;
 
 use crate::throttle::Throttle;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_core::{Block, Filter, Format, Position, Positions, Rules, Slice, StreamId};
-use etg_streams::{BlockReader, LoadedBlock, Measured, Opened, ReadError, ScanEnd, Streams};
+use etg_source::{BlockReader, LoadedBlock, Measured, Opened, ReadError, ScanEnd, Streams};
 use tokio::time::{Instant, sleep};
 
 use self::cache::Cache;

@@ -45,7 +45,7 @@ impl Default for Pace {
             window_lines_max: 4 << 20,
             unfinished_max: 4,
             listed_max: 16,
-            block_bytes: etg_streams::BLOCK_BYTES_MAX,
+            block_bytes: etg_source::BLOCK_BYTES_MAX,
             turn_bytes: 32 << 20,
             shard_errors: 128 << 10,
             shard_bytes: 32 << 20,

@@ -478,7 +478,8 @@ impl Planner {
         (self.stored_bytes, self.output, self.planned_at) = (plan.stored_bytes, plan.output, now);
         self.finished_parts.clear();
         let Unplanned { entries, error_bytes, .. } = std::mem::take(&mut self.unplanned);
-        self.storing = Some((Arc::new(plan.clone()), error_bytes));
+        let plan = Arc::new(plan);
+        self.storing = Some((plan.clone(), error_bytes));
         self.start_waiting(Task::CreatePlan, now);
         Some(Action::CreatePlan(plan, entries))
     }

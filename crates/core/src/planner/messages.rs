@@ -21,7 +21,7 @@ pub enum Action {
     Index(Vec<IndexRequest>),
     /// Store this plan with these blocks unless its window has a plan, and answer with
     /// [`Event::PlanCreated`]. If the window has one, the planner must be dropped.
-    CreatePlan(Plan, Vec<BlockEntry>),
+    CreatePlan(Arc<Plan>, Vec<BlockEntry>),
     /// Have all parts of this window written, and answer with [`Event::WindowFinished`].
     Assemble {
         /// The window's plan, which is in the store.

@@ -8,7 +8,7 @@ use etg_cluster::MEMORY_BYTES_MIN;
 use etg_core::{Format, Rule, StreamId};
 use etg_kafka::Edge;
 use etg_store::{Location, Manifest, Store};
-use etg_streams::{ReadError, Streams};
+use etg_source::{ReadError, Streams};
 
 use super::Command;
 use crate::cli::Cli;

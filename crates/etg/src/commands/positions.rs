@@ -5,7 +5,7 @@ use std::io::Write;
 use anyhow::Result;
 use etg_core::{Cursor, StreamId, WindowId};
 use etg_store::{Manifest, Store, StoreError};
-use etg_streams::SEAL_BYTES;
+use etg_source::SEAL_BYTES;
 use serde::Serialize;
 
 use crate::flags::StoreFlag;

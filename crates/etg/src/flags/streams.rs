@@ -8,7 +8,7 @@ use etg_cluster::CollectorLimits;
 use etg_core::{Format, TopicOutset};
 use etg_kafka::{Address, Client, Delimiter, Edge, Ending, Properties, Topic};
 use etg_store::{Manifest, Store};
-use etg_streams::{Folder, Streams};
+use etg_source::{Folder, Streams};
 
 /// Where the streams are.
 #[derive(Clone, Debug)]

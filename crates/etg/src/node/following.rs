@@ -12,7 +12,7 @@ use anyhow::{Result, bail};
 use etg_cluster::grpc::Credentials;
 use etg_status::Followers;
 use etg_store::{Location, Manifest, Store};
-use etg_streams::Folder;
+use etg_source::Folder;
 
 use crate::flags::{EndFlags, Source};
 

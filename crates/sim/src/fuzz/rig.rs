@@ -11,7 +11,7 @@ use etg_cluster::{
 };
 use etg_core::{Rules, StreamId};
 use etg_store::{Manifest, Store};
-use etg_streams::{ByteStream, Extent, Opened, Streams};
+use etg_source::{ByteStream, Extent, Opened, Streams};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;

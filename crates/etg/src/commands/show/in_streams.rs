@@ -9,7 +9,7 @@ use etg_core::{Filter, StreamId, TraceId};
 use etg_otlp::Encoder;
 use etg_status::Saved;
 use etg_store::{Manifest, Store};
-use etg_streams::BLOCK_BYTES_MAX;
+use etg_source::BLOCK_BYTES_MAX;
 
 use crate::flags::{EndFlags, StreamsFlags};
 

@@ -7,7 +7,7 @@ use std::fs;
 use etg_core::{Block, BlockIndex, Rules, StreamId};
 use etg_harness::KafkaOptions;
 use etg_kafka::{Ending, Topic};
-use etg_streams::{BLOCK_BYTES_MAX, BlockReader, LoadedBlock, ReadError, Streams};
+use etg_source::{BLOCK_BYTES_MAX, BlockReader, LoadedBlock, ReadError, Streams};
 use rdkafka::metadata::MetadataPartition;
 use rdkafka::producer::Producer;
 use rustix::process::Signal;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use etg_core::{Block, BlockIndex, Rules, StreamId};
 use etg_kafka::Ending;
-use etg_streams::{BLOCK_BYTES_MAX, BlockReader, LoadedBlock, Streams};
+use etg_source::{BLOCK_BYTES_MAX, BlockReader, LoadedBlock, Streams};
 use rdkafka::producer::{BaseRecord, Producer};
 
 use super::{BY_LINES, PATIENCE, Site, TOPIC, put};

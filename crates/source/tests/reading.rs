@@ -5,7 +5,7 @@ use std::io::Write;
 
 use etg_core::line::LINE_BYTES_MAX;
 use etg_core::{Block, BlockIndex, Cursor, Rules, StreamId};
-use etg_streams::{BlockReader, Folder, LoadedBlock, ReadError, Streams};
+use etg_source::{BlockReader, Folder, LoadedBlock, ReadError, Streams};
 use proptest::collection::vec;
 use proptest::prelude::*;
 

@@ -1,0 +1,76 @@
+//! The bytes that were fetched last from a remote source. Nearly all wanted spans lie in them.
+
+use std::sync::Mutex;
+
+/// A ring buffer of chunks from any streams. The oldest are overwritten, so nothing is ever freed
+/// and the allocator has no say in how much memory it takes.
+#[derive(Debug)]
+pub struct ByteCache {
+    capacity: usize,
+    /// The ring, and how many bytes were ever pushed into it.
+    state: Mutex<(Vec<u8>, u64)>,
+}
+
+impl ByteCache {
+    /// An empty ring. It takes its memory as it fills.
+    pub fn new(capacity: usize) -> Self {
+        Self { capacity: capacity.max(1), state: Mutex::new((Vec::with_capacity(capacity), 0)) }
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.capacity
+    }
+
+    /// Keeps `bytes` for a while, and returns the address of the first of them.
+    pub fn push(&self, mut bytes: &[u8]) -> u64 {
+        let (ring, pushed) = &mut *self.state.lock().unwrap();
+        let address = *pushed;
+        while !bytes.is_empty() {
+            let at = (*pushed % self.capacity as u64) as usize;
+            let piece;
+            (piece, bytes) = bytes.split_at(bytes.len().min(self.capacity - at));
+            if ring.len() < self.capacity {
+                ring.extend_from_slice(piece);
+            } else {
+                ring[at..at + piece.len()].copy_from_slice(piece);
+            }
+            *pushed += piece.len() as u64;
+        }
+        address
+    }
+
+    /// Fills `buffer` with what was pushed from `address` on. Returns false if that is overwritten.
+    pub fn read(&self, address: u64, buffer: &mut [u8]) -> bool {
+        let (ring, pushed) = &*self.state.lock().unwrap();
+        if pushed - address > self.capacity as u64 {
+            return false;
+        }
+        let at = (address % self.capacity as u64) as usize;
+        let (first, wrapped) = buffer.split_at_mut(buffer.len().min(self.capacity - at));
+        first.copy_from_slice(&ring[at..at + first.len()]);
+        wrapped.copy_from_slice(&ring[..wrapped.len()]);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_newest_bytes_are_found_and_no_wrong_ones(capacity in 1..200usize, chunks: Vec<Vec<u8>>) {
+            let cache = ByteCache::new(capacity);
+            let addresses: Vec<_> = chunks.iter().map(|chunk| cache.push(chunk)).collect();
+            let mut newer_bytes = 0;
+            for (chunk, address) in chunks.iter().zip(addresses).rev() {
+                newer_bytes += chunk.len();
+                let mut read = vec![0; chunk.len()];
+                prop_assert_eq!(cache.read(address, &mut read), newer_bytes <= capacity);
+                prop_assert!(newer_bytes > capacity || read == *chunk);
+            }
+        }
+    }
+}

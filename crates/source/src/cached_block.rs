@@ -1,0 +1,191 @@
+//! What a collector keeps of a block, and how it gets at the block's bytes again.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use etg_core::{Block, BlockIndex, Cursor};
+
+use crate::byte_cache::ByteCache;
+use crate::source::{Change, Filled, More, Reader, SourceError};
+
+/// In a file, ranges this close are read in one call, which costs about as much as copying the gap.
+const GAP_BYTES_MAX: u32 = 2 << 10;
+/// One such call reads no more than this, which stays in the processor's cache.
+const SPAN_GROUP_BYTES_MAX: u32 = 128 << 10;
+/// From a remote source, one fetch is sized for all wanted ranges that are no further apart than this.
+const FETCH_GAP_BYTES_MAX: u32 = 256 << 10;
+
+/// A block and its index. Its bytes are not part of it.
+#[derive(Debug)]
+pub struct CachedBlock {
+    /// Which block this is.
+    pub block: Block,
+    /// Finds its spans.
+    pub index: BlockIndex,
+    /// In a remote source, the whole block in order. Otherwise none.
+    pub(crate) chunks: Vec<Chunk>,
+}
+
+/// Some whole lines or records of a block: the unit that is cached, and fetched again.
+#[derive(Debug)]
+pub(crate) struct Chunk {
+    /// Counted from the block's start.
+    pub bytes: Range<u32>,
+    /// Where the source has it.
+    pub cursor: Cursor,
+    /// Where it was last put in the [`ByteCache`].
+    pub address: AtomicU64,
+}
+
+/// Some bytes of a block that are to be copied to a place in a reply.
+#[derive(Debug)]
+pub(crate) struct Copy {
+    pub from: Range<u32>,
+    pub to: usize,
+}
+
+impl Copy {
+    fn target<'a>(&self, out: &'a mut [u8]) -> &'a mut [u8] {
+        &mut out[self.to..self.to + self.from.len()]
+    }
+
+    /// Makes the copy out of `bytes`, which are those of the block from `start` on.
+    fn make(&self, start: u32, bytes: &[u8], out: &mut [u8]) {
+        self.target(out)
+            .copy_from_slice(&bytes[(self.from.start - start) as usize..][..self.from.len()]);
+    }
+}
+
+impl CachedBlock {
+    /// The memory that it holds.
+    pub fn heap_bytes(&self) -> usize {
+        self.index.heap_bytes() + size_of_val(&self.chunks[..])
+    }
+
+    fn chunk_of(&self, copy: &Copy) -> usize {
+        self.chunks.partition_point(|chunk| chunk.bytes.end <= copy.from.start)
+    }
+
+    /// Makes `copy` out of `cache`, and returns whether the bytes were still there.
+    pub(crate) fn copy_cached(&self, copy: &Copy, cache: &ByteCache, out: &mut [u8]) -> bool {
+        let chunk = &self.chunks[self.chunk_of(copy)];
+        let address = chunk.address.load(Relaxed) + u64::from(copy.from.start - chunk.bytes.start);
+        cache.read(address, copy.target(out))
+    }
+
+    /// Makes `copies`, which are in the order of the block, out of a local source.
+    pub(crate) async fn copy_local(
+        &self,
+        mut copies: &[Copy],
+        reader: &mut dyn Reader,
+        out: &mut [u8],
+    ) -> Result<(), SourceError> {
+        let mut buffer = Vec::new();
+        while let Some(first) = copies.first() {
+            let (group, end) = nearby(copies, GAP_BYTES_MAX, SPAN_GROUP_BYTES_MAX);
+            let (start, bytes) = (first.from.start, (end - first.from.start) as usize);
+            reader.seek(self.block.start, start.into());
+            if group == 1 {
+                read_exact(reader, first.target(out), bytes).await?;
+            } else {
+                buffer.resize(buffer.len().max(bytes), 0);
+                read_exact(reader, &mut buffer[..bytes], bytes).await?;
+                copies[..group].iter().for_each(|copy| copy.make(start, &buffer, out));
+            }
+            copies = &copies[group..];
+        }
+        Ok(())
+    }
+
+    /// The cursor of the chunk that holds `copy`, and how much to fetch from there for it and for
+    /// those of the later `copies` that are near.
+    pub(crate) fn fetch_for(&self, copies: &[Copy]) -> (Cursor, usize) {
+        let (group, _) = nearby(copies, FETCH_GAP_BYTES_MAX, u32::MAX);
+        let [first, last] = [0, group - 1].map(|copy| &self.chunks[self.chunk_of(&copies[copy])]);
+        (first.cursor, (last.bytes.end - first.bytes.start) as usize)
+    }
+
+    /// Makes `copies`, which are in the order of the block, out of a remote source. `reader` stands at
+    /// the cursor that [`Self::fetch_for`] has named.
+    ///
+    /// A server sends whole batches, and a dense pull is answered in several replies. So the chunks
+    /// that a fetch brings go into `cache` again, those after the last wanted one included.
+    pub(crate) async fn copy_remote(
+        &self,
+        mut copies: &[Copy],
+        reader: &mut dyn Reader,
+        cache: &ByteCache,
+        out: &mut [u8],
+    ) -> Result<(), SourceError> {
+        let (mut buffer, mut next, mut more) =
+            (Vec::new(), self.chunk_of(&copies[0]), More::Unbuffered);
+        let mut unwanted_bytes_max = cache.capacity() / 3;
+        loop {
+            let wanted_bytes = match copies.first() {
+                Some(copy) => {
+                    let (cursor, wanted_bytes) = self.fetch_for(copies);
+                    if std::mem::replace(&mut next, self.chunk_of(copy)) != next {
+                        reader.seek(cursor, 0);
+                    }
+                    wanted_bytes
+                }
+                None if more == More::Buffered
+                    && next < self.chunks.len()
+                    && unwanted_bytes_max > 0 =>
+                {
+                    unwanted_bytes_max =
+                        unwanted_bytes_max.saturating_sub(self.chunks[next].bytes.len());
+                    1
+                }
+                None => return Ok(()),
+            };
+            let chunk = &self.chunks[next];
+            buffer.resize(chunk.bytes.len(), 0);
+            more = read_exact(reader, &mut buffer, wanted_bytes).await?;
+            chunk.address.store(cache.push(&buffer), Relaxed);
+            let within = copies.partition_point(|copy| copy.from.start < chunk.bytes.end);
+            copies[..within].iter().for_each(|copy| copy.make(chunk.bytes.start, &buffer, out));
+            (copies, next) = (&copies[within..], next + 1);
+        }
+    }
+}
+
+/// How many of the first `copies` form a group without larger gaps than `gap_bytes`, and no larger in
+/// all than `bytes_max` unless it is a single one. Also returns where that group ends.
+fn nearby(copies: &[Copy], gap_bytes: u32, bytes_max: u32) -> (usize, u32) {
+    let Range { start, mut end } = copies[0].from;
+    let joining = copies[1..].iter().take_while(|Copy { from, .. }| {
+        let joins = from.start <= end + gap_bytes && from.end.max(end) - start <= bytes_max;
+        end = if joins { end.max(from.end) } else { end };
+        joins
+    });
+    (1 + joining.count(), end)
+}
+
+/// Fills all of `buffer` with bytes that were read before. Returns what follows them.
+async fn read_exact(
+    reader: &mut dyn Reader,
+    mut buffer: &mut [u8],
+    mut wanted_bytes: usize,
+) -> Result<More, SourceError> {
+    loop {
+        let Filled { bytes, more } = reader.read(buffer, wanted_bytes.max(buffer.len())).await?;
+        (buffer, wanted_bytes) = (&mut buffer[bytes..], wanted_bytes.saturating_sub(bytes));
+        if buffer.is_empty() {
+            return Ok(more);
+        }
+        check_has_more(more)?;
+    }
+}
+
+/// Fails if a reader has nothing more of a block that was once read in full.
+pub(crate) fn check_has_more(more: More) -> Result<(), SourceError> {
+    match more {
+        More::None => Err(Change::Replaced.into()),
+        // A new leader may not know yet that a transaction has ended.
+        More::AfterTransaction => {
+            Err(SourceError::Unavailable("its server does not have all of it yet".into()))
+        }
+        More::Buffered | More::Unbuffered | More::AfterPause => Ok(()),
+    }
+}

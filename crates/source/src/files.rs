@@ -1,0 +1,160 @@
+//! Streams as the `*.log` files of a folder.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Component, Path, PathBuf};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
+use futures::{StreamExt, stream};
+
+use crate::source::{Change, Ends, Filled, More, Reader, Readers, Source, SourceError};
+
+/// A cursor holds a checksum of this many bytes before it, which shows whether a file was replaced.
+pub const TAIL_CHECKSUM_BYTES: usize = 512;
+/// An interval's end may come from another machine's copy of the file. While this copy is shorter
+/// but growing, it is looked at so many more times, so far apart.
+const CATCH_UP_LOOKS: u32 = 8;
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(25);
+
+/// A folder with a file for each stream. Files are opened anew for each request, so that a
+/// replacement is noticed. They are read on the caller's thread, as they are nearly always in the
+/// page cache.
+#[derive(Debug)]
+pub struct Files {
+    paths: Vec<Option<PathBuf>>,
+    follow: bool,
+}
+
+impl Files {
+    /// The names of the streams in `folder`, in their order.
+    pub fn list(folder: &Path) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            if name.as_encoded_bytes().ends_with(b".log") && entry.path().is_file() {
+                let not_text = |name| io::Error::other(format!("rename {name:?}: it is not UTF-8"));
+                names.push(name.into_string().map_err(not_text)?);
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    /// The streams `names` in `folder`. When followed, a stream ends once `NAME.done` exists.
+    /// Otherwise it ends where its file is first seen to end.
+    pub fn new(folder: &Path, names: &[String], follow: bool) -> Self {
+        // The names come from the store, whose writers must not choose what else is read.
+        let is_within = |name: &&String| {
+            Path::new(name).components().all(|part| matches!(part, Component::Normal(_)))
+        };
+        let path = |name| Some(name).filter(is_within).map(|name| folder.join(name));
+        Self { paths: names.iter().map(path).collect(), follow }
+    }
+
+    /// Whether none of the streams will grow again.
+    pub fn have_ended(&self) -> io::Result<bool> {
+        self.paths.iter().flatten().try_fold(true, |all, path| Ok(all && self.has_ended(path)?))
+    }
+
+    fn has_ended(&self, path: &Path) -> io::Result<bool> {
+        Ok(!self.follow || path.with_added_extension("done").try_exists()?)
+    }
+
+    fn path(&self, stream: StreamId) -> io::Result<&Path> {
+        let path = self.paths.get(stream.index()).ok_or(io::ErrorKind::NotFound)?;
+        path.as_deref().ok_or_else(|| io::Error::other("its name leaves the folder"))
+    }
+
+    fn end(&self, stream: StreamId) -> io::Result<StreamEnd> {
+        let path = self.path(stream)?;
+        // The marker first, as a size that was taken before it could miss the last write.
+        let is_final = self.has_ended(path)?;
+        Ok(StreamEnd { offset: fs::metadata(path)?.len(), is_final })
+    }
+
+    async fn reader(&self, interval: &Interval) -> Result<Box<dyn Reader>, SourceError> {
+        let Interval { stream, from, until } = *interval;
+        let reader = FileReader {
+            file: File::open(self.path(stream)?)?,
+            next: from.offset,
+            end: until.offset,
+        };
+        if reader.cursor(0)?.check != from.check {
+            return Err(Change::Replaced.into());
+        }
+        let mut size = reader.file.metadata()?.len();
+        if from.has_ended() && size > from.offset {
+            return Err(Change::GrownAfterEnd.into());
+        }
+        for _ in 0..CATCH_UP_LOOKS {
+            if size >= until.offset {
+                return Ok(Box::new(reader));
+            }
+            tokio::time::sleep(CATCH_UP_INTERVAL).await;
+            if std::mem::replace(&mut size, reader.file.metadata()?.len()) == size {
+                break;
+            }
+        }
+        Err(SourceError::BeyondEnd)
+    }
+}
+
+#[async_trait]
+impl Source for Files {
+    fn is_remote(&self) -> bool {
+        false
+    }
+
+    async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
+        let ends = streams.iter().map(|&stream| Ok(self.end(stream)?)).collect();
+        Ok(Ends { stream_count: self.paths.len() as u32, ends })
+    }
+
+    fn open<'a>(&'a self, intervals: &'a [Interval], _: usize) -> Readers<'a> {
+        let open = move |place: usize| async move {
+            (place, self.reader(&intervals[place]).await.map(|it| it as _))
+        };
+        stream::iter(0..intervals.len()).then(open).boxed()
+    }
+}
+
+struct FileReader {
+    file: File,
+    next: Offset,
+    end: Offset,
+}
+
+impl FileReader {
+    fn read_at(&self, offset: Offset, buffer: &mut [u8]) -> Result<(), SourceError> {
+        self.file.read_exact_at(buffer, offset).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => Change::Shrunk.into(),
+            _ => error.into(),
+        })
+    }
+}
+
+#[async_trait]
+impl Reader for FileReader {
+    async fn read(&mut self, buffer: &mut [u8], _: usize) -> Result<Filled, SourceError> {
+        let bytes = self.end.saturating_sub(self.next).min(buffer.len() as u64) as usize;
+        self.read_at(self.next, &mut buffer[..bytes])?;
+        self.next += bytes as u64;
+        Ok(Filled { bytes, more: if self.next < self.end { More::Unbuffered } else { More::None } })
+    }
+
+    fn cursor(&self, unused_bytes: usize) -> Result<Cursor, SourceError> {
+        let (offset, mut tail) = (self.next - unused_bytes as u64, [0; TAIL_CHECKSUM_BYTES]);
+        let tail = &mut tail[..offset.min(TAIL_CHECKSUM_BYTES as u64) as usize];
+        self.read_at(offset - tail.len() as u64, tail)?;
+        let check = if tail.is_empty() { 0 } else { xxhash_rust::xxh3::xxh3_64(tail) };
+        Ok(Cursor { check, ..Cursor::at(offset) })
+    }
+
+    fn seek(&mut self, from: Cursor, skip_bytes: u64) {
+        self.next = from.offset + skip_bytes;
+    }
+}

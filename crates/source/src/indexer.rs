@@ -1,0 +1,218 @@
+//! From a reader's bytes to a block's index.
+
+use std::ops::Range;
+
+use etg_core::line::LINE_BYTES_MAX;
+use etg_core::otlp::RECORD_BYTES_MAX;
+use etg_core::{Block, BlockIndex, Cursor, Format, Interval, RECORD_INDEX_BYTES_MAX, Rules};
+use tokio::sync::{Mutex, MutexGuard};
+
+use crate::byte_cache::ByteCache;
+use crate::cached_block::{CachedBlock, Chunk, check_has_more};
+use crate::source::{Change, Filled, More, Reader, SourceError};
+
+/// A block ends once its index has this size, so that short lines cannot make an index huge.
+const INDEX_BYTES_MAX: usize = 1 << 20;
+/// To use up what was already fetched, a block may grow by this much beyond its intended size.
+const BUFFERED_BYTES_MAX: usize = 5 << 19;
+/// Bytes are indexed in steps that stay in the processor's cache.
+const STEP_BYTES: usize = 128 << 10;
+/// Vectors load faster if none lies across two of these.
+const CACHE_LINE_BYTES: usize = 64;
+/// The most that indexing lines holds at once: the longest line, and a step.
+const SCRATCH_BYTES: usize = LINE_BYTES_MAX + STEP_BYTES + CACHE_LINE_BYTES;
+/// A record that needs more scratch memory than this counts as a giant.
+const GIANT_BYTES_MIN: usize = 4 << 20;
+
+/// Why a block ends where it does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// It is large enough, and its interval has more.
+    Full,
+    /// It has all that was left of its interval.
+    IntervalEnd,
+    /// An open transaction hides the rest of its interval.
+    OpenTransaction,
+}
+
+/// What is needed to index a block, besides a reader.
+pub struct Tools<'a> {
+    pub format: Format,
+    pub rules: &'a Rules,
+    /// Holds the bytes that are being indexed. It is reused, as fresh memory is slow to touch.
+    pub scratch: &'a mut Vec<u8>,
+    /// Held while a giant record is in memory, because a budget has room for only one.
+    pub giant_lock: &'a Mutex<()>,
+    /// Where the block's bytes are to be kept, if the source is remote.
+    pub cache: Option<&'a ByteCache>,
+}
+
+/// The indexing of one block.
+pub struct Indexer<'a, 'b> {
+    tools: &'a mut Tools<'b>,
+    reader: &'a mut dyn Reader,
+    interval: Interval,
+    index: BlockIndex,
+    chunks: Vec<Chunk>,
+    /// Where the next chunk starts.
+    cursor: Cursor,
+    /// What the scratch memory holds that is not indexed yet: the beginning of a line or record.
+    rest: Range<usize>,
+    giant: Option<MutexGuard<'b, ()>>,
+}
+
+impl<'a, 'b> Indexer<'a, 'b> {
+    /// `reader` must stand at the start of `interval`.
+    pub fn new(tools: &'a mut Tools<'b>, reader: &'a mut dyn Reader, interval: Interval) -> Self {
+        let index = BlockIndex::new(tools.format, interval.from.framing);
+        Self {
+            tools,
+            reader,
+            interval,
+            index,
+            chunks: Vec::new(),
+            cursor: interval.from,
+            rest: 0..0,
+            giant: None,
+        }
+    }
+
+    /// Indexes a new block of about `bytes_max`, whose error spans are meant to fit `error_bytes_max`.
+    pub async fn index(
+        mut self,
+        bytes_max: usize,
+        error_bytes_max: usize,
+    ) -> Result<(CachedBlock, Stop), SourceError> {
+        let stop = loop {
+            let wanted_bytes = bytes_max.saturating_sub(self.read_bytes());
+            let more = self.step(STEP_BYTES.min(bytes_max), wanted_bytes).await?;
+            let (bytes, errors) = (self.index.counts().bytes as usize, self.index.error_bytes());
+            let index_bytes = self.index.bytes();
+            let is_full = bytes >= bytes_max
+                || index_bytes >= INDEX_BYTES_MAX
+                || errors > error_bytes_max / 2;
+            let is_overfull = bytes >= bytes_max + BUFFERED_BYTES_MAX
+                || index_bytes >= 2 * INDEX_BYTES_MAX
+                || errors > error_bytes_max / 4 * 3;
+            match more {
+                More::None => break Stop::IntervalEnd,
+                More::AfterTransaction => break Stop::OpenTransaction,
+                More::AfterPause => break Stop::Full,
+                More::Unbuffered if is_full => break Stop::Full,
+                More::Buffered if is_overfull => break Stop::Full,
+                More::Unbuffered | More::Buffered => {}
+            }
+        };
+        if stop == Stop::IntervalEnd && self.interval.until.is_final {
+            self.end_stream()?;
+        }
+        let block = Block {
+            stream: self.interval.stream,
+            start: self.interval.from,
+            end: Cursor { framing: self.index.framing(), ..self.reader.cursor(self.rest.len())? },
+            counts: self.index.counts(),
+            digest: self.index.digest(),
+        };
+        Ok((CachedBlock { block, index: self.index, chunks: self.chunks }, stop))
+    }
+
+    /// Indexes `block` again, and checks that this gives what it gave the first time.
+    pub async fn index_again(mut self, block: Block) -> Result<CachedBlock, SourceError> {
+        let bytes = block.counts.bytes as usize;
+        while self.read_bytes() < bytes {
+            let left_bytes = bytes - self.read_bytes();
+            let more = self.step(STEP_BYTES.min(left_bytes), left_bytes).await?;
+            if self.read_bytes() < bytes {
+                check_has_more(more)?;
+            }
+            // No block that was really indexed gets here. A made-up one must not break the budget.
+            if self.index.bytes() > 4 * INDEX_BYTES_MAX + RECORD_INDEX_BYTES_MAX {
+                return Err(Change::Replaced.into());
+            }
+        }
+        if block.end.has_ended() {
+            self.end_stream()?;
+        }
+        let (found, expected) = (self.index.counts(), block.counts);
+        if (found.positions, found.bytes, self.index.digest())
+            != (expected.positions, expected.bytes, block.digest)
+        {
+            return Err(Change::Replaced.into());
+        }
+        Ok(CachedBlock { block, index: self.index, chunks: self.chunks })
+    }
+
+    fn read_bytes(&self) -> usize {
+        self.index.counts().bytes as usize + self.rest.len()
+    }
+
+    /// Reads up to `step_bytes`, and indexes the lines or records that are whole by then.
+    async fn step(&mut self, step_bytes: usize, wanted_bytes: usize) -> Result<More, SourceError> {
+        self.make_room(step_bytes).await;
+        let buffer = &mut self.tools.scratch[self.rest.end..][..step_bytes];
+        let Filled { bytes, more } = self.reader.read(buffer, wanted_bytes).await?;
+        self.rest.end += bytes;
+        let fed_bytes = self.index.feed(&self.tools.scratch[self.rest.clone()], self.tools.rules);
+        self.consume(fed_bytes)?;
+        Ok(more)
+    }
+
+    fn end_stream(&mut self) -> Result<(), SourceError> {
+        self.index
+            .end_stream(&self.tools.scratch[self.rest.start..self.rest.end], self.tools.rules);
+        self.consume(self.rest.len())
+    }
+
+    /// Moves past bytes that were just indexed. In a remote source, they become a cached chunk.
+    fn consume(&mut self, bytes: usize) -> Result<(), SourceError> {
+        let consumed = self.rest.start..self.rest.start + bytes;
+        self.rest.start = consumed.end;
+        if let Some(cache) = self.tools.cache.filter(|_| bytes > 0) {
+            let (end, address) =
+                (self.index.counts().bytes as u32, cache.push(&self.tools.scratch[consumed]));
+            let cursor = std::mem::replace(&mut self.cursor, self.reader.cursor(self.rest.len())?);
+            self.chunks.push(Chunk {
+                bytes: end - bytes as u32..end,
+                cursor,
+                address: address.into(),
+            });
+        }
+        Ok(())
+    }
+
+    /// Moves the rest to the start of the scratch memory, and makes room for `step_bytes` after it.
+    async fn make_room(&mut self, step_bytes: usize) {
+        let scratch = &mut *self.tools.scratch;
+        scratch.resize(scratch.len().max(SCRATCH_BYTES), 0);
+        let aligned = scratch.as_ptr().addr().wrapping_neg() % CACHE_LINE_BYTES;
+        if self.rest.start > aligned || self.rest.is_empty() {
+            scratch.copy_within(self.rest.clone(), aligned);
+            self.rest = aligned..aligned + self.rest.len();
+        }
+        let needed_bytes = self.rest.end + step_bytes;
+        if needed_bytes > GIANT_BYTES_MIN && self.giant.is_none() {
+            self.giant = Some(self.tools.giant_lock.lock().await);
+        }
+        if scratch.len() < needed_bytes {
+            // It is moved only once, as each move leaves used pages with the allocator.
+            scratch.reserve_exact((RECORD_BYTES_MAX + SCRATCH_BYTES).saturating_sub(scratch.len()));
+            scratch.resize(needed_bytes, 0);
+        }
+    }
+}
+
+impl Tools<'_> {
+    /// Gives back what a giant record has taken, as pulling its spans may need as much.
+    pub fn release_giant(&mut self) {
+        if self.scratch.len() > GIANT_BYTES_MIN {
+            self.scratch.truncate(SCRATCH_BYTES);
+            self.scratch.shrink_to_fit();
+        }
+    }
+}
+
+impl Drop for Tools<'_> {
+    fn drop(&mut self) {
+        self.release_giant();
+    }
+}

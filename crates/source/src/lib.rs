@@ -1,0 +1,21 @@
+//! Reads span streams, one block at a time.
+//!
+//! A [`Source`] is where the bytes come from. [`Files`] is the one made of `*.log` files, and the
+//! crate `etg-kafka` has the one for a topic. Nothing above this crate asks which it has.
+//!
+//! A [`BlockReader`] turns an interval of any source into a [`CachedBlock`], which keeps only an
+//! index. The few spans that turn out to be wanted are read again: from the file, or, if the source
+//! is remote, from a cache of the bytes that were fetched last.
+
+mod block_reader;
+mod byte_cache;
+mod cached_block;
+mod files;
+mod indexer;
+mod source;
+
+pub use block_reader::{BlockReader, NewBlock, ReaderLimits};
+pub use cached_block::CachedBlock;
+pub use files::{Files, TAIL_CHECKSUM_BYTES};
+pub use indexer::Stop;
+pub use source::{Change, Ends, Filled, More, Reader, Readers, Source, SourceError, check_cursor};

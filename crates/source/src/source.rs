@@ -1,0 +1,162 @@
+//! The one interface between the engine and wherever its streams are kept.
+//!
+//! To the engine, every stream is a sequence of bytes: lines that end in a newline, or records that
+//! follow their length. A source whose records have boundaries of their own, as Kafka's do, adds that
+//! framing as it reads. It is shaped for three kinds of source: files, a Kafka topic, and a log of
+//! numbered segments in an object store, where an offset would be a segment's number.
+
+use std::io;
+use std::ops::Range;
+
+use async_trait::async_trait;
+use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+
+/// A set of append-only streams that can be read again.
+///
+/// Any future or stream that a source returns may be dropped at any point. None may block the thread
+/// while it waits for another machine.
+#[async_trait]
+pub trait Source: Send + Sync {
+    /// Whether reading again takes a request to another machine, so that bytes are worth caching.
+    fn is_remote(&self) -> bool;
+
+    /// Where `streams` end, and how many streams there are.
+    ///
+    /// A reach in time rests on this answer. Everything that had entered a stream before the call
+    /// began must lie before the end that is returned, even if it cannot be read yet, and every stream
+    /// that existed by then must be counted. An answer that may be stale must be an error instead.
+    async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError>;
+
+    /// Opens a reader for each interval, and yields each with its place in `intervals` as soon as it
+    /// is ready. No two intervals are of one stream.
+    ///
+    /// Opening checks that the stream still goes on from the interval's cursor, even if the interval is
+    /// empty. A remote source makes one request to each server for all intervals that it has there.
+    /// The caller expects to read about `wanted_bytes` of each.
+    fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a>;
+}
+
+/// What [`Source::open`] returns.
+pub type Readers<'a> = BoxStream<'a, (usize, Result<Box<dyn Reader + 'a>, SourceError>)>;
+
+/// What [`Source::ends`] returns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ends {
+    /// How many streams the source has.
+    pub stream_count: u32,
+    /// One for each stream that was asked about, in that order.
+    pub ends: Vec<Result<StreamEnd, SourceError>>,
+}
+
+/// Reads one interval, and nothing beyond its end. After an error it must be dropped.
+#[async_trait]
+pub trait Reader: Send {
+    /// Fills the start of `buffer`, which is not empty, after at most one request to a server. That
+    /// request is sized for a caller that means to read about `wanted_bytes` more.
+    async fn read(&mut self, buffer: &mut [u8], wanted_bytes: usize)
+    -> Result<Filled, SourceError>;
+
+    /// The cursor that lies `unused_bytes` before the next byte to be read. Those bytes are an
+    /// incomplete line or record. Its [`Cursor::framing`] is left for the caller to set.
+    ///
+    /// In a source of records, once the reader has said [`More::None`], the cursor's offset is the
+    /// interval's end, whether or not the offsets just before it hold any record.
+    fn cursor(&self, unused_bytes: usize) -> Result<Cursor, SourceError>;
+
+    /// Goes on reading `skip_bytes` after `from`, a cursor within the interval. A remote source is
+    /// only ever given cursors that [`Self::cursor`] has made, and never any bytes to skip.
+    fn seek(&mut self, from: Cursor, skip_bytes: u64);
+}
+
+/// What a [`Reader::read`] came to.
+#[derive(Clone, Copy, Debug)]
+pub struct Filled {
+    /// How many bytes it filled. That may be none, as when all that was fetched had been aborted.
+    pub bytes: usize,
+    /// What follows them.
+    pub more: More,
+}
+
+/// What a [`Reader`] has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum More {
+    /// Bytes that were already fetched. To stop here would waste them.
+    Buffered,
+    /// Bytes that are yet to be fetched or read. To stop here wastes nothing.
+    Unbuffered,
+    /// The same, but the reader has done much work for few bytes, so the caller should end its block.
+    /// The cursor has moved since the reader was opened.
+    AfterPause,
+    /// Records that an open transaction keeps from being read for now.
+    AfterTransaction,
+    /// Nothing: it has reached the interval's end.
+    None,
+}
+
+/// Why a source could not do something.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum SourceError {
+    /// Another node may be able to, or this one later.
+    #[error("{0}")]
+    Unavailable(String),
+    /// This node's copy of the stream goes on from the cursor, but does not reach the interval's end.
+    #[error("this copy of it is shorter than another")]
+    BeyondEnd,
+    /// The stream is no longer the one that was read before.
+    #[error(transparent)]
+    Changed(#[from] Change),
+}
+
+/// How a stream has broken the rule that it only grows. Each message follows the stream's name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Change {
+    /// The stream has lost bytes that were already read.
+    #[error("has shrunk: it was truncated or replaced")]
+    Shrunk,
+    /// The stream holds other bytes than when they were first read.
+    #[error("was replaced or rewritten: its bytes are not those that were read before")]
+    Replaced,
+    /// The stream has bytes past its recorded end.
+    #[error("has grown after its end")]
+    GrownAfterEnd,
+    /// The topic no longer has these offsets.
+    #[error("has lost what is still needed: Kafka has deleted offsets {} to {}", .0.start, .0.end.saturating_sub(1))]
+    Deleted(Range<Offset>),
+}
+
+impl Change {
+    /// What happened to the stream, and what an operator can do about it.
+    pub fn with_remedy(&self) -> String {
+        match self {
+            Self::Deleted(_) => format!("{self}; to go on without them, run `etg accept-gap`"),
+            _ => format!("{self}; restore the stream, or start a new store"),
+        }
+    }
+}
+
+impl From<io::Error> for SourceError {
+    fn from(error: io::Error) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+/// Checks that `stream` is still the one in which `cursor` was made.
+pub async fn check_cursor(
+    source: &dyn Source,
+    stream: StreamId,
+    cursor: Cursor,
+) -> Result<(), SourceError> {
+    let interval = [Interval { stream, from: cursor, until: cursor.end() }];
+    open_one(source, &interval, 1).await.map(drop)
+}
+
+pub(crate) async fn open_one<'a>(
+    source: &'a dyn Source,
+    interval: &'a [Interval; 1],
+    wanted_bytes: usize,
+) -> Result<Box<dyn Reader + 'a>, SourceError> {
+    source.open(interval, wanted_bytes).next().await.expect("each interval has a reader").1
+}
