@@ -1,35 +1,35 @@
-//! Reads a store in batches, and waits while it is away.
+//! Reads a store's traces in batches, and retries while the store is unavailable.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use etg_core::Format;
 use etg_otlp::Encoder;
-use etg_store::{Checkpoint, Manifest, NextTrace, Piece, Sections, Store, StoreError, Traces};
+use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, TracePiece, Traces};
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
-/// A batch is closed once it has this much, as stored, or has been filling for this long.
+/// A batch is closed when it holds this many stored bytes, or has been filling for `BATCH_TIME`.
 const BATCH_BYTES: usize = 2 << 20;
 const BATCH_TIME: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How often a follower that gets nothing checks that what it awaits was not lost.
+/// How often an idle follower checks that the part it is waiting for has not been lost.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-/// A trace, a late record, or a piece of a giant one.
-pub struct Found {
+/// A trace, a late record or a piece of a large trace, with the means to encode it for export.
+pub struct ExportedTrace {
     pub id: String,
-    pub piece: Piece,
+    pub piece: TracePiece,
     encoder: Encoder,
     span_count: usize,
 }
 
-impl Found {
+impl ExportedTrace {
     pub fn spans(&self) -> Range<usize> {
         0..self.span_count
     }
 
-    /// Some of its spans as one request, or as lines if the store holds lines.
+    /// Encodes a range of the spans as one OTLP request, or as lines if the store holds lines.
     pub fn encode(&self, spans: Range<usize>, format: Format) -> Vec<u8> {
         let items = self.piece.items().skip(spans.start).take(spans.len());
         match format {
@@ -47,18 +47,18 @@ pub fn halve(range: &Range<usize>) -> Option<[Range<usize>; 2]> {
 }
 
 pub struct Batch {
-    /// May be empty.
-    pub traces: Vec<Found>,
-    /// Where to resume once they are dealt with.
+    /// The traces of the batch. There are none if the store had nothing new.
+    pub traces: Vec<ExportedTrace>,
+    /// Where to resume after the traces have been delivered.
     pub checkpoint: Checkpoint,
     /// Whether the output ends here.
     pub is_last: bool,
 }
 
 impl Batch {
-    /// Whether its last trace goes on in the next batch, which then is not empty.
+    /// Whether the last trace continues in the next batch. If so, the next batch is not empty.
     pub fn ends_within_a_trace(&self) -> bool {
-        self.traces.last().is_some_and(|found| !found.piece.is_last)
+        self.traces.last().is_some_and(|trace| !trace.piece.is_last)
     }
 }
 
@@ -69,7 +69,7 @@ pub struct Follower {
 }
 
 impl Follower {
-    /// A trace with more than `piece_bytes`, as stored, comes in pieces.
+    /// A trace whose stored size exceeds `piece_bytes` is returned in pieces.
     pub fn new(store: &Store, manifest: &Manifest, from: Checkpoint, piece_bytes: usize) -> Self {
         Self {
             traces: Traces::new(store.clone(), manifest.input, from)
@@ -80,22 +80,23 @@ impl Follower {
         }
     }
 
-    /// What there is now. If the last batch took all there was, it first lets a moment pass.
+    /// Returns the traces that are available now. If the previous batch reached the end of the
+    /// available output, this first sleeps for the poll interval.
     pub async fn next_batch(&mut self) -> Result<Batch, StoreError> {
         if std::mem::take(&mut self.has_caught_up) {
-            let rested = self.rest().await;
-            self.skip_if_expired(rested)?;
+            let waited = self.wait_before_polling().await;
+            self.skip_if_expired(waited)?;
         }
         let (mut traces, mut bytes, started) = (Vec::new(), 0, Instant::now());
         loop {
-            let next = patiently(async || self.traces.next().await).await;
+            let next = retry_while_unavailable(async || self.traces.next().await).await;
             let Some(next) = self.skip_if_expired(next)? else { continue };
             let is_last = match next {
                 NextTrace::Trace(piece) => {
                     bytes += piece.framed.len();
                     let (id, checkpoint) = (piece.id.to_string(), piece.end);
                     let (encoder, span_count) = (self.encoder.clone(), piece.items().count());
-                    traces.push(Found { id, piece, encoder, span_count });
+                    traces.push(ExportedTrace { id, piece, encoder, span_count });
                     if bytes >= BATCH_BYTES || started.elapsed() > BATCH_TIME {
                         return Ok(Batch { traces, checkpoint, is_last: false });
                     }
@@ -109,29 +110,33 @@ impl Follower {
         }
     }
 
-    /// Stopping would bring nothing back, and would let retention take more.
+    /// If retention has deleted unexported traces, logs the loss, skips to the low watermark and
+    /// returns `None`. Stopping would not bring the traces back, and retention would delete more.
     fn skip_if_expired<T>(&mut self, read: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
         let Err(expired @ StoreError::Expired { low_watermark, .. }) = &read else {
             return read.map(Some);
         };
         if self.traces.awaited() == Checkpoint::default() {
-            warn!("the export starts at window {low_watermark}, as {expired}");
+            warn!("the export starts at window {low_watermark}, because {expired}");
         } else {
-            error!("traces are lost to this export: {expired} before they were sent; retain more");
+            error!(
+                "traces are lost to this export: {expired} before they were sent; increase the retention"
+            );
         }
         self.traces.skip_to(*low_watermark);
         Ok(None)
     }
 
-    async fn rest(&mut self) -> Result<(), StoreError> {
-        patiently(async || self.traces.check_if_due(LOSS_CHECK_INTERVAL).await).await?;
-        sleep(POLL_INTERVAL.max(self.traces.rest_time())).await;
+    async fn wait_before_polling(&mut self) -> Result<(), StoreError> {
+        retry_while_unavailable(async || self.traces.check_if_due(LOSS_CHECK_INTERVAL).await)
+            .await?;
+        sleep(POLL_INTERVAL.max(self.traces.poll_interval())).await;
         Ok(())
     }
 }
 
-/// Tries `operation` until the store is there to answer it.
-pub async fn patiently<T>(
+/// Runs `operation`, and retries it for as long as the store is unavailable.
+pub async fn retry_while_unavailable<T>(
     mut operation: impl AsyncFnMut() -> Result<T, StoreError>,
 ) -> Result<T, StoreError> {
     let mut has_waited = false;
@@ -145,7 +150,7 @@ pub async fn patiently<T>(
             }
             answer => {
                 if has_waited {
-                    info!("the store is back");
+                    info!("the store is available again");
                 }
                 return answer;
             }

@@ -1,14 +1,15 @@
-//! Exporters: they follow a store, and send its traces on.
+//! Exporters, which follow a store and send its traces to Kafka or to an OTLP endpoint.
 //!
-//! An exporter is one more reader of the store, so it cannot hold the cluster up. A `follower`
-//! hands it batches of traces, each with the checkpoint that lies after it. The two exporters differ
-//! in where that checkpoint is kept:
+//! An exporter is just another reader of the store, so a slow one cannot hold up the cluster. The
+//! `follower` module reads batches of traces, each with the checkpoint that follows it. The two
+//! exporters differ in where they keep that checkpoint:
 //!
-//! - [`kafka::run`] commits it in the same transaction as the traces, which is exactly once.
-//! - [`otlp::run`] saves it in the store after the receiver has answered, which is at least once.
+//! - [`kafka::run`] commits it in the same transaction as the traces, so delivery is exactly once.
+//! - [`otlp::run`] saves it in the store after the receiver has responded, so delivery is at least
+//!   once.
 //!
-//! Both wait for as long as the store or the target is away, and return once the streams have
-//! ended and everything is sent. They hold a few megabytes, however large a trace is.
+//! Both retry for as long as the store or the target is unavailable, and return once the streams
+//! have ended and everything is sent. They use a few megabytes of memory, however large a trace is.
 
 mod follower;
 pub mod kafka;
@@ -22,7 +23,7 @@ pub enum ExportError {
     /// The store is damaged.
     #[error(transparent)]
     Store(#[from] StoreError),
-    /// The settings are wrong, or the target says so.
+    /// The settings are invalid, or the target refuses the export permanently.
     #[error("{0}")]
     Refused(String),
 }

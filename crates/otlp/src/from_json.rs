@@ -6,14 +6,14 @@ use prost::encoding::{bool, bytes, double, fixed32, fixed64, int32, int64, uint3
 
 use crate::schema::{Kind, Message};
 
-/// From an object.
+/// Converts a JSON object to the protobuf message that `schema` describes.
 pub fn message(schema: &Message, json: &[u8]) -> Vec<u8> {
     let mut out = Vec::new();
     put_fields(schema, &mut Reader::new(json), &mut out);
     out
 }
 
-/// From an object without its braces.
+/// Like [`message`], for the members of an object without the enclosing braces.
 pub fn members(schema: &Message, json: &[u8]) -> Vec<u8> {
     message(schema, &[b"{", json, b"}"].concat())
 }

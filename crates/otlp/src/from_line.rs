@@ -3,15 +3,15 @@
 use etg_core::{Rules, TraceId, line};
 use prost::Message;
 
-use crate::Parts;
-use crate::proto::common::v1::{AnyValue, KeyValue, any_value};
-use crate::proto::resource::v1::Resource;
-use crate::proto::trace::v1::{ResourceSpans, Span, Status, status::StatusCode};
+use crate::parts::Parts;
+use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value};
+use opentelemetry_proto::tonic::resource::v1::Resource;
+use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, Span, Status, status::StatusCode};
 
 /// The tag that becomes the message of an error's status.
 const MESSAGE_KEY: &[u8] = b"error.message";
 
-/// In protobuf.
+/// Converts a line to a protobuf span with its resource. Returns `None` for a malformed line.
 pub fn parts(line: &[u8], rules: &Rules) -> Option<Parts<'static>> {
     let line = line::Span::parse(line).ok()?;
     let attributes = [("service.name", line.service), ("host.name", line.host)];

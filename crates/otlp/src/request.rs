@@ -1,4 +1,4 @@
-//! Joins items into one request. Neighbours with the same resource, or scope too, share it.
+//! Joins items into one request. Consecutive spans with the same resource or scope share it.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use etg_core::otlp::json::Reader;
 use etg_core::otlp::{Level, protobuf};
 
-use crate::{Encoder, Parts};
+use crate::parts::Parts;
 
-/// OTLP defines no field of a request beside its spans. This many unknown ones are kept in JSON.
+/// The maximum number of unknown top-level fields that a JSON request keeps. OTLP itself defines
+/// only `resourceSpans` at that level.
 const REQUEST_MEMBERS_MAX: usize = 64;
 
 /// The outermost level at which two items differ.
@@ -62,18 +63,17 @@ impl<'a> ProtobufWriter<'a> {
     }
 }
 
-/// Writes requests in OTLP JSON a span at a time, so that a trace need not fit in memory.
+/// Writes requests in OTLP JSON from items that are already converted to JSON.
 #[derive(Debug, Default)]
-pub struct JsonWriter {
+pub struct JsonRequest {
     context: Option<[Vec<u8>; 3]>,
-    /// By key, as an object can have each only once.
+    /// Unknown top-level fields, by key, because a JSON object must not repeat a key.
     request_members: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
-impl JsonWriter {
+impl JsonRequest {
     /// Appends a span to the request in `out`, which may be emptied between calls.
-    pub fn push(&mut self, encoder: &Encoder, item: &[u8], out: &mut Vec<u8>) {
-        let Some(Parts { context, span }) = encoder.as_json(item) else { return };
+    pub fn push(&mut self, Parts { context, span }: Parts<'_>, out: &mut Vec<u8>) {
         let (closing, opened): (&[u8], &[Level]) =
             match self.context.as_ref().map(|open| first_difference(open, &context)) {
                 None => (br#"{"resourceSpans":["#, &[Level::Resource, Level::Scope]),
@@ -91,7 +91,7 @@ impl JsonWriter {
         }
         put_utf8(&span, out);
         if !opened.is_empty() {
-            self.note_request_members(&context[Level::Request as usize]);
+            self.collect_request_members(&context[Level::Request as usize]);
             self.context = Some(context.map(Cow::into_owned));
         }
     }
@@ -107,7 +107,7 @@ impl JsonWriter {
         out.push(b'}');
     }
 
-    fn note_request_members(&mut self, members: &[u8]) {
+    fn collect_request_members(&mut self, members: &[u8]) {
         let object = [b"{", members, b"}"].concat();
         Reader::new(&object).object(|reader, key, start| {
             reader.skip()?;
@@ -119,7 +119,8 @@ impl JsonWriter {
     }
 }
 
-/// A raw carriage return can only be white space, and some readers would take it for a line's end.
+/// Appends `json` as valid UTF-8, with carriage returns replaced by spaces. In JSON a raw carriage
+/// return can only be white space, and some readers would treat it as the end of the line.
 fn put_utf8(json: &[u8], out: &mut Vec<u8>) {
     let start = out.len();
     out.extend_from_slice(String::from_utf8_lossy(json).as_bytes());

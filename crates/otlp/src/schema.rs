@@ -13,8 +13,8 @@ pub const DEPTH_MAX: usize = 64;
 pub struct Message {
     /// Number, key in JSON, and kind.
     pub fields: &'static [(u32, &'static str, Kind)],
-    /// Only the last field that is given counts.
-    pub is_choice: bool,
+    /// Whether the fields form a `oneof`, in which only the last field present counts.
+    pub is_oneof: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -43,7 +43,7 @@ pub fn of_level(level: Level) -> &'static Message {
 }
 
 const fn message(fields: &'static [(u32, &'static str, Kind)]) -> Message {
-    Message { fields, is_choice: false }
+    Message { fields, is_oneof: false }
 }
 
 pub static REQUEST: Message = message(&[(1, "resourceSpans", List(&One(&RESOURCE_SPANS)))]);
@@ -138,7 +138,7 @@ static ANY_VALUE: Message = Message {
         (6, "kvlistValue", One(&KEY_VALUE_LIST)),
         (7, "bytesValue", Bytes),
     ],
-    is_choice: true,
+    is_oneof: true,
 };
 
 static ARRAY_VALUE: Message = message(&[(1, "values", List(&One(&ANY_VALUE)))]);

@@ -9,14 +9,14 @@ use crate::schema::{DEPTH_MAX, Kind, Message};
 
 const IN_MEMORY: &str = "writing to memory cannot fail";
 
-/// An object.
+/// Converts the protobuf message that `schema` describes to a JSON object.
 pub fn message(schema: &Message, protobuf: &[u8]) -> Vec<u8> {
     let mut out = Vec::with_capacity(3 * protobuf.len());
     put_object(schema, Fields(protobuf).intact(), 0, &mut out);
     out
 }
 
-/// An object without its braces.
+/// Like [`message`], but without the enclosing braces.
 pub fn members(schema: &Message, protobuf: &[u8]) -> Vec<u8> {
     let object = message(schema, protobuf);
     object[1..object.len() - 1].into()
@@ -33,7 +33,7 @@ fn put_object<'a>(
         fits(schema.fields[place].2, value).then_some((place, value))
     });
     let mut known: Vec<_> = known.collect();
-    if let Some(&(chosen, _)) = known.last().filter(|_| schema.is_choice) {
+    if let Some(&(chosen, _)) = known.last().filter(|_| schema.is_oneof) {
         known.drain(..known.iter().rposition(|field| field.0 != chosen).map_or(0, |last| last + 1));
     }
     known.sort_by_key(|&(place, _)| place);

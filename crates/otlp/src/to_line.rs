@@ -2,12 +2,12 @@
 
 use std::fmt::Write;
 
-use crate::proto::common::v1::KeyValue;
-use crate::proto::common::v1::any_value::Value;
-use crate::proto::resource::v1::Resource;
-use crate::proto::trace::v1::Span;
+use opentelemetry_proto::tonic::common::v1::KeyValue;
+use opentelemetry_proto::tonic::common::v1::any_value::Value;
+use opentelemetry_proto::tonic::resource::v1::Resource;
+use opentelemetry_proto::tonic::trace::v1::Span;
 
-/// Without a newline.
+/// Formats `span` as a line, without a newline.
 pub fn line(resource: &Resource, span: &Span, is_error: bool) -> String {
     let resource = |key: &str| {
         let mut attributes = resource.attributes.iter();
@@ -61,7 +61,7 @@ fn value_text(value: Option<&Value>) -> String {
     }
 }
 
-/// With newlines and `separators` written as in a URL.
+/// Percent-encodes newlines and the characters in `separators`.
 fn escaped(text: &str, separators: &str) -> String {
     let mut out = String::with_capacity(text.len());
     for character in text.chars() {

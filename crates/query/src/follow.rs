@@ -248,7 +248,7 @@ impl Follower<'_> {
                     self.commit()?;
                     let has_ended = matches!(next?, NextTrace::End);
                     self.sender.send(Work::Complete { at: asked, has_ended })?;
-                    thread::sleep(POLL_INTERVAL.max(traces.rest_time()));
+                    thread::sleep(POLL_INTERVAL.max(traces.poll_interval()));
                     committed = Instant::now();
                 }
             }

@@ -1,4 +1,4 @@
-//! A store in an S3 bucket, and the proof that the bucket can be one.
+//! A store in an S3 bucket, and the check that the bucket supports conditional writes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,9 @@ use object_store::{ClientConfigKey, ObjectStoreExt, PutMode, RetryConfig};
 
 use crate::{Store, StoreError};
 
-/// A server that checks first and writes later loses about every other race of this size.
+/// The size of the conditional-write test. A server that implements `If-None-Match` as a check
+/// followed by a separate write fails about half of the races of this size, so eight races almost
+/// always expose it.
 const RACES: usize = 8;
 const RACERS: u8 = 8;
 const RACER_BYTES: usize = 8 << 10;
@@ -19,7 +21,8 @@ const RACER_BYTES: usize = 8 << 10;
 impl Store {
     /// A store under `prefix` in `bucket`, with server and credentials from the `AWS_*` variables.
     pub(crate) fn in_bucket(bucket: &str, prefix: &Path) -> Result<Self, StoreError> {
-        // Callers try again by themselves, and say meanwhile what they are waiting for.
+        // Keep the client's own retries short. Callers retry too, and they log what they are
+        // waiting for.
         let retry_timeout = Duration::from_secs(5);
         let builder = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
@@ -28,16 +31,17 @@ impl Store {
         // `AWS_ENDPOINT_URL_S3` wins over `AWS_ENDPOINT`.
         let endpoint = builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint);
         let endpoint = endpoint.unwrap_or_else(|| setting(AmazonS3ConfigKey::Endpoint));
-        // Every failed request would put it in the log.
+        // The endpoint is part of every failed request's error, so credentials in it would be
+        // logged.
         if endpoint.contains('@') {
-            return Err(StoreError::Unfit(
+            return Err(StoreError::Unsuitable(
                 "AWS_ENDPOINT holds credentials; give them as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
             ));
         }
         if !endpoint.is_empty() && !endpoint.starts_with("https://") {
             let allows_http = setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
             if !endpoint.starts_with("http://") || matches!(&*allows_http, "" | "false") {
-                return Err(StoreError::Unfit(
+                return Err(StoreError::Unsuitable(
                     "AWS_ENDPOINT must start with https://, or with http:// if AWS_ALLOW_HTTP=true",
                 ));
             }
@@ -46,20 +50,26 @@ impl Store {
         Ok(Self { is_billed: true, ..Self::new(objects) })
     }
 
-    /// Fails with [`StoreError::Unfit`] if an object can be created twice, in a race or after it.
-    /// Every promise rests on that. `nonce` must differ from that of any other call.
+    /// Tests that the bucket creates an object at most once, and fails with [`StoreError::Unsuitable`]
+    /// otherwise.
+    ///
+    /// Exactly-once output depends on "create if absent" being atomic, and some S3-compatible
+    /// servers accept `If-None-Match` without enforcing it. So several writers race to create the
+    /// same objects, and one more tries after each race. `nonce` names those objects, and must
+    /// differ from the nonce of every other call.
     pub async fn prove_conditional_write(&self, nonce: u64) -> Result<(), StoreError> {
-        // A folder's is `link`, which is atomic wherever it exists.
+        // A local folder creates objects with `link`, which is atomic on every file system that has
+        // it.
         if self.folder.is_some() {
             return Ok(());
         }
         let name = |race| Path::from(format!("probes/{nonce:016x}-{race}"));
         let names: Vec<_> = (0..RACES).map(name).collect();
         let outcomes = try_join_all(names.iter().map(|name| self.race_for(name))).await;
-        // Without the right to delete, they stay and do no harm.
+        // If we lack the permission to delete, the probe objects stay. They are harmless.
         _ = self.delete_all(names).await;
         if outcomes?.contains(&false) {
-            return Err(StoreError::Unfit(
+            return Err(StoreError::Unsuitable(
                 "this bucket lets an object be created twice (it does not honour If-None-Match), \
                  so traces could be repeated or changed; use a server that does, such as Amazon S3",
             ));
@@ -67,8 +77,9 @@ impl Store {
         Ok(())
     }
 
-    /// Whether at most one writer was told that it had won, and its bytes stayed. A winner whose
-    /// answer was lost tries again and is told that it lost, so there may be none.
+    /// Runs one race, and returns whether at most one writer succeeded and the object kept that
+    /// writer's bytes. No writer may appear to succeed: if the winner's response is lost, its retry
+    /// is told that the object already exists.
     async fn race_for(&self, name: &Path) -> Result<bool, StoreError> {
         let write = async |racer: u8| {
             let bytes = vec![racer; RACER_BYTES].into();
@@ -83,35 +94,7 @@ impl Store {
         let winners = winners.into_iter().collect::<Result<Vec<_>, _>>()?;
         let read = async || self.objects.get(name).await?.bytes().await;
         let first = read().await?;
-        let is_winners = winners.iter().all(|&winner| first == vec![winner; RACER_BYTES]);
-        Ok(is_winners && write(RACERS).await?.is_none() && read().await? == first)
-    }
-}
-
-/// One line, without a server's echo of the request, which can hold a session token.
-pub(crate) fn describe(error: &object_store::Error) -> String {
-    let mut text = error.to_string();
-    let mut cause: &dyn std::error::Error = error;
-    while let Some(deeper) = cause.source() {
-        cause = deeper;
-    }
-    if !text.contains(&cause.to_string()) {
-        text = format!("{text}: {cause}");
-    }
-    let Some((before, body)) = text.split_once('<') else { return text.replace('\n', " ") };
-    let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<'));
-    format!("{}{}", before.replace('\n', " "), code.map_or("", |(code, _)| code))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_code_of_a_servers_error_is_shown() {
-        let body = "403 Forbidden: <?xml?>\n<Error><Code>SignatureDoesNotMatch</Code>\
-            <CanonicalRequest>x-amz-security-token:hush</CanonicalRequest></Error>";
-        let error = object_store::Error::Generic { store: "S3", source: body.into() };
-        assert_eq!(describe(&error), "Generic S3 error: 403 Forbidden: SignatureDoesNotMatch");
+        let has_winners_bytes = winners.iter().all(|&winner| first == vec![winner; RACER_BYTES]);
+        Ok(has_winners_bytes && write(RACERS).await?.is_none() && read().await? == first)
     }
 }

@@ -1,4 +1,4 @@
-//! What an exporter keeps in the store: its checkpoint, and what its target would not take.
+//! What the OTLP exporter keeps in the store: its checkpoints, and reports of rejected spans.
 
 use object_store::path::Path;
 use serde::Serialize;
@@ -8,8 +8,10 @@ use crate::{Checkpoint, Store, StoreError};
 
 /// The objects under `exports/NAME`.
 ///
-/// Nothing in a store can be replaced, so each checkpoint is a new object with the next number, and
-/// the highest counts. Two writers do no harm, as every checkpoint that either saves is true.
+/// Objects are created but not replaced, so each checkpoint is a new object with the next number,
+/// and the one with the highest number is current. Two exporters with the same name are safe: each
+/// saves a checkpoint only after everything before it was delivered, so resuming from either one's
+/// checkpoint can repeat traces but cannot skip any.
 #[derive(Debug)]
 pub struct CheckpointLog {
     store: Store,
@@ -18,29 +20,26 @@ pub struct CheckpointLog {
 }
 
 impl CheckpointLog {
-    /// The checkpoint log called `name`, with the checkpoint that was saved last.
+    /// Opens the log called `name`, and returns it with the latest checkpoint that can be read.
     pub async fn open(store: &Store, name: &str) -> Result<(Self, Option<Checkpoint>), StoreError> {
         let folder = format!("exports/{name}");
-        let mut checkpoint_log = Self { store: store.clone(), folder, next_number: 0 };
-        // A store that is away would list as empty.
-        store.is_visible(&checkpoint_log.checkpoint_name(0)).await?;
-        let numbers = checkpoint_log.numbers().await?;
-        checkpoint_log.next_number = numbers.last().map_or(0, |last| last + 1);
+        let mut log = Self { store: store.clone(), folder, next_number: 0 };
+        // An unmounted store would list as empty, whereas this request fails.
+        store.is_visible(&log.checkpoint_name(0)).await?;
+        let numbers = log.numbers().await?;
+        log.next_number = numbers.last().map_or(0, |last| last + 1);
         for number in numbers.into_iter().rev() {
-            match store
-                .get_as(&checkpoint_log.checkpoint_name(number), |checkpoint| checkpoint.json())
-                .await
-            {
-                Ok(Some(checkpoint)) => return Ok((checkpoint_log, Some(checkpoint))),
-                // An earlier checkpoint only repeats some work.
+            match store.get_as(&log.checkpoint_name(number), |object| object.json()).await {
+                Ok(Some(checkpoint)) => return Ok((log, Some(checkpoint))),
+                // Falling back to an earlier checkpoint only repeats some work.
                 Ok(None) | Err(StoreError::Damaged { .. }) => {}
                 Err(error) => return Err(error),
             }
         }
-        Ok((checkpoint_log, None))
+        Ok((log, None))
     }
 
-    /// Saves `checkpoint`, and deletes all earlier ones but the last.
+    /// Saves `checkpoint`, and deletes older ones. The previous checkpoint is kept as a fallback.
     pub async fn save_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<(), StoreError> {
         let checkpoint = Envelope::of_json(checkpoint);
         while !self.store.create(&self.checkpoint_name(self.next_number), &checkpoint).await? {
@@ -54,8 +53,8 @@ impl CheckpointLog {
         Ok(())
     }
 
-    /// Keeps a report of a rejection for good, and returns the name of its object.
-    pub async fn note_rejection(&self, report: &impl Serialize) -> Result<String, StoreError> {
+    /// Stores a report of rejected spans permanently, and returns the name of its object.
+    pub async fn record_rejection(&self, report: &impl Serialize) -> Result<String, StoreError> {
         let report = Envelope::of_json(report);
         let name = format!("{}/rejected/{:016x}", self.folder, report.checksum());
         self.store.create(&name.as_str().into(), &report).await?;

@@ -1,5 +1,7 @@
-//! The planner's cluster info, and the reason for a halt: the only objects that are replaced. No output
-//! depends on them, and losing them costs only some of what `etg status` says.
+//! The cluster info (node addresses and output progress) and the reason for a halt.
+//!
+//! These are the only objects in a store that are ever replaced. The output does not depend on
+//! them: if they are lost, `etg status` merely has less to say.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -8,13 +10,14 @@ use crate::envelope::Envelope;
 use crate::{Store, StoreError};
 
 const CLUSTER_INFO: &str = "note";
-/// Apart from the cluster info, which any stand-in replaces at once.
+/// The reason for a halt has its own object, because a standby that takes over replaces the cluster
+/// info immediately.
 const HALT: &str = "halt";
 
 impl Store {
-    /// The cluster info, unless there is none that can be read as a `T`.
+    /// Reads the cluster info. Returns `None` if it is missing, damaged or not a `T`.
     pub async fn cluster_info<T: DeserializeOwned>(&self) -> Result<Option<T>, StoreError> {
-        self.legible(CLUSTER_INFO).await
+        self.get_if_intact(CLUSTER_INFO).await
     }
 
     /// Replaces the cluster info.
@@ -22,9 +25,9 @@ impl Store {
         self.replace(&CLUSTER_INFO.into(), &Envelope::of_json(info)).await
     }
 
-    /// Why a planner halted, unless one has worked well since.
+    /// The reason why a planner halted. Returns `None` if a planner has made progress since.
     pub async fn halt(&self) -> Result<Option<String>, StoreError> {
-        self.legible(HALT).await
+        self.get_if_intact(HALT).await
     }
 
     /// Replaces the reason for a halt.
@@ -37,7 +40,10 @@ impl Store {
         if self.is_visible(&HALT.into()).await? { self.delete(&HALT.into()).await } else { Ok(()) }
     }
 
-    async fn legible<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, StoreError> {
+    async fn get_if_intact<T: DeserializeOwned>(
+        &self,
+        name: &str,
+    ) -> Result<Option<T>, StoreError> {
         match self.get_as(&name.into(), |envelope| envelope.json()).await {
             Err(StoreError::Damaged { .. }) => Ok(None),
             object => object,

@@ -1,6 +1,8 @@
-//! The wrapping of every object: zstd frames of content, then a header and a checksum.
+//! The container format of every object: zstd frames of content, then a header and a checksum.
 //!
-//! The last two sit in a frame that zstd skips, so `zstd -dc` shows any object's content.
+//! The header and the checksum are in a zstd skippable frame, so `zstd -dc` prints the content of
+//! any object. The length is repeated after the header so that a reader can find the header from
+//! the end of the object, without fetching the content.
 //!
 //! ```text
 //! content frames | SKIPPABLE | length | header | length | checksum
@@ -13,17 +15,18 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// No object's content is larger, so no reader has to trust a size beyond it.
+/// The largest decompressed content of an object. It bounds what a damaged object can make a reader
+/// allocate.
 pub const CONTENT_BYTES_MAX: usize = 256 << 20;
 const SKIPPABLE: u32 = 0x184d_2a5e;
 const ZSTD_LEVEL: i32 = 1;
-/// Frames of this size are a fifth faster to make than one long one, and 5% larger.
+/// Frames of this size compress a fifth faster than one long frame, and are 5% larger.
 const FRAME_BYTES: usize = 256 << 10;
 const IN_MEMORY: &str = "compressing into memory cannot fail";
-/// The second length and the checksum.
+/// The size of the second length and the checksum.
 const FOOTER_BYTES: usize = 4 + 8;
 
-/// An object whose checksum is right.
+/// A stored object whose checksum has been computed or verified.
 #[derive(Debug)]
 pub struct Envelope {
     bytes: Bytes,
@@ -31,7 +34,7 @@ pub struct Envelope {
     checksum: u64,
 }
 
-/// An object's content, compressed as it comes, while it is still in the processor's cache.
+/// An object's content, compressed incrementally while the bytes are still in the CPU cache.
 pub struct Content {
     compressor: zstd::bulk::Compressor<'static>,
     frames: Vec<u8>,
@@ -49,7 +52,7 @@ impl Default for Content {
 impl Content {
     pub fn push(&mut self, bytes: &[u8]) {
         self.bytes += bytes.len();
-        // A giant span goes through in pieces, or it would be held twice more.
+        // Split a very large span across frames. Otherwise both buffers would grow to its size.
         for piece in bytes.chunks(FRAME_BYTES) {
             if self.pending.len() + piece.len() > FRAME_BYTES {
                 self.end_frame();
@@ -67,14 +70,14 @@ impl Content {
         self.pending.clear();
     }
 
-    /// Before compression.
+    /// The size of the content before compression.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 }
 
 impl Envelope {
-    /// Wraps `content`, with a `header` that can be read without unpacking it.
+    /// Wraps `content`, with a `header` that can be read without decompressing the content.
     pub fn new(header: &impl Serialize, mut content: Content) -> Self {
         assert!(content.bytes <= CONTENT_BYTES_MAX, "no reader would accept this object");
         content.end_frame();
@@ -97,7 +100,7 @@ impl Envelope {
         Self::wrap(&(), zstd::bulk::compress(&json, ZSTD_LEVEL).expect(IN_MEMORY))
     }
 
-    /// The object in `bytes`, unless they are damaged.
+    /// Verifies the checksum of `bytes`. Returns `None` if the object is damaged.
     pub fn open(bytes: Bytes) -> Option<Self> {
         let (checked, checksum) = bytes.split_last_chunk()?;
         let checksum = u64::from_le_bytes(*checksum);
@@ -107,7 +110,7 @@ impl Envelope {
         is_intact.then_some(Self { bytes, content_end, checksum })
     }
 
-    /// What to store.
+    /// The encoded object, as it is written to the store.
     pub fn bytes(&self) -> Bytes {
         self.bytes.clone()
     }
@@ -123,14 +126,14 @@ impl Envelope {
         serde_json::from_slice(header).ok()
     }
 
-    /// The header of the object that ends in `tail`, with no proof that it is intact.
+    /// Parses the header from the last bytes of an object, without verifying the checksum.
     pub fn unchecked_header<T: DeserializeOwned>(tail: &[u8]) -> Option<T> {
         let footer = tail.len().checked_sub(FOOTER_BYTES)?;
         let length = u32::from_le_bytes(*tail[footer..].first_chunk()?) as usize;
         serde_json::from_slice(tail.get(tail.len().checked_sub(length)?..footer)?).ok()
     }
 
-    /// The content, unpacked.
+    /// Decompresses the content. Returns `None` if it is invalid or too large.
     pub fn content(&self) -> Option<Vec<u8>> {
         let frame = &self.bytes[..self.content_end];
         let mut content = Vec::with_capacity((8 * frame.len()).min(CONTENT_BYTES_MAX));

@@ -1,4 +1,9 @@
-//! What a local folder needs, beyond `object_store`, to behave like a bucket.
+//! What a local folder needs, beyond `object_store`, to be as durable as a bucket.
+//!
+//! In a bucket, an object that can be seen is durable. In a file system, a new file is visible as
+//! soon as it is linked, but survives a power loss only once its directory has been synced. A node
+//! that acted on a visible file that was then lost could contradict its own output. So whoever
+//! relies on an object first syncs the directories above it, no matter who wrote the object.
 
 use std::fs::{DirBuilder, File};
 use std::io;
@@ -9,39 +14,39 @@ use std::sync::{Arc, Mutex};
 use etg_core::WindowId;
 use object_store::path::Path;
 
-use crate::store::MANIFEST;
-use crate::sweep::window_of;
+use crate::names::{MANIFEST, window_of};
 
 /// The folder of a local store.
 #[derive(Clone, Debug)]
-pub struct Folder {
+pub struct LocalFolder {
     root: PathBuf,
-    /// The last folder that is known to be durably linked all the way up.
+    /// The last directory whose ancestors were all synced, cached to avoid syncing them again.
     durable: Arc<Mutex<PathBuf>>,
 }
 
 /// Makes `root` and the folders above it, so that they survive a loss of power.
 pub fn create_durably(root: &std::path::Path) -> io::Result<()> {
     root.parent().map_or(Ok(()), std::fs::create_dir_all)?;
-    // It holds spans, and the ID that nodes ask of their callers. One that exists keeps its mode.
+    // Deny access to other users: the store holds spans, and the store ID that nodes require of
+    // their callers. An existing directory keeps its mode.
     DirBuilder::new().recursive(true).mode(0o750).create(root)?;
     let root = root.canonicalize()?;
-    // A folder that we may not read is not one that we made.
+    // Skip directories that we may not open. We cannot have created those.
     let mut above = root.ancestors().skip(1).filter_map(|folder| File::open(folder).ok());
     above.try_for_each(|folder| match folder.sync_all() {
-        // A read-only file system.
+        // Read-only file systems refuse to sync, and have nothing to sync.
         Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
         result => result,
     })
 }
 
-impl Folder {
+impl LocalFolder {
     pub fn new(root: PathBuf) -> Self {
         Self { root, durable: Arc::default() }
     }
 
-    /// Fails if the store was moved or unmounted. A write would then start a second store in its
-    /// place, and report as saved what the real one never got.
+    /// Fails if the store was moved or unmounted. Without this check, a write would create a second
+    /// store at the same path, and report data as saved that the real store never received.
     pub fn check_present(&self) -> io::Result<()> {
         if self.root.join(MANIFEST).try_exists()? {
             return Ok(());
@@ -57,7 +62,7 @@ impl Folder {
         self.make_path_durable(object).await
     }
 
-    /// Makes the folders above `object` durable, which whoever made them may not have lived to do.
+    /// Syncs the directories above `object`, as the process that created them may have died first.
     pub async fn make_path_durable(&self, object: &Path) -> io::Result<()> {
         let folder = self.folder_of(object);
         if *self.durable.lock().unwrap() != folder {
@@ -70,10 +75,10 @@ impl Folder {
     /// Removes a folder of windows, with any half-written files that no listing shows.
     pub async fn remove(&self, windows: &Path) -> io::Result<()> {
         let windows = self.root.join(windows.as_ref());
-        tokio::task::spawn_blocking(|| unless_gone(std::fs::remove_dir_all(windows))).await?
+        tokio::task::spawn_blocking(|| ignore_not_found(std::fs::remove_dir_all(windows))).await?
     }
 
-    /// Removes the files `NAME#N` in which killed writers were preparing objects, and counts them.
+    /// Removes the staging files (`NAME#N`) that killed writers left behind. Returns their number.
     pub async fn remove_staging_files(&self, finished_below: WindowId) -> io::Result<usize> {
         let root = self.root.clone();
         tokio::task::spawn_blocking(move || remove_staging_files(&root, finished_below)).await?
@@ -92,8 +97,9 @@ impl Folder {
     }
 }
 
-/// Only where the object is no longer awaited. Else a second writer could take the staging name,
-/// and the first would publish the second's half-written file.
+/// Removes a staging file only if its object exists or its window is finished. Otherwise its writer
+/// might still be running: a second writer could then reuse the staging name, and the first would
+/// publish the second's half-written file.
 fn remove_staging_files(folder: &std::path::Path, finished_below: WindowId) -> io::Result<usize> {
     let mut removed = 0;
     for entry in std::fs::read_dir(folder)? {
@@ -105,7 +111,7 @@ fn remove_staging_files(folder: &std::path::Path, finished_below: WindowId) -> i
             let is_finished = window_of(object).is_some_and(|window| window < finished_below);
             let is_of_part = object.ends_with(".part") || object.ends_with(".page");
             if (is_of_part && is_finished) || folder.join(object).is_file() {
-                unless_gone(std::fs::remove_file(entry.path()))?;
+                ignore_not_found(std::fs::remove_file(entry.path()))?;
                 removed += 1;
             }
         }
@@ -113,6 +119,6 @@ fn remove_staging_files(folder: &std::path::Path, finished_below: WindowId) -> i
     Ok(removed)
 }
 
-fn unless_gone(removal: io::Result<()>) -> io::Result<()> {
+fn ignore_not_found(removal: io::Result<()>) -> io::Result<()> {
     removal.or_else(|error| (error.kind() == io::ErrorKind::NotFound).then_some(()).ok_or(error))
 }

@@ -1,4 +1,4 @@
-//! Where a store is, as the user writes it.
+//! The location of a store, as the user writes it.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -23,7 +23,7 @@ pub enum Location {
 }
 
 impl Location {
-    /// A handle, or `None` if this is a folder that does not exist. It makes no request.
+    /// Opens the store without making a request. Returns `None` for a folder that does not exist.
     pub fn open(&self) -> Result<Option<Store>, StoreError> {
         match self {
             Self::Folder(root) if !root.is_dir() => Ok(None),
@@ -32,7 +32,7 @@ impl Location {
         }
     }
 
-    /// A handle. A folder is made if need be, a bucket never.
+    /// Opens the store, and creates its folder if necessary. A bucket must exist already.
     pub fn create(&self) -> Result<Store, StoreError> {
         match self {
             Self::Folder(root) => Store::in_new_folder(root),

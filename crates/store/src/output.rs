@@ -1,4 +1,4 @@
-//! Reading the traces back: window by window, part by part, never skipping one in silence.
+//! Reads the output back page by page, in window and shard order, without silently skipping a part.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -7,47 +7,51 @@ use std::time::{Duration, Instant};
 use etg_core::{Shard, Strays, WindowId};
 use futures::future::{OptionFuture, join3};
 
-use crate::ahead::Ahead;
 use crate::part::PartReader;
+use crate::prefetch::Prefetcher;
 use crate::store::{part_name, plan_name};
 use crate::{Page, Sections, Store, StoreError, StoredPlan};
 
-/// A reader of a store's output. What it returns is a prefix of what any later reader will,
-/// retention aside. If retention overtakes it, it fails between two traces with
-/// [`StoreError::Expired`], until told to [skip](Self::skip_to).
+/// A reader of a store's output.
 ///
-/// To follow a store: whenever it is pending, [check](Self::check_if_due) and [rest](Self::rest_time).
+/// The order of the output is fixed, and the reader stops at the first part that is not written
+/// yet. So, apart from retention, what one reader has returned is a prefix of what any later reader
+/// will return. If retention overtakes the reader, it fails between two traces with
+/// [`StoreError::Expired`] until [`Self::skip_to`] is called.
+///
+/// To follow a store, call [`Self::next`] in a loop. After each [`Next::Pending`], call
+/// [`Self::check_if_due`] and sleep for [`Self::poll_interval`].
 #[derive(Debug)]
 pub struct Output {
     store: Store,
     window: WindowId,
-    /// It starts at the low watermark, and has not looked where that is.
+    /// The reader starts at the low watermark, and has not read the low watermark yet.
     seeks_low_watermark: bool,
     plan: Option<Arc<StoredPlan>>,
-    /// The low watermark was looked at after `plan` was read.
+    /// Whether `plan` was confirmed by reading the low watermark after it. See `retention.rs`.
     is_plan_retained: bool,
     next_plan: Option<Arc<StoredPlan>>,
     shard: u32,
     part: Option<PartReader>,
-    ahead: Ahead,
+    prefetcher: Prefetcher,
     /// The shard after which to stop, in the first window.
     last_shard: Option<u32>,
-    /// Windows below this were found to have left nothing in the store while they had no plan.
+    /// Windows below this one were already listed in search of a lost plan, with nothing found.
     listed_below: AtomicU64,
     sections: Sections,
     strays: Strays,
-    last_news: Instant,
+    last_page_at: Instant,
     last_check: Option<Instant>,
 }
 
 /// What comes next in the output.
 #[derive(Debug)]
 pub enum Next {
-    /// More of it.
+    /// The next page of output.
     Page(Page),
-    /// Nothing yet. All that was returned so far is whole traces.
+    /// The next part is not written yet. The pages returned so far end with a complete trace.
     Pending,
-    /// Nothing ever: the streams have ended.
+    /// The streams have ended, and all output has been returned.
     End,
 }
 
@@ -68,17 +72,17 @@ impl Output {
             next_plan: None,
             shard,
             part: None,
-            ahead: Ahead::default(),
+            prefetcher: Prefetcher::default(),
             last_shard: None,
             listed_below: AtomicU64::new(0),
             sections: Sections::default(),
             strays: Strays::default(),
-            last_news: Instant::now(),
+            last_page_at: Instant::now(),
             last_check: None,
         }
     }
 
-    /// After [`StoreError::Expired`]: goes on at the low watermark.
+    /// After [`StoreError::Expired`]: continues at the low watermark.
     pub fn skip_to(&mut self, low_watermark: WindowId) {
         (self.window, self.shard) = (low_watermark, 0);
         (self.plan, self.next_plan, self.is_plan_retained) = (None, None, false);
@@ -94,12 +98,13 @@ impl Output {
         Self { sections, ..self }
     }
 
-    /// Fetches and unpacks so many parts ahead, at up to 80 MB each.
-    pub fn with_parts_ahead(self, parts: usize) -> Self {
-        Self { ahead: Ahead::new(parts), ..self }
+    /// Prefetches and decompresses up to `parts` parts. Each can take up to 80 MB of memory.
+    pub fn with_prefetch(self, parts: usize) -> Self {
+        Self { prefetcher: Prefetcher::new(parts), ..self }
     }
 
-    /// The traces that broke the reach, in all parts that were read to their end.
+    /// Statistics on traces that exceeded the reach, summed over all parts that were read
+    /// completely.
     pub fn strays(&self) -> &Strays {
         &self.strays
     }
@@ -109,8 +114,9 @@ impl Output {
         self.part.as_ref().is_some_and(PartReader::is_late)
     }
 
-    /// After [`Next::Page`]: how many spans at the start of its part this reader passes over.
-    pub(crate) fn spans_passed_over(&self) -> u64 {
+    /// After [`Next::Page`]: the number of late spans at the start of the part that this reader
+    /// skips.
+    pub(crate) fn spans_skipped(&self) -> u64 {
         let part = self.part.as_ref().filter(|_| self.sections == Sections::Traces);
         part.map_or(0, |part| part.strays.late_spans)
     }
@@ -130,7 +136,7 @@ impl Output {
         (self.window, self.shard)
     }
 
-    /// Moves on. After an error, another call tries the same thing again.
+    /// Returns the next page. After an error, calling it again retries the same page.
     pub async fn next(&mut self) -> Result<Next, StoreError> {
         if self.seeks_low_watermark {
             (self.window, self.seeks_low_watermark) =
@@ -139,16 +145,16 @@ impl Output {
         match self.advance().await {
             Err(error) if self.part.is_none() => Err(self.store.explain(self.window, error).await),
             Ok(page @ Next::Page(_)) => {
-                self.last_news = Instant::now();
+                self.last_page_at = Instant::now();
                 Ok(page)
             }
             next => next,
         }
     }
 
-    /// How long a follower that got nothing should rest before it asks again.
-    pub fn rest_time(&self) -> Duration {
-        self.store.poll_interval(self.last_news.elapsed())
+    /// How long to sleep after [`Next::Pending`] before polling again.
+    pub fn poll_interval(&self) -> Duration {
+        self.store.poll_interval(self.last_page_at.elapsed())
     }
 
     async fn advance(&mut self) -> Result<Next, StoreError> {
@@ -171,7 +177,7 @@ impl Output {
             self.part = self.open_part(&plan, shard).await?;
             match shard {
                 Some(_) if self.part.is_none() => return Ok(Next::Pending),
-                Some(_) => self.fetch_ahead(&plan),
+                Some(_) => self.prefetch(&plan),
                 None if plan.is_last() || self.last_shard.is_some() => return Ok(Next::End),
                 None => {
                     (self.window, self.shard) = (self.window.next(), 0);
@@ -181,21 +187,22 @@ impl Output {
         }
     }
 
-    fn fetch_ahead(&mut self, plan: &Arc<StoredPlan>) {
+    fn prefetch(&mut self, plan: &Arc<StoredPlan>) {
         let plans = std::iter::once(plan).chain(&self.next_plan);
         let parts = plans.flat_map(|plan| plan.shards().map(move |shard| (plan, shard)));
-        self.ahead.fetch(&self.store, parts.skip(self.shard as usize + 1));
+        self.prefetcher.fetch(&self.store, parts.skip(self.shard as usize + 1));
     }
 
-    /// Looks at the low watermark and for the next plan meanwhile, so that a window takes one round trip.
+    /// Opens a part. Concurrently it checks the low watermark and fetches the next plan, so that
+    /// reading a window takes one round trip to the store.
     async fn open_part(
         &mut self,
         plan: &StoredPlan,
         shard: Option<Shard>,
     ) -> Result<Option<PartReader>, StoreError> {
-        let (store, ahead) = (&self.store, &mut self.ahead);
+        let (store, prefetcher) = (&self.store, &mut self.prefetcher);
         let open = |shard| async move {
-            match ahead.take(plan, shard).await {
+            match prefetcher.take(plan, shard).await {
                 Some(part) => Ok(Some(part)),
                 None => PartReader::open(store, plan, shard).await,
             }
@@ -211,22 +218,25 @@ impl Output {
         .await;
         retained.transpose()?;
         self.is_plan_retained = true;
-        // What is wrong with the next plan is told when its turn has come.
+        // An error in the next plan is ignored here, and reported when the reader reaches its
+        // window.
         if let Some(Ok(Some(next_plan))) = next_plan {
             self.next_plan = Some(Arc::new(next_plan));
         }
         Ok(part.transpose()?.flatten())
     }
 
-    /// After [`Next::Pending`]: fails if what is awaited is not late, but lost or expired.
+    /// After [`Next::Pending`]: fails if the awaited plan or part will never come, because it was
+    /// written and then lost, or was deleted by retention.
     pub async fn check_not_lost(&self) -> Result<(), StoreError> {
         let found = self.check_not_missing().await;
         self.store.check_retained(self.window).await.and(found)
     }
 
-    /// The same, but after the first time only if `interval` has passed without a page or a check.
+    /// A rate-limited [`Self::check_not_lost`]. The first call always checks. Later calls check
+    /// only if `interval` has passed since the last page and the last check.
     pub async fn check_if_due(&mut self, interval: Duration) -> Result<(), StoreError> {
-        if self.last_check.is_some_and(|at| at.max(self.last_news).elapsed() < interval) {
+        if self.last_check.is_some_and(|at| at.max(self.last_page_at).elapsed() < interval) {
             return Ok(());
         }
         self.check_not_lost().await?;
@@ -244,7 +254,8 @@ impl Output {
                 (part_name(self.window, shard), is_passed)
             }
             None => {
-                // It takes a listing, so once for each window that is waited for.
+                // This check lists a folder, which is expensive, so it runs once for each awaited
+                // window.
                 if self.listed_below.load(Relaxed) <= self.window.0 {
                     store.check_unplanned(self.window).await?;
                     self.listed_below.store(self.window.next().0, Relaxed);
@@ -252,7 +263,8 @@ impl Output {
                 (plan_name(self.window), store.is_visible(&plan_name(self.window.next())).await?)
             }
         };
-        // In this order: an object that was written meanwhile must not look lost.
+        // Look for the awaited object last, so that one written during these checks does not look
+        // lost.
         if (was_written || store.has_ended().await?) && !store.is_visible(&awaited).await? {
             return Err(StoreError::damaged(&awaited, "missing"));
         }

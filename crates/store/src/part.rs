@@ -1,40 +1,44 @@
-//! A part: the late records, if any, and then the traces of one shard of one window.
+//! A part: the late records, if any, followed by the traces of one shard of one window.
 //!
-//! Its content is framed items, with an empty one after each trace: for lines, just what
-//! `etg cat --format lines` prints. That is cut into pages between items. The last page is in
-//! the part's own object, which lists the others and is written after them. So a part of any size
-//! appears all at once, and neither its writer nor its reader holds more than a page.
+//! The content is a sequence of framed items with an empty item after each trace. For span lines,
+//! that is exactly what `etg cat --format lines` prints. The content is split into pages at item
+//! boundaries. Every page but the last is a separate object. The last page is in the part's own
+//! object, whose header lists the other pages and which is written after them. So a part of any
+//! size appears atomically, and neither a writer nor a reader holds more than one page in memory.
 
 use std::io::{Read, Seek, SeekFrom, Write};
 
 use etg_core::{Format, OutputCounts, PartSummary, Shard, Strays, WindowId};
 use object_store::path::Path;
+use object_store::{GetOptions, GetRange};
 use serde::{Deserialize, Serialize};
 use tempfile::SpooledTempFile;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::envelope::{CONTENT_BYTES_MAX, Content, Envelope};
+use crate::names::window_of;
 use crate::store::{part_name, window_object};
-use crate::sweep::window_of;
-use crate::{PartStatus, Store, StoreError, StoredPlan};
+use crate::{Store, StoreError, StoredPlan};
 
-/// Beyond this, a reader keeps a part's pages in a temporary file.
+/// A reader keeps up to this many bytes of a part's pages in memory, and more in a temporary file.
 const SPOOL_BYTES: usize = 4 << 20;
+/// How much of the end of a part is fetched first. It covers the header of a part of 3,000 pages.
+const TAIL_BYTES: u64 = 64 << 10;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Header {
+struct Header {
     /// The checksum of the plan that the part was made from.
     plan: u64,
     shard: u32,
     /// The checksums of the pages before the last.
     pages: Vec<u64>,
-    /// Its traces may lack spans that the streams no longer had.
+    /// Whether the part's traces may lack spans that were deleted from the streams too early.
     #[serde(default, alias = "is_unproven", skip_serializing_if = "std::ops::Not::not")]
     is_possibly_incomplete: bool,
-    /// So many of them hold late records. They come first.
+    /// The number of pages that hold late records. They precede the pages of traces.
     late_pages: usize,
     strays: Strays,
-    /// Of the text of all pages.
+    /// A hash of the uncompressed content of all pages.
     digest: u64,
     /// The size of the pages before the last.
     pages_bytes: u64,
@@ -44,7 +48,7 @@ pub(crate) struct Header {
 
 impl Header {
     /// `bytes` is the size of the part's own object.
-    pub fn part_summary(&self, window: WindowId, bytes: u64) -> PartSummary {
+    fn part_summary(&self, window: WindowId, bytes: u64) -> PartSummary {
         let bytes = bytes.saturating_add(self.pages_bytes);
         let output = OutputCounts { traces: self.traces, late_spans: self.strays.late_spans };
         PartSummary { window, shard: self.shard, digest: self.digest, bytes, output }
@@ -56,8 +60,8 @@ fn page_name(window: WindowId, shard: Shard, checksum: u64) -> Path {
     window_object(window, &format!("-{}.{checksum:016x}.page", shard.index()))
 }
 
-/// Some output: whole framed items, with an empty one after each trace's last. A trace may go on
-/// in the next page.
+/// A page of output: complete framed items, with an empty item after the last span of each trace. A
+/// trace may continue in the next page.
 #[derive(Debug)]
 pub struct Page(pub Vec<u8>);
 
@@ -103,7 +107,8 @@ impl<'a> PartWriter<'a> {
         self.text.bytes() >= self.page_bytes
     }
 
-    /// Says whether its traces may lack spans that the streams no longer had.
+    /// Marks the part's traces as possibly lacking spans that were deleted from the streams too
+    /// early.
     pub fn set_possibly_incomplete(&mut self, is_possibly_incomplete: bool) {
         self.header.is_possibly_incomplete = is_possibly_incomplete;
     }
@@ -126,7 +131,7 @@ impl<'a> PartWriter<'a> {
         self.digest.digest()
     }
 
-    /// Moves the text so far out of memory.
+    /// Writes the buffered content to the store as a page, which frees its memory.
     pub async fn flush_page(&mut self) -> Result<(), StoreError> {
         let page = Envelope::new(&(), std::mem::take(&mut self.text));
         self.store.create(&page_name(self.window, self.shard, page.checksum()), &page).await?;
@@ -135,7 +140,7 @@ impl<'a> PartWriter<'a> {
         Ok(())
     }
 
-    /// Makes all that was added so far the part's late records. What follows is its traces.
+    /// Ends the section of late records. Everything added after this call belongs to the traces.
     pub async fn end_late_records(&mut self) -> Result<(), StoreError> {
         if self.text.bytes() > 0 {
             self.flush_page().await?;
@@ -144,7 +149,8 @@ impl<'a> PartWriter<'a> {
         Ok(())
     }
 
-    /// Publishes the part. If another writer was first, the part summary is for what that one wrote.
+    /// Publishes the part and returns its summary. If another writer published the part first, the
+    /// summary describes that writer's part.
     pub async fn finish(self, strays: Strays) -> Result<PartSummary, StoreError> {
         let header = Header { strays, digest: self.digest(), ..self.header };
         let (name, part) = (part_name(self.window, self.shard), Envelope::new(&header, self.text));
@@ -178,8 +184,8 @@ pub(crate) struct PartReader {
     spool: SpooledTempFile,
     earlier_pages: Vec<(u64, u64)>,
     last_page: Envelope,
-    /// The text of the first pages, until it is read.
-    unpacked: [Option<Vec<u8>>; 2],
+    /// The content of the first pages, if a prefetch has decompressed them and they are unread.
+    decompressed: [Option<Vec<u8>>; 2],
     pages_read: usize,
     pub is_possibly_incomplete: bool,
     late_pages: usize,
@@ -187,8 +193,10 @@ pub(crate) struct PartReader {
 }
 
 impl PartReader {
-    /// Copies every page before the first is shown, so that neither damage nor retention can cut a
-    /// trace short.
+    /// Opens a part, or returns `None` if it is not written yet.
+    ///
+    /// All pages are copied and verified before the first is returned, so that neither damage nor
+    /// retention can interrupt a trace halfway.
     pub async fn open(
         store: &Store,
         plan: &StoredPlan,
@@ -215,7 +223,7 @@ impl PartReader {
             spool,
             earlier_pages,
             last_page,
-            unpacked: Default::default(),
+            decompressed: Default::default(),
             pages_read: 0,
             is_possibly_incomplete,
             late_pages,
@@ -230,21 +238,21 @@ impl PartReader {
             Sections::Late if self.pages_read >= self.late_pages => return Ok(None),
             Sections::Late | Sections::All => {}
         }
-        let text = match self.unpacked.get_mut(self.pages_read).and_then(Option::take) {
+        let text = match self.decompressed.get_mut(self.pages_read).and_then(Option::take) {
             Some(text) => Some(text),
-            None => self.unpack(self.pages_read)?,
+            None => self.decompress(self.pages_read)?,
         };
         self.pages_read += usize::from(text.is_some());
         Ok(text.map(Page))
     }
 
-    /// Does now what reading would do later. Only a giant part has more pages than those.
-    pub fn with_first_pages_unpacked(mut self) -> Self {
-        self.unpacked = std::array::from_fn(|page| self.unpack(page).ok().flatten());
+    /// Decompresses the first two pages in advance. Only a very large part has more.
+    pub fn with_first_pages_decompressed(mut self) -> Self {
+        self.decompressed = std::array::from_fn(|page| self.decompress(page).ok().flatten());
         self
     }
 
-    fn unpack(&mut self, page: usize) -> Result<Option<Vec<u8>>, StoreError> {
+    fn decompress(&mut self, page: usize) -> Result<Option<Vec<u8>>, StoreError> {
         let text = match self.earlier_pages.get(page) {
             Some(&(start, end)) => {
                 let mut page = vec![0; (end - start) as usize];
@@ -269,7 +277,37 @@ async fn get_page(store: &Store, name: &Path, checksum: u64) -> Result<Envelope,
     page.ok_or_else(|| StoreError::damaged(name, "missing"))
 }
 
+/// The state of a part, as far as its header shows.
+#[derive(Clone, Copy, Debug)]
+pub enum PartStatus {
+    /// There is no such part.
+    Absent,
+    /// The part exists, but its header cannot be read.
+    Damaged,
+    /// The header can be read, and gives this summary. The content is not verified.
+    Written(PartSummary),
+}
+
 impl Store {
+    /// Reads a part's header only, so the cost does not depend on the part's size.
+    pub async fn part_status(
+        &self,
+        window: WindowId,
+        shard: Shard,
+    ) -> Result<PartStatus, StoreError> {
+        let name = part_name(window, shard);
+        let Some(size) = self.size(&name).await? else { return Ok(PartStatus::Absent) };
+        self.make_durable(&name).await?;
+        for start in [size.saturating_sub(TAIL_BYTES), 0].into_iter().filter(|_| size > 0) {
+            let tail = GetOptions { range: Some(GetRange::Offset(start)), ..GetOptions::default() };
+            let tail = self.objects.get_opts(&name, tail).await?.bytes().await?;
+            if let Some(header) = Envelope::unchecked_header::<Header>(&tail) {
+                return Ok(PartStatus::Written(header.part_summary(window, size)));
+            }
+        }
+        Ok(PartStatus::Damaged)
+    }
+
     /// Whether a part is there, with all its pages, and undamaged.
     pub async fn is_intact(&self, plan: &StoredPlan, shard: Shard) -> Result<bool, StoreError> {
         match PartReader::open(self, plan, shard).await {
@@ -281,7 +319,7 @@ impl Store {
 
     /// Deletes the damaged pages of a part, so that they can be written again.
     pub async fn discard_pages(&self, window: WindowId, shard: Shard) -> Result<(), StoreError> {
-        // They go by name, as a damaged part can no longer say which are its own.
+        // Find the pages by name, because a damaged part's header can no longer list them.
         let part = part_name(window, shard);
         let prefix = part.as_ref().trim_end_matches("part");
         for page in self.list_beside(&part).await? {

@@ -1,4 +1,4 @@
-//! Names, and the few operations that the cluster needs.
+//! The [`Store`] handle: manifest and plans, and the primitive operations on objects.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,11 +12,11 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Envelope;
-use crate::folder::Folder;
-use crate::low_watermark::{KnownLowWatermark, low_watermark_name};
+use crate::folder::LocalFolder;
+use crate::low_watermark::KnownLowWatermark;
+use crate::names::{MANIFEST, low_watermark_name};
 use crate::{Manifest, StoreError};
 
-pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const END: &str = "end";
 pub(crate) const WINDOWS: &str = "windows";
 /// Keeps folders small enough to list by hand.
@@ -26,8 +26,8 @@ pub(crate) const WINDOWS_PER_FOLDER: u64 = 10_000;
 #[derive(Clone, Debug)]
 pub struct Store {
     pub(crate) objects: Arc<dyn ObjectStore>,
-    pub(crate) folder: Option<Folder>,
-    /// Each request costs money.
+    pub(crate) folder: Option<LocalFolder>,
+    /// Whether each request costs money, as in a bucket.
     pub(crate) is_billed: bool,
     pub(crate) known_low_watermark: Arc<KnownLowWatermark>,
     /// Every window below this had a plan at some time.
@@ -98,7 +98,7 @@ impl Store {
     /// A store in the folder `root`, which must exist.
     pub fn in_folder(root: &std::path::Path) -> Result<Self, StoreError> {
         let objects = Arc::new(LocalFileSystem::new_with_prefix(root)?.with_fsync(true));
-        Ok(Self { folder: Some(Folder::new(root.canonicalize()?)), ..Self::new(objects) })
+        Ok(Self { folder: Some(LocalFolder::new(root.canonicalize()?)), ..Self::new(objects) })
     }
 
     /// A store in the folder `root`, which is made, durably, if it does not exist.
@@ -107,7 +107,7 @@ impl Store {
         Self::in_folder(root)
     }
 
-    /// How long a follower should rest before it asks again, after `quiet` without news.
+    /// How long a reader should sleep between polls, when it has seen no new output for `quiet`.
     pub fn poll_interval(&self, quiet: Duration) -> Duration {
         match self.is_billed {
             true => (quiet / 32).clamp(Duration::from_millis(50), Duration::from_secs(1)),
@@ -204,8 +204,10 @@ impl Store {
         Ok(())
     }
 
-    /// Where a series of objects ends that is numbered without gaps, and has all below `known`. It
-    /// takes no listing: 1 request if nothing is new, and about 30 for a million.
+    /// Returns the first unused number in a series of objects that is numbered without gaps, given
+    /// that all numbers below `known` are used. It is an exponential search followed by a binary
+    /// search, and needs no listing: 1 request if nothing is new, and about 30 for a million
+    /// objects.
     pub(crate) async fn first_absent(
         &self,
         known: u64,
@@ -254,7 +256,7 @@ impl Store {
         self.exists(&END.into()).await
     }
 
-    /// The object `name`, as `decode` reads it. One that it cannot read is damaged.
+    /// Fetches the object `name` and passes it to `decode`. If that fails, the object is damaged.
     pub(crate) async fn get_as<T>(
         &self,
         name: &Path,
@@ -270,7 +272,8 @@ impl Store {
         value.map(Some).ok_or_else(|| StoreError::damaged(name, "damaged"))
     }
 
-    /// Returns whether this call made the object. Either way it is durably there afterwards.
+    /// Creates an object if absent, and returns whether this call created it. In either case the
+    /// object exists durably afterwards.
     pub(crate) async fn create(&self, name: &Path, object: &Envelope) -> Result<bool, StoreError> {
         self.check_present()?;
         let is_ours = self.put_if_absent(name, object).await?;
@@ -307,7 +310,8 @@ impl Store {
     async fn put_if_absent(&self, name: &Path, object: &Envelope) -> Result<bool, StoreError> {
         match self.objects.put_opts(name, object.bytes().into(), PutMode::Create.into()).await {
             Ok(_) => Ok(true),
-            // S3's 409 arrives as this too, and only says that another write was under way.
+            // S3's 409 Conflict is reported this way too, and means only that another write was in
+            // progress. That write may yet fail.
             Err(object_store::Error::AlreadyExists { .. }) => match self.is_visible(name).await? {
                 true => Ok(false),
                 false => Err(StoreError::Unavailable(format!("writes of {name} collided"))),
@@ -336,13 +340,13 @@ impl Store {
         }
     }
 
-    /// Tells an object that is not there from a store that is not.
+    /// Called when `name` was not found. Fails if the whole store is gone, not just this object.
     fn absent(&self, name: &Path) -> Result<(), StoreError> {
         if name.as_ref() == MANIFEST { Ok(()) } else { self.check_present() }
     }
 
     fn check_present(&self) -> Result<(), StoreError> {
-        Ok(self.folder.as_ref().map_or(Ok(()), Folder::check_present)?)
+        Ok(self.folder.as_ref().map_or(Ok(()), LocalFolder::check_present)?)
     }
 
     pub(crate) async fn make_durable(&self, name: &Path) -> Result<(), StoreError> {

@@ -1,5 +1,5 @@
-//! The work that lists the whole store: deleting what no reader will look at (all below the low watermark, and
-//! what writers left behind), and looking for lost plans.
+//! Maintenance that lists the whole store: deleting expired objects, deleting what failed writers
+//! left behind, and searching for lost plans.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,16 +7,13 @@ use etg_core::WindowId;
 use futures::{StreamExt, stream};
 use object_store::path::Path;
 
+use crate::names::window_of;
 use crate::store::{WINDOWS, WINDOWS_PER_FOLDER, plan_name};
 use crate::{Store, StoreError};
 
-/// The window that a file is named for.
-pub(crate) fn window_of(file_name: &str) -> Option<WindowId> {
-    file_name.split(['.', '-']).next()?.parse().ok().map(WindowId)
-}
-
 impl Store {
-    /// Deletes what is below the low watermark, whoever left it there. Returns how many objects that were.
+    /// Deletes every object below the low watermark, including any that a stale node wrote there
+    /// after an earlier sweep. Returns the number of objects deleted.
     pub async fn sweep(&self) -> Result<usize, StoreError> {
         let low_watermark = self.low_watermark().await?;
         let is_expired = |name: &Path| {
@@ -61,8 +58,8 @@ impl Store {
         Ok(deleted)
     }
 
-    /// Fails with the oldest plan that is missing between the low watermark and the newest. On a bucket it
-    /// takes a request for 1,000 objects.
+    /// Fails with the oldest plan that is missing between the low watermark and the newest plan. On
+    /// a bucket this takes one request per 1,000 objects.
     pub async fn check_plans(&self) -> Result<(), StoreError> {
         let Some(latest) = self.latest_plan().await? else { return Ok(()) };
         let (low_watermark, mut listed) = (self.low_watermark().await?.window.0, BTreeSet::new());
@@ -78,7 +75,7 @@ impl Store {
         Ok(())
     }
 
-    /// The folders of windows, each under its first window.
+    /// The folders under `windows/`, keyed by the first window that each can hold.
     async fn folders(&self) -> Result<BTreeMap<WindowId, Path>, StoreError> {
         let folders =
             self.objects.list_with_delimiter(Some(&WINDOWS.into())).await?.common_prefixes;
@@ -89,7 +86,7 @@ impl Store {
         Ok(folders.into_iter().filter_map(with_first).collect())
     }
 
-    /// On a bucket, a thousand to a request.
+    /// Deletes `names` and returns their number. A bucket deletes up to 1,000 objects per request.
     pub(crate) async fn delete_all(&self, names: Vec<Path>) -> Result<usize, StoreError> {
         let count = names.len();
         let mut results = self.objects.delete_stream(stream::iter(names).map(Ok).boxed());

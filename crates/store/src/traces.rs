@@ -13,17 +13,18 @@ use crate::{Next, Output, Page, Sections, Store, StoreError, StoredPlan};
 
 const PIECE_BYTES_DEFAULT: usize = 4 << 20;
 
-/// A place in the output, between two spans. It stays valid for good, also when a part is rebuilt.
+/// A position between two spans of the output. It stays valid permanently, even if a part is
+/// rebuilt.
 ///
 /// Checkpoints are ordered as the output is, and are written `WINDOW-SHARD-SPANS`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Checkpoint {
-    /// The window of the part that it is in.
+    /// The window of the part that contains the position.
     pub window: WindowId,
     /// That part's shard.
     pub shard: u32,
-    /// The spans of that part that come before it.
+    /// The number of spans in that part that precede the position.
     pub spans: u64,
 }
 
@@ -61,10 +62,10 @@ impl From<Checkpoint> for String {
     }
 }
 
-/// A trace, or one of the consecutive pieces of a giant one.
+/// A whole trace, or one of the consecutive pieces of a trace that is too large to return at once.
 #[derive(Clone, Debug)]
-pub struct Piece {
-    /// Its ID.
+pub struct TracePiece {
+    /// The ID of the trace.
     pub id: TraceId,
     /// Whether this is a late record: spans that came after the trace with this ID was output.
     pub is_late: bool,
@@ -72,11 +73,11 @@ pub struct Piece {
     pub format: Format,
     /// The plan of its window: the evidence that it is whole.
     pub plan: Arc<StoredPlan>,
-    /// It lies near a gap in the streams, and may lack spans all the same.
+    /// Whether the trace lies near a gap in the streams, and so may lack spans.
     pub is_possibly_incomplete: bool,
-    /// Where this piece starts, which names its part. A reader from here gets it again.
+    /// The start of this piece. A reader that starts at this checkpoint returns the piece again.
     pub start: Checkpoint,
-    /// Where to resume once this piece is dealt with.
+    /// Where to resume after this piece has been processed.
     pub end: Checkpoint,
     /// How many of the trace's spans are in earlier pieces.
     pub spans_before: u64,
@@ -86,7 +87,7 @@ pub struct Piece {
     pub framed: Vec<u8>,
 }
 
-impl Piece {
+impl TracePiece {
     /// The spans of this piece in order, each as an item.
     pub fn items(&self) -> impl Iterator<Item = &[u8]> + Clone {
         self.format.items(&self.framed)
@@ -102,33 +103,34 @@ impl Piece {
 #[derive(Debug)]
 pub enum NextTrace {
     /// A trace, or a piece of one.
-    Trace(Piece),
-    /// Nothing yet. Never between the pieces of a trace.
+    Trace(TracePiece),
+    /// The next part is not written yet. This never occurs between the pieces of one trace.
     Pending,
-    /// Nothing ever: the streams have ended, or the one part that was asked for has.
+    /// The output has ended: the streams have ended, or the single part requested has been read.
     End,
 }
 
-/// A reader of traces. It holds a page and a piece, however large a trace is.
+/// A reader of traces. It holds one page and one piece in memory, however large a trace is.
 #[derive(Debug)]
 pub struct Traces {
     output: Output,
     format: Format,
     piece_bytes: usize,
-    /// Spans before this are passed over.
+    /// Spans before this checkpoint are skipped.
     from: Checkpoint,
-    /// Of the next span in the page.
+    /// The position of the next unread span in `page`.
     at: Checkpoint,
     page: Vec<u8>,
     page_offset: usize,
     /// The spans of the current trace before `at`.
     trace_spans: u64,
-    piece: Option<Piece>,
+    piece: Option<TracePiece>,
 }
 
 impl Traces {
-    /// Reads `store`, whose manifest names `format`, from a checkpoint. The default one is the start.
-    /// If the checkpoint is below the low watermark, or comes to be, reading fails with [`StoreError::Expired`].
+    /// Reads `store`, whose input format is `format`, starting at `from`. The default checkpoint is
+    /// the start of the output. Reading fails with [`StoreError::Expired`] if the reader's position
+    /// is below the low watermark, or if retention overtakes it later.
     pub fn new(store: Store, format: Format, from: Checkpoint) -> Self {
         Self::of_output(Output::from_part(store, from.window, from.shard), format, from)
     }
@@ -149,13 +151,14 @@ impl Traces {
         Self { output: self.output.with_sections(sections), ..self }
     }
 
-    /// Cuts traces into pieces whose items have at most this many bytes, rather than 4 MiB. A larger
-    /// span is a piece of its own. The cuts depend on nothing else, so every reader makes the same.
+    /// Splits traces into pieces of at most `piece_bytes` instead of 4 MiB. A span that is larger
+    /// forms a piece by itself. The boundaries depend on nothing else, so all readers agree on
+    /// them.
     pub fn with_piece_bytes(self, piece_bytes: usize) -> Self {
         Self { piece_bytes, ..self }
     }
 
-    /// Moves on. After an error, or if the future is dropped, another call loses nothing.
+    /// Returns the next trace or piece. It is cancel safe, and may be called again after an error.
     pub async fn next(&mut self) -> Result<NextTrace, StoreError> {
         loop {
             if let Some(trace) = self.next_in_page()? {
@@ -171,7 +174,7 @@ impl Traces {
             if (plan.window, shard) != (self.at.window, self.at.shard) {
                 self.at = Checkpoint { window: plan.window, shard, spans: 0 };
             }
-            self.at.spans = self.at.spans.max(self.output.spans_passed_over());
+            self.at.spans = self.at.spans.max(self.output.spans_skipped());
         }
     }
 
@@ -182,12 +185,12 @@ impl Traces {
         self.from.max(Checkpoint { window, shard, ..Checkpoint::default() })
     }
 
-    /// After [`StoreError::Expired`]: goes on at the low watermark.
+    /// After [`StoreError::Expired`]: continues at the low watermark.
     pub fn skip_to(&mut self, low_watermark: WindowId) {
         self.output.skip_to(low_watermark);
     }
 
-    /// After [`NextTrace::Pending`]: fails if what is awaited is not late but lost.
+    /// See [`Output::check_not_lost`].
     pub async fn check_not_lost(&self) -> Result<(), StoreError> {
         self.output.check_not_lost().await
     }
@@ -197,12 +200,12 @@ impl Traces {
         self.output.check_if_due(interval).await
     }
 
-    /// As [`Output::rest_time`].
-    pub fn rest_time(&self) -> Duration {
-        self.output.rest_time()
+    /// As [`Output::poll_interval`].
+    pub fn poll_interval(&self) -> Duration {
+        self.output.poll_interval()
     }
 
-    fn next_in_page(&mut self) -> Result<Option<Piece>, StoreError> {
+    fn next_in_page(&mut self) -> Result<Option<TracePiece>, StoreError> {
         while self.page_offset < self.page.len() {
             let unread = &self.page[self.page_offset..];
             let (item, rest) = self.format.split_first(unread).ok_or_else(|| self.damaged())?;
@@ -210,11 +213,12 @@ impl Traces {
             if item.is_empty() {
                 (self.page_offset, self.trace_spans) = (self.page_offset + framed.len(), 0);
                 match self.piece.take() {
-                    Some(piece) => return Ok(Some(Piece { is_last: true, ..piece })),
+                    Some(piece) => return Ok(Some(TracePiece { is_last: true, ..piece })),
                     None => continue,
                 }
             }
-            let is_full = |piece: &mut Piece| piece.framed.len() + framed.len() > self.piece_bytes;
+            let is_full =
+                |piece: &mut TracePiece| piece.framed.len() + framed.len() > self.piece_bytes;
             if let Some(piece) = self.piece.take_if(is_full) {
                 return Ok(Some(piece));
             }
@@ -232,8 +236,8 @@ impl Traces {
         Ok(None)
     }
 
-    fn start_piece(&self, item: &[u8]) -> Result<Piece, StoreError> {
-        Ok(Piece {
+    fn start_piece(&self, item: &[u8]) -> Result<TracePiece, StoreError> {
+        Ok(TracePiece {
             id: self.format.sort_key(item).ok_or_else(|| self.damaged())?.0,
             is_late: self.output.is_late(),
             format: self.format,

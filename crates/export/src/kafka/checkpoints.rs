@@ -1,6 +1,8 @@
-//! The compacted topic that holds the checkpoint, and shows whether an exporter is at work.
+//! The compacted topic that holds the exporter's checkpoint.
 //!
-//! It has two keys for each store: one for the checkpoint, and one for the claims that begin terms.
+//! Each pair of store and traces topic has two keys in it: one for the checkpoint, and one for the
+//! marker that an exporter commits at the start of a session. An active exporter commits its
+//! checkpoint regularly even when idle, so the topic also serves as a heartbeat for standbys.
 
 use std::time::{Duration, Instant};
 
@@ -12,20 +14,21 @@ use rdkafka::error::{KafkaResult, RDKafkaErrorCode};
 use rdkafka::producer::BaseRecord;
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 
-use super::term::Term;
-use super::{Failure, Settings};
+use super::failure::Failure;
+use super::session::Session;
+use super::settings::Settings;
 use crate::ExportError;
 
 const PARTITION: i32 = 0;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How far from its end the topic is first searched for the checkpoint.
+/// How many offsets before the end of the topic the search for the checkpoint starts.
 const LOOK_BACK_OFFSETS: i64 = 64;
 
 pub struct Checkpoints {
     client: ClientConfig,
     topic: String,
     key: String,
-    claim_key: String,
+    marker_key: String,
     timeout: Duration,
 }
 
@@ -35,25 +38,27 @@ impl Checkpoints {
         Self {
             client: settings.client.clone(),
             topic: settings.checkpoints_topic.clone(),
-            claim_key: format!("{key}/claim"),
+            marker_key: format!("{key}/claim"),
             key,
             timeout: settings.timeout,
         }
     }
 
-    /// Checks that `traces_topic` exists, and that ours does and will not forget the checkpoint.
+    /// Checks that `traces_topic` exists, creates the checkpoint topic if necessary, and checks
+    /// that it is compacted. With time-based retention, Kafka would eventually delete the
+    /// checkpoint.
     pub async fn prepare(&self, traces_topic: &str) -> Result<(), Failure> {
         let admin: AdminClient<DefaultClientContext> = self.client.create()?;
         let metadata = admin.inner().fetch_metadata(Some(traces_topic), self.timeout)?;
         if let Some(code) = metadata.topics().iter().find_map(|topic| topic.error()) {
             let code = RDKafkaErrorCode::from(code);
-            return Err(Failure::Unready(format!("cannot write to {traces_topic}: {code}")));
+            return Err(Failure::NotReady(format!("cannot write to {traces_topic}: {code}")));
         }
         let options = AdminOptions::new().request_timeout(Some(self.timeout));
         let new = NewTopic::new(&self.topic, 1, TopicReplication::Fixed(-1))
             .set("cleanup.policy", "compact")
             .set("segment.bytes", "16777216");
-        // It is enough that it exists: we may have no right to create topics.
+        // Ignore a failure to create the topic: it may exist, and we may lack the permission.
         let created = admin.create_topics([&new], &options).await?;
         let resource = ResourceSpecifier::Topic(&self.topic);
         let described = admin.describe_configs([&resource], &options).await?;
@@ -65,25 +70,30 @@ impl Checkpoints {
                 "{} has cleanup.policy={policy} and would lose the checkpoint; set it to compact",
                 self.topic
             )))),
-            None => {
-                Err(Failure::Unready(format!("cannot see the settings of the topic {created:?}")))
-            }
+            None => Err(Failure::NotReady(format!(
+                "cannot read the configuration of the topic {created:?}"
+            ))),
         }
     }
 
-    /// Commits a claim, and returns the last checkpoint before it. Reading up to a record of our own
-    /// proves that we saw every earlier commit, which no end offset does while others are open.
-    pub fn claim(&self, term: &Term) -> Result<Option<Checkpoint>, Failure> {
+    /// Returns the last committed checkpoint.
+    ///
+    /// This commits a random marker, and reads the topic up to that marker. A `read_committed`
+    /// consumer that reaches the marker has seen every earlier commit. Reading up to the end offset
+    /// would not prove that, because another store's open transaction can hold the last stable
+    /// offset back. The search starts near the end of the topic, and widens until it finds a
+    /// checkpoint.
+    pub fn recover(&self, session: &Session) -> Result<Option<Checkpoint>, Failure> {
         let consumer = self.consumer("read_committed")?;
         let (first, end) = consumer.fetch_watermarks(&self.topic, PARTITION, self.timeout)?;
-        let claim = format!("{:032x}", fastrand::u128(..));
-        term.open()?;
-        term.send(self.record(&self.claim_key, claim.as_bytes()))?;
-        term.commit()?;
+        let marker = format!("{:032x}", fastrand::u128(..));
+        session.open()?;
+        session.send(self.record(&self.marker_key, marker.as_bytes()))?;
+        session.commit()?;
         let mut look_back = LOOK_BACK_OFFSETS;
         loop {
             let from = first.max(end - look_back);
-            match self.last_before(&claim, from)? {
+            match self.last_before(&marker, from)? {
                 Some(checkpoint) => return self.parse(&checkpoint).map(Some),
                 None if from == first => return Ok(None),
                 None => look_back *= 16,
@@ -91,17 +101,21 @@ impl Checkpoints {
         }
     }
 
-    /// Adds `checkpoint` to the transaction, after the brokers have its traces. So if a broker
-    /// without KIP-890 tears the transaction in two, traces may be repeated but are not lost.
-    pub fn send(&self, term: &Term, checkpoint: &Checkpoint) -> KafkaResult<()> {
-        term.flush()?;
+    /// Adds `checkpoint` to the transaction, once the brokers have acknowledged the traces before
+    /// it.
+    ///
+    /// A broker without KIP-890 can split a transaction in two. With this order, the result is at
+    /// worst repeated traces, and never lost ones.
+    pub fn send(&self, session: &Session, checkpoint: &Checkpoint) -> KafkaResult<()> {
+        session.flush()?;
         let checkpoint = serde_json::to_vec(checkpoint).expect("a checkpoint is plain data");
-        term.send(self.record(&self.key, &checkpoint))
+        session.send(self.record(&self.key, &checkpoint))
     }
 
-    /// Returns once no exporter of this store has been heard for `silence`.
+    /// Blocks until no exporter of this store has written to the topic for `silence`.
     pub fn wait_for_silence(&self, silence: Duration) {
-        // Uncommitted records too, or another store's open transaction would hide ours.
+        // Read uncommitted records too. Otherwise another store's open transaction would hide the
+        // active exporter's heartbeats.
         let consumer = self.consumer("read_uncommitted");
         let consumer = consumer.and_then(|consumer| self.assign(consumer, Offset::End));
         let Ok(consumer) = consumer else { return std::thread::sleep(silence) };
@@ -115,19 +129,22 @@ impl Checkpoints {
         }
     }
 
-    fn last_before(&self, claim: &str, from: i64) -> Result<Option<Vec<u8>>, Failure> {
+    fn last_before(&self, marker: &str, from: i64) -> Result<Option<Vec<u8>>, Failure> {
         let consumer = self.assign(self.consumer("read_committed")?, Offset::Offset(from))?;
         let (mut checkpoint, mut last_heard) = (None, Instant::now());
         while last_heard.elapsed() < self.timeout {
             let Some(record) = consumer.poll(POLL_INTERVAL).transpose()? else { continue };
             last_heard = Instant::now();
-            if record.payload() == Some(claim.as_bytes()) {
+            if record.payload() == Some(marker.as_bytes()) {
                 return Ok(checkpoint);
             } else if record.key() == Some(self.key.as_bytes()) {
                 checkpoint = record.payload().map(Vec::from);
             }
         }
-        Err(Failure::Unready(format!("{} does not show our claim", self.topic)))
+        Err(Failure::NotReady(format!(
+            "timed out reading our session marker back from {}",
+            self.topic
+        )))
     }
 
     fn parse(&self, checkpoint: &[u8]) -> Result<Checkpoint, Failure> {
@@ -143,7 +160,7 @@ impl Checkpoints {
 
     fn consumer(&self, isolation: &str) -> KafkaResult<BaseConsumer> {
         let mut config = self.client.clone();
-        // The client wants a group's name, although it joins none.
+        // librdkafka requires a group ID, although this consumer never joins a group.
         config.set("group.id", "etg-export").set("enable.auto.commit", "false");
         config.set("isolation.level", isolation).set("auto.offset.reset", "earliest");
         config.set("queued.max.messages.kbytes", "1024").set("fetch.queue.backoff.ms", "5");

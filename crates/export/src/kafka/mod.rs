@@ -1,99 +1,75 @@
-//! To a Kafka topic, exactly once for a `read_committed` consumer.
+//! Exports to a Kafka topic, exactly once for a `read_committed` consumer.
 //!
-//! An exporter works in *terms*. A term begins by fencing every other producer of this store and
-//! topic, then reads the last committed checkpoint, and from there commits traces together with
-//! their checkpoint. Any failure ends the term, be it a lost broker, a commit whose outcome is
-//! unknown or a rival. The exporter then stands by until no one commits, and begins another.
-//! So there is one way to recover, and it never has to know what went wrong.
+//! An exporter works in sessions, each with its own transactional producer. All exporters of one
+//! store and topic share a transactional ID, so starting a session fences every earlier producer.
+//! The session then reads the last committed checkpoint, and from there on commits each batch of
+//! traces in one transaction with the checkpoint that follows it. The invariant is that the
+//! committed checkpoint always marks exactly the end of the committed traces.
+//!
+//! Any failure ends the session, whether it is a lost broker, a commit with an unknown outcome, or
+//! being fenced by another exporter. The exporter then stands by until nobody has committed for the
+//! takeover time, and starts a new session. So there is a single recovery path, and it does not
+//! need to know what went wrong.
 
 mod checkpoints;
+mod failure;
 mod records;
-mod term;
+mod session;
+mod settings;
 
 use std::time::{Duration, Instant};
 
-use etg_core::Format;
-use etg_store::{Checkpoint, Manifest, Store, StoreError};
+use etg_store::{Checkpoint, Manifest, Store};
 pub use rdkafka::ClientConfig;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::types::RDKafkaConfRes;
 use tracing::{info, warn};
 
 use self::checkpoints::Checkpoints;
+use self::failure::Failure;
 use self::records::RecordWriter;
-use self::term::Term;
+use self::session::Session;
+pub use self::settings::Settings;
 use crate::ExportError;
 use crate::follower::Follower;
 
 /// The smallest limit on a record that leaves room for some of a trace.
 pub const RECORD_BYTES_MIN: usize = 1_024;
-/// How often an exporter with nothing to send commits its checkpoint, within one takeover time.
-const SIGNS_OF_LIFE_PER_TAKEOVER: u32 = 5;
-/// Each stored span repeats its resource, so a trace that fits a record may be this much larger.
+/// An idle exporter commits its checkpoint this many times per takeover time, as a heartbeat.
+const HEARTBEATS_PER_TAKEOVER: u32 = 5;
+/// Each stored span repeats its resource, so a trace that fits into a record can be this many times
+/// larger in the store.
 const STORED_BYTES_PER_RECORD_BYTE: usize = 8;
-/// Longer than Kafka lets a transaction last by default.
-const PATIENCE_MAX: Duration = Duration::from_secs(120);
-
-/// Where and how to export.
-#[derive(Clone)]
-pub struct Settings {
-    /// The brokers, and how to connect to them.
-    pub client: ClientConfig,
-    /// The topic for the traces, which must exist.
-    pub topic: String,
-    /// The compacted topic for the checkpoint, which is created if need be.
-    pub checkpoints_topic: String,
-    /// How a trace is written. Only a store of lines can give lines.
-    pub format: Format,
-    /// The most that a record takes. It is halved if the broker takes less.
-    pub record_bytes_max: usize,
-    /// How long no exporter has to commit before one that stands by takes over.
-    pub takeover: Duration,
-    /// How long to wait for an answer from Kafka before ending the term.
-    pub timeout: Duration,
-}
-
-/// Why a term ended early.
-#[derive(Debug, thiserror::Error)]
-enum Failure {
-    #[error(transparent)]
-    Kafka(#[from] KafkaError),
-    #[error("{0}")]
-    Unready(String),
-    #[error(transparent)]
-    Fatal(#[from] ExportError),
-}
-
-impl From<StoreError> for Failure {
-    fn from(error: StoreError) -> Self {
-        Self::Fatal(error.into())
-    }
-}
+/// The longest standby backoff. It exceeds Kafka's default transaction timeout of 60 s.
+const STANDBY_BACKOFF_MAX: Duration = Duration::from_secs(120);
 
 struct Exporter<'a> {
     store: &'a Store,
     manifest: &'a Manifest,
     settings: Settings,
     checkpoints: Checkpoints,
-    /// How long to stand by. It doubles with each term that commits nothing, so that two exporters
-    /// whose transactions take longer than the takeover time do not fence each other for ever.
-    patience: Duration,
+    /// How long to stand by before the next session. It doubles with each session that commits
+    /// nothing, so that two exporters whose transactions outlast the takeover time do not fence
+    /// each other forever.
+    standby_backoff: Duration,
 }
 
-/// Exports all that `store` holds and will hold. It blocks its thread while it waits for Kafka.
+/// Exports everything that `store` holds, and follows it until its streams end. This blocks the
+/// thread while it waits for Kafka.
 pub async fn run(
     store: &Store,
     manifest: &Manifest,
     settings: Settings,
 ) -> Result<(), ExportError> {
     let checkpoints = Checkpoints::new(&settings, manifest.id);
-    let patience = settings.takeover;
-    let mut exporter = Exporter { store, manifest, settings, checkpoints, patience };
+    let standby_backoff = settings.takeover;
+    let mut exporter = Exporter { store, manifest, settings, checkpoints, standby_backoff };
     loop {
-        match exporter.serve_a_term().await {
+        match exporter.run_session().await {
             Ok(()) => return Ok(()),
             Err(Failure::Fatal(error)) => return Err(error),
-            // The library would quote the value, which may be a password under a misspelt name.
+            // Do not print librdkafka's message: it quotes the value, which may be a password under
+            // a misspelt key.
             Err(Failure::Kafka(KafkaError::ClientConfig(code, _, name, _))) => {
                 let is_unknown = code == RDKafkaConfRes::RD_KAFKA_CONF_UNKNOWN;
                 let fault = if is_unknown { "is unknown" } else { "cannot have this value" };
@@ -105,8 +81,8 @@ pub async fn run(
             Err(Failure::Kafka(error)) if is_too_large(&error) => exporter.halve_records()?,
             Err(failure) => {
                 warn!("standing by until no other exporter is at work: {failure}");
-                // At random, so that two that stand by do not take over together.
-                let silence = exporter.patience.mul_f64(1.0 + fastrand::f64() / 2.0);
+                // Add jitter, so that two standbys do not take over at the same moment.
+                let silence = exporter.standby_backoff.mul_f64(1.0 + fastrand::f64() / 2.0);
                 exporter.checkpoints.wait_for_silence(silence);
             }
         }
@@ -119,38 +95,39 @@ fn is_too_large(error: &KafkaError) -> bool {
 }
 
 impl Exporter<'_> {
-    async fn serve_a_term(&mut self) -> Result<(), Failure> {
+    async fn run_session(&mut self) -> Result<(), Failure> {
         self.checkpoints.prepare(&self.settings.topic).await?;
-        let term = Term::begin(&self.settings, self.manifest.id)?;
-        self.patience = (2 * self.patience).min(PATIENCE_MAX.max(self.settings.takeover));
-        let checkpoint: Checkpoint = self.checkpoints.claim(&term)?.unwrap_or_default();
+        let session = Session::begin(&self.settings, self.manifest.id)?;
+        self.standby_backoff =
+            (2 * self.standby_backoff).min(STANDBY_BACKOFF_MAX.max(self.settings.takeover));
+        let checkpoint: Checkpoint = self.checkpoints.recover(&session)?.unwrap_or_default();
         info!("exporting to {}, from {checkpoint}", self.settings.topic);
 
         let piece_bytes = STORED_BYTES_PER_RECORD_BYTE * self.settings.record_bytes_max;
         let mut follower = Follower::new(self.store, self.manifest, checkpoint, piece_bytes);
-        let mut writer = RecordWriter::new(&term, &self.settings);
+        let mut writer = RecordWriter::new(&session, &self.settings);
         let mut last_commit = Instant::now();
         loop {
-            // Without a store it gives no sign of life, and a rival that has one can take over.
+            // This blocks while the store is unavailable. Heartbeats then stop, so that a standby
+            // that can reach the store takes over.
             let mut batch = follower.next_batch().await?;
-            let is_due =
-                last_commit.elapsed() > self.settings.takeover / SIGNS_OF_LIFE_PER_TAKEOVER;
+            let is_due = last_commit.elapsed() > self.settings.takeover / HEARTBEATS_PER_TAKEOVER;
             if batch.traces.is_empty() && !batch.is_last && !is_due {
                 continue;
             }
-            term.open()?;
+            session.open()?;
             loop {
-                batch.traces.iter().try_for_each(|found| writer.send(found, found.spans()))?;
-                // All the pieces of a trace appear at once.
+                batch.traces.iter().try_for_each(|trace| writer.send(trace, trace.spans()))?;
+                // Commit all pieces of a trace in one transaction.
                 if !batch.ends_within_a_trace() {
                     break;
                 }
                 batch.traces.clear();
                 batch = follower.next_batch().await?;
             }
-            self.checkpoints.send(&term, &batch.checkpoint)?;
-            term.commit()?;
-            (last_commit, self.patience) = (Instant::now(), self.settings.takeover);
+            self.checkpoints.send(&session, &batch.checkpoint)?;
+            session.commit()?;
+            (last_commit, self.standby_backoff) = (Instant::now(), self.settings.takeover);
             if batch.is_last {
                 return Ok(());
             }
@@ -161,9 +138,11 @@ impl Exporter<'_> {
         let Settings { topic, record_bytes_max, takeover, .. } = &mut self.settings;
         if *record_bytes_max <= RECORD_BYTES_MIN {
             let remedy = "raise its max.message.bytes";
-            return Err(ExportError::Refused(format!("{topic} takes no record of use; {remedy}")));
+            return Err(ExportError::Refused(format!(
+                "{topic} rejects even records of {RECORD_BYTES_MIN} bytes; {remedy}"
+            )));
         }
-        self.patience = *takeover;
+        self.standby_backoff = *takeover;
         *record_bytes_max = (*record_bytes_max / 2).max(RECORD_BYTES_MIN);
         warn!(
             "{topic} refused a record as too large; going on with at most {record_bytes_max} bytes"

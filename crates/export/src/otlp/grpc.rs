@@ -1,4 +1,4 @@
-//! OTLP over gRPC. Messages stay bytes, so that fields which we do not know get through.
+//! OTLP over gRPC. Messages are sent as raw bytes, so that unknown fields are preserved.
 
 use std::error::Error;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use tonic::{Code, Extensions, Request, Status};
 use tonic_types::StatusExt;
 
 use super::Target;
-use super::outcome::{Outcome, speaks_of_size};
+use super::outcome::{Outcome, mentions_size_limit};
 
 const METHOD: &str = "/opentelemetry.proto.collector.trace.v1.TraceService/Export";
 
@@ -53,7 +53,7 @@ impl Client {
             Ok(Ok(response)) => Outcome::of_success(response.get_ref()),
             Ok(Err(status)) => outcome_of(&status),
             Err(elapsed) => {
-                // The connection may be dead without our having been told.
+                // The connection may have died silently, so the next request opens a new one.
                 self.channel = None;
                 Outcome::unanswered(&elapsed)
             }
@@ -62,14 +62,14 @@ impl Client {
 }
 
 fn outcome_of(status: &Status) -> Outcome {
-    // Only a status that was made on our side has a cause.
+    // A status has a source only if the client made it up, that is, if the server never responded.
     if let Some(cause) = status.source() {
         return Outcome::unanswered(cause);
     }
     let reason = format!("{:?}: {}", status.code(), status.message());
     let hint = status.get_details_retry_info().map(|info| info.retry_delay.unwrap_or_default());
     match (status.code(), hint) {
-        (Code::ResourceExhausted | Code::OutOfRange, None) if speaks_of_size(&reason) => {
+        (Code::ResourceExhausted | Code::OutOfRange, None) if mentions_size_limit(&reason) => {
             Outcome::TooLarge(reason)
         }
         (Code::ResourceExhausted, Some(_))

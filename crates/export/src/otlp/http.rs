@@ -10,7 +10,7 @@ use reqwest::redirect::Policy;
 use reqwest::{Certificate, Identity, Url};
 
 use super::Target;
-use super::outcome::{Outcome, speaks_of_size};
+use super::outcome::{Outcome, mentions_size_limit};
 
 const PATH: &str = "/v1/traces";
 const ANSWER_BYTES_MAX: usize = 4 << 20;
@@ -22,7 +22,8 @@ pub struct Client {
 
 impl Client {
     pub fn new(target: &Target) -> reqwest::Result<Self> {
-        // A redirect can turn the POST into a GET, whose success would pass for ours.
+        // Do not follow redirects. One can turn the POST into a GET, whose success would be
+        // mistaken for a delivery.
         let mut builder = reqwest::Client::builder()
             .redirect(Policy::none())
             .timeout(target.timeout)
@@ -72,7 +73,7 @@ fn outcome_of(status: StatusCode, headers: &HeaderMap, answer: &[u8]) -> Outcome
             Outcome::Retry { after: retry_after(headers).unwrap_or_default(), reason }
         }
         413 => Outcome::TooLarge(reason),
-        400 if speaks_of_size(&reason) => Outcome::TooLarge(reason),
+        400 if mentions_size_limit(&reason) => Outcome::TooLarge(reason),
         400 => Outcome::Invalid(reason),
         _ => Outcome::Refused(reason),
     }

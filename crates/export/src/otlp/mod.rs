@@ -1,8 +1,11 @@
-//! To an OTLP endpoint, over gRPC or HTTP, at least once.
+//! Exports to an OTLP endpoint, over gRPC or HTTP, at least once.
 //!
-//! One request is on its way at a time. What to do after each is an `Outcome`, into which `grpc`
-//! and `http` turn their answers as the OTLP specification says.
+//! One request is in flight at a time. The `grpc` and `http` modules turn each response into an
+//! `Outcome`, following the OTLP specification, and the outcome decides whether the request is
+//! retried, split or recorded as rejected. The checkpoint only ever moves past spans that were
+//! accepted, or whose rejection is stored.
 
+mod client;
 mod grpc;
 mod http;
 mod outcome;
@@ -17,17 +20,17 @@ use serde_json::json;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
+use self::client::Client;
 use self::outcome::Outcome;
 use self::request::Request;
-use self::target::Client;
 pub use self::target::{Protocol, Target, parse_headers};
 use crate::ExportError;
-use crate::follower::{Follower, patiently};
+use crate::follower::{Follower, retry_while_unavailable};
 
-/// A crash repeats what was sent in about this long.
+/// How often the checkpoint is saved. After a crash, about this much of the export is repeated.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-const BACK_OFF_MIN: Duration = Duration::from_millis(200);
-const BACK_OFF_MAX: Duration = Duration::from_secs(10);
+const BACKOFF_MIN: Duration = Duration::from_millis(200);
+const BACKOFF_MAX: Duration = Duration::from_secs(10);
 
 /// Where and how to export.
 pub struct Settings {
@@ -35,9 +38,10 @@ pub struct Settings {
     pub target: Target,
     /// The name under which the checkpoint is kept in the store.
     pub name: String,
-    /// The most that a request takes. It is lowered if the receiver takes less.
+    /// The maximum size of a request. It is lowered if the receiver rejects a request as too large.
     pub request_bytes_max: usize,
-    /// Whether to stop at spans that the receiver will never take, rather than note them and go on.
+    /// Whether to stop when the receiver rejects spans permanently, instead of recording the
+    /// rejection and continuing.
     pub stops_on_rejection: bool,
 }
 
@@ -56,7 +60,7 @@ pub async fn run(
 ) -> Result<u64, ExportError> {
     let client = Client::new(&settings.target)?;
     let (checkpoint_log, saved) =
-        patiently(async || CheckpointLog::open(store, &settings.name).await).await?;
+        retry_while_unavailable(async || CheckpointLog::open(store, &settings.name).await).await?;
     let mut saved = saved.unwrap_or_default();
     info!("exporting as {}, from {saved}", settings.name);
 
@@ -69,8 +73,10 @@ pub async fn run(
             exporter.deliver(Request::of(&batch.traces)).await?;
         }
         if batch.checkpoint != saved && (batch.is_last || last_save.elapsed() > SAVE_INTERVAL) {
-            patiently(async || exporter.checkpoint_log.save_checkpoint(&batch.checkpoint).await)
-                .await?;
+            retry_while_unavailable(async || {
+                exporter.checkpoint_log.save_checkpoint(&batch.checkpoint).await
+            })
+            .await?;
             (saved, last_save) = (batch.checkpoint, Instant::now());
         }
         if batch.is_last {
@@ -80,7 +86,7 @@ pub async fn run(
 }
 
 impl Exporter {
-    /// Returns once each span was either accepted, or noted as rejected.
+    /// Returns once every span has been either accepted or recorded as rejected.
     async fn deliver(&mut self, request: Request<'_>) -> Result<(), ExportError> {
         let mut unsent = vec![request];
         while let Some(request) = unsent.pop() {
@@ -96,7 +102,8 @@ impl Exporter {
                             body.len() / 2
                         );
                     }
-                    // One bad trace must not take the others with it.
+                    // Split the request, so that one invalid trace does not get the others
+                    // rejected.
                     Outcome::Invalid(_) if request.trace_ids().len() > 1 => {}
                     Outcome::TooLarge(reason) | Outcome::Invalid(reason) => {
                         self.reject(&request, request.span_count(), &reason).await?;
@@ -119,21 +126,22 @@ impl Exporter {
     }
 
     async fn send_until_answered(&mut self, body: &Bytes) -> Outcome {
-        let mut back_off = BACK_OFF_MIN;
+        let mut backoff = BACKOFF_MIN;
         loop {
             match self.client.send(body.clone()).await {
                 Outcome::Retry { after, reason } => {
-                    let pause = back_off.mul_f64(0.5 + fastrand::f64() / 2.0).max(after);
+                    let pause = backoff.mul_f64(0.5 + fastrand::f64() / 2.0).max(after);
                     warn!("trying again in {pause:.1?}: {reason}");
                     sleep(pause).await;
-                    back_off = BACK_OFF_MAX.min(2 * back_off);
+                    backoff = BACKOFF_MAX.min(2 * backoff);
                 }
                 answer => return answer,
             }
         }
     }
 
-    /// The note is durable before the checkpoint can move past it.
+    /// Records a rejection in the store. The report is durable before the checkpoint passes the
+    /// spans.
     async fn reject(
         &mut self,
         request: &Request<'_>,
@@ -150,8 +158,10 @@ impl Exporter {
             return Err(ExportError::Refused(what));
         }
         let report = json!({ "rejected_spans": spans, "reason": reason, "traces": ids });
-        let object = patiently(async || self.checkpoint_log.note_rejection(&report).await).await?;
-        error!("{what}; noted in the store as {object}");
+        let object =
+            retry_while_unavailable(async || self.checkpoint_log.record_rejection(&report).await)
+                .await?;
+        error!("{what}; recorded in the store as {object}");
         self.rejected_spans += spans;
         Ok(())
     }

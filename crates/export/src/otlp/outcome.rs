@@ -1,4 +1,4 @@
-//! What a receiver's answer means, whichever way it came.
+//! The meaning of a receiver's response, independent of the transport.
 
 use std::error::Error;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use tracing::warn;
 #[derive(Debug, PartialEq, Eq)]
 pub enum Outcome {
     Accepted,
-    /// It took the request but for some spans, and does not say which. Do not send it again.
+    /// The receiver accepted all but some spans, and does not say which. Do not retry.
     Partial {
         rejected_spans: u64,
         reason: String,
@@ -20,16 +20,18 @@ pub enum Outcome {
         after: Duration,
         reason: String,
     },
-    /// Send less at a time.
+    /// The request is too large. Split it.
     TooLarge(String),
     /// Something in these spans is wrong.
     Invalid(String),
-    /// Something is wrong that no other spans would mend, such as the token or the address.
+    /// The receiver would refuse any request, for example because the token or the address is
+    /// wrong.
     Refused(String),
 }
 
 impl Outcome {
-    /// Of a request that succeeded with this body. Some receivers send an empty one, or JSON.
+    /// The outcome of a successful response with this body. Some receivers send an empty body, or
+    /// JSON.
     pub fn of_success(body: &[u8]) -> Self {
         let response = ExportTraceServiceResponse::decode(body).unwrap_or_default();
         let partial = response.partial_success.unwrap_or_default();
@@ -38,12 +40,12 @@ impl Outcome {
             return Self::Partial { rejected_spans, reason: partial.error_message };
         }
         if !partial.error_message.is_empty() {
-            warn!("the receiver took all spans, and warns: {}", partial.error_message);
+            warn!("the receiver accepted all spans, and warns: {}", partial.error_message);
         }
         Self::Accepted
     }
 
-    /// Of a request that got no answer. It may have arrived all the same.
+    /// The outcome of a request that got no response. The receiver may have processed it anyway.
     pub fn unanswered(error: &dyn Error) -> Self {
         let causes = std::iter::successors(Some(error), |&error| error.source());
         let mut causes: Vec<_> = causes.map(ToString::to_string).collect();
@@ -52,7 +54,8 @@ impl Outcome {
     }
 }
 
-/// gRPC has no code for a message that is too large, and not every HTTP server uses its own.
-pub fn speaks_of_size(reason: &str) -> bool {
+/// Whether an error message says that the request was too large. gRPC has no status code for that,
+/// and not every HTTP server uses 413.
+pub fn mentions_size_limit(reason: &str) -> bool {
     ["larger than max", "too large", "exceeds maximum size"].iter().any(|it| reason.contains(it))
 }

@@ -1,19 +1,19 @@
-//! The spans of one request, which can be cut in two until it fits.
+//! The spans of one OTLP request, which can be split in half until it is small enough.
 
 use std::ops::Range;
 
 use etg_core::Format;
 
-use crate::follower::{Found, halve};
+use crate::follower::{ExportedTrace, halve};
 
-pub struct Request<'a>(Vec<(&'a Found, Range<usize>)>);
+pub struct Request<'a>(Vec<(&'a ExportedTrace, Range<usize>)>);
 
 impl<'a> Request<'a> {
-    pub fn of(traces: &'a [Found]) -> Self {
+    pub fn of(traces: &'a [ExportedTrace]) -> Self {
         Self(traces.iter().map(|trace| (trace, trace.spans())).collect())
     }
 
-    /// In protobuf, requests that are joined end to end are a request.
+    /// Encodes the request. In protobuf, the concatenation of requests is itself a valid request.
     pub fn encode(&self) -> Vec<u8> {
         let mut body = Vec::new();
         for (trace, spans) in &self.0 {
@@ -22,7 +22,8 @@ impl<'a> Request<'a> {
         body
     }
 
-    /// Cuts between traces if it can, and else between spans. A single span has no halves.
+    /// Splits between traces if there are several, and otherwise between spans. Returns `None` for
+    /// a single span.
     pub fn halve(&self) -> Option<[Self; 2]> {
         match &self.0[..] {
             [(trace, spans)] => Some(halve(spans)?.map(|half| Self(vec![(*trace, half)]))),

@@ -1,14 +1,9 @@
-//! The receiver, and a client for it.
+//! The address, credentials and protocol of an OTLP receiver.
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use percent_encoding::percent_decode_str;
-
-use super::outcome::Outcome;
-use super::{grpc, http as over_http};
-use crate::ExportError;
 
 /// How OTLP is carried.
 #[derive(Clone, Copy, Debug)]
@@ -19,11 +14,11 @@ pub enum Protocol {
     Http,
 }
 
-/// An OTLP receiver. It holds secrets, so it cannot be printed.
+/// An OTLP receiver. It holds secrets, and therefore does not implement `Debug`.
 pub struct Target {
     /// Its URL. `https` means TLS.
     pub endpoint: String,
-    /// How to speak to it.
+    /// The transport to use.
     pub protocol: Protocol,
     /// Sent with every request.
     pub headers: HeaderMap,
@@ -45,32 +40,4 @@ pub fn parse_headers(text: &str) -> Option<HeaderMap> {
         Some((name.trim().parse::<HeaderName>().ok()?, value))
     };
     text.split(',').filter(|pair| !pair.trim().is_empty()).map(parse).collect()
-}
-
-pub enum Client {
-    Grpc(Box<grpc::Client>),
-    Http(over_http::Client),
-}
-
-impl Client {
-    /// It connects when it first sends, and again whenever it has to.
-    pub fn new(target: &Target) -> Result<Self, ExportError> {
-        let client = match target.protocol {
-            Protocol::Grpc => grpc::Client::new(target)
-                .map(Box::new)
-                .map(Self::Grpc)
-                .map_err(|it| format!("{it:?}")),
-            Protocol::Http => {
-                over_http::Client::new(target).map(Self::Http).map_err(|it| format!("{it:?}"))
-            }
-        };
-        client.map_err(|why| ExportError::Refused(format!("check the URL and certificates: {why}")))
-    }
-
-    pub async fn send(&mut self, body: Bytes) -> Outcome {
-        match self {
-            Self::Grpc(client) => client.send(body).await,
-            Self::Http(client) => client.send(body).await,
-        }
-    }
 }

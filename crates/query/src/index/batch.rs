@@ -105,11 +105,12 @@ impl Batcher {
     pub fn push(&mut self, piece: etg_store::Piece, decoder: &Decoder) -> Result<()> {
         let checkpoint = *self.held.checkpoint.get_or_insert(piece.start);
         for item in piece.items() {
-            let bulk_bytes = etg_otlp::bulk_bytes(piece.format, item);
-            let bytes = self.held.weight + weight(bulk_bytes, 1);
+            let weighted_bytes = etg_otlp::weighted_bytes(piece.format, item);
+            let bytes = self.held.weight + weight(weighted_bytes, 1);
             let is_error = || decoder.is_error(item);
             // A first span is kept however long it is, but not however dense.
-            let opens = self.held.framed.is_empty() && bulk_bytes - item.len() <= self.trace_bytes;
+            let opens =
+                self.held.framed.is_empty() && weighted_bytes - item.len() <= self.trace_bytes;
             let has_room = opens || bytes <= self.trace_bytes;
             if has_room || (bytes <= self.trace_bytes / 8 * 9 && is_error()) {
                 piece.format.frame(item, |bytes| self.held.framed.extend(bytes));

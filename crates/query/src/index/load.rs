@@ -114,10 +114,10 @@ impl Reader {
                 self.burden.add(weight(bytes, spans), bytes_max);
                 framed = self.copy(row, offset, bytes)?;
             }
-            let bulks = format.items(&framed).map(|item| etg_otlp::bulk_bytes(format, item));
-            let bulk_bytes: usize = bulks.sum();
-            self.burden.add(bulk_bytes.saturating_sub(bytes), bytes_max);
-            loaded.weight += weight(bulk_bytes, spans);
+            let bulks = format.items(&framed).map(|item| etg_otlp::weighted_bytes(format, item));
+            let weighted_bytes: usize = bulks.sum();
+            self.burden.add(weighted_bytes.saturating_sub(bytes), bytes_max);
+            loaded.weight += weight(weighted_bytes, spans);
             loaded.is_possibly_incomplete |= is_possibly_incomplete;
             loaded.records.push(Stored { checkpoint, is_late, spans, framed });
         }

@@ -75,7 +75,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     // Late records are a sliver of their parts, which would be unpacked in vain.
     let parts_ahead = if store.is_billed() && !args.late { PARTS_AHEAD } else { 0 };
-    let mut output = Output::new(store).with_sections(sections).with_parts_ahead(parts_ahead);
+    let mut output = Output::new(store).with_sections(sections).with_prefetch(parts_ahead);
     let printed = copy_naming(&mut output, args.follow, &mut out, Some(input)).await;
     if !output.strays().is_empty() {
         warn!("producers broke the reach of {}: {}", manifest.bounds.reach, output.strays());
@@ -123,7 +123,7 @@ async fn copy_naming(
             }
             Err(error) => waiting.endure(error)?,
         }
-        tokio::time::sleep(output.rest_time()).await;
+        tokio::time::sleep(output.poll_interval()).await;
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use etg_core::TraceId;
-use etg_store::{Checkpoint, Manifest, NextTrace, Piece, Sections, Store, StoreError, Traces};
+use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, TracePiece, Traces};
 use etg_trace::{Criteria, Decoder, parse_duration_nanos};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -163,7 +163,7 @@ impl Selection {
             if is_over {
                 return Ok(());
             } else if is_idle {
-                tokio::time::sleep(traces.rest_time()).await;
+                tokio::time::sleep(traces.poll_interval()).await;
             }
         }
     }
@@ -198,7 +198,7 @@ impl Sieve {
         Self { criteria, decoder, held: Vec::new(), passes: None }
     }
 
-    fn take(&mut self, piece: Piece, out: &mut impl Write) -> std::io::Result<()> {
+    fn take(&mut self, piece: TracePiece, out: &mut impl Write) -> std::io::Result<()> {
         self.held.extend(&piece.framed);
         if self.passes.is_none() {
             self.passes = self.judge(&piece);
@@ -218,7 +218,7 @@ impl Sieve {
     }
 
     /// `None` until enough of the trace is held.
-    fn judge(&self, piece: &Piece) -> Option<bool> {
+    fn judge(&self, piece: &TracePiece) -> Option<bool> {
         if self.criteria.id.is_some_and(|id| !id.equals_padded(piece.id)) {
             return Some(false);
         }

@@ -26,7 +26,7 @@ struct Search {
     framed: Vec<u8>,
     late: Vec<u8>,
     spans_left_out: u64,
-    found: Option<etg_store::Piece>,
+    found: Option<etg_store::TracePiece>,
 }
 
 /// The trace with one of `ids`, if it is in window `oldest` or a later one.
@@ -45,8 +45,9 @@ pub async fn find(
             Err(_) if window < store.low_watermark().await?.window => break,
             read => read?,
         }
-        if let Some(etg_store::Piece { plan, start: checkpoint, is_possibly_incomplete, .. }) =
-            search.found
+        if let Some(etg_store::TracePiece {
+            plan, start: checkpoint, is_possibly_incomplete, ..
+        }) = search.found
         {
             let Search { framed, late, spans_left_out, .. } = search;
             return Ok(Some(Stored {
@@ -92,7 +93,7 @@ impl Search {
     }
 
     /// Returns whether that was the end of the trace.
-    fn take(&mut self, piece: etg_store::Piece) -> bool {
+    fn take(&mut self, piece: etg_store::TracePiece) -> bool {
         let is_end = piece.is_last && !piece.is_late;
         let held = if piece.is_late { &mut self.late } else { &mut self.framed };
         if held.len() < HELD_BYTES_MAX {

@@ -7,22 +7,23 @@ use rdkafka::ClientContext;
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::producer::{BaseProducer, BaseRecord, DeliveryResult, Producer, ProducerContext};
 
-use super::Settings;
+use super::settings::Settings;
 
 const QUEUE_BYTES_MIN: usize = 8 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// The right to write, until someone else begins a term.
+/// A transactional producer, which may write until another session fences it.
 ///
-/// It never aborts a transaction, and is dropped after any error. The next term's fencing settles
-/// what is open, and makes the broker ignore whatever of ours is still on its way.
-pub struct Term {
+/// A session never aborts a transaction: it is dropped after any error. When the next session
+/// starts, the broker completes or aborts the open transaction, and from then on rejects any of
+/// this session's records that are still in flight.
+pub struct Session {
     producer: BaseProducer<Failures>,
     timeout: Duration,
 }
 
-/// Why a delivery failed. One failure makes the client purge other records, and it may report
-/// those first.
+/// The first delivery errors. One failed delivery makes the client purge other records, and it may
+/// report the purges first, so they are kept apart from the real cause.
 #[derive(Default)]
 struct Failures {
     cause: OnceLock<KafkaError>,
@@ -44,12 +45,12 @@ impl ProducerContext for Failures {
     }
 }
 
-impl Term {
-    /// Fences all earlier terms of this store and topic.
+impl Session {
+    /// Fences all earlier sessions of this store and topic.
     pub fn begin(settings: &Settings, store_id: u64) -> KafkaResult<Self> {
         let queue_bytes = QUEUE_BYTES_MIN.max(2 * settings.record_bytes_max);
         let mut config = settings.client.clone();
-        // The partitioner is that of Kafka's own client, so a trace's ID tells its partition.
+        // Use the Java client's partitioner, so that consumers can compute a trace ID's partition.
         for (key, value) in [("partitioner", "murmur2_random"), ("compression.type", "lz4")] {
             if config.get(key).is_none() {
                 config.set(key, value);
@@ -71,7 +72,7 @@ impl Term {
         self.producer.begin_transaction()
     }
 
-    /// Adds a record to the transaction, and waits if too many are on their way.
+    /// Adds a record to the transaction, and blocks while the producer's queue is full.
     pub fn send(&self, mut record: BaseRecord<'_, str, [u8]>) -> KafkaResult<()> {
         loop {
             match self.producer.send(record) {
@@ -80,13 +81,15 @@ impl Term {
                     record = unsent;
                     self.flush()?;
                 }
-                // Once a delivery has failed, sending fails too, and says less about why.
+                // After a failed delivery, sending fails with a generic error. Flushing returns the
+                // cause.
                 Err((error, _)) => return self.flush().and(Err(error)),
             }
         }
     }
 
-    /// Waits until the brokers have all that was sent. The client's own flush would take 100 ms.
+    /// Waits until the brokers have acknowledged every record. The client's own flush would take
+    /// 100 ms.
     pub fn flush(&self) -> KafkaResult<()> {
         let (started, Failures { cause, purge }) = (Instant::now(), &**self.producer.context());
         loop {

@@ -1,19 +1,22 @@
-//! How much there is to decode in an item, told without decoding it.
+//! Estimates the memory that an item takes when decoded, without decoding it.
 //!
-//! An empty tag is stored in two bytes and decoded into fifty or more. So an item's length is no
-//! bound on the memory that it takes, and any service can write such a span.
+//! An empty attribute is stored in two bytes, but takes fifty or more once decoded. So an item's
+//! length does not bound its decoded size, and any service can emit such a span. Readers that limit
+//! their memory charge each item its weighted size instead of its length.
 
 use etg_core::Format;
 use etg_core::otlp::protobuf::{Fields, Value};
 
 use crate::schema::{DEPTH_MAX, Kind, Message, REQUEST};
 
-/// About what an ordinary tag takes when stored.
+/// The approximate stored size of a typical attribute, which is the minimum charged per list
+/// element.
 const ELEMENT_BYTES: usize = 24;
 const FIELD_BYTES: usize = 4;
 
-/// The length of an ordinary item that takes as much to decode as this one. At least its own.
-pub fn bulk_bytes(format: Format, item: &[u8]) -> usize {
+/// The length of a typical item that takes as much memory to decode as `item`. The result is never
+/// less than the length of `item`.
+pub fn weighted_bytes(format: Format, item: &[u8]) -> usize {
     let count = |separator| memchr::memchr_iter(separator, item).count();
     item.len().max(match format {
         Format::Lines => ELEMENT_BYTES * count(b'&'),

@@ -34,7 +34,7 @@ async fn parts_come_in_order_and_never_past_one_that_is_missing() {
     for shard in [0, 1, 3] {
         write(&store, &plan, shard).await;
     }
-    let mut output = Output::new(store.clone()).with_parts_ahead(3);
+    let mut output = Output::new(store.clone()).with_prefetch(3);
     assert_eq!(read(&mut output).await, "00  10 11  ");
     write(&store, &plan, 2).await;
     assert_eq!(read(&mut output).await, "20 21 22  30 31 32 33  ");

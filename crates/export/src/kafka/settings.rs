@@ -1,0 +1,26 @@
+//! The settings of an export to Kafka.
+
+use std::time::Duration;
+
+use etg_core::Format;
+use rdkafka::ClientConfig;
+
+/// Where and how to export.
+#[derive(Clone)]
+pub struct Settings {
+    /// The brokers, and how to connect to them.
+    pub client: ClientConfig,
+    /// The topic for the traces, which must exist.
+    pub topic: String,
+    /// The compacted topic for the checkpoint, which is created if need be.
+    pub checkpoints_topic: String,
+    /// How a trace is written. Only a store of lines can give lines.
+    pub format: Format,
+    /// The maximum size of a record. It is halved whenever the broker rejects a record as too
+    /// large.
+    pub record_bytes_max: usize,
+    /// A standby takes over when no exporter has committed for this long.
+    pub takeover: Duration,
+    /// How long to wait for an answer from Kafka before ending the session.
+    pub timeout: Duration,
+}

@@ -1,0 +1,127 @@
+//! The public converters.
+
+use std::borrow::Cow;
+
+use etg_core::otlp::Item;
+use etg_core::{Format, Rules};
+use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
+use opentelemetry_proto::tonic::common::v1::InstrumentationScope;
+use opentelemetry_proto::tonic::resource::v1::Resource;
+use opentelemetry_proto::tonic::trace::v1::Span;
+use prost::Message;
+
+use crate::parts::Parts;
+use crate::request::{JsonRequest, ProtobufWriter};
+use crate::{from_json, from_line, schema, to_json, to_line};
+
+/// Converts the items of one store.
+#[derive(Clone, Debug)]
+pub struct Encoder {
+    format: Format,
+    rules: Rules,
+}
+
+impl Encoder {
+    /// An encoder for a store with this input format. A line gets the status `ERROR` if `rules`
+    /// match it.
+    pub fn new(format: Format, rules: Rules) -> Self {
+        Self { format, rules }
+    }
+
+    /// Encodes one protobuf request. Consecutive spans with the same resource or scope share it.
+    pub fn protobuf<'a>(&self, items: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
+        let mut request = ProtobufWriter::default();
+        items
+            .into_iter()
+            .flat_map(|item| self.as_protobuf(item))
+            .for_each(|item| request.push(item));
+        request.finish()
+    }
+
+    /// A request in OTLP JSON, on one line and without a newline. It is always UTF-8.
+    pub fn json<'a>(&self, items: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
+        let (mut writer, mut out) = (JsonWriter::default(), Vec::new());
+        items.into_iter().for_each(|item| writer.push(self, item, &mut out));
+        writer.finish(&mut out);
+        out
+    }
+
+    /// A request, decoded. Bytes in strings that are not UTF-8 become U+FFFD.
+    pub fn decoded<'a>(
+        &self,
+        items: impl IntoIterator<Item = &'a [u8]>,
+    ) -> ExportTraceServiceRequest {
+        let protobuf = self.protobuf(items);
+        ExportTraceServiceRequest::decode(&protobuf[..]).unwrap_or_else(|_| {
+            // A round trip through JSON drops or repairs whatever the strict decoder rejects.
+            let json = to_json::message(&schema::REQUEST, &protobuf);
+            let repaired = from_json::message(&schema::REQUEST, &json);
+            ExportTraceServiceRequest::decode(&repaired[..]).unwrap_or_default()
+        })
+    }
+
+    /// Decodes one item, in the same lenient way as [`Self::decoded`].
+    pub fn decoded_span(&self, item: &[u8]) -> Option<(Resource, InstrumentationScope, Span)> {
+        let mut of_resource = self.decoded([item]).resource_spans.pop()?;
+        let mut of_scope = of_resource.scope_spans.pop()?;
+        let (resource, scope) = (of_resource.resource, of_scope.scope);
+        Some((resource.unwrap_or_default(), scope.unwrap_or_default(), of_scope.spans.pop()?))
+    }
+
+    /// Formats an item as a span line, without a newline. An OTLP span keeps its attributes but
+    /// loses its events.
+    pub fn line<'a>(&self, item: &'a [u8]) -> Cow<'a, [u8]> {
+        if self.format == Format::Lines {
+            return item.into();
+        }
+        let Some((resource, _, span)) = self.decoded_span(item) else { return Cow::default() };
+        to_line::line(&resource, &span, self.is_error(item)).into_bytes().into()
+    }
+
+    /// Whether this item is an error span, by its status or by the store's rules.
+    pub fn is_error(&self, item: &[u8]) -> bool {
+        match self.format {
+            Format::Lines => {
+                etg_core::line::Span::parse(item).is_ok_and(|span| self.rules.is_error(span.tags))
+            }
+            format => {
+                Item::parse(format, item, Some(&self.rules)).is_some_and(|item| item.facts.is_error)
+            }
+        }
+    }
+
+    fn as_protobuf<'a>(&self, item: &'a [u8]) -> Option<Parts<'a>> {
+        match self.format {
+            Format::Lines => from_line::parts(item, &self.rules),
+            Format::OtlpProto => Parts::of(self.format, item),
+            Format::OtlpJson => {
+                Some(Parts::of(self.format, item)?.convert(from_json::members, from_json::message))
+            }
+        }
+    }
+
+    fn as_json<'a>(&self, item: &'a [u8]) -> Option<Parts<'a>> {
+        match self.format {
+            Format::OtlpJson => Parts::of(self.format, item),
+            _ => Some(self.as_protobuf(item)?.convert(to_json::members, to_json::message)),
+        }
+    }
+}
+
+/// Writes requests in OTLP JSON one span at a time, so that a trace need not fit in memory.
+#[derive(Debug, Default)]
+pub struct JsonWriter(JsonRequest);
+
+impl JsonWriter {
+    /// Appends a span to the request in `out`, which may be emptied between calls.
+    pub fn push(&mut self, encoder: &Encoder, item: &[u8], out: &mut Vec<u8>) {
+        if let Some(parts) = encoder.as_json(item) {
+            self.0.push(parts, out);
+        }
+    }
+
+    /// Ends the request. The next span starts another.
+    pub fn finish(&mut self, out: &mut Vec<u8>) {
+        self.0.finish(out);
+    }
+}

@@ -1,0 +1,85 @@
+//! The error type of all store operations.
+
+use etg_core::WindowId;
+
+/// Why a store operation failed. Each variant says what the caller should do.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// A transient failure: retry later. A write that fails this way may or may not have happened.
+    #[error("the store is unavailable: {0}")]
+    Unavailable(String),
+    /// An object is corrupt or missing. Retrying will not help; an operator has to act.
+    #[error("{object} in the store is {defect}; {remedy}", remedy = remedy(object))]
+    Damaged {
+        /// The name of the object.
+        object: String,
+        /// What is wrong with it.
+        defect: &'static str,
+    },
+    /// Retention has deleted the requested traces. Tell the user, and continue at `low_watermark`.
+    #[error("retention has deleted windows {window} to {}", low_watermark.0 - 1)]
+    Expired {
+        /// The window that was wanted.
+        window: WindowId,
+        /// The oldest window that is retained.
+        low_watermark: WindowId,
+    },
+    /// The location or its configuration is unsuitable for a store. An operator has to change it.
+    #[error("{0}")]
+    Unsuitable(&'static str),
+}
+
+impl StoreError {
+    pub(crate) fn damaged(object: &object_store::path::Path, defect: &'static str) -> Self {
+        Self::Damaged { object: object.to_string(), defect }
+    }
+}
+
+fn remedy(object: &str) -> &'static str {
+    if object.ends_with(".part") || object.ends_with(".page") {
+        "rebuild it from the streams with `etg repair`"
+    } else {
+        "restore it from a backup, or start a new store"
+    }
+}
+
+impl From<object_store::Error> for StoreError {
+    fn from(error: object_store::Error) -> Self {
+        Self::Unavailable(describe(&error))
+    }
+}
+
+impl From<std::io::Error> for StoreError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+/// Formats `error` as one line. Of an XML error body it keeps only the code, because servers echo
+/// the request there, including any session token.
+fn describe(error: &object_store::Error) -> String {
+    let mut text = error.to_string();
+    let mut cause: &dyn std::error::Error = error;
+    while let Some(deeper) = cause.source() {
+        cause = deeper;
+    }
+    if !text.contains(&cause.to_string()) {
+        text = format!("{text}: {cause}");
+    }
+    let Some((before, body)) = text.split_once('<') else { return text.replace('\n', " ") };
+    let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<'));
+    format!("{}{}", before.replace('\n', " "), code.map_or("", |(code, _)| code))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_code_of_a_servers_error_is_shown() {
+        let body = "403 Forbidden: <?xml?>\n<Error><Code>SignatureDoesNotMatch</Code>\
+            <CanonicalRequest>x-amz-security-token:hush</CanonicalRequest></Error>";
+        let error = object_store::Error::Generic { store: "S3", source: body.into() };
+        assert_eq!(describe(&error), "Generic S3 error: 403 Forbidden: SignatureDoesNotMatch");
+    }
+}
