@@ -4,9 +4,9 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
-/// As [`File::create`], but never through a link that someone has laid in wait.
-pub fn create_anew(path: &Path) -> io::Result<File> {
-    // If it stays, the next step says so.
+/// Like [`File::create`], but never follows a symbolic link that an attacker has placed at `path`.
+pub fn create_exclusive(path: &Path) -> io::Result<File> {
+    // If the removal fails, creating the file reports the error.
     _ = std::fs::remove_file(path);
     File::create_new(path)
 }

@@ -1,7 +1,9 @@
-//! The log, on standard error. Each line names its node, since a cluster's nodes share one.
+//! The log, on standard error. Each line names its node, because the nodes of a cluster may share
+//! one terminal.
 //!
-//! A message says all that a person needs. Its fields say it again for machines, and appear only in
-//! JSON. Messages quote other nodes and the names of files, so they are defused like spans.
+//! A message contains everything that a person needs. Its fields repeat the facts for machines, and
+//! appear only in JSON. Messages can quote other nodes and file names, so control characters in
+//! them are escaped, as they are in spans.
 
 use std::fmt;
 use std::io::{IsTerminal, Write};
@@ -28,7 +30,7 @@ pub struct LogFlags {
     /// How to write the log
     #[arg(long, value_name = "FORMAT", value_enum, default_value_t = Self::DEFAULT.log_format)]
     log_format: Format,
-    /// The least that is logged: error, warn, info, or debug for each window
+    /// The lowest level that is logged: error, warn, info, or debug for a line per window
     #[arg(long, value_name = "LEVEL", default_value = "info")]
     log_level: Level,
 }
@@ -71,7 +73,7 @@ pub fn start(name: String) {
 }
 
 /// Prints the error that ends the process, whether or not the log was started.
-pub fn last_words(line: &str) {
+pub fn fatal(line: &str) {
     match LOG.get().filter(|log| log.format == Format::Json) {
         Some(_) => tracing::error!("{line}"),
         None => {
@@ -81,14 +83,14 @@ pub fn last_words(line: &str) {
     }
 }
 
-/// In one piece, and without minding if no one is listening.
+/// Writes the line in a single call, so that nodes' lines do not interleave. Errors are ignored.
 fn write_line(line: String) {
-    let clear = if LOG.get().is_some() && is_for_eyes() { CLEAR_LINE } else { "" };
+    let clear = if LOG.get().is_some() && is_interactive() { CLEAR_LINE } else { "" };
     _ = std::io::stderr().write_all(format!("{clear}{line}\n").as_bytes());
 }
 
 /// Whether the log goes to a terminal, as text.
-pub fn is_for_eyes() -> bool {
+pub fn is_interactive() -> bool {
     std::io::stderr().is_terminal() && LOG.get().is_none_or(|log| log.format == Format::Text)
 }
 
@@ -109,7 +111,7 @@ impl<S: Subscriber> tracing_subscriber::Layer<S> for &'static Log {
             fields.extend(own.map(|(key, value)| (key.into(), value.into())));
             return write_line(Value::Object(fields).to_string());
         }
-        let stands_out = level <= Level::WARN && is_for_eyes();
+        let stands_out = level <= Level::WARN && is_interactive();
         let style = if stands_out { AnsiColor::Yellow.on_default() } else { Style::new() };
         let message = fields.get("message").and_then(Value::as_str).unwrap_or_default();
         write_line(format!("{time} {style}{level:<5}{style:#} {}: {message}", self.name));

@@ -1,5 +1,5 @@
-//! What the commands that people read have in common: colours, columns, and keeping strangers' bytes
-//! from the terminal.
+//! Shared helpers for output that people read: colours, columns, and escaping untrusted text before
+//! it reaches a terminal.
 
 use std::io::{self, IsTerminal, Write};
 use std::time::{Duration, UNIX_EPOCH};
@@ -15,23 +15,23 @@ pub const RED: Style = AnsiColor::Red.on_default();
 pub const YELLOW: Style = AnsiColor::Yellow.on_default();
 pub const GREEN: Style = AnsiColor::Green.on_default();
 
-/// The terminal's width, or a fair one for a file.
+/// The terminal's width, or a reasonable default if the output is not a terminal.
 pub fn columns() -> usize {
     let told = std::env::var("COLUMNS").ok().and_then(|text| text.parse().ok());
     let size = rustix::termios::tcgetwinsize(io::stdout()).ok().filter(|size| size.ws_col > 0);
     size.map(|size| size.ws_col.into()).or(told).unwrap_or(100).clamp(40, 400)
 }
 
-/// `text`, cut or filled to `width` columns.
+/// Truncates or pads `text` to `width` columns.
 pub fn fit(text: &str, width: usize) -> String {
-    let room = if text.width() > width { width.saturating_sub(1) } else { width };
+    let text_width = if text.width() > width { width.saturating_sub(1) } else { width };
     let mut used = 0;
     let fits = |character: &char| {
         used += character.width().unwrap_or(0);
-        used <= room
+        used <= text_width
     };
     let mut cut: String = text.chars().take_while(fits).collect();
-    cut.extend((room < width).then_some('…'));
+    cut.extend((text_width < width).then_some('…'));
     let blanks = " ".repeat(width.saturating_sub(cut.width()));
     cut + &blanks
 }
@@ -51,7 +51,8 @@ pub fn time(micros: u64) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(micros)).to_string()
 }
 
-/// Prints text that was defused before it was coloured. The colours are dropped for a pipe.
+/// Prints styled text, whose untrusted parts the caller must have escaped. Colours are removed if
+/// the output is not a terminal.
 pub fn print(text: &str) -> Result<()> {
     ignore_closed(anstream::stdout().write_all(text.as_bytes()).map_err(Into::into))
 }
@@ -61,7 +62,7 @@ pub fn print_json(value: &impl serde::Serialize) -> Result<()> {
     ignore_closed(raw_stdout().write_all(json.as_bytes()).map_err(Into::into))
 }
 
-/// As with `etg cat | head`: the reader has all that it wants.
+/// Treats a broken pipe as success. As in `etg cat | head`, the reader has all that it wants.
 pub fn ignore_closed(result: Result<()>) -> Result<()> {
     let is_closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     result.or_else(
@@ -69,15 +70,15 @@ pub fn ignore_closed(result: Result<()>) -> Result<()> {
     )
 }
 
-/// Standard output for bytes as they are. Only a terminal gets them defused.
+/// Standard output for raw bytes. Control characters are escaped only if it is a terminal.
 pub fn raw_stdout() -> Box<dyn Write> {
     let out = io::stdout().lock();
-    if out.is_terminal() { Box::new(Defused(out)) } else { Box::new(out) }
+    if out.is_terminal() { Box::new(Sanitized(out)) } else { Box::new(out) }
 }
 
-struct Defused<W>(W);
+struct Sanitized<W>(W);
 
-impl<W: Write> Write for Defused<W> {
+impl<W: Write> Write for Sanitized<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let text = String::from_utf8_lossy(bytes);
         let lines: Vec<_> = text.split('\n').map(|line| defuse(line, usize::MAX)).collect();

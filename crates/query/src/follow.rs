@@ -1,4 +1,10 @@
-//! Keeps the index up with the store. One thread reads and decodes, and another writes.
+//! Keeps the index up to date with the store.
+//!
+//! One thread reads and decodes traces into batches, and another commits the batches to SQLite.
+//! They are joined by a channel that holds one message, which provides backpressure. Status changes
+//! such as "caught up" travel through the same channel, so they take effect only after every batch
+//! before them is committed. Each batch is committed together with its checkpoint, so after a crash
+//! the index resumes without missing or repeating a trace.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
@@ -8,67 +14,31 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use etg_core::WindowId;
 use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, Traces};
-use serde::Serialize;
 use tracing::{info, warn};
 
+use crate::app::{App, Source};
+use crate::freshness::{CatchUp, Freshness};
 use crate::index::{Batch, Batcher, Index, IndexProgress, Writer};
-use crate::{App, Source};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How often it looks at the store as a whole: its newest plan, its low watermark, and whether it is the
-/// same.
-const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
-/// While it catches up, what it has read becomes visible at least this often.
+/// How often the follower rereads the store's manifest, low watermark and newest plan.
+const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// While catching up, the follower commits at least this often, so that progress is visible.
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
-/// The cluster comes first, on a machine that they share.
+/// Indexing runs at a low priority, so that it does not slow down a cluster on the same machine.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 10;
 
-/// How the index stands.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct Freshness {
-    /// The windows that the store has planned beyond the last that was read.
-    pub windows_behind: u64,
-    /// How long ago the index last held all of the store's output, or else started.
-    pub seconds_behind: f64,
-    /// Whether the streams have ended, and the index has all their traces.
-    pub has_ended: bool,
-    /// Why it cannot go on. It keeps trying.
-    pub trouble: Option<String>,
-    #[serde(skip)]
-    complete_at: Option<Instant>,
-}
-
-impl Freshness {
-    pub fn now(&self) -> Self {
-        let seconds_behind = self.complete_at.map_or(0.0, |at| at.elapsed().as_secs_f64());
-        Self { seconds_behind, ..self.clone() }
-    }
-}
-
-/// An index's way to where the store's output stood when that index was opened.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CatchUp {
-    pub began: Instant,
-    pub is_done: bool,
-}
-
-impl CatchUp {
-    pub fn begin() -> Self {
-        Self { began: Instant::now(), is_done: false }
-    }
-}
-
-fn note_caught_up(app: &App) {
+fn mark_caught_up(app: &App) {
     app.catch_up.send_if_modified(|it| !std::mem::replace(&mut it.is_done, true));
 }
 
 enum Work {
     Add(Box<Batch>),
     DropBelow(WindowId),
-    /// All that the store had at the start came before this message.
+    /// Everything that the store held at the start was sent before this message.
     CaughtUp,
-    /// All before this message was all that the store had at that time.
+    /// Everything that the store held at time `at` was sent before this message.
     Complete {
         at: Instant,
         has_ended: bool,
@@ -76,24 +46,27 @@ enum Work {
 }
 
 pub fn run(app: &App) {
-    // On Linux this is of the thread, and of those that it starts.
+    // On Linux the priority applies to this thread, and to the threads that it starts.
     #[cfg(target_os = "linux")]
     rustix::process::setpriority_process(None, NICENESS).ok();
     loop {
         let followed = wait_for_store(app).and_then(|(store, manifest)| open(app, store, manifest));
         let Err(error) = followed.and_then(|source| follow(app, &source)) else { continue };
         if let Some(source) = app.source() {
-            source.index.note_failure(&error);
+            source.index.discard_if_damaged(&error);
         } else if app.has_caught_up() {
-            // There was no store, but now there may be one.
+            // A missing store counted as caught up. This error suggests that one has appeared.
             app.catch_up.send_replace(CatchUp::begin());
         }
         let trouble = Some(format!("{error:#}"));
         if std::mem::replace(&mut app.freshness.lock().unwrap().trouble, trouble.clone()) != trouble
         {
-            warn!("the index cannot go on for now: {}", format!("{error:#}").escape_debug());
+            warn!(
+                "indexing is paused, and will be retried: {}",
+                format!("{error:#}").escape_debug()
+            );
         }
-        thread::sleep(SURVEY_INTERVAL);
+        thread::sleep(STORE_CHECK_INTERVAL);
     }
 }
 
@@ -113,15 +86,17 @@ fn wait_for_store(app: &App) -> Result<(Store, Manifest)> {
         }
         ensure!(app.source().is_none(), "the store is gone, or is not mounted");
         app.freshness.lock().unwrap().trouble = None;
-        note_caught_up(app);
-        thread::sleep((started.elapsed() / 8).clamp(POLL_INTERVAL, SURVEY_INTERVAL));
+        mark_caught_up(app);
+        thread::sleep((started.elapsed() / 8).clamp(POLL_INTERVAL, STORE_CHECK_INTERVAL));
     }
 }
 
-/// The source to follow: the one from before, as long as it is of the same store and intact.
+/// Returns the current source if it is for the same store and its index is intact, and otherwise
+/// opens a new one.
 fn open(app: &App, store: Store, manifest: Manifest) -> Result<Arc<Source>> {
-    let is_fit = |old: &Arc<Source>| old.manifest.id == manifest.id && !old.index.is_unfit();
-    if let Some(old) = app.source().filter(is_fit) {
+    let is_reusable =
+        |old: &Arc<Source>| old.manifest.id == manifest.id && !old.index.is_discarded();
+    if let Some(old) = app.source().filter(is_reusable) {
         return Ok(old);
     }
     app.catch_up.send_replace(CatchUp::begin());
@@ -136,7 +111,7 @@ fn open(app: &App, store: Store, manifest: Manifest) -> Result<Arc<Source>> {
     Ok(source)
 }
 
-/// Returns when the store was replaced.
+/// Indexes the store's output. Returns when the store was replaced or the index was discarded.
 fn follow(app: &App, source: &Source) -> Result<()> {
     let writer = source.index.writer(app.limits.cache_bytes)?;
     let progress = source.index.reader()?.progress()?;
@@ -161,9 +136,9 @@ fn write(app: &App, mut writer: Writer, work: mpsc::Receiver<Work>) -> Result<()
                 app.freshness.lock().unwrap().trouble = None;
             }
             Work::DropBelow(low_watermark) => writer.drop_below(low_watermark)?,
-            Work::CaughtUp => note_caught_up(app),
+            Work::CaughtUp => mark_caught_up(app),
             Work::Complete { at, has_ended } => {
-                note_caught_up(app);
+                mark_caught_up(app);
                 let freshness = Freshness { complete_at: Some(at), has_ended, ..<_>::default() };
                 *app.freshness.lock().unwrap() = freshness;
             }
@@ -178,12 +153,14 @@ struct Follower<'a> {
     batcher: Batcher,
     sender: SyncSender<Work>,
     low_watermark: WindowId,
-    /// The newest window at the start, until it is passed. In a burst the end keeps moving away.
+    /// The newest window at the start, until the follower has passed it. Catching up is measured
+    /// against this fixed goal, because during a burst the end of the output keeps moving away.
     goal: Option<WindowId>,
 }
 
 impl Follower<'_> {
-    /// A store that was put back from a backup has its old ID, and may have gone another way since.
+    /// Discards the index if the store's history differs from what was indexed. A store that was
+    /// restored from a backup keeps its ID, but may have planned different windows since.
     fn check_history(&self, progress: IndexProgress) -> Result<()> {
         let (store, window) = (&self.source.store, progress.checkpoint.window);
         if progress.rows == 0 || window < self.store_low_watermark()? {
@@ -206,22 +183,22 @@ impl Follower<'_> {
         let Source { store, manifest, .. } = self.source;
         let mut traces =
             Traces::new(store.clone(), manifest.input, at).with_sections(Sections::All);
-        let (mut surveyed, mut committed) = (None::<Instant>, Instant::now());
+        let (mut checked, mut committed) = (None::<Instant>, Instant::now());
         let mut is_idle = false;
         self.goal = self.app.runtime.block_on(store.latest_plan())?.map(|plan| plan.window);
-        let survey_interval = SURVEY_INTERVAL * if store.is_billed() { 10 } else { 1 };
+        let check_interval = STORE_CHECK_INTERVAL * if store.is_billed() { 10 } else { 1 };
         loop {
-            let asked = Instant::now();
-            if surveyed.is_none_or(|at| asked - at > survey_interval) {
-                surveyed = Some(asked);
-                if !self.survey(at.window, is_idle)? {
+            let polled_at = Instant::now();
+            if checked.is_none_or(|at| polled_at - at > check_interval) {
+                checked = Some(polled_at);
+                if !self.check_store(at.window, is_idle)? {
                     return Ok(());
                 }
             }
             let next = self.app.runtime.block_on(async {
                 let next = traces.next().await?;
                 if matches!(next, NextTrace::Pending) {
-                    traces.check_if_due(survey_interval).await?;
+                    traces.check_if_due(check_interval).await?;
                 }
                 Ok(next)
             });
@@ -235,7 +212,7 @@ impl Follower<'_> {
                     }
                     self.batcher.push(piece, &self.source.decoder)?;
                     let is_full = self.batcher.bytes() > self.app.limits.batch_bytes;
-                    if is_full || asked - committed > COMMIT_INTERVAL {
+                    if is_full || polled_at - committed > COMMIT_INTERVAL {
                         self.commit()?;
                         committed = Instant::now();
                     }
@@ -247,7 +224,7 @@ impl Follower<'_> {
                 next => {
                     self.commit()?;
                     let has_ended = matches!(next?, NextTrace::End);
-                    self.sender.send(Work::Complete { at: asked, has_ended })?;
+                    self.sender.send(Work::Complete { at: polled_at, has_ended })?;
                     thread::sleep(POLL_INTERVAL.max(traces.poll_interval()));
                     committed = Instant::now();
                 }
@@ -262,15 +239,17 @@ impl Follower<'_> {
         Ok(())
     }
 
-    /// Returns whether this is still the store to follow.
-    fn survey(&mut self, reading: WindowId, is_idle: bool) -> Result<bool> {
+    /// Applies the store's retention to the index, and updates the lag. Returns `false` if the
+    /// store was replaced or the index was discarded.
+    fn check_store(&mut self, reading: WindowId, is_idle: bool) -> Result<bool> {
         let manifest = self.app.runtime.block_on(self.source.store.manifest())?;
         let is_same = manifest.is_some_and(|manifest| manifest.id == self.source.manifest.id);
-        if !is_same || self.source.index.is_unfit() {
+        if !is_same || self.source.index.is_discarded() {
             return Ok(false);
         }
         let low_watermark = self.store_low_watermark()?;
-        // While it reads below the low watermark it still adds rows that have to go.
+        // While reading below the low watermark, the follower still adds expired rows, so it has to
+        // drop them again next time.
         if low_watermark > std::mem::replace(&mut self.low_watermark, low_watermark.min(reading)) {
             self.commit()?;
             self.sender.send(Work::DropBelow(low_watermark))?;

@@ -1,11 +1,11 @@
-//! Finds the stretch of time in which a group failed clearly more than in the rest.
+//! Detects a surge: an interval in which a group failed significantly more often than otherwise.
 
 use serde::Serialize;
 
-/// A surge has at least this many times the rate of the rest.
+/// The rate during a surge is at least this many times the rate outside it.
 const RATIO_MIN: f64 = 3.0;
-/// The log of how much likelier the counts are with a surge than with one rate. Thousands of groups
-/// and stretches are tried for each plot, so chance alone reaches about 15.
+/// The minimum log-likelihood ratio of "a surge" against "one constant rate". Thousands of groups
+/// and intervals are tested for each plot, so chance alone reaches about 15.
 const EVIDENCE_MIN: f64 = 25.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -13,14 +13,16 @@ pub struct Surge {
     pub first_slot: usize,
     pub last_slot: usize,
     pub traces: u64,
-    /// The traces in a slot outside it, on average.
+    /// The mean number of traces per slot outside the surge.
     pub usual: f64,
     pub is_ongoing: bool,
 }
 
 impl Surge {
-    /// Takes the counts to be Poisson, with one rate inside a stretch and one outside, and tries
-    /// every stretch. One from the very start is left out: that is a fall, or the streams starting.
+    /// Models the counts as Poisson, with one rate inside an interval and another outside, and
+    /// picks the interval with the highest likelihood. An interval that starts at the first slot is
+    /// not reported, because it means that the rate fell, or that the streams had only just
+    /// started.
     pub fn find(counts: &[u32], slot_seconds: usize) -> Option<Self> {
         let (slots, all) = (counts.len() as f64, counts.iter().map(|&n| f64::from(n)).sum::<f64>());
         if all * slots.ln() < EVIDENCE_MIN {
@@ -48,7 +50,8 @@ impl Surge {
                 }
             }
         }
-        // A steady group looks like a surge beside such slots at both ends.
+        // If the first and the last slots are only partly filled, a steady group looks like a
+        // surge.
         let is_steady = |surge: &Self| surge.first_slot < unsettled_slots && surge.is_ongoing;
         best.filter(|surge| surge.first_slot > 0 && !is_steady(surge))
     }

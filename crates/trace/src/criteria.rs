@@ -1,4 +1,4 @@
-//! Which traces someone wants, and the little language in which they say so.
+//! Search criteria for traces, and the small query language in which they are written.
 
 use std::str::FromStr;
 use std::time::UNIX_EPOCH;
@@ -14,11 +14,11 @@ use crate::{Span, Trace};
 /// service.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Criteria {
-    /// The trace has this ID, whatever zeros stand in front of either.
+    /// The trace has this ID, ignoring leading zeros.
     pub id: Option<TraceId>,
     /// A span ran in this service.
     pub service: Option<String>,
-    /// A span has this name. With a service, it is the same span.
+    /// A span has this name. If `service` is set too, one span must match both.
     pub operation: Option<String>,
     /// The failure began in this service.
     pub origin: Option<String>,
@@ -34,7 +34,7 @@ pub struct Criteria {
     pub until_nanos: Option<u64>,
 }
 
-/// Text that gives no [`Criteria`].
+/// A syntax error in the text of [`Criteria`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct CriteriaError(&'static str);

@@ -1,4 +1,5 @@
-//! Stored items as spans. Lines are read in place, and agree with what `etg-otlp` makes of them.
+//! Decodes stored items into spans. Lines are parsed in place, with the same result as converting
+//! them with `etg-otlp`.
 
 use std::borrow::Cow;
 
@@ -8,8 +9,8 @@ use etg_otlp::proto::trace::v1 as otlp;
 
 use crate::{Event, Link, Span, Tag, Trace, Value, from_otlp};
 
-/// Where libraries put the reason for a failure, if not in the status. The first that is there
-/// wins.
+/// The attributes in which libraries put an error message, if not in the status. The first one
+/// present is used.
 const MESSAGE_KEYS: [&str; 3] = ["error.message", "exception.message", "error.type"];
 
 /// Reads the items of one store.
@@ -33,7 +34,7 @@ impl Decoder {
         Trace::new(id, items.filter_map(|item| self.span(item)).collect())
     }
 
-    /// Whether `item` is an error span. This decodes nothing else of it.
+    /// Whether `item` is an error span. This is cheaper than decoding the span.
     pub fn is_error(&self, item: &[u8]) -> bool {
         self.encoder.is_error(item)
     }
@@ -103,6 +104,6 @@ impl Decoder {
 }
 
 fn text(bytes: &[u8]) -> Cow<'_, str> {
-    // The strict check is several times faster than the mending one.
+    // Strict validation is several times faster than lossy conversion, so try it first.
     str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::Borrowed)
 }

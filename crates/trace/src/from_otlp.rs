@@ -41,7 +41,7 @@ pub fn tags(attributes: Vec<KeyValue>) -> Vec<Tag<'static>> {
     attributes.into_iter().map(tag).collect()
 }
 
-/// The decoder of protobuf bounds the depth.
+/// Converts a value to JSON. The protobuf decoder has already bounded the depth of the recursion.
 fn json(value: AnyValue) -> serde_json::Value {
     match value.value {
         Some(any_value::Value::StringValue(text)) => text.into(),

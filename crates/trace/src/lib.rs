@@ -14,7 +14,7 @@
 //! assert!("service:web >50us".parse::<Criteria>().unwrap().matches(&trace));
 //! ```
 //!
-//! All text in a span is a stranger's. Whoever shows it must defuse it.
+//! All text in a span is untrusted input. Code that displays it must escape it.
 
 mod criteria;
 mod decode;
@@ -25,4 +25,4 @@ mod tree;
 pub use criteria::{Criteria, CriteriaError, parse_duration_nanos};
 pub use decode::Decoder;
 pub use span::{Event, Link, Span, Tag, Value, without_ids};
-pub use tree::{Place, Trace, call_order};
+pub use tree::{Trace, TreeNode, call_order};

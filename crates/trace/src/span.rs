@@ -8,31 +8,31 @@ use etg_core::TraceId;
 /// A span. Bytes that are not UTF-8 have become U+FFFD.
 #[derive(Clone, Debug, Default)]
 pub struct Span<'a> {
-    /// Its ID as OTLP has it. A line's ID that is not hex is hashed.
+    /// The span ID. If a line's ID is not hexadecimal, this is a hash of it.
     pub id: u64,
-    /// Its caller's ID, unless it says that it has none.
+    /// The parent span's ID, or `None` for a root span.
     pub parent_id: Option<u64>,
-    /// The service that it ran in.
+    /// The name of the service that emitted the span.
     pub service: Cow<'a, str>,
-    /// Its name.
+    /// The span's name.
     pub operation: Cow<'a, str>,
     /// `server`, `client`, `producer`, `consumer`, `internal`, or empty.
     pub kind: &'static str,
-    /// Since 1970, by its host's clock.
+    /// Nanoseconds since the Unix epoch, by the clock of the span's host.
     pub start_nanos: u64,
     /// 0 if it is unknown.
     pub duration_nanos: u64,
-    /// By its status or by the store's rules.
+    /// Whether the span is an error, by its status or by the store's rules.
     pub is_error: bool,
-    /// Why it failed, if it says so.
+    /// The error message, or empty if there is none.
     pub message: Cow<'a, str>,
-    /// Its own attributes.
+    /// The span's own attributes.
     pub tags: Vec<Tag<'a>>,
-    /// Those of its resource and its scope, without the service's name.
+    /// The attributes of the span's resource and scope, except for the service name.
     pub context: Vec<Tag<'a>>,
-    /// What it logged.
+    /// The span's events.
     pub events: Vec<Event<'a>>,
-    /// Spans that it refers to, besides its caller.
+    /// Links to spans other than the parent.
     pub links: Vec<Link>,
 }
 
@@ -73,18 +73,19 @@ pub struct Link {
 }
 
 impl<'a> Span<'a> {
-    /// When it ended.
+    /// The end time, in nanoseconds since the Unix epoch.
     pub fn end_nanos(&self) -> u64 {
         self.start_nanos.saturating_add(self.duration_nanos)
     }
 
-    /// All that a search by tag looks at: its own tags, its context's and its events'.
+    /// Every tag that a search considers: those of the span, its resource, its scope and its
+    /// events.
     pub fn all_tags(&self) -> impl Iterator<Item = &Tag<'a>> {
         let of_events = self.events.iter().flat_map(|event| &event.tags);
         self.tags.iter().chain(&self.context).chain(of_events)
     }
 
-    /// Whether it has this tag. `error=true` stands for every way of being an error.
+    /// Whether the span has this tag. `error=true` matches every error span, however it is marked.
     pub fn has_tag(&self, key: &str, value: &str) -> bool {
         if (key, value) == ("error", "true") {
             return self.is_error;
@@ -94,7 +95,7 @@ impl<'a> Span<'a> {
 }
 
 impl Value<'_> {
-    /// As it is shown and searched for. Bytes are in Base64.
+    /// The value as it is displayed and searched. Bytes are in Base64.
     pub fn text(&self) -> Cow<'_, str> {
         match self {
             Self::Text(text) => Cow::Borrowed(text),
@@ -106,8 +107,9 @@ impl Value<'_> {
     }
 }
 
-/// `text` with a `*` for each word that looks like an ID, so that `GET /seat/17` and `GET /seat/18`
-/// count as one operation. That is a number, a UUID, or eight or more hex digits with a digit.
+/// Replaces each word that looks like an ID with `*`, so that `GET /seat/17` and `GET /seat/18`
+/// count as one operation. An ID is a number, a UUID, or eight or more hex digits of which at least
+/// one is 0 to 9.
 pub fn without_ids(text: &str) -> String {
     let is_id = |word: &str| {
         let is_hex = word.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');

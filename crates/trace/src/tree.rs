@@ -10,25 +10,27 @@ pub struct Trace<'a> {
     /// Its ID.
     pub id: TraceId,
     spans: Vec<Span<'a>>,
-    places: Vec<Place>,
+    places: Vec<TreeNode>,
     origin: usize,
 }
 
-/// Where a span stands in the call tree.
+/// The position of a span in the call tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
+pub struct TreeNode {
     /// The span, as an index into [`Trace::spans`].
     pub span: usize,
-    /// Its caller, likewise. A span in a cycle of callers may have none.
+    /// The parent's index. It is `None` for a root, an orphan, and the span at which a cycle was
+    /// broken.
     pub parent: Option<usize>,
-    /// The number of callers above it.
+    /// The number of ancestors.
     pub depth: usize,
-    /// Whether it names a caller that the trace lacks.
+    /// Whether the span names a parent that is missing from the trace.
     pub is_orphan: bool,
 }
 
 impl<'a> Trace<'a> {
-    /// Arranges `spans`, which are in order of start time. There is no trace without a span.
+    /// Builds the call tree of `spans`, which must be sorted by start time. Returns `None` if there
+    /// are none.
     pub fn new(id: TraceId, spans: Vec<Span<'a>>) -> Option<Self> {
         let parents = parents(&spans);
         let places = call_order(&parents, |span| spans[span].parent_id.is_some());
@@ -45,8 +47,9 @@ impl<'a> Trace<'a> {
         &self.spans
     }
 
-    /// Each span once, callers before their calls. True roots come first, then orphans and cycles.
-    pub fn call_order(&self) -> &[Place] {
+    /// Every span once, in depth-first order. True roots come first, followed by orphans and
+    /// cycles.
+    pub fn call_order(&self) -> &[TreeNode] {
         &self.places
     }
 
@@ -91,10 +94,13 @@ fn parents(spans: &[Span]) -> Vec<Option<usize>> {
     spans.iter().map(|span| span.parent_id.and_then(find)).collect()
 }
 
-/// Each span once, callers before their calls, given each one's caller as an index into `parents`.
-/// One without is an orphan if it `names_caller`, and then comes after the true roots.
-pub fn call_order(parents: &[Option<usize>], names_caller: impl Fn(usize) -> bool) -> Vec<Place> {
-    // Each span's calls as a linked list, the latest first, so that the stack yields the earliest.
+/// Orders spans depth first, given the index of each span's parent in `parents`. A span without a
+/// parent is an orphan if `names_caller` is true for it, and then follows the true roots.
+pub fn call_order(
+    parents: &[Option<usize>],
+    names_caller: impl Fn(usize) -> bool,
+) -> Vec<TreeNode> {
+    // Each span's children form a linked list, latest first, so that the stack yields the earliest.
     let (mut last_call, mut call_before) = (vec![None; parents.len()], vec![None; parents.len()]);
     for (span, parent) in parents.iter().enumerate() {
         call_before[span] = parent.and_then(|parent| last_call[parent].replace(span));
@@ -107,7 +113,7 @@ pub fn call_order(parents: &[Option<usize>], names_caller: impl Fn(usize) -> boo
     let mut is_placed = vec![false; parents.len()];
     for top in roots.chain(orphans).chain(all) {
         let is_orphan = names_caller(top) && parents[top].is_none();
-        stack.push(Place { span: top, parent: None, depth: 0, is_orphan });
+        stack.push(TreeNode { span: top, parent: None, depth: 0, is_orphan });
         while let Some(place) = stack.pop() {
             if std::mem::replace(&mut is_placed[place.span], true) {
                 continue;
@@ -115,7 +121,7 @@ pub fn call_order(parents: &[Option<usize>], names_caller: impl Fn(usize) -> boo
             places.push(place);
             let (parent, depth) = (Some(place.span), place.depth + 1);
             let calls = std::iter::successors(last_call[place.span], |&call| call_before[call]);
-            stack.extend(calls.map(|span| Place { span, parent, depth, is_orphan: false }));
+            stack.extend(calls.map(|span| TreeNode { span, parent, depth, is_orphan: false }));
         }
     }
     places

@@ -16,10 +16,10 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
     (
         "cat",
         "Only what is new since the last run",
-        "--store store --format lines --checkpoint mark",
+        "--store store --format lines --checkpoint last-run",
     ),
     ("show", "A waterfall, or why there is none", "1d37a8b17db8568b --store store"),
-    ("show", "Also tell healthy from unknown", "1d37a8b17db8568b --store store --streams streams"),
+    ("show", "Also search the streams for it", "1d37a8b17db8568b --store store --streams streams"),
     ("status", "Is anything holding output up?", "--store store"),
     ("status", "The same for a script, over TLS", "--store s3://bucket/etg --tls tls --json"),
     ("top", "Watch the cluster", "--store store"),
@@ -30,11 +30,11 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
         "Send traces to Jaeger or a Collector",
         "--store store --to http://jaeger:4317",
     ),
-    ("verify", "Hold the store against the naive answer", "--streams streams --store store"),
+    ("verify", "Compare the store with the reference answer", "--streams streams --store store"),
     ("repair", "Rebuild what is damaged", "--streams streams --store store"),
     (
         "accept-gap",
-        "See what would be given up",
+        "See which records would be skipped",
         "--streams kafka://broker:9092/otlp_spans --store store --dry-run",
     ),
     ("positions", "See what may be deleted from the streams", "--store store"),
@@ -62,7 +62,8 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
 ];
 const LINE_COLUMNS: usize = 76;
 
-/// `cli` with the examples added. `path` names it, and is empty at the top.
+/// Adds the examples to the help of `cli` and its subcommands. `path` is the name of `cli`, such as
+/// `export otlp`, and is empty for the top level.
 pub fn with_examples(cli: Command, path: &str) -> Command {
     let examples = EXAMPLES.iter().filter(|(command, ..)| *command == path);
     let examples: Vec<_> = examples

@@ -11,6 +11,7 @@ use etg_store::{Store, StoreError};
 use tokio::time::timeout;
 use tracing::warn;
 
+use super::init;
 use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, memory_after_connections};
 use crate::node::members::{MemberFlags, Membership};
 use crate::node::{NodeFlags, terminated, topic};
@@ -38,14 +39,15 @@ pub struct Args {
     retention: RetentionFlags,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let name = args.id.map_or(args.node.listen.to_string(), |id| id.to_string());
     let monitor = Monitor::new(Role::Assembler, args.node.memory);
     let (store, manifest) = args.node.start(format!("assembler {name}"), &monitor).await?;
+    init::check_config(&manifest, cli)?;
     prove_fit(&store).await?;
     let credentials = args.node.credentials(&manifest)?;
     let mut membership =
-        Membership::discover(args.members, &credentials, args.id, args.node.listen).await?;
+        Membership::discover(args.members, cli, &credentials, args.id, args.node.listen).await?;
     let memory =
         memory_after_connections(args.node.memory, membership.collector_count(), "--memory")?;
     let limits = AssemblerLimits::within(memory);

@@ -27,7 +27,8 @@ pub struct Args {
     days: u16,
 }
 
-/// The authority's key is thrown away, so nothing else can ever be signed by it.
+/// Creates a certificate authority and one node certificate. The authority's key is discarded, so
+/// nothing else can ever be signed with it.
 pub fn run(args: &Args) -> Result<()> {
     let taken = FILES.map(|name| args.folder.join(name)).into_iter().find(|path| path.exists());
     ensure!(taken.is_none(), "{} exists; give another folder", taken.unwrap_or_default().display());

@@ -4,7 +4,6 @@ use std::process::ExitCode;
 
 use anstyle::AnsiColor;
 use anyhow::{Context, Result, bail, ensure};
-use clap::CommandFactory;
 use etg_cluster::grpc::{CallLimits, Credentials};
 use etg_cluster::protocol::{Call, wire};
 use etg_cluster::{CollectorLimits, Placement};
@@ -12,9 +11,8 @@ use etg_core::{Format, StreamId};
 use etg_store::Manifest;
 use futures::future::join_all;
 
-use super::{Command, assembler, collector, init};
-use crate::cli::Cli;
-use crate::cli::config::{self, Config};
+use super::{assembler, collector, init};
+use crate::config::{self, Config};
 use crate::flags::{bounds, memory_after_connections};
 use crate::node::members::{Directory, Member};
 
@@ -60,9 +58,9 @@ impl Findings {
     }
 }
 
-pub async fn run(args: Args) -> Result<ExitCode> {
+pub async fn run(args: Args, cli: &clap::Command) -> Result<ExitCode> {
     let mut findings = Findings::default();
-    if let Some(roles) = findings.note("file", read_roles()) {
+    if let Some(roles) = findings.note("file", read_roles(cli)) {
         // Looking names up needs no credentials, so any will do.
         let mut directory =
             Directory::new(Credentials { store_id: 0, tls: None }, CallLimits::COLLECTOR);
@@ -84,19 +82,16 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(if findings.has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
-fn read_roles() -> Result<(Roles, String)> {
+fn read_roles(cli: &clap::Command) -> Result<(Roles, String)> {
     let path = config::path().context("give --config FILE")?;
-    let config = Config::load(&path, &Cli::command())?;
+    let config = Config::load(&path, cli)?;
     for names in config.sections() {
-        config.command(&names)?;
+        config.matches(cli, &names)?;
     }
-    let roles = match [["init"], ["collector"], ["assembler"]].map(|names| config.command(&names)) {
-        [
-            Ok(Command::Init(init)),
-            Ok(Command::Collector(collector)),
-            Ok(Command::Assembler(assembler)),
-        ] => Roles { init, collector, assembler },
-        others => return Err(others.into_iter().find_map(Result::err).expect("one did not parse")),
+    let roles = Roles {
+        init: config.args(cli, "init")?,
+        collector: config.args(cli, "collector")?,
+        assembler: config.args(cli, "assembler")?,
     };
     roles.collector.node.check_listen()?;
     roles.assembler.node.check_listen()?;

@@ -8,8 +8,9 @@ use etg_cluster::{Collector, CollectorLimits};
 use etg_status::{Monitor, Role};
 use tokio::time::timeout;
 
+use super::init;
 use crate::flags::{EndFlags, OpenStreams, Source, StreamsFlags};
-use crate::node::following::{Doubt, Run};
+use crate::node::following::{OnUnresponsive, Run};
 use crate::node::{NodeFlags, supervised, terminated, topic};
 
 /// The share of the budget that zstd may take. At the smallest that is 8 MiB, the window of levels up
@@ -26,10 +27,11 @@ pub struct Args {
     end: EndFlags,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let monitor = Monitor::new(Role::Collector, args.node.memory);
     let name = format!("collector {}", args.node.listen);
     let (store, manifest) = args.node.start(name, &monitor).await?;
+    init::check_config(&manifest, cli)?;
     let source = &args.streams.source;
     monitor.set_following(args.end.follows(source));
     let _following = match supervised::is_supervised() {
@@ -43,7 +45,7 @@ pub async fn run(args: Args) -> Result<()> {
                 source,
                 end: &args.end,
             };
-            run.guard(credentials, Doubt::GoOn).await?
+            run.guard(credentials, OnUnresponsive::Proceed).await?
         }
     };
     if let Source::Folder(folder) = source {

@@ -10,14 +10,14 @@ use etg_export::{kafka, otlp};
 use etg_kafka::Address;
 
 use crate::flags::{KafkaConfigFlag, StoreFlag};
-use crate::log;
+use crate::{allocator, log};
 
-/// A secret on the command line could be read by everyone on the machine.
+/// Headers come from the environment, because every user of the machine can read a command line.
 const HEADERS_VARIABLE: &str = "OTEL_EXPORTER_OTLP_HEADERS";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// To a Kafka topic, a trace a record, exactly once for a read_committed consumer
+    /// To a Kafka topic, one record per trace, exactly once for a read_committed consumer
     Kafka(KafkaArgs),
     /// To an OTLP endpoint, at least once
     #[command(after_help = "Tokens go in OTEL_EXPORTER_OTLP_HEADERS, as in 'api-key=SECRET,a=b'.")]
@@ -33,19 +33,19 @@ pub struct KafkaArgs {
     to: Address,
     #[command(flatten)]
     config: KafkaConfigFlag,
-    /// How to write a trace: otlp-proto, otlp-json, or lines if the streams are
+    /// How to write a trace: otlp-proto, otlp-json, or lines if the input is lines
     #[arg(long, default_value_t = Format::OtlpProto)]
     format: Format,
     /// The largest record. A larger trace goes out in pieces
     #[arg(long, default_value = "1MB", value_name = "SIZE", value_parser = size_bytes)]
     record_size: usize,
-    /// The compacted topic in which the exporter keeps its place [default: TOPIC-bookmarks]
+    /// The compacted topic in which the exporter keeps its checkpoint [default: TOPIC-bookmarks]
     #[arg(long, value_name = "TOPIC", alias = "bookmarks-topic")]
     checkpoints_topic: Option<String>,
-    /// How long no exporter has to be at work before one that stands by takes over
+    /// A standby exporter takes over when no other has committed for this long
     #[arg(long, default_value = "5s", value_name = "TIME", value_parser = humantime::parse_duration)]
     takeover: Duration,
-    /// How long to wait for Kafka before starting afresh
+    /// How long to wait for Kafka before starting a new session
     #[arg(long, default_value = "30s", value_name = "TIME", value_parser = humantime::parse_duration)]
     timeout: Duration,
 }
@@ -58,16 +58,16 @@ pub struct OtlpArgs {
     #[arg(long, value_name = "URL", env = "OTEL_EXPORTER_OTLP_ENDPOINT", value_parser = url)]
     #[arg(hide_env_values = true)]
     to: String,
-    /// How to speak to it
+    /// The transport
     #[arg(long, value_enum, default_value_t = Protocol::Grpc, env = "OTEL_EXPORTER_OTLP_PROTOCOL")]
     protocol: Protocol,
-    /// The name under which the store keeps this exporter's place [default: the URL's HOST-PORT]
+    /// The name under which the store keeps this exporter's checkpoint [default: the URL's HOST-PORT]
     #[arg(long, value_parser = name)]
     name: Option<String>,
     /// The largest request
     #[arg(long, default_value = "4MB", value_name = "SIZE", value_parser = size_bytes)]
     request_size: usize,
-    /// Stop at spans that the receiver rejects, rather than note them in the store and go on
+    /// Stop when the receiver rejects spans, instead of recording that in the store and continuing
     #[arg(long)]
     stop_on_rejection: bool,
     /// How long to wait for an answer before sending again
@@ -76,7 +76,7 @@ pub struct OtlpArgs {
     /// The certificates to trust, in place of the system's
     #[arg(long, value_name = "PEM", env = "OTEL_EXPORTER_OTLP_CERTIFICATE")]
     ca: Option<PathBuf>,
-    /// A certificate to show the receiver
+    /// A client certificate, for mutual TLS
     #[arg(
         long,
         value_name = "PEM",
@@ -102,7 +102,7 @@ enum Protocol {
 }
 
 pub async fn run(command: Command) -> Result<()> {
-    super::return_freed_memory();
+    allocator::return_freed_memory();
     log::start("export".into());
     match command {
         Command::Kafka(args) => to_kafka(args).await,
@@ -156,9 +156,12 @@ async fn to_otlp(args: OtlpArgs) -> Result<()> {
         stops_on_rejection: args.stop_on_rejection,
     };
     let (store, manifest) = args.store.wait().await?;
-    let notes = format!("exports/{}/rejected", settings.name);
+    let reports = format!("exports/{}/rejected", settings.name);
     let rejected_spans = otlp::run(&store, &manifest, settings).await?;
-    ensure!(rejected_spans == 0, "{rejected_spans} spans were rejected; see {notes} in the store");
+    ensure!(
+        rejected_spans == 0,
+        "{rejected_spans} spans were rejected; see {reports} in the store"
+    );
     Ok(())
 }
 

@@ -3,16 +3,13 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::CommandFactory;
 use etg_cluster::MEMORY_BYTES_MIN;
 use etg_core::{Format, Rule, StreamId};
 use etg_kafka::Edge;
 use etg_store::{Location, Manifest, Store};
 use etg_streams::{ReadError, Streams};
 
-use super::Command;
-use crate::cli::Cli;
-use crate::cli::config::{self, Config};
+use crate::config::{self, Config};
 use crate::flags::bounds::{self, BoundsFlags};
 use crate::flags::{EndFlags, Source, StoreFlag, StreamsFlags, check_format};
 use crate::node::members;
@@ -103,10 +100,10 @@ impl Args {
 }
 
 /// Keeps a node from starting with a configuration file that says other than its store.
-pub fn check_config(stored: &Manifest) -> Result<()> {
+pub fn check_config(stored: &Manifest, cli: &clap::Command) -> Result<()> {
     let Some(path) = config::path() else { return Ok(()) };
     // A file that could not make a store, such as one with only addresses, has nothing to disagree on.
-    let Ok(Command::Init(init)) = Config::load(&path, &Cli::command())?.command(&["init"]) else {
+    let Ok(init) = Config::load(&path, cli)?.args::<Args>(cli, "init") else {
         return Ok(());
     };
     check_settings(stored, &init.settings()?).with_context(|| format!("in {}", path.display()))

@@ -8,7 +8,7 @@ mod check;
 mod collector;
 mod demo;
 mod export;
-pub mod init;
+mod init;
 mod positions;
 mod query;
 mod repair;
@@ -20,9 +20,8 @@ mod verify;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{CommandFactory, Subcommand};
+use clap::Subcommand;
 
-use crate::cli::Cli;
 use crate::terminal;
 
 // In the order of `--help`: trying it, reading traces, running on many machines, repairing.
@@ -70,7 +69,8 @@ pub enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
-pub fn run(command: Command) -> Result<ExitCode> {
+/// Runs `command`. `cli` is the definition of the command line that it was parsed with.
+pub fn run(command: Command, mut cli: clap::Command) -> Result<ExitCode> {
     match command {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Up(args) => return block_on(up::run(args)),
@@ -80,11 +80,11 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Status(args) => block_on(status::run(args)),
         Command::Top(flags) => block_on(status::top::run(flags)),
         Command::Export(command) => block_on(export::run(command)),
-        Command::Check(args) => return block_on(check::run(args)),
+        Command::Check(args) => return block_on(check::run(args, &cli)),
         Command::Init(args) => block_on(init::run(&args)).map(drop),
         Command::Certs(args) => certs::run(&args),
-        Command::Collector(args) => block_on(collector::run(args)),
-        Command::Assembler(args) => block_on(assembler::run(args)),
+        Command::Collector(args) => block_on(collector::run(args, &cli)),
+        Command::Assembler(args) => block_on(assembler::run(args, &cli)),
         Command::Verify(args) => return block_on(verify::run(args)),
         Command::Repair(args) => block_on(repair::run(args)),
         Command::Positions(args) => block_on(positions::run(args)),
@@ -92,29 +92,19 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Generate(args) => etg_traffic::run(args),
         Command::Completions { shell } => {
             let mut script = Vec::new();
-            clap_complete::generate(shell, &mut Cli::command(), "etg", &mut script);
+            clap_complete::generate(shell, &mut cli, "etg", &mut script);
             terminal::print(&String::from_utf8(script)?)
         }
     }
     .map(|()| ExitCode::SUCCESS)
 }
 
-/// One thread does a node's work: handing it between threads would cost more than the work.
+/// Runs `work` on a single-threaded runtime. Handing a node's small tasks between threads would
+/// cost more than the tasks themselves.
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_all().max_blocking_threads(16).build()?;
     let result = runtime.block_on(work);
     runtime.shutdown_background();
     result
-}
-
-/// Left to itself, glibc keeps tens of megabytes for each thread that once handled a giant trace.
-fn return_freed_memory() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    #[allow(unsafe_code, reason = "the allocator has no safe interface")]
-    // SAFETY: both calls only set a number, and no other thread exists yet.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
-    }
 }

@@ -11,7 +11,7 @@ use etg_query::{Access, Listener, Options};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::flags::{MEMORY_DEFAULT, StoreFlag, TlsFlags, memory_bytes};
-use crate::log;
+use crate::{allocator, log};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,14 +42,15 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     log::start("query".into());
-    super::return_freed_memory();
+    allocator::return_freed_memory();
     let index_folder = args.index.map_or_else(default_index_folder, Ok)?;
     let cluster_tls = args.tls.as_deref().map(TlsFlags::read).transpose()?;
     let access = Access { tls: args.tls_cert.zip(args.tls_key), token_file: args.token_file };
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let listener = Listener::bind(args.listen, &access).await?;
-    // The one line on standard output, so that a script can ask for port 0.
+    // This is the only line on standard output, so that a script can ask for port 0 and read the
+    // URL.
     _ = writeln!(io::stdout(), "{}", listener.url()?);
 
     let options = Options {
@@ -58,7 +59,7 @@ pub async fn run(args: Args) -> Result<()> {
         memory_bytes: args.memory,
         cluster_tls,
     };
-    // There is nothing to save: the index is sound after every commit.
+    // There is nothing to save at exit, because the index is consistent after every commit.
     tokio::select! {
         result = etg_query::serve(listener, options) => result,
         _ = interrupt.recv() => Ok(()),
@@ -66,17 +67,17 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-/// The user's cache, or the temp folder for a user who has none to write to.
+/// A folder in the user's cache, or in the temporary folder if the cache is not writable.
 fn default_index_folder() -> Result<PathBuf> {
     let user = rustix::process::geteuid().as_raw();
     let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
     let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache")));
-    let spare = env::temp_dir().join(format!("etg-query-{user}"));
+    let fallback = env::temp_dir().join(format!("etg-query-{user}"));
     let is_usable = |folder: &PathBuf| {
         etg_query::create_folder(folder).is_ok()
             && folder.symlink_metadata().is_ok_and(|folder| folder.uid() == user)
             && rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).is_ok()
     };
-    let mut folders = cache.map(|cache| cache.join("etg/query")).into_iter().chain([spare]);
-    folders.find(is_usable).context("there is no place for the index; give --index")
+    let mut folders = cache.map(|cache| cache.join("etg/query")).into_iter().chain([fallback]);
+    folders.find(is_usable).context("cannot find a writable folder for the index; give --index")
 }

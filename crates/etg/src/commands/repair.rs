@@ -83,7 +83,7 @@ impl Repair {
         let deleted = self.store.tidy(self.finished_below).await? + self.store.sweep().await?;
         println!("{checked} parts checked, {rebuilt} rebuilt, {deleted} leftovers deleted");
         let last = refusals.pop();
-        refusals.iter().for_each(|error| log::last_words(&format!("error: {error:#}")));
+        refusals.iter().for_each(|error| log::fatal(&format!("error: {error:#}")));
         last.map_or(Ok(()), Err)
     }
 

@@ -6,9 +6,11 @@ use anyhow::{Result, ensure};
 use etg_core::{Bounds, Distance};
 
 const REACH_LINES: u64 = 20_000;
-/// The export interval of the OpenTelemetry SDKs. It leaves half of the promised 10 s for faults.
+/// The default reach in time is the export interval of the OpenTelemetry SDKs. It leaves half of
+/// the promised 10 s latency for recovering from faults.
 const REACH_MILLIS: u64 = 5_000;
-/// So much of a lost machine's share can be read again in what the reach leaves of the 10 s.
+/// After a machine is lost, this much of its share of the streams can be reread within the part of
+/// the 10 s that the reach leaves.
 const LOOKBACK_MILLIS: u64 = 30_000;
 const LOOKBACK_LINES: u64 = 1_000_000;
 
@@ -21,11 +23,12 @@ pub struct BoundsFlags {
     /// for Kafka: 5s]
     #[arg(long, value_name = "TIME", value_parser = millis)]
     reach_time: Option<u64>,
-    /// If the reach is broken, earlier spans this close to the error are still gathered, and later
-    /// ones become late records. 0 turns it off [default with a reach in time: 30s]
+    /// If producers exceed the reach, earlier spans within this time of the error are still
+    /// gathered, and later ones become late records. 0 turns it off [default with a reach in time:
+    /// 30s]
     #[arg(long, value_name = "TIME", value_parser = millis, alias = "horizon")]
     lookback: Option<u64>,
-    /// The same as a distance in positions, which suits --reach
+    /// The lookback as a distance in positions, for use with --reach
     #[arg(long, value_name = "LINES", alias = "horizon-lines")]
     lookback_lines: Option<u64>,
 }
@@ -46,7 +49,7 @@ impl BoundsFlags {
         };
         let lookback = match (self.lookback_lines, self.lookback) {
             (Some(0), _) | (_, Some(0)) => None,
-            // A backlog has no times, so a reach in lines is what keeps its look back short.
+            // A backlog has no times, so only a limit in lines keeps its lookback short.
             (None, None) => reach.millis.map(|millis| Distance {
                 lines: reach.lines.map(|lines| lines.saturating_mul(10).max(LOOKBACK_LINES)),
                 millis: Some(millis.max(LOOKBACK_MILLIS)),
@@ -63,7 +66,7 @@ impl BoundsFlags {
     }
 }
 
-/// The flags that give `bounds`.
+/// Formats `bounds` as the flags that would produce them.
 pub fn flags(bounds: &Bounds) -> String {
     let time = |millis| humantime::format_duration(Duration::from_millis(millis)).to_string();
     let time = |millis| time(millis).replace(' ', "");

@@ -15,9 +15,10 @@ pub fn memory_bytes(text: &str) -> Result<u64, String> {
     Ok(size.0)
 }
 
-/// What an assembler's budget leaves once it is connected to so many collectors.
+/// The part of an assembler's budget that remains after its connections to `collectors` collectors.
+/// `flag` is the flag to name in the error if too little remains.
 pub fn memory_after_connections(memory_bytes: u64, collectors: usize, flag: &str) -> Result<u64> {
-    // Measured at 60 kB each. The smallest budget has room for the first ones.
+    // A connection was measured at 60 kB. The minimum budget already covers the first 128.
     const CONNECTION_BYTES: u64 = 96 << 10;
     const CONNECTIONS_INCLUDED: usize = 128;
     let extra_bytes = collectors.saturating_sub(CONNECTIONS_INCLUDED) as u64 * CONNECTION_BYTES;

@@ -19,13 +19,13 @@ pub struct RetentionFlags {
     retain_size: Option<u64>,
 }
 
-/// Zero is refused, as some would write it for "no limit".
+/// Parses an age. Zero is rejected, because a user might mean "no limit" by it.
 fn age(text: &str) -> Result<Duration, &'static str> {
     let age = humantime::parse_duration(text).ok().filter(|age| age.as_secs() > 0);
     age.ok_or("write a time such as 12h or 7d, or leave the flag out to keep all")
 }
 
-/// So is a bare small number, which has surely lost its unit.
+/// Parses a size. Anything below 1 MB is rejected, because the user probably forgot the unit.
 fn bytes(text: &str) -> Result<u64, &'static str> {
     let size = text.parse::<ByteSize>().ok().filter(|size| *size >= ByteSize::mb(1));
     size.map(|size| size.0).ok_or("write a size from 1MB up, or leave the flag out to keep all")
@@ -33,7 +33,8 @@ fn bytes(text: &str) -> Result<u64, &'static str> {
 
 impl RetentionFlags {
     pub fn resolve(&self) -> Retention {
-        // A second for each 100 MB lets a busy store overshoot by a few hundredths.
+        // Checking once per second for each 100 MB lets a busy store overshoot by only a few
+        // percent.
         let by_size = self.retain_size.map(|bytes| Duration::from_secs(bytes / 100_000_000));
         let intervals = [self.retain.map(|age| age / 32), by_size].into_iter().flatten();
         let interval = intervals.fold(INTERVAL_MAX, Duration::min).max(INTERVAL_MIN);

@@ -7,7 +7,7 @@ use etg_store::{Location, Manifest, Store, StoreError};
 use tracing::info;
 
 const FOLDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A store that is being made just now is not worth a line.
+/// How long to wait for a store before logging about it, as it may be in the process of creation.
 const SILENT_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -25,14 +25,14 @@ impl StoreFlag {
         })
     }
 
-    /// The store, once it exists. If that takes a while, the log says why.
+    /// Waits until the store exists, and opens it. A long wait is logged with its reason.
     pub async fn wait(&self) -> Result<(Store, Manifest)> {
         let (started, mut store, mut has_said_why) = (Instant::now(), None, false);
         loop {
             if store.is_none() {
                 store = self.location.open()?;
             }
-            let (mut why, mut rest) = ("`etg init` makes one".into(), FOLDER_POLL_INTERVAL);
+            let (mut why, mut delay) = ("`etg init` makes one".into(), FOLDER_POLL_INTERVAL);
             if let Some(store) = &store {
                 match store.manifest().await {
                     Ok(Some(manifest)) => {
@@ -43,12 +43,12 @@ impl StoreFlag {
                     Err(StoreError::Unavailable(reason)) => why = reason,
                     Err(error) => return Err(error.into()),
                 }
-                rest = rest.max(store.poll_interval(started.elapsed()));
+                delay = delay.max(store.poll_interval(started.elapsed()));
             }
             if started.elapsed() > SILENT_WAIT && !std::mem::replace(&mut has_said_why, true) {
                 info!("waiting for a store in {}; {why}", self.location);
             }
-            tokio::time::sleep(rest).await;
+            tokio::time::sleep(delay).await;
         }
     }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use etg_cluster::grpc::Tls;
 
-/// As in a Kubernetes secret that cert-manager has made.
+/// The file names are those of a Kubernetes TLS secret from cert-manager.
 pub const FILES: [&str; 3] = ["ca.crt", "tls.crt", "tls.key"];
 
 #[derive(clap::Args)]
@@ -34,7 +34,8 @@ impl TlsFlags {
         Ok(Tls::new(&authority?, &certificate?, &key?))
     }
 
-    /// Spans hold private data, so a node that others can reach must know who is asking.
+    /// Requires TLS off loopback. Spans hold private data, so a reachable node must authenticate
+    /// callers.
     pub fn check_listen(&self, address: SocketAddr) -> Result<()> {
         ensure!(
             address.ip().is_loopback() || self.tls.is_some() || self.no_tls,

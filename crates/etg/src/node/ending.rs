@@ -1,4 +1,4 @@
-//! Noticing that all work is done, without a thousand nodes asking a bucket all day.
+//! Detects that all work is done, without a thousand nodes polling a bucket continuously.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -10,7 +10,8 @@ use etg_store::Store;
 use tokio::time::{Instant, sleep};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// On a bucket. A collector that is in use waits for its next turn for less than this.
+/// On a bucket, how long a node waits without calls before it polls. A collector that is in use is
+/// called more often than this.
 const QUIET_MIN: Duration = Duration::from_secs(8);
 const POLL_INTERVAL_MAX: Duration = Duration::from_secs(300);
 
@@ -35,8 +36,8 @@ impl Watched {
         Self { node, called: Mutex::new(Instant::now()) }
     }
 
-    /// Returns some time after all work is done. Calls show that it is not, so on a bucket a node
-    /// looks when they stop, and then ever more rarely.
+    /// Returns some time after all work is done. Incoming calls prove that work remains, so on a
+    /// bucket a node polls only after the calls stop, and then with exponential backoff.
     pub async fn ended(&self, store: &Store) {
         if !store.is_billed() {
             return ended(store).await;
@@ -59,7 +60,7 @@ impl Watched {
 #[async_trait]
 impl Node for Watched {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
-        // Someone who only watches is no sign of work.
+        // A status request is no evidence of work.
         if !matches!(call, Call::Report(_)) {
             *self.called.lock().unwrap() = Instant::now();
         }

@@ -1,8 +1,11 @@
-//! Keeps a run without `--follow` from ending the streams of a store that another run is following.
+//! Prevents a run without `--follow` from ending a store that another run is following.
 //!
-//! It would record their present ends as final, so one forgotten flag would cut traces short and
-//! finish a live store for good. Only the living may stand in its way, so no mark in the store will
-//! do: followers hold a lock on a folder store, and on any store they say so when asked.
+//! A run without `--follow` records the current ends of the streams as final. So one forgotten flag
+//! would truncate traces and finish a live store permanently. Only a follower that is still alive
+//! may prevent such a run, so a marker object in the store would not work: it would outlive a
+//! crash. Instead there are two checks. A follower holds a shared lock on a local store's folder,
+//! which the kernel releases when the process dies. And for any store, the collectors in the
+//! cluster info are asked whether they follow.
 
 use std::fs::{File, TryLockError};
 use std::path::Path;
@@ -16,9 +19,10 @@ use etg_streams::Folder;
 
 use crate::flags::{EndFlags, Source};
 
-/// Another run that only looks holds the lock for far less than this.
-const LOOKS: u32 = 10;
-const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// How often to try the lock. A run that is merely testing the lock holds it far more briefly than
+/// all the attempts take.
+const LOCK_ATTEMPTS: u32 = 10;
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// `etg up`, or a collector that is started by hand.
 pub struct Run<'a> {
@@ -29,17 +33,22 @@ pub struct Run<'a> {
     pub end: &'a EndFlags,
 }
 
-/// What to do if the store's collectors are alive, but do not say whether they follow.
+/// What to do if the store's collectors are alive, but do not respond.
 #[derive(PartialEq)]
-pub enum Doubt {
+pub enum OnUnresponsive {
     Refuse,
-    /// For a node, which may be needed in their place.
-    GoOn,
+    /// For a single node, which may be needed to replace the unresponsive ones.
+    Proceed,
 }
 
 impl Run<'_> {
-    /// Hold the result for the whole run.
-    pub async fn guard(&self, credentials: Credentials, doubt: Doubt) -> Result<Option<File>> {
+    /// Fails if this run would end a store that another run follows. If this run follows the store
+    /// itself, the result is its lock, which must be held for the whole run.
+    pub async fn guard(
+        &self,
+        credentials: Credentials,
+        on_unresponsive: OnUnresponsive,
+    ) -> Result<Option<File>> {
         let folder = match self.location {
             Location::Folder(folder) => Some(folder),
             Location::Bucket { .. } => None,
@@ -67,25 +76,26 @@ impl Run<'_> {
         match followers {
             Followers::Found => {
                 bail!(
-                    "another run follows this store, which this one would end; {remedy}, or stop it"
+                    "another run follows this store, and this run would end it; {remedy}, or stop it"
                 )
             }
-            Followers::Silent if doubt == Doubt::Refuse => bail!(
+            Followers::Silent if on_unresponsive == OnUnresponsive::Refuse => bail!(
                 "another run's collectors are alive but do not answer, and may follow this store, \
-                 which this one would end; {remedy}, or stop them"
+                 and this run would end it; {remedy}, or stop them"
             ),
             Followers::Silent | Followers::NotFound => Ok(None),
         }
     }
 }
 
-/// Marks the store in `folder` as followed, for as long as the result lives and this process does.
-/// It goes without where the file system has no locks, or someone keeps the lock, as any reader can.
+/// Takes the shared lock that marks the store in `folder` as followed, until the result is dropped.
+/// Returns `None` if the file system has no locks, or if someone holds an exclusive lock. Any
+/// reader of the folder could do that, so it must not prevent the run.
 async fn mark(folder: &Path) -> Option<File> {
     let folder = File::open(folder).ok()?;
-    for _ in 0..LOOKS {
+    for _ in 0..LOCK_ATTEMPTS {
         match folder.try_lock_shared() {
-            Err(TryLockError::WouldBlock) => tokio::time::sleep(LOOK_INTERVAL).await,
+            Err(TryLockError::WouldBlock) => tokio::time::sleep(LOCK_RETRY_INTERVAL).await,
             locked => return locked.ok().map(|()| folder),
         }
     }
@@ -93,11 +103,11 @@ async fn mark(folder: &Path) -> Option<File> {
 }
 
 async fn is_marked(folder: &Path) -> Result<bool> {
-    for _ in 0..LOOKS {
+    for _ in 0..LOCK_ATTEMPTS {
         if !matches!(File::open(folder)?.try_lock(), Err(TryLockError::WouldBlock)) {
             return Ok(false);
         }
-        tokio::time::sleep(LOOK_INTERVAL).await;
+        tokio::time::sleep(LOCK_RETRY_INTERVAL).await;
     }
     Ok(true)
 }

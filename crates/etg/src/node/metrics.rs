@@ -1,4 +1,5 @@
-//! A node's port for metrics, health and readiness. The node works on without it if it must.
+//! A node's HTTP port for metrics, health and readiness. If the port cannot be bound, the node runs
+//! without it and keeps retrying.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -22,7 +23,7 @@ pub async fn serve(address: Option<SocketAddr>, monitor: Arc<Monitor>) {
         match TcpListener::bind(&choices[..]).await {
             Ok(listener) => break listener,
             Err(_) if std::mem::replace(&mut has_warned, true) => {}
-            Err(error) => warn!("cannot serve metrics on {} ({error}); trying on", choices[0]),
+            Err(error) => warn!("cannot serve metrics on {} ({error}); retrying", choices[0]),
         }
         tokio::time::sleep(RETRY_INTERVAL).await;
     };

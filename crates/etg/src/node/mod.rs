@@ -22,7 +22,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::info;
 
 use self::ending::Watched;
-use crate::commands::init;
+use crate::allocator;
 use crate::flags::{MEMORY_DEFAULT, StoreFlag, TlsFlags, memory_bytes};
 use crate::log::LogFlags;
 
@@ -33,7 +33,7 @@ pub struct NodeFlags {
     pub listen: SocketAddr,
     #[command(flatten)]
     pub tls: TlsFlags,
-    /// After SIGTERM, the longest that it goes on while it hands its work over
+    /// After SIGTERM, the longest time that the node keeps running to hand over its work
     #[arg(long, value_name = "TIME", default_value = "25s", value_parser = humantime::parse_duration)]
     pub drain: Duration,
     #[command(flatten)]
@@ -49,7 +49,7 @@ pub struct NodeFlags {
     log: LogFlags,
 }
 
-/// Returns at SIGTERM, which from now on no longer ends the process by itself.
+/// Installs a SIGTERM handler, and returns a future that completes when the signal arrives.
 pub fn terminated(monitor: &Monitor) -> Result<impl Future<Output = ()>> {
     let mut terminate = signal(SignalKind::terminate())?;
     Ok(async move {
@@ -69,10 +69,8 @@ impl NodeFlags {
         self.log.start(name);
         supervised::die_with_supervisor()?;
         tokio::spawn(metrics::serve(self.metrics, monitor.clone()));
-        keep_freed_memory(self.memory);
-        let (store, manifest) = self.store.wait().await?;
-        init::check_config(&manifest)?;
-        Ok((store, manifest))
+        allocator::keep_freed_memory(self.memory);
+        self.store.wait().await
     }
 
     pub fn credentials(&self, manifest: &Manifest) -> Result<Credentials> {
@@ -94,15 +92,9 @@ impl NodeFlags {
         let node = Arc::new(Watched::new(node));
         tokio::select! {
             served = grpc::serve(listener, node.clone(), &credentials, call_limits) => served.context("cannot serve"),
-            // Each look wakes two threads, which in many idle nodes adds up.
+            // A supervised node leaves this to `etg up`. Each poll wakes two threads, which adds up
+            // over many idle nodes.
             () = node.ended(store), if !supervised::is_supervised() => Ok(()),
         }
     }
-}
-
-/// Keeps the allocator from handing each message's buffers back to the kernel, only to fault them in
-/// again for the next. glibc keeps up to twice the largest block that was freed: see `mallopt(3)`.
-fn keep_freed_memory(budget_bytes: u64) {
-    let block_bytes = (budget_bytes / 32).min(16 << 20);
-    drop(std::hint::black_box(Vec::<u8>::with_capacity(block_bytes as usize)));
 }

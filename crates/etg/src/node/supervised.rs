@@ -1,8 +1,11 @@
-//! A node's tie to the `etg up` that started it, if one did.
+//! The link between a node and the `etg up` that started it, if any.
 
 use std::io::Write;
 
 use anyhow::Result;
+
+/// The exit code of a node that must not be restarted, because an operator has to act first.
+pub const EXIT_HALTED: u8 = 3;
 
 /// Set for the supervisor's own children, and so not for a node that is run by hand.
 pub const SUPERVISOR_PID: &str = "ETG_SUPERVISOR_PID";
@@ -22,10 +25,10 @@ pub fn die_with_supervisor() -> Result<()> {
     Ok(())
 }
 
-/// Gives `etg up` the reason for a halt. The store will not do: it may be what has failed.
+/// Sends `etg up` the reason for a halt through a pipe, because the store may be what has failed.
 pub fn tell_supervisor(halt: &etg_cluster::Halt) {
     if is_supervised() {
-        // Cut short, so that it fits the pipe, which is read only after we have exited.
+        // Truncate the text to fit into the pipe, which is read only after this process has exited.
         _ = write!(std::io::stdout(), "{:.1000}", halt.to_string());
     }
 }

@@ -1,4 +1,5 @@
-//! A trace as a file. It comes from the store itself, a piece at a time, so its size has no limit.
+//! Downloads a trace as a file. It is streamed from the store piece by piece, so it can be of any
+//! size.
 
 use std::sync::{Arc, LazyLock};
 
@@ -14,25 +15,29 @@ use futures::SinkExt;
 use futures::channel::mpsc;
 use tokio::sync::Semaphore;
 
-use super::{Parameters, Refusal, trace_id};
-use crate::{App, Source};
+use crate::api::{ApiError, Parameters, trace_id};
+use crate::app::{App, Source};
 
-/// Each download holds a page of a part.
+/// Limits concurrent downloads, because each holds a page of a part in memory.
 static DOWNLOADS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(2));
 
 pub async fn download(
     State(app): State<Arc<App>>,
     Path(id): Path<String>,
-    asked: Parameters,
-) -> Result<Response, Refusal> {
+    params: Parameters,
+) -> Result<Response, ApiError> {
     let id = trace_id(&id)?;
     let loaded = app.read(move |source, reader| reader.load(source.manifest.input, id, 0)).await?;
-    let loaded = loaded.ok_or_else(|| Refusal::not_found("trace not found"))?;
+    let loaded = loaded.ok_or_else(|| ApiError::not_found("trace not found"))?;
     let source = app.source().context("the store was replaced")?;
-    let as_lines = match asked.text("format").as_deref() {
+    let as_lines = match params.text("format").as_deref() {
         None | Some("otlp-json") => false,
         Some("lines") if source.manifest.input == Format::Lines => true,
-        Some(_) => return Err(Refusal::bad("the format is otlp-json, or lines if the input was")),
+        Some(_) => {
+            return Err(ApiError::bad_request(
+                "format must be otlp-json, or lines if the store's input is lines",
+            ));
+        }
     };
 
     let (mut sender, pieces) = mpsc::channel(0);
@@ -40,7 +45,8 @@ pub async fn download(
         let _permit = DOWNLOADS.acquire().await;
         let checkpoints = loaded.records.iter().map(|record| record.checkpoint).collect();
         if let Err(error) = send(&source, id, checkpoints, as_lines, &mut sender).await {
-            // This breaks off the reply, so that nobody takes a part of a trace for all of it.
+            // Abort the response, so that the client cannot mistake a partial trace for a whole
+            // one.
             _ = sender.send(Err(error)).await;
         }
     });

@@ -1,4 +1,4 @@
-//! What every request has to pass, and what every reply says to the browser.
+//! Authentication and cross-site checks for every request, and security headers for every response.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -14,7 +14,8 @@ use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use subtle::ConstantTimeEq;
 
-/// Only our own files run, they reach only us, and no string can be turned into markup.
+/// The content security policy: only our own scripts run, they connect only to this server, and no
+/// string can be turned into markup.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
@@ -26,11 +27,11 @@ const HEADERS: [(HeaderName, &str); 5] = [
     (HeaderName::from_static("cross-origin-resource-policy"), "same-origin"),
 ];
 
-/// Whether any request of one connection has passed.
+/// Whether any request on a connection has passed the guard.
 #[derive(Clone, Default)]
-pub struct Admitted(Arc<AtomicBool>);
+pub struct Authenticated(Arc<AtomicBool>);
 
-impl Admitted {
+impl Authenticated {
     pub fn get(&self) -> bool {
         self.0.load(Relaxed)
     }
@@ -46,9 +47,10 @@ impl Guard {
         Self { token: token.map(Into::into) }
     }
 
-    fn refusal(&self, headers: &HeaderMap) -> Option<Response> {
+    fn error_response(&self, headers: &HeaderMap) -> Option<Response> {
         let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
-        // It could not read the reply, but it could time a search, with the browser's saved password.
+        // Another site could not read the response, but it could time a search made with the
+        // browser's saved password. So other sites may only link here.
         let site = header(HeaderName::from_static("sec-fetch-site"));
         let is_link = header(HeaderName::from_static("sec-fetch-dest")) == Some("document");
         if matches!(site, Some("cross-site" | "same-site")) && !is_link {
@@ -64,9 +66,10 @@ impl Guard {
                 let is_wrong = bool::from(given.ct_ne(token.as_bytes()));
                 is_wrong.then(|| (StatusCode::UNAUTHORIZED, challenge, text).into_response())
             }
-            // Any site could otherwise point its own name at loopback, and read the replies.
+            // Without a token, check the host to prevent DNS rebinding, by which a site points its
+            // own name at loopback and reads the responses.
             None => {
-                let text = "Ask for localhost, or start etg query with --token-file.\n";
+                let text = "Connect to localhost, or start etg query with --token-file.\n";
                 let is_foreign = header(header::HOST).is_some_and(|host| !is_local(host));
                 is_foreign.then(|| (StatusCode::FORBIDDEN, text).into_response())
             }
@@ -75,10 +78,10 @@ impl Guard {
 }
 
 pub async fn check(State(guard): State<Guard>, request: Request, next: Next) -> Response {
-    let mut response = match guard.refusal(request.headers()) {
-        Some(refusal) => refusal,
+    let mut response = match guard.error_response(request.headers()) {
+        Some(error_response) => error_response,
         None => {
-            if let Some(Admitted(flag)) = request.extensions().get() {
+            if let Some(Authenticated(flag)) = request.extensions().get() {
                 flag.store(true, Relaxed);
             }
             next.run(request).await
@@ -100,7 +103,7 @@ fn token_in(authorization: &str) -> Option<Vec<u8>> {
     scheme.eq_ignore_ascii_case("basic").then(|| pair[colon + 1..].into())
 }
 
-/// Whether no stranger's name server has a say in where `host` leads.
+/// Whether `host` is an IP address or a `localhost` name, which no outside DNS server can redirect.
 fn is_local(host: &str) -> bool {
     host.parse::<Authority>().is_ok_and(|authority| {
         let name = authority.host().trim_matches(['[', ']']).to_ascii_lowercase();

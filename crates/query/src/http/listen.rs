@@ -22,18 +22,18 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
-use super::guard::{Admitted, Guard};
-use crate::App;
+use super::guard::{Authenticated, Guard};
 
 const CONNECTIONS_MAX: usize = 512;
-/// For a handshake, and for the head of each request.
-const PATIENCE: Duration = Duration::from_secs(10);
-/// So that a client that stops reading does not keep its place and its reply for ever.
+/// The timeout for the TLS handshake, and for the headers of each request.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The maximum lifetime of a connection, so that a client that stops reading cannot hold its
+/// connection slot and its response forever.
 const CONNECTION_TIME_MAX: Duration = Duration::from_secs(600);
 const HEAD_BYTES_MAX: usize = 32 << 10;
 const TOKEN_BYTES_MIN: usize = 16;
 
-/// Who may connect, and how. Any address but loopback needs both.
+/// The TLS and token settings. Listening on any address other than loopback requires both.
 #[derive(Clone, Debug, Default)]
 pub struct Access {
     /// PEM files: the certificate chain and its key.
@@ -50,7 +50,8 @@ pub struct Listener {
 }
 
 impl Listener {
-    /// Refuses to show spans to a network in the clear, or to anyone who asks.
+    /// Binds the socket. It refuses a non-loopback address unless both TLS and a token are
+    /// configured.
     pub async fn bind(address: SocketAddr, access: &Access) -> Result<Self> {
         ensure!(
             address.ip().to_canonical().is_loopback()
@@ -71,49 +72,62 @@ impl Listener {
         Ok(format!("{scheme}://{}", self.socket.local_addr()?))
     }
 
-    pub(crate) async fn serve(self, app: Arc<App>) -> Result<()> {
-        let router = super::router(app, self.guard);
-        let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-        let mut strangers = VecDeque::<(JoinHandle<()>, Admitted)>::new();
+    pub(super) fn guard(&self) -> Guard {
+        self.guard.clone()
+    }
+
+    pub(super) async fn serve(self, router: Router) -> Result<()> {
+        let permits = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+        let mut unauthenticated = VecDeque::<(JoinHandle<()>, Authenticated)>::new();
         loop {
             let Ok((stream, _)) = self.socket.accept().await else {
-                // Out of descriptors, or the client left. Both pass.
+                // We are out of file descriptors, or the client has gone. Both are transient.
                 sleep(Duration::from_millis(50)).await;
                 continue;
             };
             _ = stream.set_nodelay(true);
-            // The oldest stranger makes way, or those with no token could keep everyone out.
-            strangers.retain(|(task, admitted)| !task.is_finished() && !admitted.get());
-            if places.available_permits() == 0
-                && let Some((oldest, _)) = strangers.pop_front()
+            // At the limit, evict the oldest unauthenticated connection. Otherwise clients without
+            // the token could lock everyone out.
+            unauthenticated
+                .retain(|(task, authenticated)| !task.is_finished() && !authenticated.get());
+            if permits.available_permits() == 0
+                && let Some((oldest, _)) = unauthenticated.pop_front()
             {
                 oldest.abort();
             }
-            let place = Arc::clone(&places).acquire_owned().await?;
-            let admitted = Admitted::default();
+            let permit = Arc::clone(&permits).acquire_owned().await?;
+            let authenticated = Authenticated::default();
             let (router, tls) = (router.clone(), self.tls.clone());
-            let connection = admitted.clone();
+            let connection = authenticated.clone();
             let task = tokio::spawn(async move {
-                let _place = place;
-                let Some(tls) = tls else { return converse(stream, router, connection).await };
-                if let Ok(Ok(stream)) = timeout(PATIENCE, tls.accept(stream)).await {
-                    converse(stream, router, connection).await;
+                let _permit = permit;
+                let Some(tls) = tls else {
+                    return serve_connection(stream, router, connection).await;
+                };
+                if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
+                    serve_connection(stream, router, connection).await;
                 }
             });
-            strangers.push_back((task, admitted));
+            unauthenticated.push_back((task, authenticated));
         }
     }
 }
 
-/// What goes wrong with one connection is its client's business.
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, admitted: Admitted) {
+/// Serves HTTP on one connection. Its errors concern only that client, and are ignored.
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+    authenticated: Authenticated,
+) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request| {
-        request.extensions_mut().insert(admitted.clone());
+        request.extensions_mut().insert(authenticated.clone());
         router.call(request)
     });
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(HEAD_BYTES_MAX);
+    http.timer(TokioTimer::new())
+        .header_read_timeout(HANDSHAKE_TIMEOUT)
+        .max_buf_size(HEAD_BYTES_MAX);
     let connection = http.serve_connection(TokioIo::new(stream), service);
     let mut connection = std::pin::pin!(connection);
     if timeout(CONNECTION_TIME_MAX / 2, connection.as_mut()).await.is_err() {
@@ -132,7 +146,7 @@ fn acceptor(chain: &Path, key: &Path) -> Result<TlsAcceptor> {
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(certificates, key)
-        .context("--tls-cert and --tls-key do not go together")?;
+        .context("--tls-cert and --tls-key do not match")?;
     Ok(Arc::new(config).into())
 }
 

@@ -7,20 +7,16 @@ mod page;
 mod ready;
 mod trace;
 
-use std::str::FromStr;
 use std::sync::Arc;
 
-use axum::extract::Query;
-use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::http::header;
 use axum::routing::get;
-use axum::{Json, Router, middleware};
-use etg_core::TraceId;
-use serde_json::json;
+use axum::{Router, middleware};
 
 use self::guard::Guard;
 pub use self::listen::{Access, Listener};
-use crate::{App, jaeger};
+use crate::app::App;
+use crate::jaeger;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
@@ -28,6 +24,12 @@ macro_rules! files {
     ($($name:literal: $type:expr),* $(,)?) => {
         [$((concat!("/page/", $name), $type, include_str!(concat!("../../page/", $name)))),*]
     };
+}
+
+/// Answers requests on `listener` until the process ends.
+pub async fn serve(listener: Listener, app: Arc<App>) -> anyhow::Result<()> {
+    let router = router(app, listener.guard());
+    listener.serve(router).await
 }
 
 fn router(app: Arc<App>, guard: Guard) -> Router {
@@ -72,75 +74,4 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
         // Outside the guard, as a probe has no token.
         .route("/readyz", get(ready::probe))
         .with_state(app)
-}
-
-/// Why a request has no answer. As a response it has the shape of Jaeger's legacy API.
-#[derive(Debug)]
-pub struct Refusal {
-    pub status: StatusCode,
-    pub message: String,
-}
-
-impl Refusal {
-    pub fn bad(message: impl ToString) -> Self {
-        Self { status: StatusCode::BAD_REQUEST, message: message.to_string() }
-    }
-
-    pub fn not_found(message: &str) -> Self {
-        Self { status: StatusCode::NOT_FOUND, message: message.into() }
-    }
-}
-
-impl From<anyhow::Error> for Refusal {
-    fn from(error: anyhow::Error) -> Self {
-        Self { status: StatusCode::INTERNAL_SERVER_ERROR, message: format!("{error:#}") }
-    }
-}
-
-impl IntoResponse for Refusal {
-    fn into_response(self) -> Response {
-        let errors = [json!({"code": self.status.as_u16(), "msg": self.message})];
-        let body = json!({"data": null, "total": 0, "limit": 0, "offset": 0, "errors": errors});
-        (self.status, Json(body)).into_response()
-    }
-}
-
-/// A reply that is JSON already.
-pub fn json_bytes(json: Vec<u8>) -> Response {
-    ([(header::CONTENT_TYPE, "application/json")], json).into_response()
-}
-
-pub fn trace_id(text: &str) -> Result<TraceId, Refusal> {
-    text.parse().map_err(|_| Refusal::bad("a trace ID is 1 to 32 hex digits"))
-}
-
-/// A request's parameters. An empty one counts as absent.
-pub type Parameters = Query<Pairs>;
-
-#[derive(Debug, serde::Deserialize)]
-#[serde(transparent)]
-pub struct Pairs(pub Vec<(String, String)>);
-
-impl Pairs {
-    pub fn all(&self, name: &str) -> impl Iterator<Item = &str> {
-        self.0.iter().filter(move |pair| pair.0 == name && !pair.1.is_empty()).map(|pair| &*pair.1)
-    }
-
-    pub fn text(&self, name: &str) -> Option<String> {
-        self.all(name).next().map(Into::into)
-    }
-
-    pub fn parsed<T: FromStr<Err: ToString>>(&self, name: &str) -> Result<Option<T>, Refusal> {
-        self.parsed_by(name, str::parse)
-    }
-
-    pub fn parsed_by<T, E: ToString>(
-        &self,
-        name: &str,
-        parse: impl Fn(&str) -> Result<T, E>,
-    ) -> Result<Option<T>, Refusal> {
-        let refuse =
-            |why: E| Refusal::bad(format!("malformed parameter {name}: {}", why.to_string()));
-        self.all(name).next().map(parse).transpose().map_err(refuse)
-    }
 }

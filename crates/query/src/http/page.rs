@@ -10,16 +10,16 @@ use etg_status::{ClusterStatus, Condition};
 use etg_trace::Criteria;
 use serde_json::{Value, json};
 
-use super::{Pairs, Parameters, Refusal};
-use crate::App;
+use crate::api::{ApiError, Pairs, Parameters};
+use crate::app::App;
 use crate::index::{NANOS_PER_SECOND, Period, Search};
 
 const PERIOD_SECONDS_DEFAULT: u32 = 900;
 const LIST_DEFAULT: usize = 100;
 const LIST_MAX: usize = 1_000;
 
-pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, Refusal> {
-    // The freshness first: the traces that it speaks of are then in the count.
+pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, ApiError> {
+    // Read the freshness first, so that the count includes every trace that it covers.
     let freshness = app.freshness.lock().unwrap().now();
     let has_caught_up = app.has_caught_up();
     let traces = app.read(|_, reader| reader.trace_count().map(Some)).await?;
@@ -31,13 +31,14 @@ pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, Refusal>
     })))
 }
 
-/// With `nodes`, all that `etg status` knows. Without, little more than its verdict.
-pub async fn cluster(State(app): State<Arc<App>>, asked: Parameters) -> Json<Value> {
+/// The cluster's status: everything that `etg status` knows if the parameter `nodes` is given, and
+/// otherwise only the verdict.
+pub async fn cluster(State(app): State<Arc<App>>, params: Parameters) -> Json<Value> {
     let Some(source) = app.source() else { return Json(json!({})) };
-    let cluster = match asked.text("nodes") {
+    let cluster = match params.text("nodes") {
         Some(_) => source.observer.status().await,
         None => {
-            let verdict = source.brief_observer.status().await.verdict;
+            let verdict = source.verdict_observer.status().await.verdict;
             ClusterStatus { verdict, ..ClusterStatus::default() }
         }
     };
@@ -51,29 +52,29 @@ pub async fn cluster(State(app): State<Arc<App>>, asked: Parameters) -> Json<Val
 
 pub async fn groups(
     State(app): State<Arc<App>>,
-    asked: Parameters,
-) -> Result<impl IntoResponse, Refusal> {
-    let seconds = asked.parsed("seconds")?.unwrap_or(PERIOD_SECONDS_DEFAULT);
-    let period = Period { seconds, end_second: asked.parsed("end")? };
+    params: Parameters,
+) -> Result<impl IntoResponse, ApiError> {
+    let seconds = params.parsed("seconds")?.unwrap_or(PERIOD_SECONDS_DEFAULT);
+    let period = Period { seconds, end_second: params.parsed("end")? };
     Ok(Json(app.read(move |_, reader| reader.overview(period)).await?))
 }
 
 pub async fn group(
     State(app): State<Arc<App>>,
     Path(id): Path<i64>,
-    asked: Parameters,
-) -> Result<impl IntoResponse, Refusal> {
-    let criteria = criteria(&asked)?;
+    params: Parameters,
+) -> Result<impl IntoResponse, ApiError> {
+    let criteria = criteria(&params)?;
     Ok(Json(app.read(move |_, reader| reader.detail(id, criteria)).await?))
 }
 
 pub async fn traces(
     State(app): State<Arc<App>>,
-    asked: Parameters,
-) -> Result<Json<Value>, Refusal> {
-    let (group, before_row) = (asked.parsed("group")?, asked.parsed("before")?);
-    let search = Search { criteria: criteria(&asked)?, group, before_row, ..Search::default() };
-    let limit = asked.parsed("limit")?.unwrap_or(LIST_DEFAULT).clamp(1, LIST_MAX);
+    params: Parameters,
+) -> Result<Json<Value>, ApiError> {
+    let (group, before_row) = (params.parsed("group")?, params.parsed("before")?);
+    let search = Search { criteria: criteria(&params)?, group, before_row, ..Search::default() };
+    let limit = params.parsed("limit")?.unwrap_or(LIST_DEFAULT).clamp(1, LIST_MAX);
     let found = app.read(move |_, reader| {
         let mut traces = Vec::new();
         let stopped_at = reader.search(&search, |trace| {
@@ -92,11 +93,11 @@ pub async fn traces(
 }
 
 /// The words in `q`, within the seconds from `start` up to `end`.
-fn criteria(asked: &Pairs) -> Result<Criteria, Refusal> {
+fn criteria(params: &Pairs) -> Result<Criteria, ApiError> {
     let mut criteria: Criteria =
-        asked.text("q").unwrap_or_default().parse().map_err(Refusal::bad)?;
+        params.text("q").unwrap_or_default().parse().map_err(ApiError::bad_request)?;
     let nanos = |second: u32| u64::from(second) * NANOS_PER_SECOND as u64;
-    let (start, end) = (asked.parsed("start")?.map(nanos), asked.parsed("end")?.map(nanos));
+    let (start, end) = (params.parsed("start")?.map(nanos), params.parsed("end")?.map(nanos));
     criteria.since_nanos = criteria.since_nanos.or(start);
     criteria.until_nanos = criteria.until_nanos.or(end.map(|end| end.saturating_sub(1)));
     Ok(criteria)

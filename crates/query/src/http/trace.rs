@@ -7,41 +7,43 @@ use anyhow::{Context, Result};
 use axum::extract::{Path, State};
 use axum::response::Response;
 use etg_core::{StreamId, WindowId};
-use etg_trace::{Place, Span, Tag, Trace};
+use etg_trace::{Span, Tag, Trace, TreeNode};
 use serde_json::{Value, json};
 
-use super::{Refusal, json_bytes, trace_id};
+use crate::api::{ApiError, json_bytes, trace_id};
+use crate::app::{App, Source};
 use crate::index::Loaded;
-use crate::{App, Source};
 
-/// A store that is down must not keep a trace from being shown.
-const EVIDENCE_PATIENCE: Duration = Duration::from_secs(2);
+/// The plan comes from the store. If the store is down, the trace is shown without it after this
+/// long.
+const PLAN_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn trace(
     State(app): State<Arc<App>>,
     Path(id): Path<String>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ApiError> {
     let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
     let found = app.read(move |source, reader| {
         let Some(loaded) = reader.load(source.manifest.input, id, bytes_max)? else {
             return Ok(None);
         };
-        Ok(Some((loaded.records[0].checkpoint.window, members(source, &loaded)?)))
+        Ok(Some((loaded.records[0].checkpoint.window, open_json_object(source, &loaded)?)))
     });
-    let (window, mut json) = found.await?.ok_or_else(|| Refusal::not_found("trace not found"))?;
+    let (window, mut json) = found.await?.ok_or_else(|| ApiError::not_found("trace not found"))?;
     let source = app.source().context("the store was replaced")?;
-    let evidence = tokio::time::timeout(EVIDENCE_PATIENCE, evidence(&source, window)).await;
+    let evidence = tokio::time::timeout(PLAN_READ_TIMEOUT, evidence(&source, window)).await;
     let evidence = evidence.context("the store does not answer").flatten();
     let evidence = evidence.unwrap_or_else(|error| json!({"trouble": format!("{error:#}")}));
     json.extend(format!(r#","evidence":{evidence}}}"#).bytes());
     Ok(json_bytes(json))
 }
 
-/// An object that is still open. It is written a span at a time, as a tree of values is much
-/// larger.
-fn members(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
+/// The trace as a JSON object without its closing brace, so that the caller can append to it. It is
+/// written one span at a time, because a tree of JSON values would take far more memory.
+fn open_json_object(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
     let format = source.manifest.input;
-    let trace = source.decoder.trace(loaded.items(format)).context("it has no readable span")?;
+    let trace =
+        source.decoder.trace(loaded.items(format)).context("the trace has no readable span")?;
     let is_late: Vec<bool> = (loaded.records.iter())
         .flat_map(|record| format.items(&record.framed).map(|_| record.is_late))
         .collect();
@@ -65,7 +67,7 @@ fn members(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
     Ok(json)
 }
 
-fn span(trace: &Trace, place: &Place, trace_start_nanos: u64, is_late: bool) -> Value {
+fn span(trace: &Trace, place: &TreeNode, trace_start_nanos: u64, is_late: bool) -> Value {
     let span: &Span = &trace.spans()[place.span];
     let offset_us = |nanos: u64| (i128::from(nanos) - i128::from(trace_start_nanos)) as f64 / 1e3;
     let tags = |tags: &[Tag]| tags.iter().map(|tag| json!([tag.key, tag.value.text()])).collect();

@@ -1,4 +1,4 @@
-//! Where indexes live: `ROOT/STORE_ID-N`. Each process locks a folder of its own.
+//! The location of indexes: `ROOT/STORE_ID-N`. Each process locks a folder for its own use.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;
@@ -11,14 +11,15 @@ use anyhow::{Context, Result};
 const UNUSED_TIME_MAX: Duration = Duration::from_secs(7 * 86_400);
 const LOCK: &str = "etg-index.lock";
 
-/// Makes `folder` for this user alone, as an index holds copies of spans.
+/// Creates `folder` with access for this user only, because an index holds copies of spans.
 pub fn create_folder(folder: &Path) -> Result<()> {
     let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
     made.with_context(|| format!("cannot make {}; give another --index", folder.display()))
 }
 
-/// The first of the store's folders that no other process holds, and the lock that holds it.
-pub fn claim(root: &Path, store_id: u64) -> Result<(PathBuf, File)> {
+/// Locks the first of the store's index folders that no other process holds. Returns the folder and
+/// the lock file, which must stay open.
+pub fn lock_first_free(root: &Path, store_id: u64) -> Result<(PathBuf, File)> {
     for number in 0.. {
         let folder = root.join(format!("{store_id:016x}-{number}"));
         create_folder(&folder)?;
@@ -35,7 +36,7 @@ pub fn claim(root: &Path, store_id: u64) -> Result<(PathBuf, File)> {
     unreachable!("there are more numbers than processes")
 }
 
-/// Nothing else would ever delete the index of a store that is gone.
+/// Deletes indexes that have long been unused. Nothing else cleans up after a store that is gone.
 fn delete_unused(root: &Path) {
     let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
     for folder in entries(root).map(|entry| entry.path()) {
@@ -44,7 +45,7 @@ fn delete_unused(root: &Path) {
             entries(&folder).filter_map(|file| file.metadata().ok()?.modified().ok()).max();
         let is_old = changed.is_some_and(|changed| changed + UNUSED_TIME_MAX < SystemTime::now());
         if is_old && lock.try_lock().is_ok() {
-            // Tried again at the next start.
+            // If this fails, the next start tries again.
             _ = fs::remove_dir_all(&folder);
         }
     }

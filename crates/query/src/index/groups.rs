@@ -1,4 +1,4 @@
-//! What is failing: the groups of a period, with exact counts, the most urgent first.
+//! The overview of failures: the groups in a period, with exact counts, most urgent first.
 
 use std::cmp::Reverse;
 use std::ops::ControlFlow;
@@ -9,25 +9,28 @@ use etg_trace::{Criteria, without_ids};
 use foldhash::{HashMap, HashSet};
 use serde::Serialize;
 
-use super::{COUNT_WIDTHS, NANOS_PER_SECOND, Reader, Search};
+use super::reader::Reader;
+use super::schema::{COUNT_WIDTHS, NANOS_PER_SECOND};
+use super::search::Search;
 use crate::surge::Surge;
 
-/// A plot has the finest slots of which it needs no more than this.
+/// A plot uses the finest slot width at which it has at most this many slots.
 const SLOTS_MAX: i64 = 180;
 const GROUPS_SHOWN: usize = 100;
-/// "Now" is read off this many of the newest traces.
+/// The current time of the spans is estimated from this many of the newest traces.
 const CLOCK_TRACES: usize = 200;
-/// A trace that starts this much later than most of them, and than our own clock says, is wrong.
+/// A trace is treated as having a wrong clock if it starts this much later than both the median
+/// trace and our own clock.
 const CLOCK_ERROR_SECONDS_MAX: i64 = 60;
 /// A group's entry points and messages are counted among this many of its newest traces.
 const DETAIL_TRACES: usize = 2_000;
 const DETAIL_LINES: usize = 5;
 
-/// A stretch of the spans' time.
+/// A period of time, as measured by the spans' timestamps.
 #[derive(Clone, Copy, Debug)]
 pub struct Period {
     pub seconds: u32,
-    /// By default that of the newest traces, so that an old store shows its last minutes.
+    /// Defaults to the time of the newest traces, so that an old store shows its last minutes.
     pub end_second: Option<u32>,
 }
 
@@ -35,7 +38,7 @@ pub struct Period {
 pub struct Overview {
     start_second: i64,
     slot_seconds: i64,
-    /// The start of the newest trace, wrong clocks aside.
+    /// The start of the newest trace, ignoring traces with wrong clocks.
     newest_ms: Option<i64>,
     /// The traces in each slot.
     counts: Vec<u32>,
@@ -48,7 +51,7 @@ struct Group {
     id: i64,
     service: String,
     operation: String,
-    /// That of its newest trace.
+    /// The error message of the group's newest trace.
     message: String,
     first_ms: i64,
     last_ms: i64,
@@ -58,7 +61,7 @@ struct Group {
     is_new: bool,
 }
 
-/// Whom a group's failures hit, and what they said.
+/// The entry points that a group's failures affected, and their error messages.
 #[derive(Debug, Default, Serialize)]
 pub struct Detail {
     /// The traces that were looked at.
@@ -77,8 +80,8 @@ impl Reader {
         Ok(self.rows::<(u64,)>("SELECT coalesce(sum(traces), 0) FROM groups", [])?[0].0)
     }
 
-    /// The first and the last second in which traces started around one end of the output. Those
-    /// whose clocks are far off do not count.
+    /// The range of seconds in which traces started, near the start (`ASC`) or the end (`DESC`) of
+    /// the output. Outliers, which come from wrong clocks, are ignored.
     fn seconds_at(&self, order: &str) -> Result<Option<(i64, i64)>> {
         let query =
             format!("SELECT start FROM traces WHERE grp NOTNULL ORDER BY row {order} LIMIT ?");
@@ -89,7 +92,8 @@ impl Reader {
         let (Some(low), Some(median), Some(high)) = (quartile(1), quartile(2), quartile(3)) else {
             return Ok(None);
         };
-        // Where traces are rare, they are far apart and right all the same. So is one of just now.
+        // When traces are rare, correct timestamps are far apart too, so the tolerance grows with
+        // the interquartile range. A timestamp close to our own clock is always accepted.
         let slack = CLOCK_ERROR_SECONDS_MAX.max(10 * (high - low));
         let now = UNIX_EPOCH.elapsed().map_or(0, |now| now.as_secs() as i64);
         let query = "SELECT (SELECT min(slot) FROM counts WHERE width = 1 AND slot >= ?),
@@ -106,7 +110,8 @@ impl Reader {
         };
         let end = period.end_second.map_or(newest_second + 1, i64::from);
         let wanted = end - i64::from(period.seconds.max(1));
-        // The time before the first trace would only squeeze the plot, and fake a calm.
+        // Omit the time before the first trace. It would compress the plot, and look like a period
+        // without failures.
         let query = "SELECT coalesce(min(slot), ?1) FROM counts WHERE width = 1 AND slot >= ?1";
         let first_second = self.rows::<(i64,)>(query, [wanted])?[0].0;
         let start = wanted.max(oldest_second.min(first_second)).min(end - 1);
@@ -120,7 +125,7 @@ impl Reader {
         for group in by_group.values() {
             counts.iter_mut().zip(group).for_each(|(all, one)| *all = all.saturating_add(*one));
         }
-        // A group is new only against a past in which it could have shown itself.
+        // Mark groups as new only if the index also covers an equally long period before this one.
         let is_past_known = oldest_second <= start - (end - start);
         let new_from = is_past_known.then_some(first_slot * width * 1000);
         Ok(Overview {
@@ -187,7 +192,8 @@ impl Reader {
             let surge = group.surge.map(|surge| (surge.is_ongoing, surge.traces));
             (Reverse((surge, group.is_new, group.traces)), group.id)
         });
-        // However many groups are new, the largest ones keep half of the list.
+        // Reserve the second half of the list for the largest groups, however many are new or
+        // surging.
         let shown_first = groups.len().min(GROUPS_SHOWN / 2);
         groups[shown_first..].sort_by_key(|group| (Reverse(group.traces), group.id));
         groups.truncate(GROUPS_SHOWN);
@@ -199,7 +205,7 @@ impl Reader {
         self.search(&Search { criteria, group: Some(group), ..Search::default() }, |trace| {
             let entry = (trace.entry_service, without_ids(&trace.entry_operation));
             *entries.entry(entry).or_default() += 1;
-            // A number in a message may be a status code, so each is counted as it stands.
+            // Do not mask numbers in messages, because they may be status codes.
             *messages.entry(trace.message).or_default() += 1;
             traces += 1;
             Ok(if traces < DETAIL_TRACES {
@@ -212,13 +218,13 @@ impl Reader {
         Ok(Detail {
             traces,
             entry_count,
-            entries: commonest(entries),
-            messages: commonest(messages),
+            entries: most_common(entries),
+            messages: most_common(messages),
         })
     }
 }
 
-fn commonest<T: Ord>(counts: HashMap<T, usize>) -> Vec<(T, usize)> {
+fn most_common<T: Ord>(counts: HashMap<T, usize>) -> Vec<(T, usize)> {
     let mut counts: Vec<_> = counts.into_iter().collect();
     counts.sort_by(|a, b| b.1.cmp(&a.1).then_with(|| a.0.cmp(&b.0)));
     counts.truncate(DETAIL_LINES);

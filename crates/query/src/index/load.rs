@@ -1,44 +1,24 @@
-//! A trace's spans, from the index's copy of them.
+//! Loads a trace's spans from the index's own compressed copy.
 
-use std::cell::{Cell, OnceCell};
 use std::fmt;
-use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
 use etg_core::{Format, TraceId, WindowId};
 use etg_store::Checkpoint;
 
+use super::reader::Reader;
+use super::schema::weight;
 use super::terms::Fact;
-use super::{Reader, weight};
 
-/// No more records of one ID are looked at.
+/// At most this many records (a trace and its late records) are loaded for one ID.
 const RECORDS_MAX: usize = 1_000;
-
-/// Held by the one reader that has loaded more than an eighth of its limit.
-static HEAVY: Mutex<()> = Mutex::new(());
-
-/// What a reader has loaded. Light ones work side by side, and heavy ones take turns.
-#[derive(Default)]
-pub(super) struct Burden {
-    bytes: Cell<usize>,
-    turn: OnceCell<MutexGuard<'static, ()>>,
-}
-
-impl Burden {
-    fn add(&self, bytes: usize, bytes_max: usize) {
-        self.bytes.set(self.bytes.get().saturating_add(bytes));
-        if self.bytes.get() > bytes_max / 8 {
-            self.turn.get_or_init(|| HEAVY.lock().unwrap());
-        }
-    }
-}
 
 /// All that was output under one ID: the trace, and any late records.
 #[derive(Debug, Default)]
 pub struct Loaded {
     /// In the order of the output.
     pub records: Vec<Stored>,
-    /// Whether records near it were lost from a stream.
+    /// Whether the trace lies near a gap in the streams, and so may lack spans.
     pub is_possibly_incomplete: bool,
     weight: usize,
 }
@@ -47,7 +27,7 @@ pub struct Loaded {
 pub struct Stored {
     pub checkpoint: Checkpoint,
     pub is_late: bool,
-    /// How many spans the store has. Of a giant trace, `framed` has fewer.
+    /// The number of spans in the store. For a very large trace, `framed` holds fewer.
     pub spans: usize,
     pub framed: Vec<u8>,
 }
@@ -57,12 +37,12 @@ impl Loaded {
         self.records.iter().flat_map(move |record| format.items(&record.framed))
     }
 
-    /// Its weight.
+    /// The weight of the loaded spans, which is what counts against the memory limit.
     pub fn bytes(&self) -> usize {
         self.weight
     }
 
-    /// The spans that the store has, and this does not.
+    /// The number of spans that are in the store, but were not loaded.
     pub fn spans_left_out(&self, format: Format) -> usize {
         let spans: usize = self.records.iter().map(|record| record.spans).sum();
         spans.saturating_sub(self.items(format).count())
@@ -79,8 +59,9 @@ impl fmt::Display for DamagedCopy {
 }
 
 impl Reader {
-    /// The trace with this ID, or else with other zeros in front of it, as Jaeger's clients add and
-    /// drop them. Records are left empty once there are `bytes_max`.
+    /// Loads the trace with this ID. If there is none, an ID that differs only in leading zeros
+    /// also matches, because Jaeger's clients add and drop them. Once `bytes_max` have been loaded,
+    /// further records are returned without their spans.
     pub fn load(&self, format: Format, id: TraceId, bytes_max: usize) -> Result<Option<Loaded>> {
         type Row = (String, i64, u64, u32, u64, bool, bool, usize, usize, usize);
         let rows: Vec<Row> = self.rows(
@@ -111,12 +92,12 @@ impl Reader {
             let checkpoint = Checkpoint { window: WindowId(window), shard, spans: spans_before };
             let mut framed = Vec::new();
             if loaded.bytes() < bytes_max {
-                self.burden.add(weight(bytes, spans), bytes_max);
+                self.memory.add(weight(bytes, spans), bytes_max);
                 framed = self.copy(row, offset, bytes)?;
             }
             let bulks = format.items(&framed).map(|item| etg_otlp::weighted_bytes(format, item));
             let weighted_bytes: usize = bulks.sum();
-            self.burden.add(weighted_bytes.saturating_sub(bytes), bytes_max);
+            self.memory.add(weighted_bytes.saturating_sub(bytes), bytes_max);
             loaded.weight += weight(weighted_bytes, spans);
             loaded.is_possibly_incomplete |= is_possibly_incomplete;
             loaded.records.push(Stored { checkpoint, is_late, spans, framed });

@@ -1,6 +1,6 @@
 -- Times and durations are nanoseconds. A slot is a time in seconds, divided by the slot's width.
 
--- One row: how far the store was read. It changes in the same transaction as all else.
+-- One row: how far the store was read. It changes in the same transaction as the other tables.
 CREATE TABLE progress (checkpoint TEXT NOT NULL, plan_hash INTEGER NOT NULL, rows INTEGER NOT NULL);
 INSERT INTO progress VALUES ('0-0-0', 0, 0);
 
@@ -32,8 +32,9 @@ CREATE VIRTUAL TABLE terms USING fts5(
     text, content = '', contentless_delete = 1, detail = none, tokenize = ascii
 );
 
--- Where the traces that started in a slot are. Clocks disagree, so rows are only roughly by time.
-CREATE TABLE spells (
+-- The range of rows whose traces started in each time slot. Rows are only roughly in time order,
+-- because clocks disagree.
+CREATE TABLE time_ranges (
     slot INTEGER PRIMARY KEY,
     first_row INTEGER NOT NULL,
     last_row INTEGER NOT NULL,

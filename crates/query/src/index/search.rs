@@ -1,4 +1,4 @@
-//! Finding traces, newest first, and the names that there are to search for.
+//! Searches for traces, newest first, and lists the service and operation names.
 
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
@@ -8,10 +8,11 @@ use etg_trace::Criteria;
 use rusqlite::named_params;
 use serde::Serialize;
 
+use super::reader::Reader;
+use super::schema::{CALLS_SLOT_NANOS, TIME_RANGE_NANOS, signed};
 use super::terms::{Fact, duration_class};
-use super::{CALLS_SLOT_NANOS, Reader, SPELL_NANOS, signed};
 
-/// A search that takes longer stops, and says where.
+/// A search stops after this long, and returns the row from which it can be continued.
 const SEARCH_TIME_MAX: Duration = Duration::from_secs(5);
 /// The clock is read at least once for this many rows.
 const STEP_ROWS: i64 = 1 << 20;
@@ -27,13 +28,13 @@ pub struct Search {
     pub before_row: Option<i64>,
 }
 
-/// What has to meet the criteria.
+/// Whether the criteria apply to a trace as a whole or to a single span.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Scope {
     /// The trace. The index gives the exact answer.
     #[default]
     Trace,
-    /// One span. The index gives the traces that may have one.
+    /// One span. The index gives candidates, which the caller has to check.
     Span,
 }
 
@@ -54,8 +55,8 @@ pub struct Summary {
 }
 
 impl Reader {
-    /// Shows `visit` what is found, in the reverse order of the output, until it has enough.
-    /// Returns whether the search ran out of time first, and then the row before which to go on.
+    /// Calls `visit` for each match, in reverse output order, until it breaks. If the search times
+    /// out first, this returns the value of `before_row` with which to continue.
     pub fn search(
         &self,
         search: &Search,
@@ -101,8 +102,8 @@ impl Reader {
     /// The first and the last row that may overlap this time.
     fn rows_between(&self, since: i64, until: i64) -> Result<(i64, i64)> {
         let query = "SELECT coalesce(min(first_row), 1), coalesce(max(last_row), 0)
-                     FROM spells WHERE slot <= ? AND last_end >= ?";
-        Ok(self.rows(query, [until / SPELL_NANOS, since])?[0])
+                     FROM time_ranges WHERE slot <= ? AND last_end >= ?";
+        Ok(self.rows(query, [until / TIME_RANGE_NANOS, since])?[0])
     }
 
     /// A query for FTS5, or nothing if every row is to be looked at.
@@ -145,7 +146,7 @@ impl Reader {
         Ok(self.rows(query, [NAMES_MAX])?.into_iter().map(|(name,)| name).collect())
     }
 
-    /// Each with its kind of span, in order.
+    /// The operations of `service` with their span kinds, sorted.
     pub fn operations(&self, service: &str) -> Result<Vec<(String, String)>> {
         let query =
             "SELECT operation, kind FROM operations WHERE service = ? ORDER BY 1, 2 LIMIT ?";
@@ -162,7 +163,8 @@ impl Reader {
     }
 }
 
-/// `CROSS JOIN` fixes the order of the loops. Late records drop out, as they have no group.
+/// Builds the search query. `CROSS JOIN` fixes SQLite's join order. Late records have no group, so
+/// the join with `groups` excludes them.
 fn statement(scope: Scope, has_terms: bool) -> String {
     let (tables, matching, row) = match has_terms {
         true => {

@@ -1,5 +1,6 @@
-//! Search terms. Each fact about a trace is hashed to a short word, so no span's text is ever
-//! parsed as a query, and a stack trace takes no more room than a status code.
+//! Search terms. Each searchable fact about a trace is hashed to a short word for SQLite's
+//! full-text index. So text from a span is never parsed as a query, and a stack trace takes no more
+//! space than a status code.
 
 use std::ops::RangeInclusive;
 
@@ -7,10 +8,10 @@ use etg_core::TraceId;
 use etg_trace::Trace;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// 55 bits. Among a billion terms, one search in 36 million meets a stranger.
+/// A term has 55 bits. Among a billion terms, one search in 36 million hits a hash collision.
 const TERM_LETTERS: u32 = 11;
-/// Shorter durations share one class, and so do longer ones. A search looks up every class that it
-/// allows, so there must be few.
+/// Durations are clamped to this range before they are bucketed. A search looks up every bucket
+/// that it allows, so there must be few buckets.
 const DURATION_MICROS: RangeInclusive<u64> = 1 << 7..=1 << 26;
 
 /// Something that can be searched for.
@@ -30,7 +31,7 @@ pub enum Fact<'a> {
     ServiceDurationClass(&'a str, u64),
 }
 
-/// The hash function of one index. Its seed is unknown to whoever writes spans.
+/// The hash function of one index. Its seed is secret, so producers cannot craft collisions.
 #[derive(Clone, Copy, Debug)]
 pub struct Terms {
     seed: u64,
@@ -60,7 +61,7 @@ impl Terms {
 
     /// The terms of some facts, each once, with a space after each.
     pub fn text<'a>(self, facts: impl IntoIterator<Item = Fact<'a>>) -> String {
-        spell(facts.into_iter().map(|fact| self.hash(fact)).collect())
+        to_words(facts.into_iter().map(|fact| self.hash(fact)).collect())
     }
 
     /// All the terms of a trace.
@@ -81,11 +82,11 @@ impl Terms {
             }
             span.all_tags().for_each(|tag| add(Fact::Tag(&tag.key, &tag.value.text())));
         }
-        spell(hashes)
+        to_words(hashes)
     }
 }
 
-fn spell(mut hashes: Vec<u64>) -> String {
+fn to_words(mut hashes: Vec<u64>) -> String {
     hashes.sort_unstable();
     hashes.dedup();
     let mut text = Vec::with_capacity(hashes.len() * (TERM_LETTERS as usize + 1));
@@ -97,7 +98,7 @@ fn spell(mut hashes: Vec<u64>) -> String {
     String::from_utf8(text).expect("the letters are ASCII")
 }
 
-/// Grows with the duration, by two for each doubling.
+/// The logarithmic bucket of a duration. There are two buckets per doubling.
 pub fn duration_class(nanos: u64) -> u64 {
     let micros = (nanos / 1000).clamp(*DURATION_MICROS.start(), *DURATION_MICROS.end());
     let shift = micros.ilog2() - 1;

@@ -6,9 +6,10 @@ use anyhow::Result;
 use etg_core::WindowId;
 use rusqlite::{Connection, Transaction, params};
 
-use super::{Batch, COUNT_WIDTHS, NANOS_PER_SECOND, SPELL_NANOS, signed};
+use super::rows::Batch;
+use super::schema::{COUNT_WIDTHS, NANOS_PER_SECOND, TIME_RANGE_NANOS, signed};
 
-/// Expired rows go in transactions of this many.
+/// Expired rows are deleted in transactions of at most this many.
 const DROP_ROWS_MAX: usize = 20_000;
 
 /// The one connection that writes.
@@ -18,7 +19,8 @@ pub struct Writer {
 
 impl Writer {
     pub(super) fn new(sql: Connection, cache_bytes: usize) -> Result<Self> {
-        // A loss of power may take back the last transactions, which are then simply done again.
+        // A power loss may undo the last transactions. That is safe, as the follower then repeats
+        // them.
         sql.execute_batch(&format!(
             "PRAGMA synchronous = NORMAL;
              PRAGMA cache_size = -{cache_kib};
@@ -44,7 +46,7 @@ impl Writer {
             batch.progress.rows
         ];
         sql.execute("UPDATE progress SET checkpoint = ?, plan_hash = ?, rows = ?", progress)?;
-        // Last, as other statements can make FTS5 write out what it has gathered.
+        // Insert the terms last, because other statements can make FTS5 flush its buffer early.
         let mut insert = sql.prepare_cached("INSERT INTO terms (rowid, text) VALUES (?, ?)")?;
         for row in &batch.rows {
             insert.execute(params![row.number, row.terms])?;
@@ -68,7 +70,7 @@ impl Writer {
             let Some(&(_, last_row, ..)) = rows.last() else { return Ok(()) };
             count(&sql, rows.iter().filter_map(|&(.., group, start)| Some((group?, start))), -1)?;
             sql.execute("DELETE FROM groups WHERE traces = 0", [])?;
-            for table in ["copies", "spells", "operations", "calls"] {
+            for table in ["copies", "time_ranges", "operations", "calls"] {
                 sql.execute(&format!("DELETE FROM {table} WHERE last_row <= ?"), [last_row])?;
             }
             sql.execute("DELETE FROM traces WHERE row <= ?", [last_row])?;
@@ -84,7 +86,7 @@ fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
     let mut insert = sql.prepare_cached(
         "INSERT INTO traces VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
     )?;
-    let mut spells = BTreeMap::new();
+    let mut time_ranges = BTreeMap::new();
     for row in &batch.rows {
         insert.execute(params![
             row.number,
@@ -104,15 +106,16 @@ fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
             row.entry.1,
             row.message,
         ])?;
-        let spell = spells.entry(row.start_nanos / SPELL_NANOS).or_insert((row.number, 0, 0));
+        let range =
+            time_ranges.entry(row.start_nanos / TIME_RANGE_NANOS).or_insert((row.number, 0, 0));
         let end_nanos = row.start_nanos.saturating_add(row.duration_nanos);
-        *spell = (spell.0, row.number, end_nanos.max(spell.2));
+        *range = (range.0, row.number, end_nanos.max(range.2));
     }
     let mut upsert = sql.prepare_cached(
-        "INSERT INTO spells VALUES (?1, ?2, ?3, ?4)
+        "INSERT INTO time_ranges VALUES (?1, ?2, ?3, ?4)
          ON CONFLICT DO UPDATE SET last_row = ?3, last_end = max(last_end, ?4)",
     )?;
-    for (slot, (first_row, last_row, last_end)) in spells {
+    for (slot, (first_row, last_row, last_end)) in time_ranges {
         upsert.execute([slot, first_row, last_row, last_end])?;
     }
     let mut insert = sql.prepare_cached("INSERT INTO copies VALUES (?, ?, ?)")?;

@@ -1,4 +1,5 @@
-//! The routes under `/api`. Times are microseconds, but for those of dependencies.
+//! Jaeger's legacy routes under `/api`. Times are in microseconds, except for dependencies, which
+//! use milliseconds.
 
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -11,10 +12,11 @@ use etg_core::TraceId;
 use etg_trace::Criteria;
 use serde_json::{Value, json};
 
-use super::{Query, model, parse_duration_nanos, parse_tags};
-use crate::http::{Pairs, Parameters, Refusal, json_bytes, trace_id};
+use super::model;
+use super::query::{Query, parse_duration_nanos, parse_tags};
+use crate::api::{ApiError, Pairs, Parameters, json_bytes, trace_id};
+use crate::app::{App, Source};
 use crate::index::Loaded;
-use crate::{App, Source};
 
 const LOOKBACK_MILLIS_DEFAULT: u64 = 86_400_000;
 const CUT_SHORT: &str = "The search stopped early, and there may be more traces. Narrow it.";
@@ -29,14 +31,14 @@ fn counted(data: impl IntoIterator<Item = impl Into<Value>>) -> Json<Value> {
     list(data, total)
 }
 
-pub async fn services(State(app): State<Arc<App>>) -> Result<Json<Value>, Refusal> {
+pub async fn services(State(app): State<Arc<App>>) -> Result<Json<Value>, ApiError> {
     Ok(counted(app.read(|_, reader| reader.services()).await?))
 }
 
 pub async fn operation_names(
     State(app): State<Arc<App>>,
     Path(service): Path<String>,
-) -> Result<Json<Value>, Refusal> {
+) -> Result<Json<Value>, ApiError> {
     let mut operations = app.read(move |_, reader| reader.operations(&service)).await?;
     operations.dedup_by(|a, b| a.0 == b.0);
     Ok(counted(operations.into_iter().map(|(name, _)| name)))
@@ -44,9 +46,9 @@ pub async fn operation_names(
 
 pub async fn operations(
     State(app): State<Arc<App>>,
-    asked: Parameters,
-) -> Result<Json<Value>, Refusal> {
-    let (service, wanted) = (required_service(&asked)?, asked.text("spanKind"));
+    params: Parameters,
+) -> Result<Json<Value>, ApiError> {
+    let (service, wanted) = (required_service(&params)?, params.text("spanKind"));
     let mut operations = app.read(move |_, reader| reader.operations(&service)).await?;
     operations.retain(|(_, kind)| wanted.as_ref().is_none_or(|wanted| wanted == kind));
     Ok(counted(operations.iter().map(|(name, kind)| json!({"name": name, "spanKind": kind}))))
@@ -54,15 +56,15 @@ pub async fn operations(
 
 pub async fn dependencies(
     State(app): State<Arc<App>>,
-    asked: Parameters,
-) -> Result<Json<Value>, Refusal> {
+    params: Parameters,
+) -> Result<Json<Value>, ApiError> {
     let now_millis = || UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let end_millis = asked.parsed("endTs")?.unwrap_or_else(now_millis);
-    let lookback_millis = asked.parsed("lookback")?.unwrap_or(LOOKBACK_MILLIS_DEFAULT);
+    let end_millis = params.parsed("endTs")?.unwrap_or_else(now_millis);
+    let lookback_millis = params.parsed("lookback")?.unwrap_or(LOOKBACK_MILLIS_DEFAULT);
     let [since, until] = [end_millis.saturating_sub(lookback_millis), end_millis]
         .map(|millis| millis.saturating_mul(1_000_000));
     let mut calls = app.read(move |_, reader| reader.calls(since, until)).await?;
-    if let Some(service) = asked.text("service") {
+    if let Some(service) = params.text("service") {
         calls.retain(|(caller, callee, _)| *caller == service || *callee == service);
     }
     let link =
@@ -74,7 +76,7 @@ pub async fn dependencies(
 pub async fn trace(
     State(app): State<Arc<App>>,
     Path(id): Path<String>,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ApiError> {
     let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
     let is_behind = !app.has_caught_up();
     let reply = app.read(move |source, reader| {
@@ -83,12 +85,12 @@ pub async fn trace(
             .map(|loaded| traces(source, &[loaded], &[], is_behind))
             .transpose()
     });
-    reply.await?.map(json_bytes).ok_or_else(|| Refusal::not_found("trace not found"))
+    reply.await?.map(json_bytes).ok_or_else(|| ApiError::not_found("trace not found"))
 }
 
-pub async fn search(State(app): State<Arc<App>>, asked: Parameters) -> Result<Response, Refusal> {
-    let ids: Vec<TraceId> = asked.all("traceID").map(trace_id).collect::<Result<_, _>>()?;
-    let query = if ids.is_empty() { Some(query(&asked)?) } else { None };
+pub async fn search(State(app): State<Arc<App>>, params: Parameters) -> Result<Response, ApiError> {
+    let ids: Vec<TraceId> = params.all("traceID").map(trace_id).collect::<Result<_, _>>()?;
+    let query = if ids.is_empty() { Some(query(&params)?) } else { None };
     let (bytes_max, is_behind) = (app.limits.trace_bytes, !app.has_caught_up());
     let reply = app.read(move |source, reader| {
         let (mut found, mut is_cut_short) = match query {
@@ -113,28 +115,29 @@ pub async fn search(State(app): State<Arc<App>>, asked: Parameters) -> Result<Re
     Ok(json_bytes(reply.await?.unwrap_or_else(nothing)))
 }
 
-fn required_service(asked: &Pairs) -> Result<String, Refusal> {
-    asked.text("service").ok_or_else(|| Refusal::bad("parameter 'service' is required"))
+fn required_service(params: &Pairs) -> Result<String, ApiError> {
+    params.text("service").ok_or_else(|| ApiError::bad_request("parameter 'service' is required"))
 }
 
-fn query(asked: &Pairs) -> Result<Query, Refusal> {
-    let mut tags = asked.parsed_by("tags", parse_tags)?.unwrap_or_default();
-    for tag in asked.all("tag") {
-        let (key, value) = tag.split_once(':').ok_or_else(|| Refusal::bad("a tag is key:value"))?;
+fn query(params: &Pairs) -> Result<Query, ApiError> {
+    let mut tags = params.parsed_by("tags", parse_tags)?.unwrap_or_default();
+    for tag in params.all("tag") {
+        let (key, value) =
+            tag.split_once(':').ok_or_else(|| ApiError::bad_request("a tag is key:value"))?;
         tags.push((key.into(), value.into()));
     }
     let nanos = |micros: u64| micros.saturating_mul(1000);
     let criteria = Criteria {
-        service: Some(required_service(asked)?),
-        operation: asked.text("operation"),
+        service: Some(required_service(params)?),
+        operation: params.text("operation"),
         tags,
-        duration_min_nanos: asked.parsed_by("minDuration", parse_duration_nanos)?,
-        duration_max_nanos: asked.parsed_by("maxDuration", parse_duration_nanos)?,
-        since_nanos: asked.parsed("start")?.map(nanos),
-        until_nanos: asked.parsed("end")?.map(nanos),
+        duration_min_nanos: params.parsed_by("minDuration", parse_duration_nanos)?,
+        duration_max_nanos: params.parsed_by("maxDuration", parse_duration_nanos)?,
+        since_nanos: params.parsed("start")?.map(nanos),
+        until_nanos: params.parsed("end")?.map(nanos),
         ..Criteria::default()
     };
-    Query::new(criteria, asked.parsed("limit")?)
+    Query::new(criteria, params.parsed("limit")?)
 }
 
 fn traces(source: &Source, found: &[Loaded], errors: &[Value], is_behind: bool) -> Result<Vec<u8>> {

@@ -12,10 +12,10 @@ use etg_trace::{Tag, Value as TagValue, from_otlp};
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use crate::Source;
+use crate::app::Source;
 use crate::index::Loaded;
 
-/// JavaScript rounds larger integers, so they go as strings.
+/// JavaScript rounds integers above this, so they are sent as strings.
 const EXACT_INTEGER_MAX: u64 = (1 << 53) - 1;
 const BEHIND: &str = "The index is catching up. Spans that came late may not be shown yet.";
 
@@ -44,7 +44,7 @@ struct JaegerSpan<'a> {
     warnings: (),
 }
 
-/// 16 digits if that is enough, or else 32.
+/// Formats a trace ID as Jaeger does: 16 hex digits if it fits, and otherwise 32.
 pub fn id(id: TraceId) -> String {
     let value = u128::from_be_bytes(id.to_otlp());
     if value >> 64 == 0 { format!("{value:016x}") } else { format!("{value:032x}") }
@@ -86,7 +86,7 @@ pub fn write_trace(
     Ok(write!(json, r#"}},"warnings":{}}}"#, json!((!warnings.is_empty()).then_some(warnings)))?)
 }
 
-/// As JSON.
+/// Encodes a resource as a Jaeger process, in JSON.
 fn process(resource: Resource) -> Result<String> {
     let (service, tags) = from_otlp::service_and_tags(resource);
     let (service, tags) = (json!(service), serde_json::to_string(&fields(tags))?);
@@ -117,7 +117,8 @@ fn convert<'a>(
     tags.extend(
         texts.map(|(key, text)| Tag { key: key.into(), value: TagValue::Text(text.into()) }),
     );
-    // Also where only a rule of the store makes it one, so that clients mark what it was kept for.
+    // Add the tag also if only one of the store's rules makes the span an error, so that clients
+    // highlight the span for which the trace was kept.
     let error = Tag { key: "error".into(), value: TagValue::Bool(true) };
     if status.code == 2 || (is_error && !tags.iter().any(|tag| tag.key == "error")) {
         tags.push(error);
@@ -171,7 +172,7 @@ fn log(event: Event) -> Value {
     json!({"timestamp": event.time_unix_nano / 1000, "fields": fields})
 }
 
-/// In the order of their keys.
+/// Converts tags to Jaeger's fields, sorted by key.
 fn fields(mut tags: Vec<Tag>) -> Vec<Field> {
     tags.sort_by(|a, b| a.key.cmp(&b.key));
     let field = |Tag { key, value }| {

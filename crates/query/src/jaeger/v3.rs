@@ -11,23 +11,23 @@ use axum::response::{IntoResponse, Response};
 use etg_trace::{Criteria, Trace};
 use serde_json::{Value, json};
 
-use super::{Query, parse_duration_nanos, parse_tags};
-use crate::http::{Pairs, Parameters, Refusal, json_bytes, trace_id};
+use super::query::{Query, parse_duration_nanos, parse_tags};
+use crate::api::{ApiError, Pairs, Parameters, json_bytes, trace_id};
+use crate::app::{App, Source};
 use crate::index::Loaded;
-use crate::{App, Source};
 
-/// A refusal in the shape that this API gives it.
-pub struct Failure(Refusal);
+/// An error response in the format of the v3 API.
+pub struct Failure(ApiError);
 
-impl<T: Into<Refusal>> From<T> for Failure {
-    fn from(refusal: T) -> Self {
-        Self(refusal.into())
+impl<T: Into<ApiError>> From<T> for Failure {
+    fn from(error_response: T) -> Self {
+        Self(error_response.into())
     }
 }
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let Refusal { status, message } = self.0;
+        let ApiError { status, message } = self.0;
         let body = json!({"error": {"httpCode": status.as_u16(), "message": message}});
         (status, Json(body)).into_response()
     }
@@ -39,10 +39,10 @@ pub async fn services(State(app): State<Arc<App>>) -> Result<Json<Value>, Failur
 
 pub async fn operations(
     State(app): State<Arc<App>>,
-    asked: Parameters,
+    params: Parameters,
 ) -> Result<Json<Value>, Failure> {
-    let asked = in_camel_case(&asked);
-    let (service, wanted) = (asked.text("service").unwrap_or_default(), asked.text("spanKind"));
+    let params = in_camel_case(&params);
+    let (service, wanted) = (params.text("service").unwrap_or_default(), params.text("spanKind"));
     let mut operations = app.read(move |_, reader| reader.operations(&service)).await?;
     operations.retain(|(_, kind)| wanted.as_ref().is_none_or(|wanted| wanted == kind));
     let operations = operations.iter().map(|(name, kind)| json!({"name": name, "spanKind": kind}));
@@ -60,8 +60,8 @@ pub async fn trace(
     found(read.await?)
 }
 
-pub async fn search(State(app): State<Arc<App>>, asked: Parameters) -> Result<Response, Failure> {
-    let (query, bytes_max) = (query(&asked)?, app.limits.trace_bytes);
+pub async fn search(State(app): State<Arc<App>>, params: Parameters) -> Result<Response, Failure> {
+    let (query, bytes_max) = (query(&params)?, app.limits.trace_bytes);
     let read =
         app.read(move |source, reader| Ok(otlp(source, &query.run(source, reader, bytes_max)?.0)));
     found(read.await?)
@@ -69,9 +69,9 @@ pub async fn search(State(app): State<Arc<App>>, asked: Parameters) -> Result<Re
 
 pub async fn summaries(
     State(app): State<Arc<App>>,
-    asked: Parameters,
+    params: Parameters,
 ) -> Result<Json<Value>, Failure> {
-    let (query, bytes_max) = (query(&asked)?, app.limits.trace_bytes);
+    let (query, bytes_max) = (query(&params)?, app.limits.trace_bytes);
     let summaries = app.read(move |source, reader| {
         let (found, _) = query.run(source, reader, bytes_max)?;
         let traces = found.iter().map(|loaded| loaded.items(source.manifest.input));
@@ -82,7 +82,7 @@ pub async fn summaries(
 }
 
 fn found(json: Option<Vec<u8>>) -> Result<Response, Failure> {
-    Ok(json.map(json_bytes).ok_or_else(|| Refusal::not_found("No traces found"))?)
+    Ok(json.map(json_bytes).ok_or_else(|| ApiError::not_found("No traces found"))?)
 }
 
 fn otlp(source: &Source, traces: &[Loaded]) -> Option<Vec<u8>> {
@@ -112,26 +112,28 @@ fn summary(trace: &Trace) -> Value {
     })
 }
 
-fn query(asked: &Pairs) -> Result<Query, Refusal> {
-    let asked = in_camel_case(asked);
+fn query(params: &Pairs) -> Result<Query, ApiError> {
+    let params = in_camel_case(params);
     let criteria = Criteria {
-        service: asked.text("query.serviceName"),
-        operation: asked.text("query.operationName"),
-        tags: asked.parsed_by("query.attributes", parse_tags)?.unwrap_or_default(),
-        duration_min_nanos: asked.parsed_by("query.durationMin", parse_duration_nanos)?,
-        duration_max_nanos: asked.parsed_by("query.durationMax", parse_duration_nanos)?,
-        since_nanos: asked.parsed_by("query.startTimeMin", parse_time_nanos)?,
-        until_nanos: asked.parsed_by("query.startTimeMax", parse_time_nanos)?,
+        service: params.text("query.serviceName"),
+        operation: params.text("query.operationName"),
+        tags: params.parsed_by("query.attributes", parse_tags)?.unwrap_or_default(),
+        duration_min_nanos: params.parsed_by("query.durationMin", parse_duration_nanos)?,
+        duration_max_nanos: params.parsed_by("query.durationMax", parse_duration_nanos)?,
+        since_nanos: params.parsed_by("query.startTimeMin", parse_time_nanos)?,
+        until_nanos: params.parsed_by("query.startTimeMax", parse_time_nanos)?,
         ..Criteria::default()
     };
     if criteria.since_nanos.is_none() || criteria.until_nanos.is_none() {
-        return Err(Refusal::bad("query.start_time_min and query.start_time_max are required"));
+        return Err(ApiError::bad_request(
+            "query.start_time_min and query.start_time_max are required",
+        ));
     }
-    Query::new(criteria, asked.parsed("query.searchDepth")?.or(asked.parsed("query.numTraces")?))
+    Query::new(criteria, params.parsed("query.searchDepth")?.or(params.parsed("query.numTraces")?))
 }
 
 /// Older clients write `query.service_name`, and newer ones `query.serviceName`.
-fn in_camel_case(asked: &Pairs) -> Pairs {
+fn in_camel_case(params: &Pairs) -> Pairs {
     let rename = |name: &str| {
         let mut words = name.split('_');
         let mut name = words.next().unwrap_or_default().to_owned();
@@ -142,7 +144,7 @@ fn in_camel_case(asked: &Pairs) -> Pairs {
         }
         name
     };
-    Pairs(asked.0.iter().map(|(name, value)| (rename(name), value.clone())).collect())
+    Pairs(params.0.iter().map(|(name, value)| (rename(name), value.clone())).collect())
 }
 
 fn parse_time_nanos(text: &str) -> Result<u64> {

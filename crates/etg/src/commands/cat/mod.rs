@@ -1,9 +1,10 @@
 //! `etg cat`: prints the traces in a store.
 
 mod printer;
+mod retry;
 mod select;
 mod tree;
-mod waiting;
+mod warnings;
 
 use std::io::Write;
 
@@ -13,14 +14,15 @@ use etg_store::{Next, Output, Page, Sections, StoreError};
 use tracing::warn;
 
 use self::printer::{Lines, Printer};
+use self::retry::RetryPolicy;
 use self::select::Selection;
 use self::tree::Tree;
-use self::waiting::Waiting;
+use self::warnings::warn_possibly_incomplete;
 use crate::flags::StoreFlag;
 use crate::{log, terminal};
 
-/// So many connections to a bucket carry a large cluster's burst.
-const PARTS_AHEAD: usize = 12;
+/// The number of parts to prefetch from a bucket, which is enough for a large cluster's burst.
+const PREFETCH_PARTS: usize = 12;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,7 +45,7 @@ pub struct Args {
 enum Format {
     /// A call tree with the errors marked, for people
     Tree,
-    /// The span lines byte for byte, then an empty line. OTLP spans are summed up as such lines
+    /// The span lines byte for byte, then an empty line. OTLP spans are summarised as such lines
     Lines,
     /// A line with an OTLP JSON request, whatever the input was
     OtlpJson,
@@ -73,44 +75,44 @@ pub async fn run(args: Args) -> Result<()> {
         let copy = args.selection.copy((store, manifest), sections, args.follow, &mut out);
         return terminal::ignore_closed(copy.await);
     }
-    // Late records are a sliver of their parts, which would be unpacked in vain.
-    let parts_ahead = if store.is_billed() && !args.late { PARTS_AHEAD } else { 0 };
+    // Late records are a small share of their parts, so prefetching would mostly be wasted.
+    let parts_ahead = if store.is_billed() && !args.late { PREFETCH_PARTS } else { 0 };
     let mut output = Output::new(store).with_sections(sections).with_prefetch(parts_ahead);
-    let printed = copy_naming(&mut output, args.follow, &mut out, Some(input)).await;
+    let printed = copy_with_warnings(&mut output, args.follow, &mut out, Some(input)).await;
     if !output.strays().is_empty() {
         warn!("producers broke the reach of {}: {}", manifest.bounds.reach, output.strays());
     }
     terminal::ignore_closed(printed.map(drop))
 }
 
-/// Writes the output so far to `out` as items, a page at a time. Returns whether that was all there
-/// will ever be.
+/// Writes the output so far to `out` as items, a page at a time. Returns whether the output has
+/// ended.
 pub async fn copy(output: &mut Output, out: &mut impl Write) -> Result<bool> {
-    copy_naming(output, false, out, None).await
+    copy_with_warnings(output, false, out, None).await
 }
 
-/// The same, or all that is to come if it should `follow`.
-/// Given the store's `input`, it also names the traces that are possibly incomplete.
-async fn copy_naming(
+/// Like [`copy`], but waits for further output if `follow` is set. Given the store's `input`
+/// format, it also warns about each trace that is possibly incomplete.
+async fn copy_with_warnings(
     output: &mut Output,
     follow: bool,
     out: &mut impl Write,
     input: Option<etg_core::Format>,
 ) -> Result<bool> {
-    let mut waiting = Waiting::new(follow);
+    let mut retry = RetryPolicy::new(follow);
     loop {
         let mut next = output.next().await;
         if matches!(next, Ok(Next::Pending)) {
-            next = output.check_if_due(waiting.check_interval()).await.map(|()| Next::Pending);
+            next = output.check_if_due(retry.check_interval()).await.map(|()| Next::Pending);
         }
         match next {
             Ok(Next::Page(Page(text))) => {
                 if let Some(input) = input.filter(|_| output.is_possibly_incomplete()) {
-                    name_possibly_incomplete(input, &text);
+                    warn_possibly_incomplete(input, &text);
                 }
                 out.write_all(&text)?;
                 out.flush()?;
-                waiting.note_news();
+                retry.record_progress();
                 continue;
             }
             Ok(Next::End) => return Ok(true),
@@ -121,19 +123,8 @@ async fn copy_naming(
                 output.skip_to(low_watermark);
                 continue;
             }
-            Err(error) => waiting.endure(error)?,
+            Err(error) => retry.tolerate_outage(error)?,
         }
         tokio::time::sleep(output.poll_interval()).await;
-    }
-}
-
-fn name_possibly_incomplete(input: etg_core::Format, page: &[u8]) {
-    let mut ids: Vec<_> =
-        input.items(page).filter_map(|item| Some(input.sort_key(item)?.0)).collect();
-    ids.dedup();
-    for id in ids {
-        warn!(
-            "trace {id} is possibly incomplete: it lies near a gap in the topic, and may lack spans"
-        );
     }
 }

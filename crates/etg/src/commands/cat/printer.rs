@@ -1,11 +1,11 @@
-//! From the pages of a store to a format that is made span by span.
+//! Converts the pages of a store into an output format, span by span.
 
 use std::io::{self, Write};
 
 use etg_core::Format;
 use etg_otlp::{Encoder, JsonWriter};
 
-/// What is printed is written out at this size, also in the middle of a giant trace.
+/// The output buffer is flushed at this size, even in the middle of a trace.
 const HELD_BYTES_MAX: usize = 256 << 10;
 
 /// A way to print traces.
@@ -16,7 +16,7 @@ pub trait Style {
     fn end_trace(&mut self, out: &mut Vec<u8>);
 }
 
-/// Takes output as whole pages, and writes it in some style.
+/// A writer that must be given whole pages, and prints them in a [`Style`].
 pub struct Printer<S, W> {
     pub input: Format,
     pub encoder: Encoder,

@@ -11,10 +11,12 @@ use etg_trace::{Criteria, Decoder, parse_duration_nanos};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::waiting::Waiting;
+use super::retry::RetryPolicy;
+use super::warnings::warn_possibly_incomplete;
 
-/// A giant trace is judged by this much of its beginning, and then printed whole or not at all.
-const JUDGED_BYTES_MAX: usize = 64 << 20;
+/// A very large trace is matched against the criteria by this much of its beginning, and is then
+/// printed either whole or not at all.
+const MATCHED_BYTES_MAX: usize = 64 << 20;
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -68,29 +70,32 @@ fn time_nanos(text: &str) -> Result<u64, &'static str> {
     nanos.ok_or("write a time in UTC, such as 2026-06-01T10:00:00Z, or an age such as 15m")
 }
 
-/// What `--checkpoint` keeps.
+/// The content of the file that `--checkpoint` names.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Place {
+struct CheckpointFile {
     store: u64,
     checkpoint: Checkpoint,
 }
 
-impl Place {
+impl CheckpointFile {
     fn load(path: &Path, store: u64) -> Result<Option<Checkpoint>> {
-        let place: Self = match std::fs::read(path) {
+        let file: Self = match std::fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             bytes => serde_json::from_slice(&bytes?)?,
         };
-        ensure!(place.store == store, "it is of another store; delete it to start afresh");
-        Ok(Some(place.checkpoint))
+        ensure!(
+            file.store == store,
+            "it belongs to another store; delete it to start from the beginning"
+        );
+        Ok(Some(file.checkpoint))
     }
 
     fn save(self, path: &Path) -> Result<()> {
-        let draft = path.with_added_extension("new");
-        let mut file = crate::files::create_anew(&draft)?;
+        let temporary = path.with_added_extension("new");
+        let mut file = crate::files::create_exclusive(&temporary)?;
         writeln!(file, "{}", serde_json::to_string(&self)?)?;
         file.sync_data()?;
-        Ok(std::fs::rename(&draft, path)?)
+        Ok(std::fs::rename(&temporary, path)?)
     }
 }
 
@@ -123,19 +128,19 @@ impl Selection {
     ) -> Result<()> {
         let mut at = self.start(&store, &manifest).await?;
         let mut traces = Traces::new(store, manifest.input, at).with_sections(sections);
-        let mut sieve = Sieve::new(self.criteria(), &manifest);
-        let (mut saved, mut waiting) = ((None, Instant::now()), Waiting::new(follow));
+        let mut filter = TraceFilter::new(self.criteria(), &manifest);
+        let (mut saved, mut retry) = ((None, Instant::now()), RetryPolicy::new(follow));
         loop {
             let mut next = traces.next().await;
             if matches!(next, Ok(NextTrace::Pending)) {
-                let checked = traces.check_if_due(waiting.check_interval()).await;
+                let checked = traces.check_if_due(retry.check_interval()).await;
                 next = checked.map(|()| NextTrace::Pending);
             }
             let (is_idle, is_over) = match next {
                 Ok(NextTrace::Trace(piece)) => {
                     at = if piece.is_last { piece.end } else { at };
-                    sieve.take(piece, out)?;
-                    waiting.note_news();
+                    filter.take(piece, out)?;
+                    retry.record_progress();
                     (false, false)
                 }
                 Ok(next) => {
@@ -148,14 +153,14 @@ impl Selection {
                     continue;
                 }
                 Err(error) => {
-                    waiting.endure(error)?;
+                    retry.tolerate_outage(error)?;
                     (true, false)
                 }
             };
             if is_idle || saved.1.elapsed() >= SAVE_INTERVAL {
                 out.flush()?;
                 if let Some(path) = self.checkpoint.as_ref().filter(|_| saved.0 != Some(at)) {
-                    let save = Place { store: manifest.id, checkpoint: at }.save(path);
+                    let save = CheckpointFile { store: manifest.id, checkpoint: at }.save(path);
                     save.with_context(|| format!("cannot write {}", path.display()))?;
                 }
                 saved = (Some(at), Instant::now());
@@ -170,8 +175,8 @@ impl Selection {
 
     async fn start(&self, store: &Store, manifest: &Manifest) -> Result<Checkpoint> {
         let load = |path: &PathBuf| {
-            let place = Place::load(path, manifest.id);
-            place.with_context(|| format!("cannot resume from {}", path.display()))
+            let file = CheckpointFile::load(path, manifest.id);
+            file.with_context(|| format!("cannot resume from {}", path.display()))
         };
         match self.checkpoint.as_ref().map(load).transpose()?.flatten().or(self.from) {
             Some(checkpoint) => Ok(checkpoint),
@@ -183,50 +188,50 @@ impl Selection {
     }
 }
 
-/// Lets the pieces of those traces through that meet the criteria.
-struct Sieve {
+/// Writes the pieces of the traces that meet the criteria, and drops the others.
+struct TraceFilter {
     criteria: Criteria,
     decoder: Decoder,
-    /// Of the current trace, until it is judged.
-    held: Vec<u8>,
+    /// The pieces of the current trace, buffered until it is known whether the trace matches.
+    buffered: Vec<u8>,
     passes: Option<bool>,
 }
 
-impl Sieve {
+impl TraceFilter {
     fn new(criteria: Criteria, manifest: &Manifest) -> Self {
         let decoder = Decoder::new(manifest.input, manifest.rules());
-        Self { criteria, decoder, held: Vec::new(), passes: None }
+        Self { criteria, decoder, buffered: Vec::new(), passes: None }
     }
 
     fn take(&mut self, piece: TracePiece, out: &mut impl Write) -> std::io::Result<()> {
-        self.held.extend(&piece.framed);
+        self.buffered.extend(&piece.framed);
         if self.passes.is_none() {
-            self.passes = self.judge(&piece);
+            self.passes = self.evaluate(&piece);
             if self.passes == Some(true) && piece.is_possibly_incomplete {
-                super::name_possibly_incomplete(piece.format, &piece.framed);
+                warn_possibly_incomplete(piece.format, &piece.framed);
             }
         }
         if piece.is_last {
-            piece.format.frame(&[], |bytes| self.held.extend(bytes));
+            piece.format.frame(&[], |bytes| self.buffered.extend(bytes));
         }
         if let Some(passes) = self.passes {
-            out.write_all(if passes { &self.held } else { &[] })?;
-            self.held.clear();
+            out.write_all(if passes { &self.buffered } else { &[] })?;
+            self.buffered.clear();
         }
         self.passes.take_if(|_| piece.is_last);
         Ok(())
     }
 
-    /// `None` until enough of the trace is held.
-    fn judge(&self, piece: &TracePiece) -> Option<bool> {
+    /// Whether the current trace matches, or `None` until enough of it is buffered.
+    fn evaluate(&self, piece: &TracePiece) -> Option<bool> {
         if self.criteria.id.is_some_and(|id| !id.equals_padded(piece.id)) {
             return Some(false);
         }
         if self.criteria == (Criteria { id: self.criteria.id, ..Criteria::default() }) {
             return Some(true);
         }
-        let trace = || self.decoder.trace(piece.format.items(&self.held));
-        (piece.is_last || self.held.len() >= JUDGED_BYTES_MAX)
+        let trace = || self.decoder.trace(piece.format.items(&self.buffered));
+        (piece.is_last || self.buffered.len() >= MATCHED_BYTES_MAX)
             .then(|| trace().is_some_and(|trace| self.criteria.matches(&trace)))
     }
 }

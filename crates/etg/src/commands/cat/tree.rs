@@ -6,12 +6,12 @@ use std::fmt::{self, Write as _};
 use etg_core::line::{self, LINE_BYTES_MAX, Span};
 use etg_otlp::Encoder;
 use etg_status::words::{defuse, several};
-use etg_trace::{Place, call_order};
+use etg_trace::{TreeNode, call_order};
 
 use super::printer;
 use crate::terminal::{BOLD, DIM, RED, time};
 
-/// Of a giant trace, only this much is held and drawn, besides its error spans.
+/// At most this much of a trace is drawn. Error spans are drawn up to twice this limit.
 const DRAWN_BYTES_MAX: usize = 1 << 20;
 const INDENT_MAX: usize = 24;
 const FIELD_CHARS_MAX: usize = 240;
@@ -60,7 +60,7 @@ impl Tree {
             several(self.errors as u64, "error")
         );
         writeln!(text, "{BOLD}trace {id}{BOLD:#}  {time}  {counts}")?;
-        for Place { span: number, depth, .. } in call_order(&parents(&spans), |_| false) {
+        for TreeNode { span: number, depth, .. } in call_order(&parents(&spans), |_| false) {
             let span = &spans[number];
             let start = millis(span.start_micros.saturating_sub(first.start_micros));
             let duration = line::parse_u64(span.duration).map_or("?".into(), millis);
@@ -104,7 +104,7 @@ fn millis(micros: u64) -> String {
     format!("{:.1} ms", micros as f64 / 1e3)
 }
 
-/// A span's field, shortened, and with nothing in it that a terminal would obey.
+/// Displays a span's field truncated, and with terminal control characters escaped.
 struct Printable<'a>(&'a [u8]);
 
 impl fmt::Display for Printable<'_> {
@@ -123,7 +123,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn draws_callers_first_and_defuses_escapes() {
+    fn draws_callers_first_and_escapes_control_characters() {
         let (input, out) = (Format::Lines, anstream::StripStream::new(Vec::new()));
         let encoder = Encoder::new(input, Rules::new(&[]));
         let mut printer = Printer { input, encoder, style: Tree::default(), out };

@@ -10,8 +10,9 @@ use etg_status::{ClusterStatus, Saved, Verdict};
 use etg_store::{Manifest, Store};
 use serde::Serialize;
 
+use super::args::Args;
+use super::display::NAME_CHARS_MAX;
 use super::in_streams::{self, Traceable};
-use super::{Args, NAME_CHARS_MAX};
 use crate::flags::{KafkaConfigFlag, Source, StreamsFlags};
 use crate::terminal::{BOLD, DIM, GREEN, RED, YELLOW, wrap};
 

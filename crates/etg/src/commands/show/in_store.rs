@@ -38,7 +38,7 @@ pub async fn find(
 ) -> Result<Option<Stored>, StoreError> {
     let Some(latest) = store.latest_plan().await? else { return Ok(None) };
     let windows = oldest.max(store.low_watermark().await?.window.0)..latest.window.0 + 1;
-    let bar = super::progress_bar("Looking in the store", windows.clone().count() as u64);
+    let bar = super::display::progress_bar("Looking in the store", windows.clone().count() as u64);
     let mut search = Search::default();
     for window in windows.rev().map(WindowId) {
         match search.read_window(store, manifest, ids, window).await {

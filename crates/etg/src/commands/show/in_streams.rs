@@ -55,7 +55,7 @@ pub async fn find(
     let collector = Collector::new(streams, manifest.input, rules, limits);
     let mut search = Search { collector, manifest, ids, saved, found: Traceable::default() };
     let positions = saved.scanned.iter().map(|cursor| cursor.position.0).sum();
-    let bar = super::progress_bar("Looking in the streams", positions);
+    let bar = super::display::progress_bar("Looking in the streams", positions);
     for stream in 0..saved.scanned.len() as u32 {
         let name = || format!("stream {}", manifest.stream_name(StreamId(stream)));
         search.read_stream(stream, |positions| bar.inc(positions)).await.with_context(name)?;

@@ -1,6 +1,8 @@
 //! `etg show`: one trace as a waterfall, or why it is not there.
 
 mod absence;
+mod args;
+mod display;
 mod in_store;
 mod in_streams;
 mod waterfall;
@@ -15,39 +17,16 @@ use etg_status::Saved;
 use etg_status::words::{count, defuse, several};
 use etg_store::Manifest;
 use etg_trace::{Decoder, Span, Trace};
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
 
+pub use self::args::Args;
+use self::display::NAME_CHARS_MAX;
 use self::in_store::Stored;
 use self::waterfall::Waterfall;
-use super::status::ClusterFlags;
-use crate::flags::{KafkaConfigFlag, Source};
 use crate::terminal::{self, DIM, GREEN, YELLOW, wrap};
 
 /// As `etg verify` has it: nothing is wrong, but not all is there.
 const EXIT_NOT_THERE: u8 = 4;
-const NAME_CHARS_MAX: usize = 80;
-
-#[derive(clap::Args)]
-pub struct Args {
-    /// The trace's ID
-    #[arg(value_name = "ID")]
-    id: TraceId,
-    #[command(flatten)]
-    cluster: ClusterFlags,
-    /// Where to look for a trace that is not in the store [default: the folder that the running
-    /// cluster reads, if it is on this machine]
-    #[arg(long, value_name = "DIR|TOPIC")]
-    streams: Option<Source>,
-    #[command(flatten)]
-    kafka: KafkaConfigFlag,
-    /// Also print every span's tags, and the positions that were gathered in each stream
-    #[arg(long, short)]
-    verbose: bool,
-    /// Print it as JSON
-    #[arg(long)]
-    json: bool,
-}
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     let (store, manifest) = args.cluster.store.open().await?;
@@ -93,14 +72,6 @@ fn spellings(id: TraceId, input: Format) -> BTreeSet<TraceId> {
     }
     let padded = (1..=32).map(|digits| format!("{:0>digits$}", text.trim_start_matches('0')));
     padded.filter_map(|text| TraceId::parse(text.as_bytes())).collect()
-}
-
-/// Shown only on a terminal, and wiped when it is dropped.
-fn progress_bar(what: &'static str, length: u64) -> ProgressBar {
-    let style = ProgressStyle::with_template("{msg} {bar:20.cyan/dim} {percent}%");
-    let style = style.expect("the template is right").progress_chars("━╸─");
-    let bar = ProgressBar::new(length).with_style(style).with_message(what);
-    bar.with_finish(ProgressFinish::AndClear)
 }
 
 /// Why the trace is whole, or why it may not be.

@@ -4,7 +4,7 @@ use std::fmt::{self, Write};
 
 use anstyle::{AnsiColor, Style};
 use etg_status::words::{defuse, several};
-use etg_trace::{Place, Span, Trace};
+use etg_trace::{Span, Trace, TreeNode};
 use unicode_width::UnicodeWidthStr;
 
 use crate::terminal::{BOLD, DIM, RED, YELLOW, fit, time, wrap};
@@ -96,7 +96,7 @@ impl Waterfall<'_> {
     }
 
     /// Marks come first, as the end may be cut off.
-    fn label(&self, place: &Place) -> String {
+    fn label(&self, place: &TreeNode) -> String {
         let span = &self.trace.spans()[place.span];
         let marks = [
             (span.is_error, "✗ "),
@@ -112,7 +112,7 @@ impl Waterfall<'_> {
         let (places, levels_max) = (self.trace.call_order(), self.width / 8 - 1);
         // Going backwards: for each depth, whether a span of it follows under the same caller.
         let mut follows: Vec<bool> = Vec::new();
-        let branch = |place: &Place| {
+        let branch = |place: &TreeNode| {
             follows.resize(place.depth + 1, false);
             let first = place.depth.saturating_sub(levels_max) + 1;
             let level = |depth: usize| match (depth == place.depth, follows[depth]) {

@@ -75,7 +75,7 @@ fn describe(status: &ClusterStatus, all: bool, width: usize) -> Result<String, s
     Ok(text)
 }
 
-/// The greatest wait in each stretch of the history, as a row of bars.
+/// The longest wait in each interval of the history, as a row of bars.
 fn wait_plot(status: &ClusterStatus, width: usize) -> Option<String> {
     let waits: Vec<_> = status.history.iter().map(|sample| sample.oldest_error_seconds).collect();
     let peak = waits.iter().copied().reduce(f64::max)?;

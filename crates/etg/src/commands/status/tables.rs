@@ -1,4 +1,4 @@
-//! A snapshot as lines of text, the same for `etg status` and `etg top`. Trouble comes first.
+//! Formats a status snapshot as text for `etg status` and `etg top`. Problems are listed first.
 
 use anstyle::Style;
 use etg_status::words::{amount, bytes, count, seconds, several};
@@ -37,7 +37,7 @@ impl Tone {
     }
 }
 
-/// A sign that also tells those apart who see no colours.
+/// A symbol for the condition, so that it can be told without colour, and its tone.
 pub fn mark(condition: Condition) -> (char, Tone) {
     match condition {
         _ if condition.is_well() => ('✓', Tone::Good),
@@ -46,7 +46,8 @@ pub fn mark(condition: Condition) -> (char, Tone) {
     }
 }
 
-/// The first two columns are words, and the rest figures. Where room is short, the last ones go.
+/// A table whose first two columns are text, and whose others are numbers. If it is too wide, the
+/// last columns are dropped.
 pub struct Table {
     heading: &'static [&'static str],
     pub rows: Vec<(Vec<String>, Tone)>,
@@ -143,10 +144,11 @@ pub fn streams(status: &ClusterStatus) -> Table {
     Table { heading, rows }
 }
 
-/// If `sums_up`, the collectors that are well share a row, which has the figures of the fullest.
-pub fn nodes(status: &ClusterStatus, sums_up: bool) -> Table {
+/// The table of nodes. If `summarises`, all healthy collectors share one row, which shows the figures
+/// of the one that uses the most memory.
+pub fn nodes(status: &ClusterStatus, summarises: bool) -> Table {
     let is_plain = |node: &&NodeStatus| {
-        sums_up && node.role == Role::Collector && node.state == NodeState::Serving
+        summarises && node.role == Role::Collector && node.state == NodeState::Serving
     };
     let (mut plain, mut listed): (Vec<_>, Vec<_>) = status.nodes.iter().partition(is_plain);
     if plain.len() == 1 {

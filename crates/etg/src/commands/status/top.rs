@@ -1,4 +1,4 @@
-//! `etg top`: the snapshot, live. It outlasts restarts of the cluster, and even a new store.
+//! `etg top`: a live view of the status. It survives restarts of the cluster, and even a new store.
 
 use std::io::IsTerminal;
 use std::time::Duration;
@@ -26,7 +26,7 @@ const PAGE_ROWS: isize = 10;
 
 pub async fn run(flags: ClusterFlags) -> Result<()> {
     ensure!(std::io::stdout().is_terminal(), "this needs a terminal; try `etg status --json`");
-    // Wrong flags are better said before the screen is taken over.
+    // Report invalid flags before switching to the alternate screen.
     let (store, manifest) = flags.store.open().await?;
     let watched = (manifest.id, flags.observer(store, manifest)?);
     let result = show(&mut ratatui::try_init()?, &flags, watched).await;
@@ -40,9 +40,9 @@ async fn show(
     watched: (u64, Observer),
 ) -> Result<()> {
     let snapshots =
-        futures::stream::unfold((watched, Duration::ZERO), async |(mut watched, rest)| {
-            tokio::time::sleep(rest).await;
-            Some((look(flags, &mut watched).await, (watched, REFRESH_INTERVAL)))
+        futures::stream::unfold((watched, Duration::ZERO), async |(mut watched, delay)| {
+            tokio::time::sleep(delay).await;
+            Some((take_snapshot(flags, &mut watched).await, (watched, REFRESH_INTERVAL)))
         });
     let (mut snapshots, mut events) = (std::pin::pin!(snapshots), EventStream::new());
     let mut terminate = signal(SignalKind::terminate())?;
@@ -66,8 +66,12 @@ async fn show(
     }
 }
 
-/// Nodes answer only for their own store, so when none does, the store may be a new one.
-async fn look(flags: &ClusterFlags, (store_id, observer): &mut (u64, Observer)) -> ClusterStatus {
+/// Takes a snapshot. Nodes respond only for their own store, so if none responds, this checks
+/// whether the store was replaced.
+async fn take_snapshot(
+    flags: &ClusterFlags,
+    (store_id, observer): &mut (u64, Observer),
+) -> ClusterStatus {
     let status = observer.status().await;
     if status.nodes.is_empty()
         && let Ok((store, manifest)) = flags.store.open().await
@@ -88,7 +92,7 @@ struct Screen {
 }
 
 impl Screen {
-    /// Returns whether to go on.
+    /// Handles a terminal event. Returns `false` to quit.
     fn handle(&mut self, event: &Event) -> bool {
         let Some(key) = event.as_key_press_event() else { return true };
         let rows = match key.code {
@@ -137,8 +141,8 @@ impl Screen {
         let keys = "q quit   Tab streams or nodes   ↑↓ scroll   ";
         let taken = time(self.status.time_millis.saturating_mul(1000));
         let clock = format!("  {} UTC", taken.get(11..19).unwrap_or_default());
-        let room = usize::from(bottom.width).saturating_sub(clock.len());
-        let line = fit(&format!("{keys}{}", self.title), room) + &clock;
+        let keys_width = usize::from(bottom.width).saturating_sub(clock.len());
+        let line = fit(&format!("{keys}{}", self.title), keys_width) + &clock;
         frame.render_widget(Line::from(line).dim(), bottom);
     }
 
@@ -180,7 +184,7 @@ impl Screen {
         frame.render_widget(plot.style(colour).block(block), area);
     }
 
-    /// If it is `alone` on the screen, its title also names the other table and its troubles.
+    /// Draws one table. If it is `alone` on the screen, its title also summarises the other table.
     fn list(&mut self, frame: &mut Frame, area: Rect, index: usize, all: &[Table; 2], alone: bool) {
         let title = |which: usize| {
             let rows = &all[which].rows;

@@ -21,18 +21,18 @@ use tokio::time::timeout;
 use tracing::{error, info};
 
 use self::process::{Port, Process};
-use self::supervisor::{Ending, Supervisor};
+use self::supervisor::{Outcome, Supervisor};
 use super::init;
 use crate::flags::{
     EndFlags, MEMORY_DEFAULT, RetentionFlags, Source, TlsFlags, memory_after_connections,
     memory_bytes,
 };
 use crate::log::{self, LogFlags};
-use crate::node::following::{Doubt, Run};
+use crate::node::following::{OnUnresponsive, Run};
 use crate::node::topic;
 
-/// How long a run that is done waits for the search for lost plans.
-const AUDIT_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a finished run waits for the check for lost plans.
+const PLAN_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -90,40 +90,41 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let (location, source) = (&args.init.store.location, &args.init.streams.source);
     let run = Run { store: &store, location, manifest: &manifest, source, end: &args.end };
     let credentials = Credentials { store_id: manifest.id, tls: tls.clone() };
-    let _following = run.guard(credentials, Doubt::Refuse).await?;
-    let audit = tokio::spawn(name_lost_plan(store.clone()));
+    let _following = run.guard(credentials, OnUnresponsive::Refuse).await?;
+    let audit = tokio::spawn(report_lost_plan(store.clone()));
     let observer =
         || Observer::new(store.clone(), manifest.clone(), tls.clone()).without_collectors();
 
     let mut supervisor = Supervisor::new(args.processes()?, &args.run_dir, !args.no_restart);
-    let ending = tokio::select! {
+    let outcome = tokio::select! {
         biased;
-        _ = interrupt.recv() => Ok(Ending::Signal(SignalKind::interrupt())),
-        _ = terminate.recv() => Ok(Ending::Signal(SignalKind::terminate())),
-        ending = supervisor.run(&store) => ending,
-        never = progress::show(log::is_for_eyes().then(observer)) => match never {},
+        _ = interrupt.recv() => Ok(Outcome::Signal(SignalKind::interrupt())),
+        _ = terminate.recv() => Ok(Outcome::Signal(SignalKind::terminate())),
+        outcome = supervisor.run(&store) => outcome,
+        never = progress::show(log::is_interactive().then(observer)) => match never {},
     };
     supervisor.stop_all().await;
-    match ending? {
-        Ending::Done => {
-            // No one reads a stream after its end, so look once more before calling it all done.
+    match outcome? {
+        Outcome::Done => {
+            // Nothing reads a stream after its end, so check once more that none has grown since.
             if args.end.follow && matches!(source, Source::Folder(_)) {
                 init::run(&args.init).await?;
             }
-            _ = timeout(AUDIT_PATIENCE, audit).await;
+            _ = timeout(PLAN_CHECK_TIMEOUT, audit).await;
             report_totals(&store).await.map(|()| ExitCode::SUCCESS)
         }
-        // The node has said why, but others may have logged since.
-        Ending::Halted(reason) => bail!("the cluster has halted: {reason}"),
-        Ending::Signal(kind) => {
-            info!("stopped; the same command goes on from here");
+        // The node has logged the reason already, but other nodes may have logged since.
+        Outcome::Halted(reason) => bail!("the cluster has halted: {reason}"),
+        Outcome::Signal(kind) => {
+            info!("stopped; the same command resumes from here");
             Ok(ExitCode::from(128 + kind.as_raw_value() as u8))
         }
     }
 }
 
 impl Args {
-    /// Collectors first. Each command line is complete, so that it can be run by hand.
+    /// The nodes to start, collectors first. Each command line is complete, so it can be run by
+    /// hand.
     fn processes(&self) -> Result<Vec<Process>> {
         let ports = |count| (0..count).map(|_| Port::reserve()).collect::<Result<Vec<_>>>();
         let collectors = ports(self.collectors)?;
@@ -156,7 +157,8 @@ impl Args {
         Ok(processes)
     }
 
-    /// What collectors and assemblers are told of the streams. Secrets stay in their file.
+    /// The stream flags for collectors and for assemblers. Secrets stay in the Kafka configuration
+    /// file.
     fn streams_flags(&self) -> Result<[Vec<String>; 2]> {
         let (streams, mut for_assemblers) = match &self.init.streams.source {
             Source::Folder(folder) => (process::path_text(folder)?, Vec::new()),
@@ -183,8 +185,9 @@ fn file_flag(name: &str, file: &Option<PathBuf>) -> Result<Vec<String>> {
     }
 }
 
-/// The work needs only the newest plans, so it goes on meanwhile, and afterwards.
-async fn name_lost_plan(store: Store) {
+/// Logs an error if an old plan is missing. The cluster needs only the newest plans, so it keeps
+/// running during this check, whatever the result.
+async fn report_lost_plan(store: Store) {
     if let Err(lost @ StoreError::Damaged { .. }) = store.check_plans().await {
         error!("readers will stop early: {lost}");
     }

@@ -15,9 +15,8 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::{Child, Command};
 use tokio::time::Instant;
 
-use crate::EXIT_HALTED;
-use crate::cli::config;
-use crate::node::supervised::SUPERVISOR_PID;
+use crate::config;
+use crate::node::supervised::{EXIT_HALTED, SUPERVISOR_PID};
 
 const RESTART_DELAY_MIN: Duration = Duration::from_millis(50);
 const RESTART_DELAY_MAX: Duration = Duration::from_secs(2);
@@ -28,10 +27,10 @@ pub fn path_text(path: &Path) -> Result<String> {
     text.map_err(|path| anyhow!("rename {path:?}: it is not UTF-8"))
 }
 
-/// A loopback port that stays one node's, also while the node is dead.
+/// A loopback port that is reserved for one node, even while the node is dead.
 ///
-/// It is bound but not listening. The kernel then gives it to no one who asks for a free port, yet
-/// lets the node bind it by number, as both set `SO_REUSEADDR`.
+/// The socket is bound but not listening. The kernel then never hands the port to a process that
+/// asks for a free one, but lets the node bind it by number, because both set `SO_REUSEADDR`.
 pub struct Port {
     address: SocketAddr,
     _socket: Option<TcpSocket>,
@@ -42,7 +41,8 @@ impl Port {
         let socket = TcpSocket::new_v4().context("too many nodes; raise `ulimit -n`")?;
         socket.set_reuseaddr(true)?;
         socket.bind((Ipv4Addr::LOCALHOST, 0).into()).context("cannot get a loopback port")?;
-        // Other systems would keep the node from binding it.
+        // On systems other than Linux, holding the socket would prevent the node from binding the
+        // port.
         let address = socket.local_addr()?;
         Ok(Self { address, _socket: cfg!(target_os = "linux").then_some(socket) })
     }
@@ -106,7 +106,7 @@ impl Process {
         let child = Command::new(&self.entry.argv[0])
             .args(&self.entry.argv[1..])
             .env(SUPERVISOR_PID, std::process::id().to_string())
-            // Its command line is all of its configuration.
+            // The node's command line is its whole configuration.
             .env_remove(config::VARIABLE)
             .stdin(Stdio::null())
             .stdout(if self.entry.role == Role::Assembler { Stdio::piped() } else { Stdio::null() })
@@ -127,7 +127,7 @@ impl Process {
         }
     }
 
-    /// Soon, unless it keeps dying at once.
+    /// Schedules a restart, with exponential backoff if the node keeps dying within a second.
     pub fn schedule_restart(&mut self) {
         let was_short_lived = self.started.elapsed() < Duration::from_secs(1);
         let delay = if was_short_lived { self.restart_delay * 2 } else { Duration::ZERO };
@@ -152,7 +152,7 @@ impl Process {
         Ok(Event::RestartIsDue)
     }
 
-    /// A node has nothing to save, and SIGKILL also stops one that is paused.
+    /// Kills the node. It has nothing to save, and SIGKILL also stops a process that is paused.
     pub async fn kill(&mut self) {
         if let Some(mut child) = self.child.take() {
             _ = child.kill().await;

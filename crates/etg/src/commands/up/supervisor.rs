@@ -1,4 +1,4 @@
-//! Starts the nodes, restarts them, and knows when it is over.
+//! Starts the nodes, restarts those that die, and detects the end of the run.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -17,10 +17,10 @@ use crate::node::ending;
 
 const NODES_JSON: &str = "nodes.json";
 
-pub enum Ending {
+pub enum Outcome {
     /// Every stream has ended and every trace is in the store.
     Done,
-    /// A node found something that only an operator can put right.
+    /// A node found a problem that only an operator can fix.
     Halted(String),
     Signal(SignalKind),
 }
@@ -36,23 +36,23 @@ impl Supervisor {
         Self { processes, run_dir: run_dir.into(), restarts }
     }
 
-    pub async fn run(&mut self, store: &Store) -> Result<Ending> {
+    pub async fn run(&mut self, store: &Store) -> Result<Outcome> {
         self.start_all().await?;
         let mut ended = std::pin::pin!(ending::ended(store));
         loop {
             let events = self.processes.iter_mut().map(|process| Box::pin(process.next_event()));
             let (event, index) = tokio::select! {
-                () = &mut ended => return Ok(Ending::Done),
+                () = &mut ended => return Ok(Outcome::Done),
                 (event, index, _) = select_all(events) => (event?, index),
             };
             match event {
-                // It may also have been told to stop.
+                // A node also exits successfully after SIGTERM, so check the store.
                 Event::Exited(status)
                     if status.success() && matches!(store.has_ended().await, Ok(true)) =>
                 {
-                    return Ok(Ending::Done);
+                    return Ok(Outcome::Done);
                 }
-                Event::Halted(reason) => return Ok(Ending::Halted(reason)),
+                Event::Halted(reason) => return Ok(Outcome::Halted(reason)),
                 Event::Exited(status) => {
                     let peer = self.processes[index].to_string();
                     warn!(peer, "{peer} has died ({status})");
@@ -65,9 +65,10 @@ impl Supervisor {
         }
     }
 
-    /// No assembler starts before every collector listens, or it would take over from them.
+    /// Starts the collectors, and only then the assemblers, which would otherwise fail over from
+    /// collectors that are not listening yet.
     async fn start_all(&mut self) -> Result<()> {
-        // One of an earlier run would name processes that are gone.
+        // The file of an earlier run would name processes that are gone.
         _ = std::fs::remove_file(self.nodes_json());
         let collectors = self.processes.partition_point(|p| p.entry.role == Role::Collector);
         let (first, second) = self.processes.split_at_mut(collectors);
@@ -113,11 +114,11 @@ impl Supervisor {
     }
 
     fn replace(&self, name: &str, content: &impl Serialize) -> Result<()> {
-        let draft = self.run_dir.join(format!(".{name}.{}", std::process::id()));
+        let temporary = self.run_dir.join(format!(".{name}.{}", std::process::id()));
         let (text, path) = (serde_json::to_string_pretty(content)? + "\n", self.run_dir.join(name));
         std::fs::create_dir_all(&self.run_dir)
-            .and_then(|()| crate::files::create_anew(&draft)?.write_all(text.as_bytes()))
-            .and_then(|()| std::fs::rename(&draft, &path))
+            .and_then(|()| crate::files::create_exclusive(&temporary)?.write_all(text.as_bytes()))
+            .and_then(|()| std::fs::rename(&temporary, &path))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }

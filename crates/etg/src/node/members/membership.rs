@@ -1,4 +1,5 @@
-//! An assembler's list of the cluster, kept up to date from DNS and the configuration file.
+//! An assembler's view of the cluster's membership, kept up to date from DNS and the configuration
+//! file.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -11,15 +12,16 @@ use etg_store::Manifest;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use super::{Directory, Member, MemberFlags};
-use crate::cli::{self, config};
-use crate::commands::Command;
+use super::directory::{Directory, Member, MemberFlags};
+use crate::config;
 use crate::flags::memory_after_connections;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Membership {
     flags: MemberFlags,
+    /// The definition of the command line, for parsing `flags` again when the file changes.
+    cli: clap::Command,
     given_id: Option<usize>,
     listen: SocketAddr,
     collectors: Directory,
@@ -31,23 +33,31 @@ pub struct Membership {
 struct Lists {
     collectors: Vec<Member>,
     assemblers: Vec<Member>,
-    own_place: usize,
+    own_index: usize,
 }
 
 impl Membership {
-    /// Waits until DNS knows of a collector, and of this assembler.
+    /// Waits until DNS lists at least one collector, and this assembler.
     pub async fn discover(
         flags: MemberFlags,
+        cli: &clap::Command,
         credentials: &Credentials,
         given_id: Option<usize>,
         listen: SocketAddr,
     ) -> Result<Self> {
         let collectors = Directory::new(credentials.clone(), CallLimits::COLLECTOR);
         let assemblers = Directory::new(credentials.clone(), CallLimits::ASSEMBLER);
-        let mut membership =
-            Self { flags, given_id, listen, collectors, assemblers, lists: Lists::default() };
+        let mut membership = Self {
+            flags,
+            cli: cli.clone(),
+            given_id,
+            listen,
+            collectors,
+            assemblers,
+            lists: Lists::default(),
+        };
         loop {
-            match membership.look().await {
+            match membership.resolve().await {
                 Ok(lists) => return Ok(Self { lists, ..membership }),
                 Err(error) if given_id.is_some() && !membership.may_change() => return Err(error),
                 Err(error) => warn!("waiting: {error:#}"),
@@ -56,11 +66,11 @@ impl Membership {
         }
     }
 
-    /// The lists, for those who watch. `assemblers` are those of [`Self::assemblers`].
+    /// The membership, for status reports. `assemblers` must come from [`Self::assemblers`].
     pub fn members(&self, assemblers: &[Arc<dyn Node>], uses_tls: bool) -> etg_status::Members {
         let addresses = |list: &[Member]| list.iter().map(|node| node.address.clone()).collect();
         let mut colleagues = assemblers.to_vec();
-        colleagues.remove(self.lists.own_place);
+        colleagues.remove(self.lists.own_index);
         let (collectors, assemblers) =
             (addresses(&self.lists.collectors), addresses(&self.lists.assemblers));
         etg_status::Members { collectors, assemblers, uses_tls, colleagues }
@@ -76,17 +86,17 @@ impl Membership {
         members.map(|(node, member)| Ok((node, member.readable(manifest)?))).collect()
     }
 
-    /// This assembler's place, and all assemblers.
+    /// This assembler's index, and connections to all assemblers.
     pub fn assemblers(&mut self) -> Result<(usize, Vec<Arc<dyn Node>>)> {
-        Ok((self.lists.own_place, self.assemblers.connect(&self.lists.assemblers)?))
+        Ok((self.lists.own_index, self.assemblers.connect(&self.lists.assemblers)?))
     }
 
-    /// Returns when the lists have changed. A change that cannot work is reported and ignored.
+    /// Returns when the membership has changed. An invalid change is logged and ignored.
     pub async fn changed(&mut self, manifest: &Manifest, memory_bytes: u64) {
-        let mut last_complaint = String::new();
+        let mut last_error = String::new();
         while self.may_change() {
             sleep(REFRESH_INTERVAL).await;
-            let lists = self.look().await.and_then(|lists| {
+            let lists = self.resolve().await.and_then(|lists| {
                 memory_after_connections(memory_bytes, lists.collectors.len(), "--memory")?;
                 lists
                     .collectors
@@ -95,7 +105,7 @@ impl Membership {
                 Ok(lists)
             });
             match lists.map_err(|error| format!("{error:#}")) {
-                Ok(lists) if lists == self.lists => last_complaint.clear(),
+                Ok(lists) if lists == self.lists => last_error.clear(),
                 Ok(lists) => {
                     let (collectors, assemblers) = (lists.collectors.len(), lists.assemblers.len());
                     info!(
@@ -104,10 +114,10 @@ impl Membership {
                     self.lists = lists;
                     return;
                 }
-                Err(complaint) if complaint == last_complaint => {}
-                Err(complaint) => {
-                    warn!("keeping the list of nodes as it was: {complaint}");
-                    last_complaint = complaint;
+                Err(error) if error == last_error => {}
+                Err(error) => {
+                    warn!("keeping the list of nodes as it was: {error}");
+                    last_error = error;
                 }
             }
         }
@@ -119,30 +129,28 @@ impl Membership {
         config::path().is_some() || entries.any(|entry| entry.is_looked_up)
     }
 
-    async fn look(&mut self) -> Result<Lists> {
-        if config::path().is_some()
-            && let Command::Assembler(args) = cli::parse()?
-        {
-            self.flags = args.members;
+    async fn resolve(&mut self) -> Result<Lists> {
+        if config::path().is_some() {
+            self.flags = config::subcommand_args(&config::parse(&self.cli)?)?;
         }
         let collectors = self.collectors.members(&self.flags.collectors).await;
         ensure!(!collectors.is_empty(), "DNS knows of no collector");
         let assemblers = self.assemblers.members(&self.flags.assemblers).await;
-        let own_place = self.own_place(&assemblers).await?;
-        Ok(Lists { collectors, assemblers, own_place })
+        let own_index = self.own_index(&assemblers).await?;
+        Ok(Lists { collectors, assemblers, own_index })
     }
 
-    async fn own_place(&self, assemblers: &[Member]) -> Result<usize> {
+    async fn own_index(&self, assemblers: &[Member]) -> Result<usize> {
         if let Some(id) = self.given_id {
-            ensure!(id < assemblers.len(), "--id must be a place in --assemblers, from 0");
+            ensure!(id < assemblers.len(), "--id must be an index into --assemblers, from 0");
             return Ok(id);
         }
         if assemblers == self.lists.assemblers && !assemblers.is_empty() {
-            return Ok(self.lists.own_place);
+            return Ok(self.lists.own_index);
         }
-        for (place, assembler) in assemblers.iter().enumerate() {
+        for (index, assembler) in assemblers.iter().enumerate() {
             if assembler.is_at(self.listen).await {
-                return Ok(place);
+                return Ok(index);
             }
         }
         bail!("this assembler ({}) is not among --assemblers; add it, or give --id", self.listen)

@@ -1,31 +1,47 @@
-//! The configuration file: one for all roles, in TOML, with the flags' names as its keys.
+//! The configuration file: one TOML file for all roles, whose keys are the names of flags.
 //!
-//! A key at the top goes to every command that has such a flag. A key in a section such as
-//! `[collector]` goes to that command alone. Each is turned into its flag, so there is one parser and
-//! one help text for both. Flags on the command line win.
+//! A top-level key applies to every command that has such a flag. A key in a section such as
+//! `[collector]` applies to that command only. Each key is translated into its flag, so the file
+//! and the command line share one parser and one help text. A flag on the command line overrides
+//! the file.
+//!
+//! Functions here take `cli`, the definition of the whole command line, as an argument. That lets
+//! the commands use this module without depending on the list of all commands.
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
-use clap::{Command, CommandFactory, Parser};
+use clap::{ArgMatches, Command, FromArgMatches};
 use toml::{Table, Value};
 
-use super::{Cli, in_one_line};
-use crate::commands;
+use crate::usage::in_one_line;
 
 pub const VARIABLE: &str = "ETG_CONFIG";
-/// These make up their own streams and clusters, so keys at the top are not for them.
+/// These commands create their own streams and clusters, so top-level keys do not apply to them.
 const SELF_CONTAINED: [&str; 2] = ["generate", "demo"];
-/// `etg up` takes counts by these names, where all others take addresses.
+/// For `etg up` these flags are counts, whereas for the other commands they are lists of addresses.
 const NOT_FOR_UP: [&str; 2] = ["collectors", "assemblers"];
 
 pub struct Config {
     table: Table,
 }
 
+/// Parses the process's arguments together with the configuration file, which is read anew.
+pub fn parse(cli: &Command) -> Result<ArgMatches> {
+    Ok(cli.clone().try_get_matches_from(arguments(cli)?)?)
+}
+
+/// Extracts the flags of the innermost subcommand in `matches`.
+pub fn subcommand_args<T: FromArgMatches>(mut matches: &ArgMatches) -> Result<T> {
+    while let Some((_, inner)) = matches.subcommand() {
+        matches = inner;
+    }
+    Ok(T::from_arg_matches(matches)?)
+}
+
 /// The command line, with the flags that the file adds if there is one.
-pub fn arguments(cli: &Command) -> Result<Vec<OsString>> {
+fn arguments(cli: &Command) -> Result<Vec<OsString>> {
     let mut words: Vec<OsString> = std::env::args_os().collect();
     let Some(path) = path() else { return Ok(words) };
     let config = Config::load(&path, cli)?;
@@ -74,13 +90,13 @@ pub fn path() -> Option<PathBuf> {
 }
 
 impl Config {
-    /// Reads the file, and checks that every key in it is some command's.
+    /// Reads the file, and checks that every key in it is a flag of some command.
     pub fn load(path: &Path, cli: &Command) -> Result<Self> {
         let load = || {
             let text = std::fs::read_to_string(path)?;
             let table = text.parse().map_err(|error: toml::de::Error| {
                 let start = error.span().map_or(0, |span| span.start);
-                // Not the line itself, in case someone put a secret there.
+                // Do not quote the line, which might contain a secret.
                 anyhow!("line {}: {}", text[..start].split('\n').count(), error.message())
             })?;
             check_keys(&table, cli, "")?;
@@ -89,7 +105,7 @@ impl Config {
         load().with_context(|| format!("in {}", path.display()))
     }
 
-    /// The commands that have a section, each as the words that name it.
+    /// The commands that have a section, each as a path such as `["export", "otlp"]`.
     pub fn sections(&self) -> Vec<Vec<&str>> {
         fn within<'a>(table: &'a Table, above: &[&'a str]) -> Vec<Vec<&'a str>> {
             let inner =
@@ -101,12 +117,17 @@ impl Config {
         within(&self.table, &[])
     }
 
-    /// The command that `names` would start, with nothing but this file.
-    pub fn command(&self, names: &[&str]) -> Result<commands::Command> {
-        let flags = self.flags(&Cli::command(), names)?;
+    /// Parses the subcommand `names` as if it were started with this file and no flags.
+    pub fn matches(&self, cli: &Command, names: &[&str]) -> Result<ArgMatches> {
+        let flags = self.flags(cli, names)?;
         let words = ["etg"].iter().chain(names).copied().chain(flags.iter().map(String::as_str));
-        let refuse = |error| anyhow!("for {}: {}", names.join(" "), in_one_line(&error));
-        Ok(Cli::try_parse_from(words).map_err(refuse)?.command)
+        let describe = |error| anyhow!("for {}: {}", names.join(" "), in_one_line(&error));
+        cli.clone().try_get_matches_from(words).map_err(describe)
+    }
+
+    /// The arguments that this file gives to the command `name`.
+    pub fn args<T: FromArgMatches>(&self, cli: &Command, name: &str) -> Result<T> {
+        subcommand_args(&self.matches(cli, &[name])?)
     }
 
     /// The flags for the subcommand that `names` lead to.
@@ -175,7 +196,7 @@ fn suggestion(wrong: &str, names: Vec<&str>) -> String {
     let likeness = |name: &&str| (strsim::jaro(wrong, name) * 100.0) as u32;
     match names.into_iter().max_by_key(likeness).filter(|best| likeness(best) > 70) {
         Some(name) => format!("did you mean {name}?"),
-        None => "sections are named as commands, and keys as their flags".into(),
+        None => "sections are named after commands, and keys after their flags".into(),
     }
 }
 

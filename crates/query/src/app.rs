@@ -1,0 +1,131 @@
+//! The state that the follower and the request handlers share.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use anyhow::Result;
+use etg_cluster::grpc::Tls;
+use etg_otlp::Encoder;
+use etg_status::Observer;
+use etg_store::{Location, Manifest, Store};
+use etg_trace::Decoder;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, watch};
+
+use crate::freshness::{CatchUp, Freshness};
+use crate::index::{Index, Reader};
+
+/// The number of requests that are processed concurrently. Further requests wait.
+const WORKERS: usize = 4;
+
+/// What to serve.
+pub struct Options {
+    /// The store, which may appear late or be replaced.
+    pub store: Location,
+    /// Holds the indexes of any number of stores and processes.
+    pub index_folder: PathBuf,
+    /// The budget of the process.
+    pub memory_bytes: u64,
+    /// For asking the nodes how they are doing, if they use TLS.
+    pub cluster_tls: Option<Tls>,
+}
+
+/// The shares of the memory budget.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The maximum weight of a loaded trace, which its error spans may exceed slightly. It also
+    /// limits the total weight of the traces in one response.
+    pub trace_bytes: usize,
+    /// A batch of traces is committed at this size. Up to three batches are in memory at once.
+    pub batch_bytes: usize,
+    /// The size of SQLite's page cache, and also of its buffer of unwritten search terms.
+    pub cache_bytes: usize,
+}
+
+impl Limits {
+    fn within(memory_bytes: u64) -> Self {
+        let bytes = memory_bytes.min(2 << 30) as usize;
+        // A span that is decoded and written as JSON takes up to nine times its weight. At any
+        // time, one trace of the maximum weight may be being indexed, and one may be being served.
+        Self { trace_bytes: bytes / 25, batch_bytes: bytes / 40, cache_bytes: bytes / 24 }
+    }
+}
+
+/// What the follower and the requests share.
+pub struct App {
+    pub options: Options,
+    pub limits: Limits,
+    pub runtime: Handle,
+    pub workers: Arc<Semaphore>,
+    pub source: Mutex<Option<Arc<Source>>>,
+    pub freshness: Mutex<Freshness>,
+    pub catch_up: watch::Sender<CatchUp>,
+}
+
+/// A store that is open, with its index.
+pub struct Source {
+    pub store: Store,
+    pub manifest: Manifest,
+    pub decoder: Decoder,
+    pub encoder: Encoder,
+    pub index: Index,
+    /// Queries every node, for the cluster view.
+    pub observer: Observer,
+    /// Queries only the assemblers, for the one-line verdict that every view shows.
+    pub verdict_observer: Observer,
+}
+
+impl Source {
+    pub fn new(store: Store, manifest: Manifest, index: Index, tls: Option<&Tls>) -> Self {
+        let rules = manifest.rules();
+        let observer = || Observer::new(store.clone(), manifest.clone(), tls.cloned());
+        Self {
+            decoder: Decoder::new(manifest.input, rules.clone()),
+            encoder: Encoder::new(manifest.input, rules),
+            observer: observer(),
+            verdict_observer: observer().without_collectors(),
+            store,
+            manifest,
+            index,
+        }
+    }
+}
+
+impl App {
+    pub fn new(options: Options) -> Self {
+        Self {
+            limits: Limits::within(options.memory_bytes),
+            options,
+            runtime: Handle::current(),
+            workers: Arc::new(Semaphore::new(WORKERS)),
+            source: Mutex::default(),
+            freshness: Mutex::default(),
+            catch_up: watch::Sender::new(CatchUp::begin()),
+        }
+    }
+
+    pub fn source(&self) -> Option<Arc<Source>> {
+        self.source.lock().unwrap().clone()
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.catch_up.borrow().is_done
+    }
+
+    /// Runs `work` on one snapshot of the index. Returns the default value if there is no store
+    /// yet.
+    pub async fn read<T: Default + Send + 'static>(
+        &self,
+        work: impl FnOnce(&Source, &Reader) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let Some(source) = self.source() else { return Ok(T::default()) };
+        let permit = Arc::clone(&self.workers).acquire_owned().await?;
+        let work = move || {
+            // The task owns the permit, because it keeps running if the client disconnects.
+            let _permit = permit;
+            let result = source.index.reader().and_then(|reader| work(&source, &reader));
+            result.inspect_err(|error| source.index.discard_if_damaged(error))
+        };
+        tokio::task::spawn_blocking(work).await?
+    }
+}

@@ -1,0 +1,45 @@
+//! The data that one transaction adds to the index.
+
+use std::collections::BTreeMap;
+
+use etg_core::TraceId;
+use etg_store::Checkpoint;
+use foldhash::HashMap;
+
+use super::schema::IndexProgress;
+
+/// A row of the table `traces`, with its terms.
+pub struct Row {
+    pub number: i64,
+    pub id: TraceId,
+    pub checkpoint: Checkpoint,
+    pub is_possibly_incomplete: bool,
+    pub copy_offset: usize,
+    pub copy_bytes: usize,
+    pub start_nanos: i64,
+    pub duration_nanos: i64,
+    pub spans: usize,
+    pub errors: usize,
+    pub group: Option<i64>,
+    pub entry: (String, String),
+    pub message: String,
+    pub terms: String,
+}
+
+/// What one transaction adds.
+#[derive(Default)]
+pub struct Batch {
+    pub progress: IndexProgress,
+    pub rows: Vec<Row>,
+    /// Runs of spans: the number of the run's last row, its uncompressed size, and its compressed
+    /// bytes.
+    pub copies: Vec<(i64, usize, Vec<u8>)>,
+    /// The service and the operation of each group, by the group's ID.
+    pub groups: BTreeMap<i64, (String, String)>,
+    /// Service, operation and kind, by their hash.
+    pub operations: HashMap<u64, (String, String, &'static str)>,
+    /// Caller, callee and count, by slot and hash.
+    pub calls: HashMap<(i64, u64), (String, String, i64)>,
+    /// The approximate size of the batch in memory.
+    pub bytes: usize,
+}

@@ -1,0 +1,81 @@
+//! A search with Jaeger's semantics, shared by both versions of the API.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use anyhow::Result;
+use etg_core::TraceId;
+use etg_trace::Criteria;
+
+use crate::api::ApiError;
+use crate::app::Source;
+use crate::index::{Loaded, Reader, Scope, Search};
+
+const LIMIT_DEFAULT: usize = 100;
+
+/// A search in Jaeger's sense: one span has to meet all the conditions.
+pub struct Query {
+    criteria: Criteria,
+    limit: usize,
+}
+
+impl Query {
+    pub fn new(criteria: Criteria, limit: Option<usize>) -> Result<Self, ApiError> {
+        // In Jaeger's API, zero means that no value was given.
+        let criteria = Criteria {
+            duration_max_nanos: criteria.duration_max_nanos.filter(|&nanos| nanos > 0),
+            ..criteria
+        };
+        if criteria.duration_max_nanos.is_some_and(|max| Some(max) < criteria.duration_min_nanos) {
+            return Err(ApiError::bad_request(
+                "'maxDuration' should be greater than 'minDuration'",
+            ));
+        }
+        Ok(Self { criteria, limit: limit.filter(|&limit| limit > 0).unwrap_or(LIMIT_DEFAULT) })
+    }
+
+    /// Returns the newest matching traces, and whether the search stopped early at its time or
+    /// memory limit.
+    pub fn run(
+        &self,
+        source: &Source,
+        reader: &Reader,
+        bytes_max: usize,
+    ) -> Result<(Vec<Loaded>, bool)> {
+        let search =
+            Search { criteria: self.criteria.clone(), scope: Scope::Span, ..Search::default() };
+        let (mut found, mut ids, mut bytes) = (Vec::new(), HashSet::new(), 0);
+        let stopped_at = reader.search(&search, |summary| {
+            let id = TraceId::parse(summary.id.as_bytes()).filter(|id| !ids.contains(id));
+            let loaded = id
+                .map(|id| reader.load(source.manifest.input, id, bytes_max))
+                .transpose()?
+                .flatten();
+            let is_match = |loaded: &Loaded| {
+                let items = loaded.items(source.manifest.input);
+                let mut spans = items.filter_map(|item| source.decoder.span(item));
+                spans.any(|span| self.criteria.matches_span(&span))
+            };
+            if let Some(loaded) = loaded.filter(is_match) {
+                bytes += loaded.bytes();
+                ids.extend(id);
+                found.push(loaded);
+            }
+            let wants_more = found.len() < self.limit && bytes < bytes_max;
+            Ok(if wants_more { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        })?;
+        let is_cut_short = found.len() < self.limit && (stopped_at.is_some() || bytes >= bytes_max);
+        Ok((found, is_cut_short))
+    }
+}
+
+/// Tags as a JSON object of strings.
+pub fn parse_tags(json: &str) -> serde_json::Result<Vec<(String, String)>> {
+    let tags: std::collections::BTreeMap<String, String> = serde_json::from_str(json)?;
+    Ok(tags.into_iter().collect())
+}
+
+/// Parses a duration. Jaeger also accepts `0` without a unit.
+pub fn parse_duration_nanos(text: &str) -> Result<u64, etg_trace::CriteriaError> {
+    if text == "0" { Ok(0) } else { etg_trace::parse_duration_nanos(text) }
+}
