@@ -1,25 +1,30 @@
-//! How spans are written: in a stream, between nodes, and in a part.
+//! The encodings of spans: in a stream, between nodes, and in a part.
 
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{TraceId, line, otlp};
+/// The longest line that is still a span, without its newline.
+pub const LINE_BYTES_MAX: usize = 1 << 20;
 
-/// The encoding of a store's streams. Spans keep it all the way into the parts.
+/// The longest OTLP record that is read, without its framing.
+pub const OTLP_RECORD_BYTES_MAX: usize = 16 << 20;
+
+/// The encoding of a store's streams. Spans stay in this encoding all the way into the parts.
 ///
-/// Once out of its stream, a span is an **item**: a line, or an OTLP request that holds this one
-/// span with its resource and scope. Items are framed just as a stream's lines or records are.
+/// A span that has been extracted from its stream is an **item**: either a line, or an OTLP request
+/// that holds just this span with its resource and scope. Items are framed in the same way as the
+/// lines or records of a stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Format {
-    /// A span a line.
+    /// One span per line.
     #[default]
     Lines,
-    /// An `ExportTraceServiceRequest` a record, after its length in four big-endian bytes.
+    /// One `ExportTraceServiceRequest` per record, preceded by its length in four big-endian bytes.
     OtlpProto,
-    /// Such a request a line, as OTLP JSON.
+    /// One `ExportTraceServiceRequest` per line, in OTLP JSON.
     OtlpJson,
 }
 
@@ -27,12 +32,13 @@ impl Format {
     /// The longest line or record that is read, without its framing.
     pub const fn record_bytes_max(self) -> usize {
         match self {
-            Self::Lines => line::LINE_BYTES_MAX,
-            Self::OtlpProto | Self::OtlpJson => otlp::RECORD_BYTES_MAX,
+            Self::Lines => LINE_BYTES_MAX,
+            Self::OtlpProto | Self::OtlpJson => OTLP_RECORD_BYTES_MAX,
         }
     }
 
-    /// Hands `write` the bytes of `item` and of its framing. An empty item ends a trace in a part.
+    /// Passes the bytes of `item` and its framing to `write`. In a part, an empty item ends a
+    /// trace.
     #[inline]
     pub fn frame(self, item: &[u8], mut write: impl FnMut(&[u8])) {
         if self == Self::OtlpProto {
@@ -44,7 +50,8 @@ impl Format {
         }
     }
 
-    /// The first item of `framed`, if it is whole, and what follows it.
+    /// Splits `framed` into its first item and the rest. Returns `None` if the first item is
+    /// incomplete.
     #[inline]
     pub fn split_first(self, framed: &[u8]) -> Option<(&[u8], &[u8])> {
         if self == Self::OtlpProto {
@@ -62,16 +69,6 @@ impl Format {
             (item, framed) = self.split_first(framed)?;
             Some(item)
         })
-    }
-
-    /// An item's trace ID and start time: microseconds for lines, nanoseconds for OTLP.
-    #[inline]
-    pub fn sort_key(self, item: &[u8]) -> Option<(TraceId, u64)> {
-        match self {
-            Self::Lines => line::sort_key(item),
-            _ => otlp::Item::parse(self, item, None)
-                .map(|item| (item.facts.trace_id, item.facts.start_nanos)),
-        }
     }
 
     fn name(self) -> &'static str {

@@ -1,4 +1,4 @@
-//! Trace IDs, and the hashes that stand in for them.
+//! Trace IDs, their fingerprints, and the shards that fingerprints map to.
 
 use std::fmt;
 use std::str::FromStr;
@@ -19,7 +19,7 @@ impl TraceId {
     /// The length of the longest ID.
     pub const DIGITS_MAX: usize = 32;
 
-    /// The ID that `text` spells, if it is one.
+    /// Parses lower-case hex digits. Returns `None` if `text` is not a valid ID.
     pub fn parse(text: &[u8]) -> Option<Self> {
         if !Self::is_valid(text) {
             return None;
@@ -30,19 +30,19 @@ impl TraceId {
         Some(Self { high: half(high), low: half(low), digits: text.len() as u8 })
     }
 
-    /// The ID with these 16 bytes. OTLP forbids all zeros.
+    /// Converts an OTLP trace ID. Returns `None` for all zeros, which OTLP defines as invalid.
     #[inline]
     pub fn of_otlp(bytes: [u8; 16]) -> Option<Self> {
         let value = u128::from_be_bytes(bytes);
         (value != 0).then(|| Self::new(value, Self::DIGITS_MAX as u8))
     }
 
-    /// The ID as OTLP has it, padded with zeros in front.
+    /// The ID as 16 OTLP bytes, padded with leading zeros.
     pub fn to_otlp(self) -> [u8; 16] {
         self.value().to_be_bytes()
     }
 
-    /// Whether the two differ only by zeros in front, which OTLP and its clients add and drop.
+    /// Whether two IDs are equal apart from leading zeros, which OTLP and its clients add and drop.
     pub fn equals_padded(self, other: Self) -> bool {
         self.value() == other.value()
     }
@@ -68,7 +68,8 @@ impl TraceId {
         Fingerprint::of(&text.as_flattened()[Self::DIGITS_MAX - usize::from(self.digits)..])
     }
 
-    /// Appends the ID to a packed list: its number of digits, then two digits to a byte.
+    /// Appends the ID to a packed list: one byte for its number of digits, then two digits per
+    /// byte.
     pub fn pack(self, list: &mut Vec<u8>) {
         list.push(self.digits);
         list.extend(&self.value().to_le_bytes()[..usize::from(self.digits).div_ceil(2)]);
@@ -92,7 +93,8 @@ impl TraceId {
     }
 }
 
-/// All eight at once, as the ID of every OTLP span is spelt out for its fingerprint.
+/// Formats `value` as eight hex digits without branches. This is on the hot path, because a
+/// fingerprint is a hash of the ID's text, and OTLP carries IDs as bytes.
 #[inline(always)]
 fn hex_digits(value: u32) -> [u8; 8] {
     const ONES: u64 = u64::MAX / 0xff;
@@ -103,7 +105,7 @@ fn hex_digits(value: u32) -> [u8; 8] {
     (nibbles + u64::from(b'0') * ONES + u64::from(b'a' - b'9' - 1) * letters).to_be_bytes()
 }
 
-/// As people type it, in either case.
+/// Parses an ID as a user types it, in upper or lower case.
 impl FromStr for TraceId {
     type Err = &'static str;
 
@@ -124,14 +126,15 @@ impl fmt::Debug for TraceId {
     }
 }
 
-/// 32 bits of a hash of a trace ID. Two traces may share one, so it only ever narrows a search.
+/// A 32-bit hash of a trace ID. Two traces may have the same fingerprint, so it is only used to
+/// narrow a search, and the IDs themselves are compared afterwards.
 ///
-/// The hash belongs to the store's format, as it decides which part holds a trace.
+/// The hash function is part of the store's format, because it decides which part holds a trace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fingerprint(pub(crate) u32);
 
 impl Fingerprint {
-    /// Stands for a line that is no span. No ID hashes to it.
+    /// The fingerprint of a line that is not a span. No ID hashes to it.
     pub(crate) const NONE: Self = Self(0);
 
     #[inline(always)]
@@ -140,7 +143,7 @@ impl Fingerprint {
     }
 }
 
-/// One of the equal shares into which a window's traces are split.
+/// One of the equal partitions of a window's traces, by fingerprint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shard {
     index: u32,
@@ -148,22 +151,22 @@ pub struct Shard {
 }
 
 impl Shard {
-    /// Share number `index` of `count`, if there is one.
+    /// Shard number `index` of `count`. Returns `None` if `index` is out of range.
     pub fn new(index: u32, count: u32) -> Option<Self> {
         (index < count).then_some(Self { index, count })
     }
 
-    /// Which share this is, from 0.
+    /// The shard's number, from 0.
     pub fn index(self) -> u32 {
         self.index
     }
 
-    /// How many shares there are.
+    /// The number of shards in the window.
     pub fn count(self) -> u32 {
         self.count
     }
 
-    /// Whether traces with this fingerprint fall in this share.
+    /// Whether traces with this fingerprint belong to this shard.
     pub fn holds(self, fingerprint: Fingerprint) -> bool {
         fingerprint.0 % self.count == self.index
     }

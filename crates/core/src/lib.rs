@@ -25,6 +25,7 @@ mod plan;
 mod reach;
 mod rules;
 mod skim;
+mod sort_key;
 mod strays;
 mod topic;
 mod wanted;

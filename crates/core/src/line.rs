@@ -1,10 +1,8 @@
 //! The span line:
 //! `traceId|startTime|spanId|parentSpanId|duration|serviceName|spanName|host|tags`.
 
+pub use crate::format::LINE_BYTES_MAX;
 use crate::{Malformed, TraceId};
-
-/// The longest line that is still a span, without its newline.
-pub const LINE_BYTES_MAX: usize = 1 << 20;
 
 /// A well-formed line, split into its fields. Only the first two are validated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,32 +50,32 @@ impl<'a> Span<'a> {
         })
     }
 
-    /// Its ID, as OTLP has it.
+    /// The span ID as a number, as in OTLP.
     #[inline]
     pub fn id(&self) -> u64 {
         id_of(self.span_id)
     }
 
-    /// Its caller's ID, unless it says that it has none.
+    /// The parent span's ID, or `None` if that field is empty or all zeros.
     #[inline]
     pub fn parent_id(&self) -> Option<u64> {
         let is_root = self.parent_span_id.iter().all(|&digit| digit == b'0');
         (!is_root).then(|| id_of(self.parent_span_id))
     }
 
-    /// Since 1970.
+    /// The start time, in nanoseconds since the Unix epoch.
     #[inline]
     pub fn start_nanos(&self) -> u64 {
         self.start_micros.saturating_mul(1000)
     }
 
-    /// 0 if it is not a number.
+    /// The duration in nanoseconds, or 0 if the field is not a number.
     #[inline]
     pub fn duration_nanos(&self) -> u64 {
         parse_u64(self.duration).unwrap_or(0).saturating_mul(1000)
     }
 
-    /// Each tag's key and value. One without `=` has an empty value.
+    /// The key and value of each tag. A tag without `=` has an empty value.
     #[inline]
     pub fn keys_and_values(&self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
         self.tags.split(|&byte| byte == b'&').filter(|tag| !tag.is_empty()).map(|tag| {
@@ -86,7 +84,8 @@ impl<'a> Span<'a> {
     }
 }
 
-/// A line's span IDs may be any text. One that is not hex is hashed, so its children still find it.
+/// Converts a line's span ID, which may be any text, to a number. An ID that is not hexadecimal is
+/// hashed, so that children still match their parent.
 #[inline]
 fn id_of(text: &[u8]) -> u64 {
     let push = |id: u64, &digit: &u8| Some(id << 4 | u64::from(char::from(digit).to_digit(16)?));
@@ -101,7 +100,7 @@ pub fn sort_key(line: &[u8]) -> Option<(TraceId, u64)> {
     Some((TraceId::parse(&line[..first])?, parse_u64(&line[first + 1..second])?))
 }
 
-/// One or more ASCII digits, with no sign.
+/// Parses one or more ASCII digits, with no sign.
 pub fn parse_u64(text: &[u8]) -> Option<u64> {
     if text.is_empty() {
         return None;

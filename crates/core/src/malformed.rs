@@ -1,8 +1,8 @@
 //! What a stream may hold besides spans.
 
 use crate::Position;
-use crate::line::LINE_BYTES_MAX;
-use crate::otlp::RECORD_BYTES_MAX;
+use crate::format::LINE_BYTES_MAX;
+use crate::format::OTLP_RECORD_BYTES_MAX;
 
 /// Why a line, a record or one span of a record belongs to no trace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,8 +19,8 @@ pub enum Malformed {
     /// A bad second field.
     #[error("its startTime is not a number that fits 64 bits")]
     StartTime,
-    /// A record longer than [`RECORD_BYTES_MAX`].
-    #[error("it is longer than {RECORD_BYTES_MAX} bytes")]
+    /// A record longer than [`OTLP_RECORD_BYTES_MAX`].
+    #[error("it is longer than {OTLP_RECORD_BYTES_MAX} bytes")]
     RecordTooLong,
     /// A record that the end of its stream cuts off.
     #[error("the stream ends in the middle of it")]

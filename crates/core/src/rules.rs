@@ -34,7 +34,7 @@ pub enum RuleError {
     /// No key, or no operator.
     #[error("write a key, one of = != > >= < <=, and a value, as in 'http.status_code>=500'")]
     Shape,
-    /// An ordering of something other than integers.
+    /// An ordering operator with a value that is not an integer.
     #[error("compare with a whole number, as in 'http.status_code>=500'")]
     Number,
     /// A character that no tag can hold.
@@ -119,7 +119,8 @@ fn parse_i64(text: &[u8]) -> Option<i64> {
 pub struct Rules {
     keys: Vec<KeyRules>,
     added: Vec<Rule>,
-    /// For the first byte of a key, the lengths that such keys have, as bits modulo 64.
+    /// A prefilter for OTLP keys. For each first byte, bit `length % 64` is set if some rule has a
+    /// key with that first byte and length.
     key_lengths: Box<[u64; 256]>,
 }
 
@@ -156,7 +157,8 @@ impl Rules {
         Self { keys: keys.collect(), added: added.into(), key_lengths }
     }
 
-    /// False if no rule has a key of this length and first byte.
+    /// Whether some rule might have a key of this length and first byte. There are no false
+    /// negatives.
     #[inline(always)]
     pub(crate) fn may_name(&self, key_bytes: usize, first: u8) -> bool {
         self.key_lengths[usize::from(first)] >> (key_bytes % 64) & 1 != 0
@@ -182,7 +184,8 @@ impl Rules {
         })
     }
 
-    /// Places in `lines` that look like an error's tag, in order. Every error has one.
+    /// The offsets in `lines` that look like an error tag, in order. Every error span has such an
+    /// offset, but the caller must parse the line to exclude false positives.
     #[inline(always)]
     pub(crate) fn suspects<S: Simd>(&self, simd: S, lines: &[u8]) -> Vec<usize> {
         let mut suspects = Vec::new();
@@ -196,8 +199,8 @@ impl Rules {
 }
 
 impl KeyRules {
-    /// Of the places where `text` has the key, those where a tag starts and its value passes.
-    /// A tag starts at the text's start or after one of `separators`.
+    /// Filters `keys`, the offsets at which `text` contains the key, down to those where a tag
+    /// starts and its value passes a test. A tag starts at offset 0, or after one of `separators`.
     fn passing(
         &self,
         text: &[u8],
@@ -205,7 +208,8 @@ impl KeyRules {
         separators: &[u8],
     ) -> impl Iterator<Item = usize> {
         let tags = keys.filter(|&at| at == 0 || separators.contains(&text[at - 1]));
-        // Remembered, or one tag full of false starts would take quadratic time.
+        // Cache the end of the tag. Otherwise a tag with many false matches would take quadratic
+        // time.
         let mut end = 0;
         tags.filter(move |&at| {
             let start = at + self.key_and_equals.needle().len();

@@ -1,9 +1,12 @@
-//! The hot path: finds lines, and vouches for ordinary ones, 64 bytes at a time.
+//! The SIMD fast path for span lines: finds newlines, and validates ordinary lines 64 bytes at a
+//! time.
 //!
-//! It is only ever a shortcut. A line that it does not vouch for goes to [`Span::parse`], which
-//! alone defines the format. The instructions are chosen at run time, for any processor.
+//! The invariant is that this module accepts only lines that [`Span::parse`] accepts, with the same
+//! trace ID. It may decline any line, which then goes to [`Span::parse`], the sole definition of
+//! the format. A property test checks that the two agree.
 //!
-//! Every function here is inlined into its caller, so that it is compiled for those instructions.
+//! The instruction set is chosen at run time. Every function here is inlined into its caller, so
+//! that it is compiled for that instruction set.
 //!
 //! [`Span::parse`]: crate::line::Span::parse
 
@@ -14,7 +17,7 @@ use crate::TraceId;
 use crate::line::LINE_BYTES_MAX;
 
 const LANES: usize = 64;
-/// Nearly every line has its eight bars within this many vectors.
+/// Nearly every line has its eight `|` separators within this many vectors.
 const HEAD_VECTORS: usize = 3;
 /// Any number with this many digits fits 64 bits.
 const SAFE_DIGITS: u32 = 19;
@@ -27,7 +30,7 @@ pub fn newlines<S: Simd>(simd: S, bytes: &[u8]) -> Vec<u32> {
     let mut count = 0;
     for (start, vector) in (0u32..).step_by(LANES).zip(vectors) {
         let mut newlines = equal(u8x64::from_slice(simd, vector), b'\n');
-        // The first is written whether or not there is one, as that branch could not be predicted.
+        // Write the first offset unconditionally, because a branch on it would be unpredictable.
         found[count] = start + newlines.trailing_zeros();
         count += usize::from(newlines != 0);
         newlines &= newlines.wrapping_sub(1);
@@ -44,10 +47,10 @@ pub fn newlines<S: Simd>(simd: S, bytes: &[u8]) -> Vec<u32> {
     found
 }
 
-/// Where `needle`, of two bytes or more, is in `bytes`.
+/// The offsets of `needle`, which must be at least two bytes long, in `bytes`.
 ///
-/// It tests three bytes at once. With the two of `memmem`, tags full of `=` gave a false start on
-/// most lines.
+/// The prefilter tests three bytes of the needle. With the two that `memmem` tests, tags full of
+/// `=` gave a false positive on most lines.
 #[inline(always)]
 pub fn occurrences<S: Simd>(simd: S, bytes: &[u8], needle: &[u8]) -> Vec<usize> {
     let mut found = Vec::new();
@@ -71,7 +74,8 @@ pub fn occurrences<S: Simd>(simd: S, bytes: &[u8], needle: &[u8]) -> Vec<usize> 
     found
 }
 
-/// The trace ID of the line of `length` bytes that `bytes` begin with, if it is plainly a span.
+/// The trace ID of the line in the first `length` bytes of `bytes`, if the fast path can prove that
+/// the line is a well-formed span. `None` means only that the line needs the full parser.
 #[inline(always)]
 pub fn plain_trace_id<S: Simd>(simd: S, bytes: &[u8], length: usize) -> Option<&[u8]> {
     let (vectors, _) = bytes.as_chunks::<LANES>();
@@ -103,7 +107,7 @@ pub fn plain_trace_id<S: Simd>(simd: S, bytes: &[u8], length: usize) -> Option<&
         .then(|| &bytes[..id_end as usize])
 }
 
-/// The bars among the first `length` bytes of `vector`.
+/// The number of `|` separators among the first `length` bytes of `vector`.
 #[inline(always)]
 fn count_bars<S: Simd>(simd: S, vector: &[u8; LANES], length: usize) -> u32 {
     let beyond = u64::MAX.unbounded_shl(length.min(LANES) as u32);
@@ -135,7 +139,7 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(20_000))]
 
         #[test]
-        fn vouches_only_for_what_the_parser_accepts(line in NEARLY_A_SPAN, next in "[a1|]{256}") {
+        fn accepts_only_what_the_parser_accepts(line in NEARLY_A_SPAN, next in "[a1|]{256}") {
             let bytes = format!("{line}\n{next}").into_bytes();
             let parsed = Span::parse(line.as_bytes()).ok().map(|span| span.trace_id);
             for level in [Level::new(), Level::baseline()] {

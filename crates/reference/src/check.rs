@@ -1,57 +1,14 @@
-//! Holds output against the right answer, one trace at a time.
+//! Compares output with the expected answer, one trace at a time.
 
 use std::collections::HashMap;
-use std::io::{self, BufRead};
+use std::io::BufRead;
 use std::mem;
 
 use anyhow::{Context, Result};
 
-use crate::input::Entry;
 use crate::line::{Digest, TraceId};
-use crate::{Expected, Flaw, Input, Report, Rules};
-
-/// The lines between two empty ones.
-#[derive(Default)]
-pub(crate) struct Printed {
-    /// That of the first line that is a span.
-    pub id: Option<TraceId>,
-    /// The spans with that ID, in the order printed.
-    pub digests: Vec<Digest>,
-    /// How many lines are malformed, or spans of another trace.
-    pub strangers: u64,
-    has_error: bool,
-}
-
-impl Printed {
-    fn add(&mut self, entry: Entry<'_>) {
-        match entry {
-            Entry::Span(span) if *self.id.get_or_insert(span.trace_id) == span.trace_id => {
-                self.digests.push(span.digest());
-                self.has_error |= span.is_error;
-            }
-            _ => self.strangers += 1,
-        }
-    }
-}
-
-/// Looks for errors only if given `rules`. Returns whether the last entry has its empty line.
-pub(crate) fn for_each_entry(
-    input: Input,
-    output: impl BufRead,
-    rules: Option<&Rules>,
-    mut visit: impl FnMut(Printed),
-) -> io::Result<bool> {
-    let mut printed = Printed::default();
-    input.for_each(output, rules, |_, entry| match entry {
-        Entry::Padding => visit(mem::take(&mut printed)),
-        entry => printed.add(entry),
-    })?;
-    let is_framed = printed.id.is_none() && printed.strangers == 0;
-    if !is_framed {
-        visit(printed);
-    }
-    Ok(is_framed)
-}
+use crate::printed::{Printed, for_each_entry};
+use crate::{Expected, Flaw, Report};
 
 struct Checker<'a> {
     expected: &'a Expected,
@@ -69,11 +26,11 @@ impl Expected {
             seen: vec![false; self.ids.len()],
             report: Report::new(self.traces()),
         };
-        self.late.iter().for_each(|late| late.add_to(&mut checker.report, self));
+        self.late.iter().for_each(|late| late.add_to(&mut checker.report, &self.indexes));
         // Without late records, a trace that has all its spans has its error span.
         let rules = self.late.as_ref().map(|_| &self.rules);
         let is_framed =
-            for_each_entry(self.input(), output, rules, |printed| checker.judge(&printed));
+            for_each_entry(self.input(), output, rules, |printed| checker.check_entry(&printed));
         if !is_framed.context("cannot read the output")? {
             checker
                 .report
@@ -81,7 +38,11 @@ impl Expected {
         }
         for (trace, &id) in self.ids.iter().enumerate() {
             if !checker.seen[trace] {
-                checker.blame(Flaw::Missing, id, "has an error span, but is not in the output");
+                checker.report_flaw(
+                    Flaw::Missing,
+                    id,
+                    "has an error span, but is not in the output",
+                );
             }
         }
         Ok(checker.report)
@@ -89,7 +50,7 @@ impl Expected {
 }
 
 impl Checker<'_> {
-    fn judge(&mut self, printed: &Printed) {
+    fn check_entry(&mut self, printed: &Printed) {
         self.report.traces_output += 1;
         let Some(id) = printed.id else {
             let number = self.report.traces_output;
@@ -97,18 +58,18 @@ impl Checker<'_> {
                 .report
                 .add(Flaw::Unframed, || format!("entry {number} of the output holds no span"));
         };
-        if printed.strangers > 0 {
-            self.blame(
+        if printed.foreign_lines > 0 {
+            self.report_flaw(
                 Flaw::Foreign,
                 id,
-                &format!("holds {} lines that are not its spans", printed.strangers),
+                &format!("holds {} lines that are not its spans", printed.foreign_lines),
             );
         }
         let Some(&trace) = self.expected.indexes.get(&id) else {
-            return self.blame(Flaw::Healthy, id, "has no error span in the streams");
+            return self.report_flaw(Flaw::Healthy, id, "has no error span in the streams");
         };
         if mem::replace(&mut self.seen[trace as usize], true) {
-            return self.blame(Flaw::Repeated, id, "was already output");
+            return self.report_flaw(Flaw::Repeated, id, "was already output");
         }
         self.compare(id, trace, printed);
     }
@@ -122,7 +83,7 @@ impl Checker<'_> {
         let may_be_late = self.expected.late.is_some()
             && (self.expected.reach.is_none() || self.distance_beyond_reach(id).is_some());
         if may_be_late && !printed.has_error {
-            return self.blame(Flaw::Healthy, id, "was output without its error span");
+            return self.report_flaw(Flaw::Healthy, id, "was output without its error span");
         }
         let pieces = || late.iter().chain([&printed.digests]);
         let is_sorted = |piece: &Vec<Digest>| {
@@ -135,9 +96,9 @@ impl Checker<'_> {
         wanted.iter().for_each(|span| *balance.entry(span.digest).or_default() -= 1);
         pieces().flatten().for_each(|&digest| *balance.entry(digest).or_default() += 1);
         let absent: i64 = balance.values().map(|&n| (-n).max(0)).sum();
-        let surplus: i64 = balance.values().map(|&n| n.max(0)).sum();
+        let extra: i64 = balance.values().map(|&n| n.max(0)).sum();
         let spans = wanted.len();
-        let (flaw, detail) = match (absent, surplus) {
+        let (flaw, detail) = match (absent, extra) {
             (0, 0) if !late.is_empty() && !may_be_late => {
                 (Flaw::Partial, "kept the reach, but has a late record".to_owned())
             }
@@ -147,16 +108,16 @@ impl Checker<'_> {
             }
             (0, 0) => (Flaw::Misordered, format!("has all {spans} spans, in the wrong order")),
             (_, 0) => (Flaw::Partial, format!("lacks {absent} of its {spans} spans")),
-            (0, _) => (Flaw::Foreign, format!("holds {surplus} spans more than the streams do")),
+            (0, _) => (Flaw::Foreign, format!("holds {extra} spans more than the streams do")),
             _ => (
                 Flaw::Altered,
-                format!("has {surplus} unknown spans in place of {absent} of its {spans}"),
+                format!("has {extra} unknown spans in place of {absent} of its {spans}"),
             ),
         };
-        self.blame(flaw, id, &detail);
+        self.report_flaw(flaw, id, &detail);
     }
 
-    fn blame(&mut self, flaw: Flaw, id: TraceId, detail: &str) {
+    fn report_flaw(&mut self, flaw: Flaw, id: TraceId, detail: &str) {
         let distance = self.distance_beyond_reach(id);
         self.report.beyond_reach += u64::from(distance.is_some());
         self.report.add(flaw, || match distance {

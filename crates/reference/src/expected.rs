@@ -1,4 +1,4 @@
-//! The right answer: find the failing traces, collect their spans, sort.
+//! Computes the expected answer: finds the failing traces, collects their spans, and sorts them.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
-use crate::input::Entry;
+use crate::entry::Entry;
 use crate::late::Late;
 use crate::line::{Digest, TraceId};
 use crate::{Input, Rules};
@@ -23,7 +23,7 @@ pub(crate) struct FailingSpan {
     start: u64,
     stream: u32,
     position: u64,
-    /// Among all spans of the stream, as a record holds several.
+    /// The span's index among all spans of the stream. It orders the spans within one OTLP record.
     number: u64,
     pub digest: Digest,
 }
@@ -37,7 +37,7 @@ struct Collected {
     failing_bytes: u64,
 }
 
-/// Every trace that must be output for some streams, each of them taken to have ended.
+/// Every trace that must be output for some streams, assuming that the streams have ended.
 #[derive(Default)]
 pub struct Expected {
     input: Input,
@@ -46,7 +46,7 @@ pub struct Expected {
     pub(crate) indexes: HashMap<TraceId, u32>,
     pub(crate) reach: Option<u64>,
     pub(crate) rules: Rules,
-    /// Only where there is a lookback.
+    /// The store's late records, if it has a lookback.
     pub(crate) late: Option<Late>,
     /// Sorted, and so grouped by trace.
     failing_spans: Vec<FailingSpan>,
@@ -63,7 +63,7 @@ impl Expected {
         Self::from_streams_of(Input::Lines, dir, rules)
     }
 
-    /// The same for any input.
+    /// Like [`Self::from_streams`], for any input format.
     pub fn from_streams_of(input: Input, dir: &Path, rules: &Rules) -> Result<Self> {
         let context = || format!("cannot read the streams in {}", dir.display());
         let files = list_streams(dir).with_context(context)?;
@@ -80,7 +80,7 @@ impl Expected {
         Self::from_memory_of(Input::Lines, streams, rules)
     }
 
-    /// The same for any input.
+    /// Like [`Self::from_memory`], for any input format.
     pub fn from_memory_of(
         input: Input,
         streams: &[impl AsRef<[u8]> + Sync],
@@ -90,10 +90,17 @@ impl Expected {
             .expect("memory can always be read")
     }
 
-    /// Lets reports say which wrong traces broke the producers' promise. The answer does not change.
+    /// Makes reports say which wrong traces exceeded the reach. The expected answer does not
+    /// change.
     #[must_use]
     pub fn with_reach(self, reach: u64) -> Self {
         Self { reach: Some(reach), ..self }
+    }
+
+    /// Expects a store with a lookback, given the bytes of `etg cat --format items --late`. A trace
+    /// and its late records together must then hold each of the trace's spans exactly once.
+    pub fn with_late_records(self, records: impl BufRead) -> Result<Self> {
+        Ok(Self { late: Some(Late::read(self.input, records)?), ..self })
     }
 
     pub(crate) fn build<R: BufRead>(

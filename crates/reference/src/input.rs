@@ -5,7 +5,9 @@ use std::str::FromStr;
 
 use anyhow::bail;
 
-use crate::line::{self, Digest, LINE_BYTES_MAX, TraceId, digest, for_each_line};
+use crate::entry::{Entry, Span};
+
+use crate::line::{self, Digest, LINE_BYTES_MAX, for_each_line};
 use crate::{Rules, otlp};
 
 const RECORD_BYTES_MAX: usize = 16 * 1024 * 1024;
@@ -36,33 +38,8 @@ impl FromStr for Input {
     }
 }
 
-/// What decides the answer about one span.
-pub(crate) struct Span<'a> {
-    pub trace_id: TraceId,
-    pub start: u64,
-    /// Always false if no rules were given.
-    pub is_error: bool,
-    /// Every byte that the output must keep: the span's own, and a digest of what is around it.
-    pub bytes: &'a [u8],
-    pub context: Digest,
-}
-
-impl Span<'_> {
-    pub fn digest(&self) -> Digest {
-        (u128::from_le_bytes(digest(self.bytes)) ^ u128::from_le_bytes(self.context)).to_le_bytes()
-    }
-}
-
-pub(crate) enum Entry<'a> {
-    Span(Span<'a>),
-    /// A line, a whole record or one span of a record.
-    Malformed,
-    /// An empty line or record.
-    Padding,
-}
-
 impl Input {
-    /// Calls `visit` with all that `reader` holds, in order, and with its position.
+    /// Calls `visit` with the position and content of each entry in `reader`, in order.
     pub(crate) fn for_each(
         self,
         reader: impl BufRead,

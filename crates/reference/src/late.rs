@@ -1,13 +1,13 @@
 //! Late records: spans that a store with a lookback holds apart from their traces.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::BufRead;
 
 use anyhow::{Context, Result};
 
-use crate::check::{Printed, for_each_entry};
 use crate::line::{Digest, TraceId};
-use crate::{Expected, Flaw, Report};
+use crate::printed::{Printed, for_each_entry};
+use crate::{Flaw, Input, Report};
 
 /// All late records of a store.
 #[derive(Default)]
@@ -17,34 +17,31 @@ pub(crate) struct Late {
     malformed: u64,
 }
 
-impl Expected {
-    /// Expects a store with a lookback, given the bytes of `etg cat --format items --late`. A trace
-    /// and its late records must then hold all its spans together, each of them once.
-    pub fn with_late_records(mut self, records: impl BufRead) -> Result<Self> {
-        let mut late = Late::default();
-        let is_framed = for_each_entry(self.input(), records, None, |printed| match printed {
-            Printed { id: Some(id), digests, strangers: 0, .. } => {
+impl Late {
+    /// Reads the output of `etg cat --format items --late`.
+    pub fn read(input: Input, records: impl BufRead) -> Result<Self> {
+        let mut late = Self::default();
+        let is_framed = for_each_entry(input, records, None, |printed| match printed {
+            Printed { id: Some(id), digests, foreign_lines: 0, .. } => {
                 late.by_trace.entry(id).or_default().push(digests);
             }
             _ => late.malformed += 1,
         });
         late.malformed += u64::from(!is_framed.context("cannot read the late records")?);
-        self.late = Some(late);
-        Ok(self)
+        Ok(late)
     }
-}
 
-impl Late {
     pub fn of(&self, id: TraceId) -> &[Vec<Digest>] {
         self.by_trace.get(&id).map_or(&[], Vec::as_slice)
     }
 
-    /// Counts the records, and blames those that no trace will answer for.
-    pub fn add_to(&self, report: &mut Report, expected: &Expected) {
+    /// Counts the records in `report`, and reports those that belong to none of the `failing`
+    /// traces.
+    pub fn add_to(&self, report: &mut Report, failing: &HashMap<TraceId, u32>) {
         for (id, records) in &self.by_trace {
             report.late_records += records.len() as u64;
             report.late_spans += records.iter().map(|record| record.len() as u64).sum::<u64>();
-            if !expected.indexes.contains_key(id) {
+            if !failing.contains_key(id) {
                 report.add(Flaw::Healthy, || format!("trace {id} has a late record, but no error"));
             }
         }

@@ -1,4 +1,5 @@
-//! The naive answer to "which traces must be output?", and a check of real output against it.
+//! A naive reference implementation that computes which traces must be output, and checks real
+//! output against that.
 //!
 //! This crate shares no code with the product and knows nothing of windows, blocks or plans, so the
 //! two are unlikely to be wrong in the same way.
@@ -6,7 +7,7 @@
 //! - [`Rules`] says which spans are errors, and [`Input`] how the streams are encoded.
 //! - [`Expected`] reads every stream twice: once to find the failing traces, once to collect their
 //!   spans, which it then sorts. It keeps 48 bytes for each of those spans, not the span itself.
-//! - [`Expected::check`] holds the bytes of `etg cat --format items` against that answer, and gives
+//! - [`Expected::check`] compares the bytes of `etg cat --format items` with that answer, and gives
 //!   a [`Report`] that names each [`Flaw`].
 //! - [`Expected::with_late_records`] is for stores with a lookback.
 //!
@@ -25,11 +26,14 @@
 //! ```
 
 mod check;
+mod decoded;
+mod entry;
 mod expected;
 mod input;
 mod late;
 mod line;
 mod otlp;
+mod printed;
 mod report;
 mod rules;
 mod seen;

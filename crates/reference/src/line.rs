@@ -51,7 +51,8 @@ impl<'a> Span<'a> {
     }
 }
 
-/// Stands in for a line's bytes. It is a byte array because a `u128` would pad what is kept of a span.
+/// A hash of a line's bytes. It is a byte array because a `u128` would add alignment padding to
+/// every stored span.
 pub type Digest = [u8; 16];
 
 pub fn digest(line: &[u8]) -> Digest {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-/// How many cases of each flaw a report names. It counts them all.
+/// How many cases of each flaw a report lists. All cases are counted.
 const NAMED_MAX: usize = 10;
 
 /// A way in which output can be wrong.

@@ -4,7 +4,7 @@ use std::cmp::Ordering::{self, Equal, Greater, Less};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::otlp;
+use crate::decoded;
 
 /// Each operator with the outcomes of a comparison that it accepts, the longer ones first.
 const OPERATORS: [(&str, &[Ordering]); 6] = [
@@ -34,13 +34,13 @@ impl Rules {
         })
     }
 
-    pub(crate) fn is_error_attribute(&self, key: &[u8], value: &otlp::Value) -> bool {
+    pub(crate) fn is_error_attribute(&self, key: &[u8], value: &decoded::Value) -> bool {
         let text = || match value {
-            otlp::Value::Text(text) => text.clone(),
-            otlp::Value::Bool(truth) => truth.to_string().into(),
-            otlp::Value::Integer(number) => number.to_string().into(),
+            decoded::Value::Text(text) => text.clone(),
+            decoded::Value::Bool(truth) => truth.to_string().into(),
+            decoded::Value::Integer(number) => number.to_string().into(),
         };
-        let is_number = matches!(value, otlp::Value::Integer(_));
+        let is_number = matches!(value, decoded::Value::Integer(_));
         let mut rules = self.0.iter().filter(|rule| rule.key.as_bytes() == key);
         (key == b"error" && !is_number && matches!(&text()[..], b"1" | b"true"))
             || rules.any(|rule| rule.matches(&[key, b"=", &text()].concat()))

@@ -1,13 +1,13 @@
-//! Spans as the reference reads them, for checks that cannot have all streams in one place.
+//! Exposes the reference's parser, for checks that cannot read all streams in one place.
 
 use std::io::{self, BufRead};
 
-use crate::input::Entry;
+use crate::entry::Entry;
 use crate::{Input, Rules};
 
-/// One thing in a stream, or in the output of `etg cat --format items`.
+/// One entry of a stream, or of the output of `etg cat --format items`.
 pub enum Seen {
-    /// What decides the answer about a span.
+    /// The properties of a span that the expected answer depends on.
     Span {
         /// The text of its trace's ID, padded with zero bytes.
         trace_id: [u8; 32],

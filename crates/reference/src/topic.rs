@@ -11,7 +11,7 @@ use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 
 use crate::{Expected, Input, Rules};
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const POLL_TIMEOUT: Duration = Duration::from_secs(60);
 const SETTINGS: [(&str, &str); 8] = [
     ("group.id", "etg-verify"),
     ("enable.auto.commit", "false"),
@@ -55,18 +55,18 @@ fn consumer(
     let consumer = assigned.and_then(|()| config.create::<BaseConsumer>());
     consumer.and_then(|consumer| consumer.assign(&start).map(|()| consumer)).map_err(|error| {
         match error {
-            // Its own text would show the value, which may be a secret.
+            // librdkafka's message would quote the value, which may be a secret.
             KafkaError::ClientConfig(_, _, name, _) => io::Error::other(format!("{name} is wrong")),
             error => io::Error::other(error),
         }
     })
 }
 
-/// The bytes that a file of the same records would hold.
+/// Reads a partition as the bytes that a file with the same records would hold.
 struct Partition {
     consumer: BaseConsumer,
     input: Input,
-    /// Those still to be read.
+    /// The offsets that are still to be read.
     offsets: Range<u64>,
     framed: Vec<u8>,
     taken_bytes: usize,
@@ -74,7 +74,7 @@ struct Partition {
 
 impl Partition {
     fn next_record(&mut self) -> io::Result<()> {
-        let record = match self.consumer.poll(PATIENCE).ok_or(io::ErrorKind::TimedOut)? {
+        let record = match self.consumer.poll(POLL_TIMEOUT).ok_or(io::ErrorKind::TimedOut)? {
             Ok(record) if self.offsets.contains(&(record.offset() as u64)) => record,
             Ok(_) | Err(KafkaError::PartitionEOF(_)) => {
                 self.offsets.start = self.offsets.end;

@@ -1,14 +1,14 @@
-//! JSON, read in place. It checks the whole syntax, and tells where each value lies.
+//! A zero-copy JSON reader. It validates the whole syntax, and reports the offset of each value.
 //!
-//! Strings need not be UTF-8: exporters pass on whatever bytes an application gave them, and one
-//! such byte must not cost a whole record.
+//! Strings need not be UTF-8. Exporters pass on whatever bytes an application gave them, and one
+//! invalid byte must not make a whole record unreadable.
 
 use std::borrow::Cow;
 
-/// Nothing is nested deeper, so that no input can exhaust the stack.
+/// The maximum nesting depth, so that no input can overflow the stack.
 const DEPTH_MAX: usize = 100;
 
-/// A place in some JSON. After a method has returned `None`, the text is not JSON.
+/// A position in a JSON text. If a method returns `None`, the text is not valid JSON.
 #[derive(Clone, Copy, Debug)]
 pub struct Reader<'a> {
     text: &'a [u8],
@@ -16,14 +16,14 @@ pub struct Reader<'a> {
     depth: usize,
 }
 
-/// A string between its quotes, with its escapes.
+/// The content of a string, still escaped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Text<'a> {
     raw: &'a [u8],
     has_escapes: bool,
 }
 
-/// A value, as far as it needs no further reading.
+/// A JSON value. The content of objects and arrays is not included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the kinds are those of JSON")]
 pub enum Value<'a> {
@@ -31,17 +31,17 @@ pub enum Value<'a> {
     Number(&'a [u8]),
     Bool(bool),
     Null,
-    /// An object or an array, which was passed over.
+    /// An object or an array, which was skipped.
     Nested,
 }
 
 impl<'a> Reader<'a> {
-    /// At the start of `text`.
+    /// A reader at the start of `text`.
     pub fn new(text: &'a [u8]) -> Self {
         Self { text, at: 0, depth: 0 }
     }
 
-    /// Passes `text` if it comes next, with no white space before it.
+    /// Consumes `text` if it comes next, with no white space before it.
     #[inline(always)]
     pub(crate) fn take_text<const BYTES: usize>(&mut self, text: &[u8; BYTES]) -> Option<()> {
         (self.text[self.at..].first_chunk() == Some(text)).then(|| self.at += BYTES)
@@ -52,7 +52,7 @@ impl<'a> Reader<'a> {
         self.at
     }
 
-    /// Passes white space, and returns the byte after it.
+    /// Skips white space, and returns the next byte without consuming it.
     #[inline(always)]
     pub fn peek(&mut self) -> Option<u8> {
         loop {
@@ -64,7 +64,8 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// Reads an object. `member` gets each key and the offset of its quote, and reads the value.
+    /// Reads an object. `member` is called with each key and the offset of the key's opening quote,
+    /// and must consume the value.
     #[inline(always)]
     pub fn object(
         &mut self,
@@ -90,7 +91,7 @@ impl<'a> Reader<'a> {
         if self.peek()? == b'"' { self.string().map(Value::Text) } else { self.other_value() }
     }
 
-    /// Reads any value, for its syntax alone.
+    /// Skips any value, validating its syntax.
     #[inline(always)]
     pub fn skip(&mut self) -> Option<()> {
         self.value().map(drop)
@@ -187,7 +188,8 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// How many bytes come before a quote, a backslash or a control character. Eight at a time.
+/// The number of bytes before the first quote, backslash or control character. It tests eight bytes
+/// at a time.
 #[inline(always)]
 fn plain_bytes(text: &[u8]) -> usize {
     const ONES: u64 = u64::MAX / 0xff;
@@ -213,7 +215,8 @@ fn code_unit(text: &[u8]) -> Option<u16> {
 }
 
 impl<'a> Text<'a> {
-    /// What it says. Only a string with escapes is copied. Half a surrogate pair becomes U+FFFD.
+    /// The string with its escapes resolved. It is copied only if it has escapes. An unpaired
+    /// surrogate becomes U+FFFD.
     #[inline(always)]
     pub fn unescaped(self) -> Cow<'a, [u8]> {
         if self.has_escapes { unescape(self.raw).into() } else { self.raw.into() }

@@ -1,83 +1,27 @@
-//! OTLP records, walked in place.
+//! Zero-copy traversal of OTLP records.
 //!
-//! A record is a tree: a request holds resources, which hold scopes, which hold spans. A walk finds
-//! where each span lies and its few [`Facts`], and where the other fields of each [`Level`] lie. It
-//! decodes nothing else, so whatever those bytes mean, they can be copied into an [`Item`].
+//! A record is a tree: a request holds resources, which hold scopes, which hold spans. A walk
+//! reports the byte range of each span with the few [`Facts`] that are decoded from it, and the
+//! byte ranges of the other fields at each [`Level`]. Nothing else is decoded, so those bytes can
+//! be copied into an [`Item`] whatever they mean, including fields from future versions of OTLP.
 //!
-//! [`protobuf`] and [`json`] are the two syntaxes, and know nothing of spans.
+//! [`protobuf`] and [`json`] read the two syntaxes, and know nothing about spans.
 
 pub mod json;
 pub mod protobuf;
+mod visitor;
 mod walk_json;
 mod walk_protobuf;
 
 use std::ops::Range;
 
-use crate::{Format, Malformed, Rules, TraceId};
+pub(crate) use self::visitor::Visitor;
+pub use self::visitor::{Facts, Level};
+pub use crate::format::OTLP_RECORD_BYTES_MAX as RECORD_BYTES_MAX;
+use crate::{Format, Malformed, Rules};
 
-/// The longest record that is read, without its framing.
-pub const RECORD_BYTES_MAX: usize = 16 << 20;
-const STATUS_CODE_ERROR: i32 = 2;
-
-/// The messages around a span, from the outside in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Level {
-    /// `ExportTraceServiceRequest`.
-    Request,
-    /// `ResourceSpans`.
-    Resource,
-    /// `ScopeSpans`.
-    Scope,
-}
-
-impl Level {
-    /// From the outside in.
-    pub const ALL: [Self; 3] = [Self::Request, Self::Resource, Self::Scope];
-
-    /// The number of the repeated field that holds the next level, or the spans.
-    pub const fn children_number(self) -> u32 {
-        match self {
-            Self::Request => 1,
-            Self::Resource | Self::Scope => 2,
-        }
-    }
-
-    /// That field's key in JSON, up to its first element.
-    pub const fn children_opening(self) -> &'static [u8] {
-        match self {
-            Self::Request => br#""resourceSpans":["#,
-            Self::Resource => br#""scopeSpans":["#,
-            Self::Scope => br#""spans":["#,
-        }
-    }
-
-    fn inner(self) -> Option<Self> {
-        Self::ALL.get(self as usize + 1).copied()
-    }
-}
-
-/// All that is decoded of a span.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Facts {
-    /// Always 32 digits.
-    pub trace_id: TraceId,
-    /// Zero if the span has none.
-    pub start_nanos: u64,
-    /// By its status, or by an attribute if the walk was given rules.
-    pub is_error: bool,
-}
-
-/// Is told what a walk finds, in the record's order. Ranges count from the record's start.
-pub(crate) trait Visitor {
-    /// A span's own bytes.
-    fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, Malformed>);
-    /// Fields of the open message of `level` that follow each other, and are not its children.
-    fn fields(&mut self, level: Level, bytes: Range<usize>);
-    /// The end of a message.
-    fn close(&mut self, level: Level);
-}
-
-/// Walks one record. After `None` it is undecodable, and all that was visited is void.
+/// Walks one record. If this returns `None`, the record is malformed, and the visitor must discard
+/// everything that it was given for it.
 pub(crate) fn walk(
     format: Format,
     record: &[u8],
@@ -91,19 +35,20 @@ pub(crate) fn walk(
     }
 }
 
-/// An item, taken apart.
+/// An item, split into its span and the context around it.
 #[derive(Clone, Copy, Debug)]
 pub struct Item<'a> {
-    /// For each [`Level`], its fields but for its children. In JSON, with commas only between them.
+    /// For each [`Level`], its encoded fields except for its children. In JSON there are commas
+    /// between the fields, but not before or after them.
     pub context: [&'a [u8]; 3],
     /// The `Span` message.
     pub span: &'a [u8],
-    /// What is known of it.
+    /// The decoded fields of the span.
     pub facts: Facts,
 }
 
 impl<'a> Item<'a> {
-    /// Takes apart an OTLP item that a collector made.
+    /// Parses an OTLP item that a collector produced.
     pub fn parse(format: Format, item: &'a [u8], rules: Option<&Rules>) -> Option<Self> {
         let mut parts = ItemParts::default();
         walk(format, item, rules, &mut parts)?;

@@ -20,7 +20,8 @@ pub enum Value<'a> {
 pub struct Fields<'a>(pub &'a [u8]);
 
 impl<'a> Fields<'a> {
-    /// The next field's number and value. `None` if it is broken, or if there is none.
+    /// Reads the next field's number and value. Returns `None` at the end, or if the field is
+    /// malformed.
     #[inline(always)]
     pub fn read(&mut self) -> Option<(u32, Value<'a>)> {
         let tag = self.tag()?;
@@ -31,8 +32,9 @@ impl<'a> Fields<'a> {
         Some((tag >> 3, self.value(tag)?))
     }
 
-    /// Reads the next field only if it is bytes with this `number`, below 16. Where fields come in a
-    /// usual order, asking for them in turn is faster than [`Self::read`] and a jump on the number.
+    /// Reads the next field only if it is length-delimited and has this `number`, which must be
+    /// below 16. When fields come in their usual order, trying each in turn is faster than
+    /// [`Self::read`] followed by a branch on the number.
     #[inline(always)]
     pub(crate) fn bytes_if(&mut self, number: u32) -> Option<&'a [u8]> {
         let mut after = self.after_tag(number << 3 | LENGTH_DELIMITED)?;
@@ -40,14 +42,14 @@ impl<'a> Fields<'a> {
         after.0.split_off(..length).inspect(|_| *self = after)
     }
 
-    /// Likewise.
+    /// Like [`Self::bytes_if`], for a varint field.
     #[inline(always)]
     pub(crate) fn varint_if(&mut self, number: u32) -> Option<u64> {
         let mut after = self.after_tag(number << 3)?;
         after.varint().inspect(|_| *self = after)
     }
 
-    /// Likewise.
+    /// Like [`Self::bytes_if`], for a `fixed64` field.
     #[inline(always)]
     pub(crate) fn fixed64_if(&mut self, number: u32) -> Option<u64> {
         let mut after = self.after_tag(number << 3 | 1)?;
@@ -59,7 +61,7 @@ impl<'a> Fields<'a> {
         self.0.strip_prefix(&[tag as u8]).map(Self)
     }
 
-    /// The fields up to the first that is broken.
+    /// Iterates over the fields, and stops at the first malformed one.
     pub fn intact(mut self) -> impl Iterator<Item = (u32, Value<'a>)> {
         std::iter::from_fn(move || self.read()).fuse()
     }
@@ -128,7 +130,7 @@ fn after_group(mut fields: Fields<'_>) -> Option<&[u8]> {
     Some(fields.0)
 }
 
-/// Appends what stands before the `length` bytes of a field with a `number` below 16.
+/// Appends the tag and length of a length-delimited field. `number` must be below 16.
 pub fn put_header(number: u32, mut length: usize, out: &mut Vec<u8>) {
     assert!(number < 16, "the tag must fit a byte");
     out.push((number << 3 | LENGTH_DELIMITED) as u8);
@@ -139,7 +141,7 @@ pub fn put_header(number: u32, mut length: usize, out: &mut Vec<u8>) {
     out.push(length as u8);
 }
 
-/// The size of such a field, with its header.
+/// The encoded size of a length-delimited field of `length` bytes, including its header.
 pub fn field_bytes(length: usize) -> usize {
     2 + length.max(1).ilog2() as usize / 7 + length
 }

@@ -1,10 +1,11 @@
-//! The walk of a JSON record.
+//! Walks a record in OTLP JSON.
 //!
-//! It takes what protobuf's JSON mapping allows: either spelling of a key, numbers as strings,
-//! enums by name, and `null` for nothing. Of a repeated key the last counts, but lists add up.
+//! It accepts what protobuf's JSON mapping allows: keys in camel case or snake case, numbers as
+//! strings, enums by name, and `null` for an absent field. If a key is repeated, the last value
+//! counts, except that lists are concatenated.
 
 use super::json::{Reader, Text, Value};
-use super::{Facts, Level, STATUS_CODE_ERROR, Visitor};
+use super::visitor::{Facts, Level, STATUS_CODE_ERROR, Visitor};
 use crate::rules::Attribute;
 use crate::{Malformed, Rules, TraceId};
 
@@ -113,7 +114,7 @@ fn matches(reader: &mut Reader<'_>, rules: &Rules) -> Option<bool> {
     if is_named { value_matches(&key, &mut value, rules) } else { Some(false) }
 }
 
-/// A shortcut past an attribute that is written as nearly all are, and that no rule names.
+/// A fast path that skips an attribute in its most common form, if no rule can match its key.
 #[inline(always)]
 fn after_plain_attribute<'a>(mut reader: Reader<'a>, rules: &Rules) -> Option<Reader<'a>> {
     reader.take_text(br#"{"key":"#)?;

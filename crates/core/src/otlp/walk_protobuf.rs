@@ -1,12 +1,13 @@
-//! The walk of a protobuf record.
+//! Walks a record in OTLP protobuf.
 //!
-//! Fields may come in any order. Of a repeated scalar the last counts, and the parts of a repeated
-//! message are merged. A field with an unexpected wire type is an unknown field.
+//! Fields may come in any order. If a scalar field is repeated, the last value counts, and if a
+//! message field is repeated, its parts are merged. A field with an unexpected wire type is treated
+//! as unknown.
 
 use std::ops::Range;
 
 use super::protobuf::{Fields, Value};
-use super::{Facts, Level, STATUS_CODE_ERROR, Visitor};
+use super::visitor::{Facts, Level, STATUS_CODE_ERROR, Visitor};
 use crate::rules::Attribute;
 use crate::{Malformed, Rules, TraceId};
 
@@ -62,7 +63,7 @@ fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, Malformed> {
     let is_match = |pair| rules.is_some_and(|rules| may_match(pair, rules) && matches(pair, rules));
     let mut fields = Fields(bytes);
 
-    // A shortcut through the fields that come in the order of their numbers, as most do.
+    // A fast path for fields in the order of their numbers, which is how most encoders write them.
     let mut id = fields.bytes_if(SPAN_TRACE_ID).unwrap_or_default();
     for number in SPAN_TRACE_ID + 1..SPAN_KIND {
         fields.bytes_if(number);
@@ -101,8 +102,8 @@ fn status_code(status: &[u8], mut code: i32) -> Option<i32> {
     Some(code)
 }
 
-/// A shortcut. Nearly every attribute is a short key and then a short value that fills the rest,
-/// and the key's length and first byte show that no rule names it.
+/// A fast prefilter: `false` means that no rule matches. Nearly every attribute is a short key
+/// followed by a short value, and the key's length and first byte usually rule out every rule.
 #[inline(always)]
 fn may_match(pair: &[u8], rules: &Rules) -> bool {
     let [0x0a, key_bytes @ 1..0x80, ref rest @ ..] = *pair else { return true };
@@ -114,7 +115,7 @@ fn may_match(pair: &[u8], rules: &Rules) -> bool {
     }
 }
 
-/// An attribute that is broken matches no rule.
+/// Whether an attribute makes its span an error. A malformed attribute matches no rule.
 #[inline(never)]
 fn matches(pair: &[u8], rules: &Rules) -> bool {
     key_and_value(pair).is_some_and(|(key, value)| rules.is_error_attribute(key, value))

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::{Decoded, Value};
+use crate::decoded::{Decoded, Value};
 
 const DEPTH_MAX: i32 = 100;
 const CHILDREN: [&[&str]; 3] =
@@ -57,7 +57,7 @@ fn text(value: &RawValue) -> Option<Cow<'_, str>> {
     if !plain.contains('\\') {
         return Some(plain.into());
     }
-    // A string with half a surrogate pair is still a string, though no rule can name it.
+    // A string with an unpaired surrogate is still a string, although no rule can match it.
     Some(serde_json::from_str::<String>(value.get()).map_or("\u{fffd}".into(), Cow::from))
 }
 

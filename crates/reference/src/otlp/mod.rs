@@ -4,24 +4,9 @@ mod json;
 mod protobuf;
 
 use crate::Rules;
-use crate::input::{Entry, Span};
+use crate::decoded::Decoded;
+use crate::entry::{Entry, Span};
 use crate::line::{Digest, TraceId, digest};
-
-/// What the two encodings decode a span to.
-struct Decoded<'a> {
-    bytes: &'a [u8],
-    /// In hex.
-    trace_id: String,
-    start_ns: u64,
-    status_code: i32,
-    attributes: Vec<(Vec<u8>, Value)>,
-}
-
-pub(crate) enum Value {
-    Text(Vec<u8>),
-    Bool(bool),
-    Integer(i64),
-}
 
 /// How a request, a resource or a scope is decoded: into its children, and all its other bytes.
 type Split = for<'a> fn(&'a [u8], usize) -> Option<(Vec<&'a [u8]>, Vec<u8>)>;
@@ -56,12 +41,12 @@ fn visit_all(
 ) {
     let Some(spans) = spans else { return visit(Entry::Malformed) };
     for (bytes, context) in spans {
-        let span = decode(bytes, rules.is_some()).and_then(|span| judge(span, context, rules));
+        let span = decode(bytes, rules.is_some()).and_then(|span| to_span(span, context, rules));
         visit(span.map_or(Entry::Malformed, Entry::Span));
     }
 }
 
-fn judge<'a>(span: Decoded<'a>, context: Digest, rules: Option<&Rules>) -> Option<Span<'a>> {
+fn to_span<'a>(span: Decoded<'a>, context: Digest, rules: Option<&Rules>) -> Option<Span<'a>> {
     if span.trace_id.len() != 32 || span.trace_id.bytes().all(|digit| digit == b'0') {
         return None;
     }

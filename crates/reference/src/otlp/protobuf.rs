@@ -1,6 +1,7 @@
-//! Protobuf. Generated types will not do, as they drop the unknown fields that the output must keep.
+//! OTLP protobuf. It does not use generated types, because those drop the unknown fields that the
+//! output must preserve.
 
-use super::{Decoded, Value};
+use crate::decoded::{Decoded, Value};
 
 const VARINT: u64 = 0;
 const FIXED64: u64 = 1;

@@ -1,0 +1,65 @@
+//! What a walk of an OTLP record reports, in either encoding.
+
+use std::ops::Range;
+
+use crate::{Malformed, TraceId};
+
+pub(super) const STATUS_CODE_ERROR: i32 = 2;
+
+/// The messages around a span, from the outside in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Level {
+    /// `ExportTraceServiceRequest`.
+    Request,
+    /// `ResourceSpans`.
+    Resource,
+    /// `ScopeSpans`.
+    Scope,
+}
+
+impl Level {
+    /// From the outside in.
+    pub const ALL: [Self; 3] = [Self::Request, Self::Resource, Self::Scope];
+
+    /// The number of the repeated field that holds the next level, or the spans.
+    pub const fn children_number(self) -> u32 {
+        match self {
+            Self::Request => 1,
+            Self::Resource | Self::Scope => 2,
+        }
+    }
+
+    /// The JSON text that opens that field: its key and the opening bracket.
+    pub const fn children_opening(self) -> &'static [u8] {
+        match self {
+            Self::Request => br#""resourceSpans":["#,
+            Self::Resource => br#""scopeSpans":["#,
+            Self::Scope => br#""spans":["#,
+        }
+    }
+
+    pub(super) fn inner(self) -> Option<Self> {
+        Self::ALL.get(self as usize + 1).copied()
+    }
+}
+
+/// The only fields of a span that are decoded during ingestion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Facts {
+    /// Always 32 digits.
+    pub trace_id: TraceId,
+    /// Zero if the span has none.
+    pub start_nanos: u64,
+    /// Whether the span is an error: by its status, or by an attribute if the walk was given rules.
+    pub is_error: bool,
+}
+
+/// Receives what a walk finds, in the record's order. Ranges are offsets from the record's start.
+pub(crate) trait Visitor {
+    /// A span's own bytes.
+    fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, Malformed>);
+    /// A run of consecutive fields in the open message of `level`, other than its children.
+    fn fields(&mut self, level: Level, bytes: Range<usize>);
+    /// The end of a message.
+    fn close(&mut self, level: Level);
+}
