@@ -3,19 +3,21 @@
 use std::fs::{self, File};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
+
+use crate::{Process, wait_for};
 
 /// Becomes the program, and leaves a watcher that kills it once our end of the pipe closes.
 const WATCHED: &str = r#"exec 3<&0; (read -r _ <&3; kill -9 $$) & exec "$@" </dev/null 3<&-"#;
-const START_TIME_MAX: Duration = Duration::from_secs(180);
+const START_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// A running program. Dropping it is a `kill -9`.
 #[derive(Debug)]
 pub struct Daemon {
-    child: Child,
+    process: Process,
     log: PathBuf,
 }
 
@@ -23,21 +25,26 @@ impl Daemon {
     /// Starts the program of `command`, with its arguments and variables. It writes `log` anew.
     pub fn start(command: &Command, log: &Path) -> Result<Self> {
         let output = File::create(log)?;
-        let child = Command::new("sh")
+        let mut shell = Command::new("sh");
+        shell
             .args(["-c", WATCHED, "sh"])
             .arg(command.get_program())
             .args(command.get_args())
             .envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))))
             .stdin(Stdio::piped())
             .stdout(output.try_clone()?)
-            .stderr(output)
-            .spawn()?;
-        Ok(Self { child, log: log.into() })
+            .stderr(output);
+        Ok(Self { process: Process::spawn("a server", &mut shell)?, log: log.into() })
     }
 
     /// Its process ID.
     pub fn pid(&self) -> u32 {
-        self.child.id()
+        self.process.pid()
+    }
+
+    /// Stops it for `length`, during which this call blocks, and then lets it continue.
+    pub fn pause(&self, length: Duration) {
+        self.process.pause(length);
     }
 
     /// What it has printed.
@@ -56,20 +63,20 @@ impl Daemon {
     }
 
     fn wait_until(&mut self, is_ready: impl Fn(&Self) -> bool) -> Result<()> {
-        let started = Instant::now();
-        while !is_ready(self) {
-            if self.child.try_wait()?.is_some() || started.elapsed() > START_TIME_MAX {
-                bail!("a server did not start:\n{}", self.log());
-            }
-            std::thread::sleep(Duration::from_millis(50));
-        }
+        let outcome = wait_for(START_TIMEOUT, || match self.process.try_exit() {
+            _ if is_ready(self) => Some(true),
+            Ok(None) => None,
+            _ => Some(false),
+        });
+        ensure!(outcome == Some(true), "a server did not start:\n{}", self.log());
         Ok(())
     }
 }
 
 impl Drop for Daemon {
     fn drop(&mut self) {
-        // Waiting closes the pipe.
-        self.child.wait().ok();
+        // The watcher does the killing. If we did, it would signal an ID that is no longer ours.
+        self.process.close_stdin();
+        _ = self.process.wait_for_exit(Duration::MAX);
     }
 }

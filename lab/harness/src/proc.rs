@@ -3,11 +3,16 @@
 use std::fs;
 use std::time::Duration;
 
-/// The first number after `label`, at the start of a line in `/proc/FILE`.
-pub fn number(file: &str, label: &str) -> Option<u64> {
+/// The numbers after `label`, which starts a line in `/proc/FILE`, up to the first other word.
+pub fn numbers(file: &str, label: &str) -> Option<Vec<u64>> {
     let text = fs::read_to_string(format!("/proc/{file}")).ok()?;
     let rest = text.lines().find_map(|line| line.trim_start().strip_prefix(label))?;
-    rest.split_whitespace().next()?.parse().ok()
+    Some(rest.split_whitespace().map_while(|word| word.parse().ok()).collect())
+}
+
+/// The first of those.
+pub fn number(file: &str, label: &str) -> Option<u64> {
+    numbers(file, label)?.first().copied()
 }
 
 /// The most resident memory that a process has had.

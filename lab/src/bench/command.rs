@@ -1,4 +1,4 @@
-//! `etg-lab bench`.
+//! The flags of `etg-lab bench`, and the loop over its scenarios.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -9,18 +9,17 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::ValueEnum;
 use clap::builder::PossibleValue;
+use etg_harness::{NotPermitted, interrupt};
 
 use crate::bench::bucket::Choice;
-use crate::bench::faults::{FAULTS, NotPermitted, SOAK};
-use crate::bench::scenario::{Load, SCENARIOS, Scenario, Setup};
-use crate::bench::{interrupt, report, trial};
+use crate::bench::faults::{FAULTS, SOAK};
+use crate::bench::scenario::{SCENARIOS, Scenario};
+use crate::bench::setup::{Load, Setup};
+use crate::bench::{report, trial};
 
 /// Stands for all of [`FAULTS`].
-const ALL_FAULTS: Scenario = Scenario {
-    name: "faults",
-    about: "All of the following, in a sale of 15 s each",
-    adjust: |_| {},
-};
+const ALL_FAULTS: Scenario =
+    Scenario::new("faults", "All of the following, in a sale of 15 s each", |_| {});
 
 /// Run a real cluster on generated traffic, check every answer, and print the wait and the cost
 #[derive(clap::Args, Debug)]
@@ -88,7 +87,7 @@ pub fn run(args: &Args, program: &Path, out: &mut dyn Write) -> Result<()> {
     });
     for scenario in scenarios {
         let setup = args.set_up(scenario, program.into(), seed);
-        let figures = match interrupt::guard(|| trial::run(&setup)) {
+        let figures = match interrupt::guard(|| trial::run(&setup, scenario.script)) {
             Err(error) if error.is::<NotPermitted>() => {
                 writeln!(out, "{}", report::skipped(scenario.name, &error, args.json))?;
                 continue;
@@ -134,7 +133,12 @@ impl Args {
         setup.reach_time = self.reach_time.or(setup.reach_time);
         setup.allow_for_reach_time();
         setup.up_args.extend_from_slice(&self.up_args);
-        Setup { scratch_parent: self.dir.clone(), show_log: self.show_log, ..setup }
+        Setup {
+            scratch_parent: self.dir.clone(),
+            show_log: self.show_log,
+            shows_progress: !self.json,
+            ..setup
+        }
     }
 }
 

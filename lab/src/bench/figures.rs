@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use bytesize::ByteSize;
+use etg_harness::Samples;
 use etg_reference::{Expected, Report};
 use serde::Serialize;
 use walkdir::WalkDir;
 
-use crate::bench::meter::Samples;
-use crate::bench::scenario::{BUDGET_BYTES_DEFAULT, Setup};
+use crate::bench::setup::{BUDGET_BYTES_DEFAULT, Setup};
 
 /// A feed that is further behind than this has not offered the load that was asked for.
 const FEED_LAG_S_MAX: f64 = 0.5;
@@ -231,9 +231,9 @@ impl Folder {
 
 #[cfg(test)]
 mod tests {
+    use etg_harness::{Node, Usage};
+
     use super::*;
-    use crate::bench::cluster::Node;
-    use crate::bench::meter::Usage;
 
     #[test]
     fn percentiles_are_by_nearest_rank() {
@@ -248,7 +248,7 @@ mod tests {
         setup.up_args = vec!["--assembler-memory=1GB".into()];
         let samples = [("collector", 1), ("collector", 2), ("assembler", 3)].map(|(role, pid)| {
             let usage = Usage { cpu: Duration::ZERO, peak_bytes: 600_000_000, read_bytes: 0 };
-            (Node { role: role.into(), id: 0, pid, argv: Vec::new() }, usage)
+            (Node { role: role.into(), id: 0, pid, ..Node::default() }, usage)
         });
         let figures = Figures {
             wait: Waits::of(vec![Duration::from_secs(11)]),

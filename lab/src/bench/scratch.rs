@@ -5,13 +5,13 @@ use std::process::{Command, Stdio};
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
+use etg_harness::{Etg, NotPermitted, proc};
 use indicatif::DecimalBytes;
 use nix::sys::statvfs::statvfs;
 use tempfile::TempDir;
 
 use crate::bench::broker::Broker;
 use crate::bench::bucket::Bucket;
-use crate::bench::faults::NotPermitted;
 
 const MEMORY_DIR: &str = "/dev/shm";
 
@@ -70,11 +70,14 @@ impl Scratch {
         self.path().join("store")
     }
 
-    /// Tells a command of `etg` where the store is.
-    pub fn give_store<'a>(&self, etg: &'a mut Command) -> &'a mut Command {
+    /// `program`, on this trial's store.
+    pub fn etg(&self, program: &Path) -> Etg {
+        let etg = Etg::on_folder(program, self.store());
         match &self.bucket {
-            Some(bucket) => etg.args(["--store", &bucket.url]).envs(bucket.variables.clone()),
-            None => etg.arg("--store").arg(self.store()),
+            Some(Bucket { url, variables, .. }) => {
+                Etg { store: url.clone(), variables: variables.clone(), ..etg }
+            }
+            None => etg,
         }
     }
 
@@ -108,7 +111,7 @@ fn free_bytes(dir: &Path) -> Result<u64> {
 
 /// The size of a folder in memory is a limit, not a reservation. The nodes need memory too.
 fn fits_in_memory(bytes: u64) -> bool {
-    let available_bytes = etg_harness::proc::number("meminfo", "MemAvailable:").unwrap_or(0) * 1024;
+    let available_bytes = proc::number("meminfo", "MemAvailable:").unwrap_or(0) * 1024;
     let free_bytes = free_bytes(Path::new(MEMORY_DIR)).unwrap_or(0);
     bytes <= free_bytes.min(available_bytes / 3 * 2)
 }

@@ -6,11 +6,10 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use etg_harness::proc;
 use serde::{Deserialize, Serialize};
 
 use crate::fleet::record::unix_now_us;
-
-const TICKS_PER_SECOND: f64 = 100.0;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -81,31 +80,21 @@ fn processes() -> BTreeMap<u32, Process> {
 
 fn process(pid: u32) -> Option<Process> {
     let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
-    let peak_kibibytes = *numbers_after(&read("status")?, "VmHWM:")?.first()?;
+    let peak_bytes = proc::peak_bytes(pid)?;
     let name = match read("comm")?.trim() {
         "etg" => format!("etg {}", read("cmdline")?.split('\0').nth(1)?),
         program => program.into(),
     };
-    let stat = read("stat")?;
-    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    let ticks: f64 = times.filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
-    Some(Process { name, cpu_seconds: ticks / TICKS_PER_SECOND, peak_bytes: peak_kibibytes << 10 })
+    Some(Process { name, cpu_seconds: proc::cpu(pid)?.as_secs_f64(), peak_bytes })
 }
 
 fn network_bytes(interface: &str) -> Option<u64> {
-    let table = fs::read_to_string("/proc/net/dev").ok()?;
-    let numbers = numbers_after(&table, &format!("{interface}:"))?;
+    let numbers = proc::numbers("net/dev", &format!("{interface}:"))?;
     Some(numbers.first()? + numbers.get(8)?)
 }
 
 fn busy_and_all_ticks() -> Result<(f64, f64)> {
-    let ticks =
-        numbers_after(&fs::read_to_string("/proc/stat")?, "cpu ").context("no CPU times")?;
+    let ticks = proc::numbers("stat", "cpu ").context("no CPU times")?;
     let (all, idle): (u64, u64) = (ticks[..8].iter().sum(), ticks[3] + ticks[4]);
     Ok(((all - idle) as f64, all as f64))
-}
-
-fn numbers_after(text: &str, label: &str) -> Option<Vec<u64>> {
-    let rest = text.lines().find_map(|line| line.trim_start().strip_prefix(label))?;
-    Some(rest.split_whitespace().map_while(|word| word.parse().ok()).collect())
 }

@@ -1,4 +1,4 @@
-//! `etg-fleet`: checks every answer of a run that no one machine can see whole, and measures it.
+//! `etg-lab fleet`: checks every answer of a run that no one machine can see whole, and measures it.
 //!
 //! The spans of 256 streams cannot be brought to one place, so sums of their hashes travel instead.
 //!
@@ -29,7 +29,7 @@ use etg_reference::Input;
 use crate::fleet::record::{Shown, Tally, load, load_tallies, save, save_tallies};
 use crate::fleet::timelines::Timelines;
 
-/// Checks and measures a run on many machines
+/// Check and measure a run on many machines
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Record the output of `etg cat --follow --format items`, from standard input

@@ -1,42 +1,40 @@
-//! Holds `etg` against its promises, knowing only its documents. It shares no code with it.
+//! `etg-lab promises`: checks `etg` against its promises, under random faults.
 //!
-//! A `scenario` names traffic and faults. The `plan` places the watched spans, a `writer` puts them
-//! into each stream among healthy ones, and `faults` strike the `cluster` meanwhile. What clients
-//! get is kept by `record` and `readers`, and the `judge` compares it with the plan. `run` ties
-//! these together. PROMISES.md lists what is promised, and FINDINGS.md what was found.
+//! This checker was written from the documents alone, and its value lies in being a second opinion.
+//! It shares the harness with the other subcommands, but must never use `etg-traffic` or
+//! `etg-reference`: its traffic and its idea of the right answer are its own.
+//!
+//! A `scenario` names traffic and faults, and a `site` holds its streams and its store. The `plan`
+//! decides where each watched span goes. A `writer` for each stream puts those spans among healthy
+//! ones, while `faults` strike the cluster. `record` and `readers` keep what clients get, and the
+//! `judge` compares that with the plan. `run` ties these together.
+//!
+//! PROMISES.md in this folder lists what is promised, and FINDINGS.md what was found.
 
-mod cluster;
 mod faults;
 mod judge;
 mod otlp;
 mod plan;
-mod proxy;
 mod readers;
 mod record;
 mod run;
 mod scenario;
-mod tools;
+mod site;
 mod writer;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use scenario::Scenario;
 use std::{
     fs,
     path::{Path, PathBuf},
 };
 
-/// Runs etg under faults, and checks everything that comes out
+/// Run etg under random faults, and check its promises with a second, independent checker
 #[derive(clap::Args)]
 pub struct Args {
-    /// A folder for streams and stores. A failed scenario's stay in it
-    #[arg(long)]
+    /// A folder for streams and stores. Those of a failed scenario stay in it
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     scratch: PathBuf,
-    /// A folder with Kafka's jars
-    #[arg(long)]
-    kafka_libs: Option<PathBuf>,
-    /// The S3 server
-    #[arg(long)]
-    versitygw: Option<PathBuf>,
     /// Fixes the traffic and the order of faults
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -67,7 +65,7 @@ pub fn run(args: &Args, program: &Path) -> Result<()> {
             std::process::id()
         ));
         fs::create_dir_all(&dir)?;
-        let breaches = check(args, program, scenario, dir.clone())
+        let breaches = check(program, scenario, args.seed, dir.clone())
             .unwrap_or_else(|error| vec![format!("could not run: {error:#}")]);
         breaches.iter().take(5).for_each(|breach| println!("  {breach}"));
         if breaches.is_empty() {
@@ -87,27 +85,7 @@ pub fn run(args: &Args, program: &Path) -> Result<()> {
     Ok(())
 }
 
-fn check(args: &Args, program: &Path, scenario: &Scenario, dir: PathBuf) -> Result<Vec<String>> {
-    let kafka = (scenario.kafka || scenario.readers)
-        .then(|| tools::Kafka::start(args.kafka_libs.as_ref().context("give --kafka-libs")?, &dir))
-        .transpose()?;
-    let s3 = scenario
-        .bucket
-        .then(|| tools::start_s3(args.versitygw.as_ref().context("give --versitygw")?, &dir))
-        .transpose()?;
-    let site = cluster::Site {
-        etg: program.into(),
-        streams: match &kafka {
-            Some(kafka) if scenario.kafka => format!("kafka://{}/{}", kafka.addr, scenario.name),
-            _ => format!("{}/streams", dir.display()),
-        },
-        store: if scenario.bucket {
-            format!("s3://traces/check-{}", std::process::id())
-        } else {
-            format!("{}/store", dir.display())
-        },
-        bucket_link: s3.as_ref().map(|(_, addr)| proxy::Proxy::to(addr)).transpose()?,
-        dir,
-    };
-    run::Run { scenario, site: &site, kafka: kafka.as_ref(), seed: args.seed }.check()
+fn check(program: &Path, scenario: &Scenario, seed: u64, dir: PathBuf) -> Result<Vec<String>> {
+    let site = site::Site::prepare(program, scenario, dir)?;
+    run::Run { scenario, site: &site, seed }.check()
 }

@@ -1,18 +1,20 @@
 //! The two exporters, which are killed again and again, and the query API.
 
-use crate::promises::{
-    cluster::Site,
-    judge::{Output, by_id},
-    otlp,
-    tools::{Kafka, Process, await_port, free_addr},
-};
-use anyhow::{Context, Result, anyhow};
-use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::{Message, Offset, TopicPartitionList, error::KafkaError};
 use std::collections::BTreeSet;
+use std::net::TcpStream;
 use std::process::Stdio;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use etg_harness::{Process, Signal, free_address, wait_until};
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::error::KafkaError;
+use rdkafka::{Message, Offset, TopicPartitionList};
+
+use super::judge::{Output, by_id};
+use super::otlp;
+use super::site::Site;
 
 const TOPIC: &str = "exported";
 const PARTITIONS: usize = 3;
@@ -20,7 +22,6 @@ type Spans = BTreeSet<(String, Vec<u8>)>;
 
 pub struct Readers<'a> {
     site: &'a Site,
-    kafka: &'a Kafka,
     receiver: String,
     received: Arc<Mutex<Spans>>,
     /// Two to Kafka, then one to the OTLP receiver.
@@ -29,9 +30,9 @@ pub struct Readers<'a> {
 }
 
 impl<'a> Readers<'a> {
-    pub fn start(site: &'a Site, kafka: &'a Kafka) -> Result<Self> {
-        kafka.create(TOPIC, PARTITIONS)?;
-        let (receiver, addr) = (free_addr(), free_addr());
+    pub fn start(site: &'a Site) -> Result<Self> {
+        site.create_topic(TOPIC, PARTITIONS)?;
+        let (receiver, addr) = (free_address()?, free_address()?);
         let server = tiny_http::Server::http(&receiver).map_err(|error| anyhow!(error))?;
         let received = Arc::new(Mutex::new(Spans::new()));
         let kept = received.clone();
@@ -45,49 +46,49 @@ impl<'a> Readers<'a> {
                 request.respond(tiny_http::Response::empty(if taken { 200 } else { 503 })).ok();
             }
         });
-        let query = Process::start(
-            site.etg(&["query", "--listen", &addr])
+        let query = Process::spawn(
+            "etg query",
+            site.etg
+                .command(&["query", "--listen", &addr])?
                 .stdout(Stdio::null())
                 .arg("--index")
                 .arg(site.dir.join("index")),
         )?;
-        let mut readers = Readers {
-            site,
-            kafka,
-            receiver,
-            received,
-            exporters: Vec::new(),
-            query: (query, addr),
-        };
+        let mut readers =
+            Readers { site, receiver, received, exporters: Vec::new(), query: (query, addr) };
         readers.exporters = (0..3).map(|n| readers.exporter(n)).collect::<Result<_>>()?;
         Ok(readers)
     }
 
     fn exporter(&self, n: usize) -> Result<Process> {
-        Process::start(&mut match n {
-            2 => self.site.etg(&[
-                "export",
-                "otlp",
-                "--protocol=http",
-                "--to",
-                &format!("http://{}", self.receiver),
-            ]),
-            _ => self.site.etg(&[
-                "export",
-                "kafka",
-                "--to",
-                &format!("kafka://{}/{TOPIC}", self.kafka.addr),
-            ]),
-        })
+        Process::spawn(
+            "etg export",
+            &mut match n {
+                2 => self.site.etg.command(&[
+                    "export",
+                    "otlp",
+                    "--protocol=http",
+                    "--to",
+                    &format!("http://{}", self.receiver),
+                ])?,
+                _ => self.site.etg.command(&[
+                    "export",
+                    "kafka",
+                    "--to",
+                    &format!("kafka://{}/{TOPIC}", self.site.kafka()?.borrow().bootstrap()),
+                ])?,
+            },
+        )
     }
 
     /// A pause is long enough for the spare to take over.
     pub fn strike(&mut self, rng: &mut fastrand::Rng) -> Result<()> {
         let n = rng.usize(..self.exporters.len());
         if rng.u8(..4) == 0 {
-            return self.exporters[n].pause(Duration::from_secs(7));
+            self.exporters[n].pause(Duration::from_secs(7));
+            return Ok(());
         }
-        self.exporters[n].0.kill()?;
+        self.exporters[n].signal(Signal::KILL);
         self.exporters[n] = self.exporter(n)?;
         Ok(())
     }
@@ -95,9 +96,8 @@ impl<'a> Readers<'a> {
     pub fn check(mut self, traces: &[Output], late: &[Output]) -> Result<Vec<String>> {
         let mut breaches = Vec::new();
         for (n, exporter) in self.exporters.iter_mut().enumerate() {
-            let status = exporter.wait(90);
-            if !status.is_some_and(|status| status.success()) {
-                breaches.push(format!("exporter {n} did not exit with 0, but {status:?}"));
+            if let Err(error) = exporter.wait_for_success(Duration::from_secs(90)) {
+                breaches.push(format!("exporter {n} did not exit with 0: {error}"));
             }
         }
         let stored = [traces, late].concat();
@@ -111,7 +111,8 @@ impl<'a> Readers<'a> {
         if by_id(&self.consume()?) != by_id(&stored) {
             breaches.push("the exported topic's records are not the store's".into());
         }
-        await_port(&self.query.1)?;
+        let listens = || TcpStream::connect(&self.query.1).is_ok();
+        ensure!(wait_until(Duration::from_secs(90), listens), "etg query does not listen");
         for (id, outputs) in by_id(&stored).into_iter().filter(|(id, _)| id.ends_with('7')) {
             let mut wanted: Vec<_> =
                 outputs.iter().flat_map(|output| output.spans.clone()).collect();
@@ -143,8 +144,8 @@ impl<'a> Readers<'a> {
 
     fn consume(&self) -> Result<Vec<Output>> {
         let consumer: BaseConsumer = self
-            .kafka
-            .client()
+            .site
+            .kafka_client()?
             .set("group.id", "check")
             .set("isolation.level", "read_committed")
             .set("enable.partition.eof", "true")

@@ -1,86 +1,49 @@
-//! Records what clients get, and what the nodes use, while a scenario runs.
+//! What is recorded in the background while a scenario runs, besides the followers' output.
 
-use crate::promises::{
-    cluster::{Site, peak_memory_bytes},
-    tools::Process,
-};
-use anyhow::{Context, Result};
-use std::hash::{DefaultHasher, Hasher};
-use std::io::{BufRead, BufReader};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{
-    fs,
-    process::Stdio,
-    thread::{self, JoinHandle},
-    time::{Duration, Instant},
-};
+use std::time::Duration;
+use std::{fs, thread};
 
-pub struct Follower {
-    pub process: Process,
-    /// Ends with the bytes, and the time at which each trace was printed.
-    pub reader: JoinHandle<(Vec<u8>, Vec<Instant>)>,
+use anyhow::Result;
+use etg_harness::{ASSEMBLER, COLLECTOR, Etg, Meter, NodeList};
+use xxhash_rust::xxh3::xxh3_64;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What `etg cat` prints with `flags`, whatever it exits with.
+pub fn read_store(etg: &Etg, flags: &[&str]) -> Result<Vec<u8>> {
+    Ok(etg.cat(&["--format=lines"])?.args(flags).output()?.stdout)
 }
 
-pub fn follow(site: &Site, flags: &[&str]) -> Result<Follower> {
-    let mut process = Process::start(
-        site.etg(&["cat", "--format=lines", "--follow"]).args(flags).stdout(Stdio::piped()),
-    )?;
-    let mut output = BufReader::new(process.0.stdout.take().context("no pipe")?);
-    let reader = thread::spawn(move || {
-        let (mut bytes, mut times) = (Vec::new(), Vec::new());
-        while let Ok(length @ 1..) = output.read_until(b'\n', &mut bytes) {
-            if length == 1 {
-                times.push(Instant::now());
-            }
-        }
-        (bytes, times)
-    });
-    Ok(Follower { process, reader })
-}
-
-pub fn hash(bytes: &[u8]) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    hasher.write(bytes);
-    hasher.finish()
-}
-
-/// The length and hash of each of many whole reads.
-pub fn read_repeatedly(site: &Site, over: &AtomicBool) -> Vec<(usize, u64)> {
+/// Reads the whole store every two seconds until `over`. Returns each read's length and hash.
+pub fn read_repeatedly(etg: &Etg, over: &AtomicBool) -> Vec<(usize, u64)> {
     let mut reads = Vec::new();
     while !over.load(Ordering::Relaxed) {
         thread::sleep(Duration::from_secs(2));
-        reads.extend(
-            site.etg(&["cat", "--format=lines"])
-                .output()
-                .map(|read| (read.stdout.len(), hash(&read.stdout))),
-        );
+        reads.extend(read_store(etg, &[]).map(|read| (read.len(), xxh3_64(&read))));
     }
     reads
 }
 
-#[derive(Default)]
+/// The highest memory of any node of each role, and the machine's highest load average.
 pub struct Peaks {
     pub collector_bytes: u64,
     pub assembler_bytes: u64,
     pub load: f64,
 }
 
-pub fn watch(site: &Site, over: &AtomicBool) -> Peaks {
-    let mut peaks = Peaks::default();
+pub fn watch(clusters: Vec<NodeList>, over: &AtomicBool) -> Peaks {
+    let (meter, mut load) = (Meter::start(clusters, SAMPLE_INTERVAL), 0.0_f64);
     while !over.load(Ordering::Relaxed) {
-        for node in [site.nodes("run"), site.nodes("second")].concat() {
-            let peak = if node.collector {
-                &mut peaks.collector_bytes
-            } else {
-                &mut peaks.assembler_bytes
-            };
-            *peak = peak_memory_bytes(node.pid).unwrap_or(0).max(*peak);
-        }
-        let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-        peaks.load = peaks
-            .load
-            .max(load.split(' ').next().and_then(|load| load.parse().ok()).unwrap_or(0.0));
-        thread::sleep(Duration::from_millis(100));
+        let averages = fs::read_to_string("/proc/loadavg").unwrap_or_default();
+        load =
+            load.max(averages.split(' ').next().and_then(|load| load.parse().ok()).unwrap_or(0.0));
+        thread::sleep(SAMPLE_INTERVAL);
     }
-    peaks
+    let samples = meter.finish();
+    let peak_of = |role| {
+        let of_role = samples.iter().filter(|(node, _)| node.role == role);
+        of_role.map(|(_, usage)| usage.peak_bytes).max().unwrap_or(0)
+    };
+    Peaks { collector_bytes: peak_of(COLLECTOR), assembler_bytes: peak_of(ASSEMBLER), load }
 }

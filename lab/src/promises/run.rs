@@ -1,24 +1,27 @@
 //! One scenario, from an empty folder to its verdict.
 
-use crate::promises::judge::{Judge, parse};
-use crate::promises::record::{self, Follower, Peaks};
-use crate::promises::writer::{self, Mark, Sink};
-use crate::promises::{
-    cluster::Site, faults::Cluster, plan::Plan, readers::Readers, scenario::Scenario, tools::Kafka,
-};
-use anyhow::{Context, Result};
-use rdkafka::producer::{BaseProducer, Producer};
+use std::fs::File;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{
-    fs::File,
-    thread,
-    time::{Duration, Instant},
-};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use etg_harness::{Followed, Follower, Keep};
+use rdkafka::producer::{BaseProducer, Producer};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::faults::Injector;
+use super::judge::{Judge, parse};
+use super::plan::Plan;
+use super::readers::Readers;
+use super::record::{self, Peaks};
+use super::scenario::Scenario;
+use super::site::Site;
+use super::writer::{self, Mark, Sink};
 
 pub struct Run<'a> {
     pub scenario: &'a Scenario,
     pub site: &'a Site,
-    pub kafka: Option<&'a Kafka>,
     pub seed: u64,
 }
 
@@ -28,32 +31,30 @@ impl Run<'_> {
         let (scenario, site) = (self.scenario, self.site);
         let plan = Plan::new(scenario, self.seed);
         let sinks = self.sinks()?;
-        let followers = [record::follow(site, &[])?, record::follow(site, &["--late"])?];
-        let mut cluster = Cluster::start(site, scenario, self.kafka)?;
-        let mut readers = self
-            .kafka
-            .filter(|_| scenario.readers)
-            .map(|kafka| Readers::start(site, kafka))
-            .transpose()?;
+        let (etg, late_flag) = (&site.etg, ["--late"]);
+        let follower = Follower::start(etg, &[], Keep::Bytes)?;
+        let late_follower = Follower::start(etg, &late_flag, Keep::Bytes)?;
+        let mut cluster = Injector::start(site, scenario)?;
+        let mut readers = scenario.readers.then(|| Readers::start(site)).transpose()?;
+        let node_lists = cluster.node_lists();
         let over = AtomicBool::new(false);
         let (driven, reads, peaks) = thread::scope(|scope| {
-            let reads = scope.spawn(|| record::read_repeatedly(site, &over));
-            let peaks = scope.spawn(|| record::watch(site, &over));
+            let reads = scope.spawn(|| record::read_repeatedly(etg, &over));
+            let peaks = scope.spawn(|| record::watch(node_lists, &over));
             let driven = self.drive(&plan, sinks, &mut cluster, &mut readers);
             over.store(true, Ordering::Relaxed);
             (driven, reads.join().unwrap(), peaks.join().unwrap())
         });
         let (marks, struck) = driven?;
         let mut breaches = std::mem::take(&mut cluster.breaches);
-        let [(bytes, printed), (late_bytes, _)] =
-            followers.map(|follower| end(follower, &mut breaches));
-        for (flag, followed) in [(None, &bytes), (Some("--late"), &late_bytes)] {
-            if site.etg(&["cat", "--format=lines"]).args(flag).output()?.stdout != *followed {
+        let Followed { output: bytes, arrivals: printed, .. } = end(follower, &mut breaches)?;
+        let late_bytes = end(late_follower, &mut breaches)?.output;
+        for (flag, followed) in [(&[][..], &bytes), (&late_flag, &late_bytes)] {
+            if record::read_store(etg, flag)? != *followed {
                 breaches.push(format!("the last read differs from the follower's ({flag:?})"));
             }
         }
-        if !reads.iter().all(|&(length, hash)| bytes.get(..length).map(record::hash) == Some(hash))
-        {
+        if !reads.iter().all(|&(length, hash)| bytes.get(..length).map(xxh3_64) == Some(hash)) {
             breaches.push("an earlier read is no prefix of the last".into());
         }
         let (traces, late) = (parse(&bytes, scenario.input), parse(&late_bytes, scenario.input));
@@ -110,19 +111,18 @@ impl Run<'_> {
     fn sinks(&self) -> Result<Vec<Sink>> {
         let streams = 0..self.scenario.streams;
         if self.scenario.kafka {
-            let kafka = self.kafka.context("no broker")?;
-            kafka.create(self.scenario.name, self.scenario.streams)?;
+            self.site.create_topic(self.scenario.name, self.scenario.streams)?;
             return streams
                 .map(|stream| {
                     let codec = ["none", "lz4", "gzip", "snappy"][stream % 4];
-                    let mut config = kafka.client();
+                    let mut config = self.site.kafka_client()?;
                     config.set("enable.idempotence", "true").set("compression.type", codec);
                     if self.scenario.transactions {
                         config.set("transactional.id", format!("writer-{stream}"));
                     }
                     let producer: BaseProducer = config.create()?;
                     if self.scenario.transactions {
-                        producer.init_transactions(writer::PATIENCE)?;
+                        producer.init_transactions(writer::BROKER_TIMEOUT)?;
                     }
                     Ok(Sink::Kafka(producer, self.scenario.name.into()))
                 })
@@ -142,7 +142,7 @@ impl Run<'_> {
         &self,
         plan: &Plan,
         sinks: Vec<Sink>,
-        cluster: &mut Cluster,
+        cluster: &mut Injector,
         readers: &mut Option<Readers>,
     ) -> Result<(Vec<Vec<Mark>>, usize)> {
         let (scenario, seed) = (self.scenario, self.seed);
@@ -178,11 +178,9 @@ impl Run<'_> {
     }
 }
 
-fn end(mut follower: Follower, breaches: &mut Vec<String>) -> (Vec<u8>, Vec<Instant>) {
-    let status = follower.process.wait(30);
-    if !status.is_some_and(|status| status.success()) {
-        breaches.push(format!("a follower did not exit with 0, but {status:?}"));
+fn end(mut follower: Follower, breaches: &mut Vec<String>) -> Result<Followed> {
+    if let Err(error) = follower.process.wait_for_success(Duration::from_secs(30)) {
+        breaches.push(format!("a follower did not exit with 0: {error}"));
     }
-    drop(follower.process);
-    follower.reader.join().unwrap()
+    follower.finish()
 }

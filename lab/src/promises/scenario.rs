@@ -1,6 +1,29 @@
 //! What is run: the traffic, the cluster and the faults of each scenario.
 
-use crate::promises::faults::Fault::{self, *};
+use self::Fault::*;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    KillCollector,
+    KillPlanner,
+    PauseCollector,
+    PausePlanner,
+    KillEverything,
+    Terminate,
+    SecondUp,
+    Cut,
+    CutPlanner,
+    StoreAway,
+    /// This assembler loses every collector, but still answers its peers.
+    Blind(usize),
+    /// This assembler alone loses the store.
+    Storeless(usize),
+    Outage,
+    PauseEverything,
+    PauseCollectors,
+    PauseBroker,
+    KillBroker,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Input {

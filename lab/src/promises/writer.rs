@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub const PATIENCE: Duration = Duration::from_secs(90);
+pub const BROKER_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// The rows below `rows` that no earlier mark has entered the stream between the two times.
 #[derive(Clone, Copy)]
@@ -63,10 +63,10 @@ pub fn write(
                 let poison = [b"f00d|1|a|0|1|s|n|h|error=1".to_vec()];
                 producer.begin_transaction()?;
                 send(&sink, stream, &poison, &mut rng)?;
-                producer.abort_transaction(PATIENCE)?;
+                producer.abort_transaction(BROKER_TIMEOUT)?;
                 producer.begin_transaction()?;
                 send(&sink, stream, &records, &mut rng)?;
-                producer.commit_transaction(PATIENCE)?;
+                producer.commit_transaction(BROKER_TIMEOUT)?;
             }
             _ => send(&sink, stream, &records, &mut rng)?,
         }
@@ -95,7 +95,7 @@ fn send(sink: &Sink, stream: usize, records: &[Vec<u8>], rng: &mut Rng) -> Resul
             }
             let began = Instant::now();
             while producer.in_flight_count() > 0 {
-                ensure!(began.elapsed() < PATIENCE, "the broker takes no records");
+                ensure!(began.elapsed() < BROKER_TIMEOUT, "the broker takes no records");
                 producer.poll(Duration::from_millis(2));
             }
         }

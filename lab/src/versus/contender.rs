@@ -1,26 +1,18 @@
 //! Starts either sampler between the two topics, and measures its processes.
 
-use std::fs;
 use std::path::Path;
-use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use etg_harness::{Daemon, start_otelcol_with};
+use etg_harness::{Daemon, Etg, Node, proc, start_otelcol_with};
 
-use crate::versus::trial::Trial;
+use crate::versus::setup::{Kind, Trial};
 use crate::versus::workload::Workload;
 
 /// The Collector has room for the traces of its `decision_wait`, and of this much more.
 const HEADROOM: Duration = Duration::from_secs(4);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Kind {
-    Etg,
-    Otelcol,
-}
-
-/// A sampler that is running. Dropping it is a `kill -9`, which `etg up` takes its nodes into.
+/// A sampler that is running. Dropping it is a `kill -9`, and the nodes of `etg up` die with it.
 pub struct Contender {
     _daemons: Vec<Daemon>,
     pids: Vec<u32>,
@@ -37,23 +29,20 @@ impl Contender {
 
     fn etg(trial: &Trial<'_>, folder: &Path) -> Result<Self> {
         let url = |topic| format!("kafka://{}/{topic}", trial.kafka.bootstrap());
-        let mut up = Command::new(trial.program);
-        up.args(["up", "--input", "otlp-proto", "--streams", &url(trial.input())]);
-        up.arg("--store").arg(folder.join("store")).arg("--run-dir").arg(folder);
+        let etg = Etg::on_folder(trial.program, folder.join("store"));
+        let mut up = etg.command(&["up"])?;
+        up.args(["--input", "otlp-proto", "--streams", &url(trial.input())]);
+        up.arg("--run-dir").arg(folder);
         up.args(["--collectors", &trial.args.collectors.to_string()]);
         up.args(["--reach-time", &format!("{}ms", trial.args.reach.as_millis())]);
         up.args(&trial.args.up_args);
-        let mut export = Command::new(trial.program);
-        export.args(["export", "kafka", "--to", &url(trial.output())]);
-        export.arg("--store").arg(folder.join("store"));
+        let export = etg.command(&["export", "kafka", "--to", &url(trial.output())])?;
 
         let mut up = Daemon::start(&up, &folder.join("up.log"))?;
         let mut export = Daemon::start(&export, &folder.join("export.log"))?;
         up.wait_for_text("are up")?;
         export.wait_for_text("exporting to")?;
-        let nodes: Vec<serde_json::Value> =
-            serde_json::from_slice(&fs::read(folder.join("nodes.json"))?)?;
-        let nodes = nodes.iter().filter_map(|node| u32::try_from(node["pid"].as_u64()?).ok());
+        let nodes = Node::read_all(folder)?.into_iter().map(|node| node.pid);
         Ok(Self {
             pids: nodes.chain([up.pid(), export.pid()]).collect(),
             _daemons: vec![up, export],
@@ -116,12 +105,12 @@ impl Contender {
 
     /// The sum of its processes' peaks.
     pub fn peak_bytes(&self) -> Result<u64> {
-        let peaks = self.pids.iter().copied().map(etg_harness::proc::peak_bytes);
+        let peaks = self.pids.iter().copied().map(proc::peak_bytes);
         peaks.sum::<Option<_>>().context("a process has died")
     }
 }
 
 pub fn cpu_of(pids: &[u32]) -> Result<Duration> {
-    let times = pids.iter().copied().map(etg_harness::proc::cpu);
+    let times = pids.iter().copied().map(proc::cpu);
     times.sum::<Option<_>>().context("a process has died, or this is not Linux")
 }

@@ -1,7 +1,7 @@
 //! The table of runs, and their medians.
 
-use crate::versus::contender::Kind;
-use crate::versus::trial::{Fault, Run};
+use crate::versus::setup::{Fault, Kind};
+use crate::versus::trial::Run;
 
 /// A heading, the number of decimals, and the figure.
 type Column = (&'static str, usize, fn(&Run) -> f64);

@@ -1,18 +1,16 @@
 //! One run of one contender.
 
 use std::collections::{HashMap, HashSet};
-use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use etg_harness::Kafka;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer, ThreadedProducer};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 
-use crate::versus::Args;
-use crate::versus::contender::{Contender, Kind, cpu_of};
+use crate::versus::contender::{Contender, cpu_of};
+use crate::versus::setup::{Fault, Kind, Trial};
 use crate::versus::workload::{Workload, spans_of};
 
 /// For a contender to find its partitions. Its CPU time is counted from the end of it.
@@ -20,22 +18,6 @@ const SETTLING: Duration = Duration::from_secs(2);
 /// What has not come after this much silence, beyond the reach, is lost.
 const SILENCE: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Fault {
-    None,
-    /// Halfway through the traffic.
-    Kill,
-}
-
-pub struct Trial<'a> {
-    pub args: &'a Args,
-    pub program: &'a Path,
-    pub kafka: &'a Kafka,
-    pub kind: Kind,
-    pub fault: Fault,
-    pub number: usize,
-}
 
 pub struct Run {
     pub kind: Kind,
@@ -69,14 +51,6 @@ impl Answer {
 type Output = HashMap<u128, (Vec<u64>, Instant)>;
 
 impl Trial<'_> {
-    pub fn input(&self) -> String {
-        format!("spans-{}", self.number)
-    }
-
-    pub fn output(&self) -> String {
-        format!("errors-{}", self.number)
-    }
-
     pub fn run(&self, workload: &Workload) -> Result<Run> {
         let folder = tempfile::TempDir::with_prefix_in("etg-versus-", &self.args.dir)?;
         self.kafka.create_topic(&self.input(), self.args.partitions as u32, &[])?;

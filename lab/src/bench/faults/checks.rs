@@ -4,10 +4,10 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::Result;
+use etg_harness::{ASSEMBLER, COLLECTOR, Node, proc, sample};
 
-use crate::bench::cluster::{ASSEMBLER, COLLECTOR, Node};
 use crate::bench::figures::Check;
-use crate::bench::trial::Running;
+use crate::bench::running::Running;
 
 /// Several turns of each assembler, in a sale.
 const SHARE_TIME: Duration = Duration::from_millis(2500);
@@ -32,9 +32,9 @@ pub fn share_is_back(running: &mut Running) -> Result<()> {
     let is_collector = running.victim()?.role == COLLECTOR;
     let time = SHARE_TIME + MORE_FOR_A_COLLECTOR * is_collector.into();
     pass_until_left(running, time + SAMPLE_INTERVAL)?;
-    let (victim, before) = (running.victim()?, running.cluster.sample());
+    let (victim, before) = (running.victim()?, sample(&running.cluster.nodes));
     running.pass(time)?;
-    let after = running.cluster.sample();
+    let after = sample(&running.cluster.nodes);
     let read = |node| Some((after.get(node)?.read_bytes - before.get(node)?.read_bytes) as f64);
     let others = after.keys().filter(|&node| node.role == victim.role && *node != victim);
     let others: Vec<_> = others.filter_map(read).collect();
@@ -98,7 +98,7 @@ fn highest_levels(running: &mut Running, time: Duration) -> Result<[Levels; 2]> 
 }
 
 fn levels(node: &Node) -> Option<Levels> {
-    let kibibytes = etg_harness::proc::number(&format!("{}/status", node.pid), "VmRSS:")?;
+    let kibibytes = proc::number(&format!("{}/status", node.pid), "VmRSS:")?;
     let megabytes = (kibibytes * 1024) as f64 / 1e6;
     let files = fs::read_dir(format!("/proc/{}/fd", node.pid)).ok()?.count() as f64;
     Some(Levels { megabytes, files })

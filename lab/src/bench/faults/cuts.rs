@@ -1,10 +1,10 @@
 //! A node that is cut off from others, without a word to either side.
 
 use anyhow::{Context, Result};
+use etg_harness::{ASSEMBLER, COLLECTOR, Node};
 
 use super::{LEAD, checks};
-use crate::bench::cluster::{ASSEMBLER, COLLECTOR, Node};
-use crate::bench::trial::Running;
+use crate::bench::running::Running;
 
 /// Which of the victim's packets are lost.
 #[derive(Clone, Copy, PartialEq)]
@@ -53,6 +53,6 @@ fn cut(running: &mut Running, lost: Lost, from: impl Fn(&Node) -> bool) -> Resul
 }
 
 fn drop_only(running: &Running, pairs: &[(&Node, &Node)]) -> Result<()> {
-    let lan = running.cluster.lan.as_ref().context("the nodes share an address")?;
+    let lan = running.lan.as_ref().context("the nodes share an address")?;
     lan.drop_only(&running.cluster.network, pairs)
 }

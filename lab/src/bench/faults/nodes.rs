@@ -3,34 +3,30 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use nix::sys::signal::Signal::{self, SIGCONT, SIGKILL, SIGSTOP};
-use nix::unistd::Pid;
+use anyhow::{Result, ensure};
+use etg_harness::{COLLECTOR, Node, SUPERVISOR, Signal};
 
 use super::{LEAD, checks};
-use crate::bench::cluster::{COLLECTOR, Node, SUPERVISOR};
-use crate::bench::trial::Running;
+use crate::bench::launch;
+use crate::bench::running::Running;
 
 const POLL: Duration = Duration::from_millis(10);
-const RESTART_PATIENCE: Duration = Duration::from_secs(60);
+const RESTART_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn signal(nodes: &[Node], signal: Signal) -> Result<()> {
-    nodes.iter().try_for_each(|node| {
-        nix::sys::signal::kill(Pid::from_raw(node.pid as i32), signal)
-            .with_context(|| format!("{} {} was gone before {signal}", node.role, node.id))
-    })
+    nodes.iter().try_for_each(|node| node.try_signal(signal))
 }
 
 /// Pauses `nodes` for the length of the fault.
 fn hold(running: &mut Running, nodes: &[Node]) -> Result<()> {
-    signal(nodes, SIGSTOP)?;
+    signal(nodes, Signal::STOP)?;
     running.pass_fault()?;
-    signal(nodes, SIGCONT)
+    signal(nodes, Signal::CONT)
 }
 
 pub fn kill(running: &mut Running) -> Result<()> {
     running.pass(LEAD)?;
-    signal(&[running.victim()?], SIGKILL)
+    signal(&[running.victim()?], Signal::KILL)
 }
 
 pub fn kill_and_run_by_hand(running: &mut Running) -> Result<()> {
@@ -54,9 +50,9 @@ pub fn slow(running: &mut Running) -> Result<()> {
     for slice in [10, 100].map(Duration::from_millis) {
         let start = Instant::now();
         while start.elapsed() < running.setup.fault.length / 2 {
-            signal(&victim, SIGSTOP)?;
+            signal(&victim, Signal::STOP)?;
             running.pass(9 * slice)?;
-            signal(&victim, SIGCONT)?;
+            signal(&victim, Signal::CONT)?;
             running.pass(slice)?;
         }
     }
@@ -76,7 +72,7 @@ fn half(running: &Running) -> Vec<Node> {
 
 pub fn kill_stream(running: &mut Running) -> Result<()> {
     running.pass(LEAD)?;
-    signal(&collectors_of_first_stream(running), SIGKILL)
+    signal(&collectors_of_first_stream(running), Signal::KILL)
 }
 
 pub fn pause_stream(running: &mut Running) -> Result<()> {
@@ -86,7 +82,7 @@ pub fn pause_stream(running: &mut Running) -> Result<()> {
 
 pub fn kill_half(running: &mut Running) -> Result<()> {
     running.pass(LEAD)?;
-    signal(&half(running), SIGKILL)
+    signal(&half(running), Signal::KILL)
 }
 
 pub fn pause_half(running: &mut Running) -> Result<()> {
@@ -108,9 +104,9 @@ pub fn restart_each(running: &mut Running) -> Result<()> {
     let interval = running.setup.fault.length / nodes.len() as u32;
     for node in nodes {
         let start = Instant::now();
-        signal(std::slice::from_ref(&node), SIGKILL)?;
+        signal(std::slice::from_ref(&node), Signal::KILL)?;
         while running.node(&node.role, node.id)? == node || start.elapsed() < interval {
-            ensure!(start.elapsed() < RESTART_PATIENCE + interval, "{node:?} was not restarted");
+            ensure!(start.elapsed() < RESTART_TIMEOUT + interval, "{node:?} was not restarted");
             running.pass(POLL)?;
         }
     }
@@ -121,10 +117,11 @@ pub fn kill_all_and_rerun(running: &mut Running) -> Result<()> {
     running.pass(2 * LEAD)?;
     running.outage(|running| {
         // The supervisor comes last, as its death would take the others from under us.
-        signal(&running.nodes(|_| true), SIGKILL)?;
-        running.cluster.forget_processes();
+        signal(&running.nodes(|_| true), Signal::KILL)?;
+        running.cluster.kill_children();
         fs::remove_dir_all(running.scratch.run_dir())?;
         running.pass(running.setup.fault.length / 2)?;
-        running.cluster.up(running.setup, running.scratch, running.setup.collectors / 2 + 5)
+        let collectors = running.setup.collectors / 2 + 5;
+        launch::up(&mut running.cluster, running.setup, running.scratch, collectors)
     })
 }

@@ -5,11 +5,10 @@ use std::io::{self, ErrorKind};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use etg_harness::{ASSEMBLER, Node, NotPermitted, Process, proc};
 
-use super::{LEAD, NotPermitted, checks};
-use crate::bench::cluster::{ASSEMBLER, Node};
-use crate::bench::process::Process;
-use crate::bench::trial::Running;
+use super::{LEAD, checks};
+use crate::bench::running::Running;
 
 const FIRST_STREAM: &str = "stream-000.log";
 /// They leave any one node a thirtieth of a core.
@@ -74,10 +73,11 @@ pub fn slow_store(running: &mut Running) -> Result<()> {
     strace.args(assemblers.iter().map(|node| format!("-p{}", node.pid))).stderr(Stdio::null());
     let refused = || NotPermitted("it needs `strace`, and the right to trace the nodes".into());
     running.outage(|running| {
-        let _strace = Process::spawn("strace", &mut strace).map_err(|_| refused())?;
+        let strace = Process::spawn("strace", &mut strace).map_err(|_| refused())?;
         running.pass_fault()?;
         let status = format!("{}/status", assemblers[0].pid);
-        ensure!(etg_harness::proc::number(&status, "TracerPid:") > Some(0), refused());
+        ensure!(proc::number(&status, "TracerPid:") > Some(0), refused());
+        strace.terminate();
         Ok(())
     })
 }

@@ -6,10 +6,10 @@ mod traffic;
 mod world;
 
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-pub use process::{Node, Process, send};
-pub use status::http_get;
+pub use etg_harness::{Node, http_get, send_signal as send};
+pub use process::Process;
 pub use traffic::{Traffic, noise};
 pub use world::World;
 
@@ -21,15 +21,11 @@ pub const SMALL_BUDGET_BYTES: u64 = 64 << 20;
 
 /// Polls until `probe` gives a value. `what` completes "waiting for ...".
 #[track_caller]
-pub fn wait_for<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
-    let start = Instant::now();
-    loop {
-        if let Some(value) = probe() {
-            return value;
-        }
-        assert!(start.elapsed() < DEADLINE, "gave up waiting for {what}");
-        sleep(Duration::from_millis(10));
-    }
+pub fn wait_for<T>(what: &str, probe: impl FnMut() -> Option<T>) -> T {
+    let Some(value) = etg_harness::wait_for(DEADLINE, probe) else {
+        panic!("gave up waiting for {what}")
+    };
+    value
 }
 
 /// Gives something that must not happen the time to happen. A slow machine can only make a test

@@ -1,18 +1,16 @@
-//! Processes that a test starts, and the nodes that those start in turn.
+//! Processes that a test starts, with assertions about how they end.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
 
-use etg_harness::proc;
-use rustix::process::{Pid, Signal, kill_process};
-use serde::Deserialize;
+use etg_harness::{Signal, proc};
 
 use super::wait_for;
 
 /// A child process with its output in files. Dropping it kills it.
 pub struct Process {
-    child: Child,
+    child: etg_harness::Process,
     stdout: PathBuf,
     stderr: PathBuf,
 }
@@ -24,11 +22,15 @@ impl Process {
             .stdin(Stdio::null())
             .stdout(File::create(&stdout).unwrap())
             .stderr(File::create(&stderr).unwrap());
-        Self { child: command.spawn().unwrap(), stdout, stderr }
+        Self {
+            child: etg_harness::Process::spawn("a test's child", command).unwrap(),
+            stdout,
+            stderr,
+        }
     }
 
     pub fn pid(&self) -> u32 {
-        self.child.id()
+        self.child.pid()
     }
 
     pub fn stdout(&self) -> Vec<u8> {
@@ -40,7 +42,7 @@ impl Process {
     }
 
     pub fn signal(&self, signal: Signal) {
-        send(self.child.id(), signal);
+        self.child.signal(signal);
     }
 
     pub fn peak_memory_bytes(&self) -> u64 {
@@ -48,7 +50,7 @@ impl Process {
     }
 
     pub fn is_running(&mut self) -> bool {
-        self.child.try_wait().unwrap().is_none()
+        self.child.try_exit().unwrap().is_none()
     }
 
     /// Waits for something that this process brings about, and fails at once if it exits instead.
@@ -63,7 +65,7 @@ impl Process {
 
     #[track_caller]
     pub fn exits(&mut self) -> ExitStatus {
-        wait_for("the process to exit", || self.child.try_wait().unwrap())
+        wait_for("the process to exit", || self.child.try_exit().unwrap()).status
     }
 
     #[track_caller]
@@ -81,58 +83,4 @@ impl Process {
         assert!(!stderr.contains("panicked"), "the process panicked");
         stderr
     }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        // Both fail only if the process is already gone.
-        let _ = self.child.kill();
-        let _ = self.child.wait();
-    }
-}
-
-/// An entry of `nodes.json`.
-#[derive(Clone, Debug, Default, Deserialize, PartialEq)]
-pub struct Node {
-    pub role: String,
-    pub id: u32,
-    pub pid: u32,
-    pub addr: String,
-    pub metrics: String,
-    pub argv: Vec<String>,
-}
-
-impl Node {
-    pub fn is_collector(&self) -> bool {
-        self.role == "collector"
-    }
-
-    pub fn signal(&self, signal: Signal) {
-        send(self.pid, signal);
-    }
-
-    /// Kills the node and waits until it is dead.
-    pub fn kill(&self) {
-        self.signal(Signal::KILL);
-        wait_for("a killed node to die", || (!self.is_alive()).then_some(()));
-    }
-
-    pub fn is_alive(&self) -> bool {
-        self.peak_memory_bytes().is_some()
-    }
-
-    /// `VmHWM`, which a dead process no longer has.
-    pub fn peak_memory_bytes(&self) -> Option<u64> {
-        proc::peak_bytes(self.pid)
-    }
-
-    /// How much the node has read from files, be it from the disk or the page cache.
-    pub fn read_bytes(&self) -> u64 {
-        proc::read_bytes(self.pid).expect("the node is alive")
-    }
-}
-
-pub fn send(pid: u32, signal: Signal) {
-    // A process that has just exited needs no signal.
-    let _ = kill_process(Pid::from_raw(pid as i32).unwrap(), signal);
 }

@@ -1,4 +1,4 @@
-//! Asking a cluster how it is doing, as a script and as Prometheus would.
+//! Asking a cluster how it is doing, as a script would.
 
 use serde_json::Value;
 
@@ -27,20 +27,5 @@ impl World {
 
     pub fn assemblers(&self) -> Vec<Node> {
         self.nodes().into_iter().filter(|node| !node.is_collector()).collect()
-    }
-}
-
-/// The status code and the body, if `address` answers.
-pub fn http_get(address: &str, path: &str) -> Option<(u16, String)> {
-    let request = ureq::get(format!("http://{address}{path}")).config();
-    let mut reply = request.http_status_as_error(false).proxy(None).build().call().ok()?;
-    Some((reply.status().as_u16(), reply.body_mut().read_to_string().ok()?))
-}
-
-impl Node {
-    /// The value of a series, which is named with its labels.
-    pub fn metric(&self, series: &str) -> Option<f64> {
-        let (_, page) = http_get(&self.metrics, "/metrics")?;
-        page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
     }
 }

@@ -10,8 +10,7 @@ use etg_reference::{Expected, Report, Rules};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
-use super::process::send;
-use super::{Node, Process, count_traces, padding, wait_for};
+use super::{Node, Process, count_traces, padding, send, wait_for};
 
 /// A variable that every process of a world inherits, so that orphans can be found too.
 const MARK: &str = "TEST_WORLD";
@@ -203,8 +202,7 @@ impl World {
     }
 
     pub fn nodes(&self) -> Vec<Node> {
-        serde_json::from_slice(&fs::read(self.path("run/nodes.json")).unwrap())
-            .expect("nodes.json is always whole")
+        Node::read_all(&self.path("run")).expect("nodes.json is always whole")
     }
 
     pub fn collectors(&self) -> Vec<Node> {

@@ -20,7 +20,7 @@ macro_rules! go_program {
         GoProgram {
             name: $name,
             package: $package,
-            files: &[$(($file, include_str!(concat!("../go/", $name, "/", $file)))),*],
+            files: &[$(($file, include_str!(concat!("../../go/", $name, "/", $file)))),*],
         }
     };
 }

@@ -1,10 +1,11 @@
-//! A loopback interface on which the bytes between nodes can be counted.
+//! Network namespaces, which give a cluster a loopback interface that nothing else uses. The bytes
+//! between its nodes can then be counted.
 
 use std::io::Read;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use crate::bench::process::Process;
+use crate::{Process, proc};
 
 /// The flags of `unshare` and then of `nsenter`: for root, and for everybody else.
 const WAYS: [(&[&str], &[&str]); 2] = [
@@ -15,7 +16,12 @@ const WAYS: [(&[&str], &[&str]); 2] = [
 /// Where a cluster's sockets live.
 pub enum Network {
     /// A network namespace. An idle process holds it, so that its counters outlive the cluster.
-    Own { holder: Process, enter_flags: &'static [&'static str] },
+    Own {
+        /// The idle process.
+        holder: Process,
+        /// The flags with which `nsenter` joins it.
+        enter_flags: &'static [&'static str],
+    },
     /// The machine's, with the traffic of other programs on it.
     Shared,
 }
@@ -48,6 +54,7 @@ impl Network {
         entered.success().then_some(network)
     }
 
+    /// Whether it is a namespace of our own.
     pub fn is_own(&self) -> bool {
         matches!(self, Self::Own { .. })
     }
@@ -70,6 +77,6 @@ impl Network {
 
     /// The bytes that have crossed the loopback interface, headers included.
     pub fn loopback_bytes(&self) -> Option<u64> {
-        etg_harness::proc::number(&format!("{}/net/dev", self.pid()), "lo:")
+        proc::number(&format!("{}/net/dev", self.pid()), "lo:")
     }
 }

@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 
-use crate::go::{JAEGER, OTELCOL, SHOP};
-use crate::{Daemon, free_port};
+use super::go::{JAEGER, OTELCOL, SHOP};
+use crate::{Daemon, Process, free_port};
 
 /// Starts the OpenTelemetry Collector 0.165.0 on the YAML in `config`, and waits until it is ready.
 /// Its settings and its log go beside `stem`.
@@ -87,7 +88,7 @@ impl Jaeger {
 /// Four services that are traced by OpenTelemetry's Go SDK. One request in ten fails.
 #[derive(Debug)]
 pub struct Shop {
-    child: Child,
+    process: Process,
     record: PathBuf,
 }
 
@@ -100,34 +101,29 @@ impl Shop {
     /// Serves `rate` requests a second, and sends their spans to `grpc_port` five times a second.
     pub fn open(rate: u32, grpc_port: u16, folder: &Path) -> Result<Self> {
         let record = folder.join("shop.record");
-        let child = Self::prepare()?
+        let mut command = Self::prepare()?;
+        command
             .args(["-rate", &rate.to_string()])
             .env("OTEL_EXPORTER_OTLP_ENDPOINT", format!("http://127.0.0.1:{grpc_port}"))
             .env("OTEL_EXPORTER_OTLP_TIMEOUT", "180000")
             .env("OTEL_BSP_EXPORT_TIMEOUT", "180000")
             .env("OTEL_BSP_SCHEDULE_DELAY", "200")
             .stdin(Stdio::piped())
-            .stdout(File::create(&record)?)
-            .spawn()?;
-        Ok(Self { child, record })
+            .stdout(File::create(&record)?);
+        Ok(Self { process: Process::spawn("the shop", &mut command)?, record })
     }
 
     /// Waits until all its spans were taken. Returns each failed trace's ID with its spans' IDs.
     pub fn close(mut self) -> Result<Vec<(String, Vec<String>)>> {
-        // Waiting closes its input, which is what stops it.
-        ensure!(self.child.wait()?.success(), "the shop could not send all its spans");
+        // The end of its input is what stops it.
+        self.process.close_stdin();
+        self.process
+            .wait_for_success(Duration::MAX)
+            .context("the shop could not send all its spans")?;
         let record = fs::read_to_string(&self.record)?;
         let traces = record.lines().filter_map(|line| line.split_once(' '));
         Ok(traces
             .map(|(id, spans)| (id.into(), spans.split(' ').map(Into::into).collect()))
             .collect())
-    }
-}
-
-impl Drop for Shop {
-    fn drop(&mut self) {
-        // Both fail only if it has ended already.
-        _ = self.child.kill();
-        _ = self.child.wait();
     }
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tempfile::TempDir;
@@ -123,6 +124,16 @@ impl Kafka {
     /// Kills a broker, counted from 0, as `kill -9` does.
     pub fn kill(&mut self, broker: usize) {
         self.brokers[broker].daemon = None;
+    }
+
+    /// Stops a broker for `length`, during which this call blocks, and then lets it continue.
+    pub fn pause(&self, broker: usize, length: Duration) {
+        self.brokers[broker].daemon.iter().for_each(|daemon| daemon.pause(length));
+    }
+
+    /// Leaves the data and the logs in place when the cluster is dropped.
+    pub fn keep_files(&mut self) {
+        self.folder.disable_cleanup(true);
     }
 
     /// The first broker loses the controller for good. Clients and other brokers still reach it.

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 
-use crate::go::VERSITYGW;
+use super::go::VERSITYGW;
 use crate::{Daemon, free_port};
 
 /// A running server. Each folder in its root is a bucket, and each object a file.

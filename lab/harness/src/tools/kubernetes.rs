@@ -4,7 +4,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-use crate::go::go;
+use super::go::go;
 use crate::{cached, run};
 
 /// A command that runs Helm.

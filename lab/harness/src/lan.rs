@@ -6,73 +6,52 @@
 use std::io::Write;
 use std::net::Ipv4Addr;
 use std::path::Path;
-use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
-use std::{env, fs, thread};
+use std::process::Stdio;
+use std::time::Duration;
+use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::bench::cluster::{ASSEMBLER, COLLECTOR, Cluster, Node};
-use crate::bench::faults::NotPermitted;
-use crate::bench::network::Network;
-use crate::bench::scenario::Setup;
-use crate::bench::scratch::Scratch;
+use crate::{ASSEMBLER, COLLECTOR, Network, Node, NotPermitted, wait_until};
 
 const PORT: u16 = 7000;
-const START_PATIENCE: Duration = Duration::from_secs(60);
+const START_TIMEOUT: Duration = Duration::from_secs(60);
 const EMPTY_FILTER: &str = "add table ip cut
     add chain ip cut arriving { type filter hook input priority 0; }
     flush chain ip cut arriving\n";
 
+/// The namespaces of a cluster's assemblers, and the packet filter between its nodes.
 pub struct Lan {
-    assemblers: Vec<Network>,
+    /// The namespace in which each assembler is to run.
+    pub assemblers: Vec<Network>,
 }
 
 impl Lan {
-    /// Lays the network out, and starts every node in it by hand.
-    pub fn start_nodes(cluster: &mut Cluster, setup: &Setup, scratch: &Scratch) -> Result<Self> {
-        let assemblers = match setup.up_values("--assemblers").last() {
-            Some(count) => count.parse()?,
-            None => (setup.collectors / 16).clamp(2, 16),
-        };
-        let lan = Self::wire(&cluster.network, setup.collectors, assemblers).map_err(|error| {
+    /// Lays out the network for so many nodes, with the bridge in `hub`. Fails with
+    /// [`NotPermitted`] where that is not possible.
+    pub fn new(hub: &Network, collectors: u32, assemblers: u32) -> Result<Self> {
+        Ok(Self::wire(hub, collectors, assemblers).map_err(|error| {
             NotPermitted(format!("it needs network namespaces, `ip` and `nft`: {error:#}"))
-        })?;
+        })?)
+    }
 
-        let mut init = Command::new(&setup.program);
-        init.arg("init").arg("--streams").arg(scratch.streams());
-        init.arg("--store").arg(scratch.store());
-        init.arg(setup.reach_argument());
-        init.args(setup.up_values("--horizon").iter().map(|time| format!("--horizon={time}")));
-        init.args(setup.up_values("--error-rule").iter().map(|r| format!("--error-rule={r}")));
-        ensure!(init.status()?.success(), "`etg init` failed");
+    /// The address on which a node is to listen.
+    pub fn socket(role: &str, id: u32) -> String {
+        format!("{}:{PORT}", address(role, id))
+    }
 
-        let socket = |role, id| format!("{}:{PORT}", address(role, id));
-        let list = |role, count| (0..count).map(|id| socket(role, id)).collect::<Vec<_>>();
-        let node = |network: &Network, role, id| {
-            let mut node = network.command(&setup.program);
-            node.args([role, "--listen", &socket(role, id), "--store"]).arg(scratch.store());
-            node.arg("--no-tls");
-            node
-        };
-        for id in 0..setup.collectors {
-            let mut collector = node(&cluster.network, COLLECTOR, id);
-            collector.arg("--streams").arg(scratch.streams()).arg("--follow");
-            collector.arg(format!("--memory={}", setup.memory_bytes));
-            cluster.spawn(COLLECTOR, id, collector)?;
-        }
-        await_listeners(&cluster.network, setup.collectors)?;
-        for (id, network) in (0..).zip(&lan.assemblers) {
-            let mut assembler = node(network, ASSEMBLER, id);
-            assembler.arg(format!("--id={id}"));
-            assembler.args(["--collectors", &list(COLLECTOR, setup.collectors).join(",")]);
-            assembler.args(["--assemblers", &list(ASSEMBLER, assemblers).join(",")]);
-            let memory = setup.up_values("--assembler-memory").pop();
-            assembler.args(memory.map(|size| format!("--memory={size}")));
-            cluster.spawn(ASSEMBLER, id, assembler)?;
-        }
-        lan.assemblers.iter().try_for_each(|network| await_listeners(network, 1))?;
-        Ok(lan)
+    /// Waits until `count` nodes listen in `network`.
+    pub fn await_listeners(network: &Network, count: u32) -> Result<()> {
+        // An entry in the state LISTEN, as proc_net(5) prints it.
+        let listener = format!(":{PORT:04X} 00000000:0000 0A");
+        let table = format!("/proc/{}/net/tcp", network.pid());
+        let listeners =
+            || fs::read_to_string(&table).unwrap_or_default().matches(&listener).count();
+        ensure!(
+            wait_until(START_TIMEOUT, || listeners() >= count as usize),
+            "the nodes did not start"
+        );
+        Ok(())
     }
 
     fn wire(hub: &Network, collectors: u32, assemblers: u32) -> Result<Self> {
@@ -125,14 +104,4 @@ fn configure(network: &Network, tool: &str, flag: &str, script: &str) -> Result<
     let output = child.wait_with_output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
     Ok(written?)
-}
-
-fn await_listeners(network: &Network, count: u32) -> Result<()> {
-    let (start, listener) = (Instant::now(), format!(":{PORT:04X} 00000000:0000 0A"));
-    let table = format!("/proc/{}/net/tcp", network.pid());
-    while fs::read_to_string(&table)?.matches(&listener).count() < count as usize {
-        ensure!(start.elapsed() < START_PATIENCE, "the nodes did not start");
-        thread::sleep(Duration::from_millis(10));
-    }
-    Ok(())
 }
