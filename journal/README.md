@@ -55,4 +55,5 @@ was doing other work too. Every answer was right.
 - [The independent checks](independent-check.md): every promise held against a record made from outside, twice over.
 - [The last independent check](last-independent-check.md): a third, of the finished program, which first found a deposed Kafka leader cutting traces short.
 - [A security review](security-review.md): what was attacked, what gave way, and what held.
+- [The lab](lab.md): benchmarks and checkers are a program of their own, on one harness.
 - [Bugs](bugs.md): each one, and what found it.

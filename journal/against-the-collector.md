@@ -3,7 +3,8 @@
 **Problem.** We claim a small fraction of the usual cost, and aimed at 20 times less CPU a span than the OpenTelemetry
 Collector's `tail_sampling`. **We measured 13 to 15 times, so the aim is not met yet.**
 
-    cargo run --release -p etg-versus      # about 10 minutes and 16 GB; --help lists what can be varied
+    cargo build --release && cargo build --release -p etg-lab
+    target/release/etg-lab versus      # about 10 minutes and 16 GB; --help lists what can be varied
 
 Both read the same 4 million spans (362 bytes each, 500 a record, 200,000 a second) from 16 partitions of Apache Kafka,
 and write the 945 error traces to a topic. Both allow a trace 5 s. All of a contender's processes are counted: for us

@@ -30,7 +30,7 @@ Measured on versitygw, on 32 cores under a load of over 100 from other work, one
 
 | Run | Result |
 |---|---|
-| The sale for 25 s, 100 ms added (now `etg bench slow-bucket`) | Wait p50 0.88 s, **p99 1.27 s**, max 1.65 s; every trace right. The feed fell 1.8 s behind, to 1.71M spans/s. Run as `sale`, it failed that scenario's limits, which are for a folder |
+| The sale for 25 s, 100 ms added (now `etg-lab bench slow-bucket`) | Wait p50 0.88 s, **p99 1.27 s**, max 1.65 s; every trace right. The feed fell 1.8 s behind, to 1.71M spans/s. Run as `sale`, it failed that scenario's limits, which are for a folder |
 | Its requests, with 64 collectors and one follower | 494,000 writes and 1.88M reads a day: **$3.23** at $5 and $0.40 a million. A faster bucket allows more windows: at most 5 a second, whose writes cost $4.32 |
 | Its largest collector | 18 MB |
 | Idle, the first 150 s | 729 reads, or 420,000 a day ($0.17), and falling as nodes back off. By the old intervals it would have been 11M |

@@ -36,7 +36,7 @@ At 8f8dc2c the backlog cost a tenth more than at 7cca97b. Those two did not alte
 ## Profiles
 
 `baseline`, on a busy Xeon: in the sale collectors 448 (kernel 225, parsing 160) and assemblers 51; in a burst 611 and 496
-(zstd 130, copying 92). At c71d8a4 on the EPYC, by `docs/performance/profile`:
+(zstd 130, copying 92). At c71d8a4 on the EPYC, by `lab/scripts/profile`:
 
 | | Sale | Burst | Backlog | Burst, 1,024 collectors |
 |---|---|---|---|---|

@@ -66,7 +66,7 @@ minute [could not be read again within the 10 s](catching-up.md#measured). Five 
 streams are read 36 times, and the collector says so. Give 96MiB, or 30 s. Before the cache dropped its earliest block
 rather than the least recently used, it was 113 times. OTLP needs a larger index, and is not measured here.
 
-`etg bench by-time late-spans --streams 2 --rate 250000 --seconds 20` waited at most 6.2 s. In the second, one stream's
+`etg-lab bench by-time late-spans --streams 2 --rate 250000 --seconds 20` waited at most 6.2 s. In the second, one stream's
 producers fall 10 s behind: 1,769 spans came in 151 late records, none was lost, and the reach named was 11.2 s. The
 capture, played into six Kafka partitions at ten times its speed with a reach of 0.5 s (`program`: `capture`), gave its
 1,258 traces once each, with 163 of their 8,072 spans in 53 late records.

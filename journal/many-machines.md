@@ -16,10 +16,10 @@ machine has printed it. For Kafka it starts when the producer is handed the span
 also prints the wait from when the last span entered its own stream, which is the one for a reach in time. It takes OTLP too
 (`--format otlp-proto` in `TRAFFIC`, and the same `--input` for `fleet begin`), where a hash covers a span's resource and scope.
 
-[`docs/performance/fleet`](../docs/performance/fleet) plays each machine's part. For 2M spans/s, on every machine:
+[`lab/scripts/fleet`](../lab/scripts/fleet) plays each machine's part. For 2M spans/s, on every machine:
 
 ```sh
-export STORE=s3://b/run DESK=b/desk STREAMS=/mnt/ram/s SCRATCH=/mnt/ram/x TLS=tls LENGTH=62   # and AWS_*
+export STORE=s3://b/run EXCHANGE=b/exchange STREAMS=/mnt/ram/s SCRATCH=/mnt/ram/x TLS=tls LENGTH=62   # and AWS_*
 export TRAFFIC="--streams 16 --rate 2000000" ASSEMBLERS="a:{7600..7603}"
 export COLLECTORS="s0:{7400..7431}=stream-{000..007}.log,s1:{7400..7431}=stream-{008..015}.log"
 fleet meter s0 streams eth0 & fleet collectors 32 & fleet feed s0 0,1,2,3,4,5,6,7      # on s0, and likewise on s1

@@ -26,7 +26,7 @@ overloaded must not set off a storm of takeovers.
 
 ## Measured
 
-`etg bench faults --seed 1`: 2M spans/s, 16 streams, 64 collectors, 4 assemblers, a fault of 8 s in 15 s. One run each,
+`etg-lab bench faults --seed 1`: 2M spans/s, 16 streams, 64 collectors, 4 assemblers, a fault of 8 s in 15 s. One run each,
 three at a time on a busy 32-core machine, while the fixes below went in. Every answer was right and every node within
 its budget. A star marks a run whose feed fell over 0.5 s behind. The longest wait, in seconds (limit 3):
 
@@ -80,7 +80,7 @@ no node passed 28 MB. Over 20 minutes on one stream, collectors went from 29 to 
 
 ## All faults again, after the last fixes
 
-`etg bench faults --seed 400231461` at f05daf8, at the sale's load on a nearly idle machine. All 41 answers were right. The loss of
+`etg-lab bench faults --seed 400231461` at f05daf8, at the sale's load on a nearly idle machine. All 41 answers were right. The loss of
 one node cost 0.4 to 1.4 s, all collectors of a stream paused 1.8 s, and half of all nodes paused 2.4 s.
 
 `burst-paused` failed its share check, with 0.07. That was still the old check, which watched for less than a cycle of turns

@@ -90,7 +90,7 @@ pub const SCENARIOS: &[Scenario] = &[
     ),
     Scenario::new(
         "by-time",
-        "The sale with a reach of 5 s and the default horizon, for 30 s",
+        "The sale with a reach of 5 s and the default lookback, for 30 s",
         by_time,
     ),
     Scenario::new(

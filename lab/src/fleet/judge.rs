@@ -1,11 +1,11 @@
-//! Holds what was shown against what the streams hold.
+//! Compares the output with what the streams hold.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 
 use anyhow::{Result, ensure};
 
-use crate::fleet::record::{Shown, Sum, Tally, TraceId};
+use crate::fleet::record::{Checksum, OutputTrace, StreamChecksums, TraceId};
 use crate::fleet::timelines::Timelines;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,7 +15,7 @@ enum Flaw {
     /// Its spans are not just those that the streams hold.
     Partial,
     Healthy,
-    Misshapen,
+    Malformed,
 }
 
 #[derive(Default)]
@@ -31,9 +31,9 @@ pub struct Verdict {
 }
 
 pub fn judge(
-    shown: &[Shown],
-    late: &[Shown],
-    tallies: impl Iterator<Item = Result<Vec<Tally>>>,
+    shown: &[OutputTrace],
+    late: &[OutputTrace],
+    checksums: impl Iterator<Item = Result<Vec<StreamChecksums>>>,
     timelines: &Timelines,
 ) -> Result<Verdict> {
     let (last_positions, entered_us) = (vec![0; shown.len()], vec![0; shown.len()]);
@@ -41,41 +41,41 @@ pub fn judge(
     let mut places = HashMap::with_capacity(shown.len());
     for (place, trace) in shown.iter().enumerate() {
         let is_first = *places.entry(trace.id).or_insert(place) == place;
-        verdict.blame_unless(is_first, Flaw::Repeated, trace.id);
-        verdict.blame_unless(trace.errors > 0, Flaw::Healthy, trace.id);
-        verdict.blame_unless(trace.misfits == 0, Flaw::Misshapen, trace.id);
+        verdict.report_unless(is_first, Flaw::Repeated, trace.id);
+        verdict.report_unless(trace.errors > 0, Flaw::Healthy, trace.id);
+        verdict.report_unless(trace.malformed == 0, Flaw::Malformed, trace.id);
         verdict.spans += trace.sum.spans;
     }
     let mut output: Vec<_> = shown.iter().map(|trace| trace.sum).collect();
     for record in late {
         let place = places.get(&record.id).inspect(|&&place| output[place].add(record.sum));
-        verdict.blame_unless(place.is_some() && record.misfits == 0, Flaw::Misshapen, record.id);
+        verdict.report_unless(place.is_some() && record.malformed == 0, Flaw::Malformed, record.id);
         verdict.late_spans += record.sum.spans;
     }
-    let mut input = vec![Sum::default(); shown.len()];
-    let mut untallied = timelines.lengths();
-    for tallies in tallies {
-        for Tally { stream, length, spans, held } in tallies? {
+    let mut input = vec![Checksum::default(); shown.len()];
+    let mut unchecked = timelines.lengths();
+    for checksums in checksums {
+        for StreamChecksums { stream, length, spans, traces } in checksums? {
             ensure!(
-                untallied.remove(&stream) == Some(length),
-                "stream {stream} is tallied twice, or not as it was fed; is --input right?"
+                unchecked.remove(&stream) == Some(length),
+                "stream {stream} has two checksums, or not as it was fed; is --input right?"
             );
             verdict.fed_spans += spans;
-            for held in held {
-                verdict.blame_unless(places.contains_key(&held.id), Flaw::Missing, held.id);
-                let Some(&place) = places.get(&held.id) else { continue };
-                input[place].add(held.sum);
+            for trace in traces {
+                verdict.report_unless(places.contains_key(&trace.id), Flaw::Missing, trace.id);
+                let Some(&place) = places.get(&trace.id) else { continue };
+                input[place].add(trace.sum);
                 verdict.extend(
                     place,
-                    held.last_position,
-                    timelines.reached_us(stream, held.last_position),
+                    trace.last_position,
+                    timelines.reached_us(stream, trace.last_position),
                 );
             }
         }
     }
-    ensure!(untallied.is_empty(), "streams {:?} are in no tally", untallied.keys());
+    ensure!(unchecked.is_empty(), "streams {:?} have no checksums", unchecked.keys());
     for (id, place) in places {
-        verdict.blame_unless(output[place] == input[place], Flaw::Partial, id);
+        verdict.report_unless(output[place] == input[place], Flaw::Partial, id);
     }
     Ok(verdict)
 }
@@ -90,7 +90,7 @@ impl Verdict {
         self.entered_us[place] = self.entered_us[place].max(entered_us);
     }
 
-    fn blame_unless(&mut self, is_right: bool, flaw: Flaw, id: TraceId) {
+    fn report_unless(&mut self, is_right: bool, flaw: Flaw, id: TraceId) {
         if !is_right {
             self.flaws.entry(flaw).or_default().insert(id);
         }
@@ -103,7 +103,7 @@ impl fmt::Display for Verdict {
         let word = if self.is_right() { "right" } else { "WRONG" };
         writeln!(f, "{word}: {traces} traces with {spans} spans, and {late_spans} late spans")?;
         for (flaw, ids) in &self.flaws {
-            let example = String::from_utf8_lossy(ids.iter().min().expect("one was blamed"));
+            let example = String::from_utf8_lossy(ids.iter().min().expect("one was reported"));
             writeln!(f, "{flaw:?}: {}, such as {}", ids.len(), example.trim_end_matches('\0'))?;
         }
         Ok(())
@@ -116,7 +116,7 @@ mod tests {
     use prost::encoding::{bytes, fixed64, uint64};
 
     use super::*;
-    use crate::fleet::tally::tally;
+    use crate::fleet::checksum::checksum;
     use crate::fleet::watch::watch;
 
     /// A trace, a start time, a service, and whether the span failed.
@@ -171,8 +171,8 @@ mod tests {
         let timelines = Timelines([(0, vec![(1, 100), (2, 200)]), (1, vec![(length, 50)])].into());
         let shown = watch(output);
         let ids = shown.iter().map(|trace| trace.id).collect();
-        let tally = |&n: &u64| Ok(vec![tally(input, n, &streams[n as usize][..], &ids)?]);
-        judge(&shown, &watch(late), tallied.iter().map(tally), &timelines)
+        let checksum = |&n: &u64| Ok(vec![checksum(input, n, &streams[n as usize][..], &ids)?]);
+        judge(&shown, &watch(late), tallied.iter().map(checksum), &timelines)
     }
 
     #[test]
@@ -216,8 +216,8 @@ mod tests {
             assert_eq!(flaws(&[&[A_EARLY], a, b]), [Flaw::Partial]);
             assert_eq!(flaws(&[&[(0xa1, 5, "wed", false), A_ERROR, END], b]), [Flaw::Partial]);
             assert_eq!(flaws(&[a, b, &[HEALTHY, HEALTHY, END]]), [Flaw::Healthy]);
-            assert_eq!(flaws(&[&[A_ERROR, A_EARLY, END], b]), [Flaw::Misshapen]);
-            assert_eq!(flaws(&[a, &[B_ERROR]]), [Flaw::Misshapen]);
+            assert_eq!(flaws(&[&[A_ERROR, A_EARLY, END], b]), [Flaw::Malformed]);
+            assert_eq!(flaws(&[a, &[B_ERROR]]), [Flaw::Malformed]);
         }
     }
 }

@@ -1,19 +1,22 @@
 //! `etg-lab fleet`: checks every answer of a run that no one machine can see whole, and measures it.
 //!
-//! The spans of 256 streams cannot be brought to one place, so sums of their hashes travel instead.
+//! The spans of 256 streams are too many to bring to one place, so checksums travel instead. A
+//! trace's checksum is the number of its spans and the sum of their hashes. Sums can be added in any
+//! order, so each machine computes its own streams' share, and the shares add up to the checksum of
+//! the output only if no span is missing, repeated or altered.
 //!
-//! - `watch` reads the output as it comes, and records a sum for each trace and when it was shown.
-//! - `tally` takes that record to a machine with streams, and sums what those hold of each trace.
-//! - `judge` adds up the tallies, compares, and works out the `waits` from the generators' timelines.
+//! - `watch` reads the output as it comes, and records each trace's checksum and time of arrival.
+//! - `checksum` takes that record to a machine with streams, and computes their share of each trace.
+//! - `judge` adds up the shares, compares, and works out the `waits` from the generators' timelines.
 //! - `meter` samples one machine's processes, and `cost` adds up the machines.
 //!
 //! `lab/scripts/fleet` is the script that plays each machine's part.
 
+mod checksum;
 mod cost;
 mod judge;
 mod meter;
 mod record;
-mod tally;
 mod timelines;
 mod waits;
 mod watch;
@@ -26,7 +29,9 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use etg_reference::Input;
 
-use crate::fleet::record::{Shown, Tally, load, load_tallies, save, save_tallies};
+use crate::fleet::record::{
+    OutputTrace, StreamChecksums, load, load_checksums, save, save_checksums,
+};
 use crate::fleet::timelines::Timelines;
 
 /// Check and measure a run on many machines
@@ -40,25 +45,25 @@ pub enum Command {
         #[arg(long, default_value = "lines")]
         input: Input,
     },
-    /// Sum what some stream files hold of the traces that were shown, and of any other that failed
-    Tally {
+    /// Compute what some stream files hold of the traces that were output, and of any other that failed
+    Checksum {
         shown: PathBuf,
-        tally: PathBuf,
+        checksum: PathBuf,
         /// Files or pipes, named as `etg generate` names them
         streams: Vec<PathBuf>,
         /// How the streams are encoded: lines, otlp-proto or otlp-json
         #[arg(long, default_value = "lines")]
         input: Input,
     },
-    /// Hold what was shown against the tallies of all streams, and print the waits
+    /// Compare the output with the checksums of all streams, and print the waits
     Judge {
         shown: PathBuf,
-        /// The record of `etg cat --late`, for a store with a horizon
+        /// The record of `etg cat --late`, for a store with a lookback
         #[arg(long)]
         late: Option<PathBuf>,
         /// Each stream must be in exactly one
         #[arg(long, num_args = 1.., required = true)]
-        tallies: Vec<PathBuf>,
+        checksums: Vec<PathBuf>,
         /// The files of `etg generate --timeline`
         #[arg(long, num_args = 1.., required = true)]
         timelines: Vec<PathBuf>,
@@ -82,14 +87,14 @@ pub fn run(command: Command) -> Result<()> {
             let _ = nix::fcntl::fcntl(io::stdin(), nix::fcntl::F_SETPIPE_SZ(1 << 20));
             save(&shown, &watch::watch(input, io::stdin())?)
         }
-        Command::Tally { shown, tally, streams, input } => {
-            save_tallies(&tally, &tally_all(input, &streams, &load(&shown)?)?)
+        Command::Checksum { shown, checksum, streams, input } => {
+            save_checksums(&checksum, &checksum_all(input, &streams, &load(&shown)?)?)
         }
-        Command::Judge { shown, late, tallies, timelines } => {
+        Command::Judge { shown, late, checksums, timelines } => {
             let (shown, late) = (load(&shown)?, late.as_deref().map(load).transpose()?);
-            let tallies = tallies.iter().map(|path| load_tallies(path));
+            let checksums = checksums.iter().map(|path| load_checksums(path));
             let timelines = Timelines::read(&timelines)?;
-            let verdict = judge::judge(&shown, &late.unwrap_or_default(), tallies, &timelines)?;
+            let verdict = judge::judge(&shown, &late.unwrap_or_default(), checksums, &timelines)?;
             print!("{verdict}");
             waits::print(&shown, &verdict, &timelines);
             ensure!(verdict.is_right(), "the output is wrong");
@@ -101,15 +106,19 @@ pub fn run(command: Command) -> Result<()> {
 }
 
 /// With a thread for each stream, as one generator may be filling all their pipes in turn.
-fn tally_all(input: Input, streams: &[PathBuf], shown: &[Shown]) -> Result<Vec<Tally>> {
+fn checksum_all(
+    input: Input,
+    streams: &[PathBuf],
+    shown: &[OutputTrace],
+) -> Result<Vec<StreamChecksums>> {
     let ids = shown.iter().map(|trace| trace.id).collect();
-    let tally = |path: &Path| {
+    let checksum = |path: &Path| {
         let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
         let number = stream_number(path).with_context(|| format!("{path:?} has no number"))?;
-        Ok(tally::tally(input, number, BufReader::with_capacity(1 << 20, file), &ids)?)
+        Ok(checksum::checksum(input, number, BufReader::with_capacity(1 << 20, file), &ids)?)
     };
     thread::scope(|scope| {
-        let threads = Vec::from_iter(streams.iter().map(|path| scope.spawn(|| tally(path))));
+        let threads = Vec::from_iter(streams.iter().map(|path| scope.spawn(|| checksum(path))));
         threads.into_iter().map(|thread| thread.join().expect("reading does not panic")).collect()
     })
 }

@@ -13,12 +13,12 @@ pub type TraceId = [u8; 32];
 /// Stands in for a set of spans. Sums of parts add up to the sum of the whole, in any order.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
-pub struct Sum {
+pub struct Checksum {
     pub spans: u64,
     pub hash: u64,
 }
 
-impl Sum {
+impl Checksum {
     pub fn of_span(digest: u128) -> Self {
         Self { spans: 1, hash: digest as u64 }
     }
@@ -32,55 +32,60 @@ impl Sum {
 /// One trace of the output.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C)]
-pub struct Shown {
+pub struct OutputTrace {
     pub id: TraceId,
-    pub sum: Sum,
+    pub sum: Checksum,
     /// When its last byte was read.
     pub unix_us: u64,
     pub errors: u32,
     /// Spans that are malformed, of another trace or out of order, and a missing end.
-    pub misfits: u32,
+    pub malformed: u32,
 }
 
 /// What one stream holds of one trace.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C)]
-pub struct Held {
+pub struct TraceInStream {
     pub id: TraceId,
-    pub sum: Sum,
+    pub sum: Checksum,
     pub last_position: u64,
 }
 
 /// What one stream holds.
 #[derive(Default)]
-pub struct Tally {
+pub struct StreamChecksums {
     pub stream: u64,
     /// In lines or records.
     pub length: u64,
     pub spans: u64,
-    pub held: Vec<Held>,
+    pub traces: Vec<TraceInStream>,
 }
 
-pub fn save_tallies(path: &Path, tallies: &[Tally]) -> Result<()> {
+pub fn save_checksums(path: &Path, checksums: &[StreamChecksums]) -> Result<()> {
     let mut words = Vec::new();
-    for Tally { stream, length, spans, held } in tallies {
-        let held: &[u64] = bytemuck::cast_slice(held);
-        words.extend([*stream, *length, *spans, held.len() as u64]);
-        words.extend(held);
+    for StreamChecksums { stream, length, spans, traces } in checksums {
+        let traces: &[u64] = bytemuck::cast_slice(traces);
+        words.extend([*stream, *length, *spans, traces.len() as u64]);
+        words.extend(traces);
     }
     save::<u64>(path, &words)
 }
 
-pub fn load_tallies(path: &Path) -> Result<Vec<Tally>> {
+pub fn load_checksums(path: &Path) -> Result<Vec<StreamChecksums>> {
     let words = load::<u64>(path)?;
-    let (mut rest, mut tallies) = (&words[..], Vec::new());
+    let (mut rest, mut checksums) = (&words[..], Vec::new());
     while let Some((&[stream, length, spans, count], after)) = rest.split_first_chunk() {
-        let Some((held, after)) = after.split_at_checked(count as usize) else { break };
-        tallies.push(Tally { stream, length, spans, held: bytemuck::pod_collect_to_vec(held) });
+        let Some((traces, after)) = after.split_at_checked(count as usize) else { break };
+        checksums.push(StreamChecksums {
+            stream,
+            length,
+            spans,
+            traces: bytemuck::pod_collect_to_vec(traces),
+        });
         rest = after;
     }
     ensure!(rest.is_empty(), "{path:?} is cut off");
-    Ok(tallies)
+    Ok(checksums)
 }
 
 pub fn save<T: Pod>(path: &Path, records: &[T]) -> Result<()> {

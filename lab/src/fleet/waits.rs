@@ -4,13 +4,13 @@
 use rayon::prelude::*;
 
 use crate::fleet::judge::Verdict;
-use crate::fleet::record::Shown;
+use crate::fleet::record::OutputTrace;
 use crate::fleet::timelines::Timelines;
 
 /// Traffic leaps from nothing to its full rate, so the start is also shown apart.
 const START_US: u64 = 5_000_000;
 
-pub fn print(shown: &[Shown], verdict: &Verdict, timelines: &Timelines) {
+pub fn print(shown: &[OutputTrace], verdict: &Verdict, timelines: &Timelines) {
     let (first_us, last_us) = (timelines.all_reached_us(0), timelines.all_reached_us(u64::MAX));
     let (streams, spans) = (timelines.0.len(), verdict.fed_spans);
     let seconds = (last_us - first_us) as f64 / 1e6;
@@ -25,7 +25,7 @@ pub fn print(shown: &[Shown], verdict: &Verdict, timelines: &Timelines) {
     print_since(shown, &verdict.entered_us, first_us, seconds as usize);
 }
 
-fn print_since(shown: &[Shown], due_us: &[u64], first_us: u64, seconds: usize) {
+fn print_since(shown: &[OutputTrace], due_us: &[u64], first_us: u64, seconds: usize) {
     let mut longest_by_second = vec![0.0f64; seconds + 1];
     let (mut waits, mut later_waits) = (Vec::new(), Vec::new());
     for (trace, &due_us) in shown.iter().zip(due_us) {

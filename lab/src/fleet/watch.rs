@@ -7,9 +7,9 @@ use std::thread;
 
 use etg_reference::{Input, Rules, Seen};
 
-use crate::fleet::record::{Shown, Sum, unix_now_us};
+use crate::fleet::record::{Checksum, OutputTrace, unix_now_us};
 
-pub fn watch(input: Input, mut output: impl Read + Send) -> io::Result<Vec<Shown>> {
+pub fn watch(input: Input, mut output: impl Read + Send) -> io::Result<Vec<OutputTrace>> {
     let (send, arrivals) = mpsc::channel();
     thread::scope(|scope| {
         let reader = scope.spawn(move || {
@@ -23,8 +23,8 @@ pub fn watch(input: Input, mut output: impl Read + Send) -> io::Result<Vec<Shown
         let chunks = Chunks { arrivals, chunk: Cursor::default(), unix_us: &unix_us };
         let take = |_, seen| watcher.take(seen, unix_us.get());
         Seen::for_each(input, chunks, &Rules::default(), take)?;
-        if watcher.trace.sum.spans > 0 || watcher.trace.misfits > 0 {
-            watcher.trace.misfits += 1;
+        if watcher.trace.sum.spans > 0 || watcher.trace.malformed > 0 {
+            watcher.trace.malformed += 1;
             watcher.take(Seen::Padding, unix_now_us());
         }
         reader.join().expect("reading does not panic").map(|()| watcher.shown)
@@ -63,8 +63,8 @@ impl Read for Chunks<'_> {
 
 #[derive(Default)]
 struct Watcher {
-    shown: Vec<Shown>,
-    trace: Shown,
+    shown: Vec<OutputTrace>,
+    trace: OutputTrace,
     last_start: u64,
 }
 
@@ -72,17 +72,17 @@ impl Watcher {
     fn take(&mut self, seen: Seen, unix_us: u64) {
         let trace = &mut self.trace;
         match seen {
-            Seen::Padding => self.shown.push(Shown { unix_us, ..std::mem::take(trace) }),
-            Seen::Malformed => trace.misfits += 1,
+            Seen::Padding => self.shown.push(OutputTrace { unix_us, ..std::mem::take(trace) }),
+            Seen::Malformed => trace.malformed += 1,
             Seen::Span { trace_id, start, is_error, digest } => {
                 if trace.sum.spans == 0 {
                     trace.id = trace_id;
                 } else if trace_id != trace.id || start < self.last_start {
-                    trace.misfits += 1;
+                    trace.malformed += 1;
                 }
                 self.last_start = start;
                 trace.errors += u32::from(is_error);
-                trace.sum.add(Sum::of_span(digest));
+                trace.sum.add(Checksum::of_span(digest));
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Holds what came out against what went in.
+//! Compares what came out with what went in.
 
 use crate::promises::{
     plan::{Plan, Span, Trace},
@@ -71,10 +71,10 @@ impl Judge<'_> {
         }
     }
 
-    fn within_horizon(&self, trace: &Trace) -> bool {
-        self.scenario.horizon
+    fn within_lookback(&self, trace: &Trace) -> bool {
+        self.scenario.lookback
             && (self.scenario.reach_time_s.is_none()
-                || self.entered_within(trace, self.scenario.horizon_s))
+                || self.entered_within(trace, self.scenario.lookback_s))
     }
 
     fn entered_within(&self, trace: &Trace, limit_s: u64) -> bool {
@@ -123,15 +123,15 @@ impl Judge<'_> {
     }
 
     fn fault_in(&self, trace: &Trace, found: &[&Output], late: &[&Output]) -> Option<&'static str> {
-        let honest = self.keeps_reach(trace);
+        let kept_reach = self.keeps_reach(trace);
         let output = match found {
             [] => return Some("dropped"),
-            _ if !honest && !self.within_horizon(trace) => return None,
+            _ if !kept_reach && !self.within_lookback(trace) => return None,
             [output] => output,
             _ => return Some("repeated"),
         };
         let mut wanted: Vec<_> = trace.spans.iter().map(|span| &span.text).collect();
-        if honest && output.spans.len() < wanted.len() {
+        if kept_reach && output.spans.len() < wanted.len() {
             return Some("partial");
         }
         let mut rest = wanted.iter();
@@ -184,39 +184,39 @@ impl Judge<'_> {
         waits
     }
 
-    /// Spoils the real output in five ways, and names those that go unnoticed.
+    /// Tests the checker itself: corrupts the real output in five ways, and names those that go unnoticed.
     pub fn blind_spots(&self, traces: &[Output], late: &[Output]) -> Vec<String> {
-        let fit = |trace: &&Trace| {
+        let is_suitable = |trace: &&Trace| {
             trace.has_error()
                 && trace.spans.len() > 2
                 && trace.spans[0].text != trace.spans[1].text
                 && self.keeps_reach(trace)
         };
-        let victim = self.plan.traces.iter().find(fit);
+        let victim = self.plan.traces.iter().find(is_suitable);
         let Some(at) =
             victim.and_then(|victim| traces.iter().position(|trace| trace.id == victim.id))
         else {
-            return vec!["there is no trace to spoil".into()];
+            return vec!["there is no trace to corrupt".into()];
         };
         let unnoticed = |fault: &&str| {
-            let mut spoilt = traces.to_vec();
+            let mut corrupted = traces.to_vec();
             match *fault {
-                "dropped" => drop(spoilt.remove(at)),
-                "repeated" => spoilt.push(traces[at].clone()),
-                "partial" => drop(spoilt[at].spans.pop()),
-                "unsorted" => spoilt[at].spans.swap(0, 1),
-                _ => spoilt.push(Output { id: "f00d".repeat(8), spans: Vec::new() }),
+                "dropped" => drop(corrupted.remove(at)),
+                "repeated" => corrupted.push(traces[at].clone()),
+                "partial" => drop(corrupted[at].spans.pop()),
+                "unsorted" => corrupted[at].spans.swap(0, 1),
+                _ => corrupted.push(Output { id: "f00d".repeat(8), spans: Vec::new() }),
             }
             let count = |traces| {
                 self.answers(traces, late).iter().filter(|breach| breach.starts_with(fault)).count()
             };
-            count(&spoilt) != count(traces) + 1
+            count(&corrupted) != count(traces) + 1
         };
         let faults = ["dropped", "repeated", "partial", "unsorted", "no error"];
         faults
             .into_iter()
             .filter(unnoticed)
-            .map(|fault| format!("the checker missed a spoilt trace: {fault}"))
+            .map(|fault| format!("the checker missed a corrupted trace: {fault}"))
             .collect()
     }
 }

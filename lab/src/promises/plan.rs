@@ -85,7 +85,7 @@ impl Plan {
                 _ => rows / 2 + rng.u64(..rows / 10),
             };
             let spread =
-                scenario.reach_rows * if scenario.breakers && rng.u8(..8) == 0 { 5 } else { 1 };
+                scenario.reach_rows * if scenario.breaks_reach && rng.u8(..8) == 0 { 5 } else { 1 };
             let error = n >= 2 * steady || n % 2 == 0;
             let line_bytes =
                 if scenario.giants && n % 100 == 0 && n < 1_000 { LINE_LIMIT } else { 0 };

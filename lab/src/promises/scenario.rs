@@ -2,6 +2,7 @@
 
 use self::Fault::*;
 
+/// What can be done to a cluster. `faults` says how each is carried out.
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
     KillCollector,
@@ -39,17 +40,17 @@ pub struct Scenario {
     /// Spans a second, over all streams.
     pub rate: u64,
     pub length_s: u64,
-    /// The spread of an honest trace. A row is a line, or one span of an OTLP record.
+    /// The spread of a trace that keeps the reach. A row is a line, or one span of an OTLP record.
     pub reach_rows: u64,
     pub reach_time_s: Option<u64>,
-    pub horizon: bool,
+    pub lookback: bool,
     /// Whether some traces are spread over five times `reach_rows`.
-    pub breakers: bool,
+    pub breaks_reach: bool,
     /// Whether there are lines of a MiB, and one trace larger than a node's memory.
     pub giants: bool,
     /// How long a stream falls silent now and then.
     pub stall_ms: u64,
-    pub horizon_s: u64,
+    pub lookback_s: u64,
     /// Whether Kafka is written in transactions, of which some are aborted.
     pub transactions: bool,
     pub input: Input,
@@ -103,11 +104,11 @@ pub fn all(sale_rate: u64) -> Vec<Scenario> {
         length_s: 25,
         reach_rows: 20_000,
         reach_time_s: None,
-        horizon: false,
-        breakers: false,
+        lookback: false,
+        breaks_reach: false,
         giants: false,
         stall_ms: 300,
-        horizon_s: 60,
+        lookback_s: 60,
         transactions: false,
         input: Input::Lines,
         kafka: false,
@@ -130,7 +131,7 @@ pub fn all(sale_rate: u64) -> Vec<Scenario> {
         faults: &[],
         ..base
     };
-    let timed = Scenario { reach_time_s: Some(2), horizon: true, ..base };
+    let timed = Scenario { reach_time_s: Some(2), lookback: true, ..base };
     let otlp = Scenario { input: Input::Proto, rate: 50_000, reach_rows: 10_000, ..timed };
     let lasting = Scenario { by_hand: true, bucket: true, wait_limit_s: Some(10.0), ..base };
     let one_loss =
@@ -146,27 +147,27 @@ pub fn all(sale_rate: u64) -> Vec<Scenario> {
         },
         Scenario { name: "cuts", by_hand: true, faults: &[Cut, Cut, CutPlanner], ..base },
         Scenario { name: "tiny-reach", reach_rows: 3, ..base },
-        Scenario { name: "broken-reach", breakers: true, ..base },
-        Scenario { name: "horizon-lines", breakers: true, horizon: true, ..base },
+        Scenario { name: "broken-reach", breaks_reach: true, ..base },
+        Scenario { name: "horizon-lines", breaks_reach: true, lookback: true, ..base },
         Scenario {
             name: "time-healthy",
-            breakers: true,
+            breaks_reach: true,
             faults: &[],
             wait_limit_s: Some(10.0),
             ..timed
         },
-        Scenario { name: "time-chaos", breakers: true, ..timed },
-        Scenario { name: "time-no-horizon", horizon: false, ..timed },
+        Scenario { name: "time-chaos", breaks_reach: true, ..timed },
+        Scenario { name: "time-no-horizon", lookback: false, ..timed },
         Scenario {
             name: "time-cuts",
             by_hand: true,
-            breakers: true,
+            breaks_reach: true,
             faults: &[Cut, Cut, CutPlanner],
             ..timed
         },
         Scenario { name: "bucket", bucket: true, faults: AWAY, ..base },
-        Scenario { name: "otlp-proto", reach_time_s: None, horizon: false, ..otlp },
-        Scenario { name: "otlp-json", input: Input::Json, breakers: true, ..otlp },
+        Scenario { name: "otlp-proto", reach_time_s: None, lookback: false, ..otlp },
+        Scenario { name: "otlp-json", input: Input::Json, breaks_reach: true, ..otlp },
         Scenario {
             name: "kafka-healthy",
             kafka: true,
@@ -174,12 +175,12 @@ pub fn all(sale_rate: u64) -> Vec<Scenario> {
             wait_limit_s: Some(10.0),
             ..otlp
         },
-        Scenario { name: "kafka-lines", kafka: true, breakers: true, ..timed },
+        Scenario { name: "kafka-lines", kafka: true, breaks_reach: true, ..timed },
         Scenario {
             name: "kafka-otlp-bucket",
             kafka: true,
             bucket: true,
-            breakers: true,
+            breaks_reach: true,
             faults: AWAY,
             ..otlp
         },
@@ -196,14 +197,14 @@ pub fn all(sale_rate: u64) -> Vec<Scenario> {
             ..lasting
         },
         Scenario { name: "uneven", stall_ms: 6_000, faults: LONG, ..base },
-        Scenario { name: "time-outages", breakers: true, horizon_s: 6, faults: LONG, ..timed },
-        Scenario { name: "time-short-horizon", breakers: true, horizon_s: 6, ..timed },
-        Scenario { name: "time-tight", reach_rows: 39_000, horizon: false, faults: LONG, ..timed },
+        Scenario { name: "time-outages", breaks_reach: true, lookback_s: 6, faults: LONG, ..timed },
+        Scenario { name: "time-short-horizon", breaks_reach: true, lookback_s: 6, ..timed },
+        Scenario { name: "time-tight", reach_rows: 39_000, lookback: false, faults: LONG, ..timed },
         Scenario {
             name: "kafka-tight",
             kafka: true,
             reach_rows: 19_000,
-            horizon: false,
+            lookback: false,
             faults: LONG,
             ..otlp
         },
@@ -214,10 +215,10 @@ pub fn all(sale_rate: u64) -> Vec<Scenario> {
             transactions: true,
             rate: 50_000,
             reach_rows: 10_000,
-            horizon: false,
+            lookback: false,
             ..timed
         },
-        Scenario { name: "readers", readers: true, breakers: true, ..otlp },
+        Scenario { name: "readers", readers: true, breaks_reach: true, ..otlp },
         Scenario { name: "sale", wait_limit_s: Some(10.0), ..sale },
         Scenario {
             name: "sale-losses",
@@ -228,15 +229,15 @@ pub fn all(sale_rate: u64) -> Vec<Scenario> {
         Scenario {
             name: "sale-time",
             reach_time_s: Some(5),
-            horizon: true,
+            lookback: true,
             wait_limit_s: Some(10.0),
             ..sale
         },
         Scenario {
             name: "sale-time-chaos",
             reach_time_s: Some(2),
-            horizon: true,
-            breakers: true,
+            lookback: true,
+            breaks_reach: true,
             reach_rows: sale_rate / 16,
             faults: CHAOS,
             memory_bytes: SMALLEST,

@@ -98,10 +98,10 @@ impl Site {
             Some(reach_s) => command.arg(format!("--reach-time={reach_s}s")),
             None => command.arg(format!("--reach={reach}")),
         };
-        match (scenario.reach_time_s, scenario.horizon) {
+        match (scenario.reach_time_s, scenario.lookback) {
             (Some(_), false) => command.arg("--horizon=0"),
             (None, true) => command.arg(format!("--horizon-lines={}", 5 * reach)),
-            (Some(_), true) => command.arg(format!("--horizon={}s", scenario.horizon_s)),
+            (Some(_), true) => command.arg(format!("--horizon={}s", scenario.lookback_s)),
             (None, false) => command,
         };
     }

@@ -27,11 +27,13 @@ const TEMPORARILY_EXEMPT: &[&str] = &[
     "etg-kafka",
     "etg-otlp",
     "etg-query",
+    "etg-reference",
     "etg-sim",
     "etg-status",
     "etg-store",
     "etg-streams",
     "etg-trace",
+    "etg-traffic",
 ];
 
 #[test]

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::{Daemon, free_port};
 
 /// Only a page that never gets there should take this long.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One tab. Dropping it ends the browser.
 #[derive(Debug)]
@@ -83,7 +83,7 @@ impl Browser {
     pub fn wait_for(&self, selector: &str, wanted: &str) -> Result<()> {
         let started = Instant::now();
         while !self.text(selector)?.contains(wanted) {
-            let is_early = started.elapsed() < PATIENCE;
+            let is_early = started.elapsed() < TIMEOUT;
             ensure!(is_early, "no {wanted:?} in {selector}: {:.2000}", self.text("body")?);
             std::thread::sleep(Duration::from_millis(50));
         }

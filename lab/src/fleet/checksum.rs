@@ -1,0 +1,29 @@
+//! Reads a stream, for all its spans of the traces that were shown and for any other error.
+
+use std::collections::{HashMap, HashSet};
+use std::io::{self, BufRead};
+
+use etg_reference::{Input, Rules, Seen};
+
+use crate::fleet::record::{Checksum, StreamChecksums, TraceId, TraceInStream};
+
+pub fn checksum(
+    input: Input,
+    stream: u64,
+    reader: impl BufRead,
+    shown: &HashSet<TraceId>,
+) -> io::Result<StreamChecksums> {
+    let mut checksum = StreamChecksums { stream, ..StreamChecksums::default() };
+    let mut traces = HashMap::<TraceId, TraceInStream>::new();
+    Seen::for_each(input, reader, &Rules::default(), |position, seen| {
+        checksum.length = position + 1;
+        let Seen::Span { trace_id, is_error, digest, .. } = seen else { return };
+        checksum.spans += 1;
+        if is_error || shown.contains(&trace_id) {
+            let trace = traces.entry(trace_id).or_default();
+            (trace.id, trace.last_position) = (trace_id, position);
+            trace.sum.add(Checksum::of_span(digest));
+        }
+    })?;
+    Ok(StreamChecksums { traces: traces.into_values().collect(), ..checksum })
+}
