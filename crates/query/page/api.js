@@ -1,6 +1,6 @@
-// Requests to the server, and the address bar, which holds all that a link should bring back.
+// Requests to the server, and the URL, which holds all the state that a shared link should restore.
 
-const PATIENCE_MS = 20_000;
+const REQUEST_TIMEOUT_MS = 20_000;
 
 function withParameters(path, parameters) {
   const given = Object.entries(parameters).filter(([, value]) => value != null && value !== '');
@@ -8,17 +8,18 @@ function withParameters(path, parameters) {
 }
 
 export async function get(path, parameters = {}) {
-  // While the index catches up the page shows what there is, and says so.
+  // Accept partial results: while the index catches up, the page shows them with a notice.
   const asked = { ...parameters, incomplete: 1 };
-  // A relative address would inherit any password in the page's own, which fetch refuses.
+  // Use an absolute URL. A relative one would inherit any password in the page's own URL, which
+  // fetch refuses.
   const address = location.origin + withParameters(`/api${path}`, asked);
-  const reply = await fetch(address, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  const reply = await fetch(address, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (reply.ok) return reply.json();
   const message = (await reply.json().catch(() => null))?.errors?.[0]?.msg ?? reply.statusText;
   throw Object.assign(new Error(message), { status: reply.status });
 }
 
-/** Wraps `get` so that a reply that a later request has overtaken gives `undefined`. */
+/** Wraps `get` so that a response resolves to `undefined` if a newer request was made meanwhile. */
 export function newestOnly() {
   let newest = 0;
   return async (...request) => {
@@ -32,7 +33,7 @@ export function newestOnly() {
 
 export const parameters = () => Object.fromEntries(new URLSearchParams(location.search));
 
-/** The period that is looked at. Without an end it follows the newest traces. */
+/** The selected period of time. If it has no end, it follows the newest traces. */
 export function period() {
   const { seconds, end } = parameters();
   return { seconds: Number(seconds) || 900, end: Number(end) || null };
@@ -44,7 +45,7 @@ export function link(path, changes = {}) {
   return withParameters(path, { seconds, end, ...changes });
 }
 
-/** Notes a choice within the view. */
+/** Records a selection within the current view in the URL. */
 export function remember(changes) {
   history.replaceState(history.state, '', withParameters(location.pathname, { ...parameters(), ...changes }));
 }

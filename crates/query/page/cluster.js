@@ -1,4 +1,4 @@
-// The cluster: what holds output up, the wait over time, each stream and each node.
+// The cluster view: what is delaying the output, the latency over time, and each stream and node.
 
 import { empty, figure, fill, h, refill } from './dom.js';
 import { age, bytes, compact, count, plural } from './format.js';

@@ -1,10 +1,11 @@
-// The only way in which text reaches the page: as text nodes. Spans are written by strangers.
+// DOM helpers. Spans are untrusted input, so their text reaches the page only through this module,
+// and only as text nodes or attribute values.
 
 const TEXT_CHARS_MAX = 20_000;
 // Control characters, and those that reorder or hide their neighbours.
 const DECEPTIVE = /[\0-\x08\x0b-\x1f\x7f-\x9f\u061c\u200b\u200e\u200f\u2028-\u202e\u2066-\u2069]/g;
 
-function defuse(text) {
+function sanitize(text) {
   const shown =
     text.length > TEXT_CHARS_MAX ? `${text.slice(0, TEXT_CHARS_MAX)}… (the download has it all)` : text;
   return shown.replace(DECEPTIVE, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
@@ -14,13 +15,13 @@ function defuse(text) {
 export function fill(element, ...children) {
   const nodes = document.createDocumentFragment();
   for (const child of children.flat(Infinity)) {
-    if (child != null && child !== false) nodes.append(child instanceof Node ? child : defuse(String(child)));
+    if (child != null && child !== false) nodes.append(child instanceof Node ? child : sanitize(String(child)));
   }
   element.replaceChildren(nodes);
   return element;
 }
 
-/** As `fill`, but leaves the element alone if nothing changed, so that focus and selections last. */
+/** Like `fill`, but leaves the element alone if nothing changed, which preserves focus and selection. */
 export function refill(element, ...children) {
   const fresh = fill(element.cloneNode(false), children);
   if (!fresh.isEqualNode(element)) element.replaceChildren(...fresh.childNodes);
@@ -32,7 +33,7 @@ function build(element, classes, [first, ...rest]) {
   for (const [name, value] of Object.entries(first)) {
     if (name === 'style') for (const pair of Object.entries(value)) element.style.setProperty(...pair);
     else if (name.startsWith('on')) element.addEventListener(name.slice(2), value);
-    else if (value != null) element.setAttribute(name, defuse(String(value)));
+    else if (value != null) element.setAttribute(name, sanitize(String(value)));
   }
   return fill(element, rest);
 }
@@ -55,7 +56,7 @@ export const figure = (label, value) => h('div', h('dt', label), h('dd', value))
 export const row = (selector, key, ...cells) =>
   h(`.row${selector}`, { role: 'option', 'data-key': key }, cells);
 
-/** On the press rather than the click, as a live list may replace the row in between. */
+/** Reacts to the press instead of the click, because a live list may replace the row between the two. */
 export function onRowPicked(list, pick) {
   list.addEventListener('mousedown', (event) => {
     const key = event.target.closest('.row')?.dataset.key;

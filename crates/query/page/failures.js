@@ -1,4 +1,4 @@
-// The first view: what is failing, where it began, since when, and one whole trace of it.
+// The failures view: what is failing, where and when it began, and an example trace.
 
 import { change, go, link, newestOnly, parameters, period, remember } from './api.js';
 import { empty, figure, fill, h, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
@@ -10,7 +10,7 @@ const EXAMPLES = 50;
 const sum = (numbers) => numbers.reduce((all, one) => all + one, 0);
 const name = (group) => [h('b', group.service), ' ', h('span', group.operation)];
 
-/** The plot of an overview's counts, which the list of traces has too. */
+/** The plot of an overview's counts. The traces view uses it too. */
 export function createCountPlot() {
   let overview, chosen;
   const plot = createPlot({
@@ -181,7 +181,7 @@ export function createFailures() {
     if (!list.isConnected) fill(element, body);
     refill(words, headline(overview));
     fill(total, ` · ${count(overview.group_count)}`);
-    // Rows must not move from under the pointer.
+    // Do not reorder the rows while the pointer is over them.
     if (!list.matches(':hover') || !list.firstChild)
       fill(
         list,
@@ -190,7 +190,7 @@ export function createFailures() {
     await choose(false);
   }
 
-  /** Until the user picks a group, the choice stays, or goes to one that starts to surge. */
+  /** Until the user picks a group, keeps the current selection, or moves to a group that starts to surge. */
   async function choose(reveal) {
     const find = (id) => overview.groups.find((it) => String(it.id) === String(id));
     const [before, top] = [group, overview.groups[0]];
@@ -210,7 +210,8 @@ export function createFailures() {
     if (!found) return;
     examples = found.traces.sort((a, b) => b.start_ms - a.start_ms);
     const usual = examples.map((it) => it.duration_us).sort((a, b) => a - b)[examples.length >> 1];
-    // The first should show the failure's way through some services, and fit on the screen.
+    // Prefer a first example that shows the failure passing through several services and fits on
+    // the screen.
     await showExample(
       Math.max(
         0,

@@ -1,4 +1,4 @@
-// Numbers and times, in few characters.
+// Compact formatting of numbers and times.
 
 const integers = new Intl.NumberFormat('en');
 const CLOCK = { hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23' };
@@ -19,7 +19,7 @@ export const percent = (share) => (share > 0 && share < 0.01 ? '<1%' : `${Math.f
 export const clock = (ms) => clocks.format(ms);
 export const day = (ms) => days.format(ms);
 export const date = (ms) => dates.format(ms);
-/** With its day, unless that is the day of `nowMs`. */
+/** Formats a time, with its date unless it is on the same day as `nowMs`. */
 export const moment = (ms, nowMs = Date.now()) =>
   day(ms) === day(nowMs) ? clock(ms) : `${day(ms)} ${clock(ms)}`;
 
@@ -66,10 +66,10 @@ export function rate(perSecond) {
   return `${number >= 10 ? count(number) : Number(number.toPrecision(2))} ${unit === 'hour' ? 'an' : 'a'} ${unit}`;
 }
 
-/** A value as the search box reads it. */
+/** Quotes a value, if necessary, for use in the search box. */
 export const quoted = (text) => (/^[^\s"\\]+$/.test(text) ? text : `"${text.replace(/["\\]/g, '\\$&')}"`);
 
-/** Each service keeps one hue, and none is red. */
+/** A stable hue for each service. It is never red, which marks errors. */
 export function hue(service) {
   let hash = 0;
   for (const character of service.slice(0, 64)) hash = (hash * 31 + character.codePointAt(0)) % 9973;

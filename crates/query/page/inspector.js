@@ -1,4 +1,4 @@
-// What is shown beside the waterfall.
+// The inspector, which shows a span's details or the trace's evidence beside the waterfall.
 
 import { link } from './api.js';
 import { h } from './dom.js';
@@ -7,7 +7,7 @@ import { count, duration, plural, quoted } from './format.js';
 const LINES_MAX = 500;
 const SEARCHED_CHARS_MAX = 200;
 
-/** A value links to a search for it, and never to what it says. */
+/** Each value links to a search for it. A value that is a URL is never linked, as it is untrusted. */
 function tagTable(tags) {
   const search = (key, value) => link('/traces', { q: quoted(`${key}=${value}`) });
   const isShort = (key, value) => key.length + value.length <= SEARCHED_CHARS_MAX;
@@ -96,7 +96,7 @@ export function describeEvidence({ evidence, spans, is_possibly_incomplete: isPo
     return [h('h2', 'The evidence cannot be read'), h('p.callout.warn', evidence.trouble)];
   const { window, reach, streams } = evidence;
   const isLate = spans.some((span) => span.is_late);
-  const stretch = ([start, end]) => (start < end ? `${count(start)} – ${count(end - 1)}` : '—');
+  const range = ([start, end]) => (start < end ? `${count(start)} – ${count(end - 1)}` : '—');
   return [
     h('h2', isPossiblyIncomplete || isLate ? 'What was searched for this trace' : 'Why this trace is whole'),
     isPossiblyIncomplete &&
@@ -117,8 +117,8 @@ export function describeEvidence({ evidence, spans, is_possibly_incomplete: isPo
         h(
           'tr',
           h('td', stream.name, stream.has_ended && h('span.quiet', ' ended')),
-          h('td.number', stretch(stream.own)),
-          h('td.number', stretch(stream.gather)),
+          h('td.number', range(stream.own)),
+          h('td.number', range(stream.gather)),
         ),
       ),
     ),

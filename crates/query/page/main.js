@@ -1,6 +1,7 @@
-// The frame around the views: addresses, keys, the search box, and the beat that keeps them fresh.
+// The frame around the views: routing, keyboard shortcuts, the search box, and periodic refreshing.
 //
-// A view is `{title, element, refresh(status), keys}`. It is made anew for each address.
+// A view is `{title, element, refresh(status), keys}`. A new one is created whenever the URL
+// changes.
 
 import { change, get, go, link, parameters, period } from './api.js';
 import { createCluster } from './cluster.js';
@@ -10,7 +11,7 @@ import { age, clock, moment, plural, quoted } from './format.js';
 import { createTraceView } from './trace.js';
 import { createTraces } from './traces.js';
 
-const BEAT_MS = 1000;
+const POLL_INTERVAL_MS = 1000;
 const BEHIND_SECONDS_MAX = 3;
 const PERIODS = {
   60: '1 minute',
@@ -64,16 +65,16 @@ function route() {
     Object.entries(PERIODS).map(([value, words]) => h('option', { value }, `Last ${words}`)),
   );
   periods.value = isOffered ? seconds : '';
-  beat();
+  poll();
 }
 
-/** One round of requests at a time, and fewer of them while they are slow. */
-async function beat() {
+/** Refreshes the view. One round of requests runs at a time, and rounds are rarer while they are slow. */
+async function poll() {
   clearTimeout(timer);
   const [current, started] = [view, performance.now()];
   try {
     const status = await get('/etg/status');
-    if (current.needsCluster) await askCluster(true);
+    if (current.needsCluster) await pollCluster(true);
     showStatus(status);
     await current.refresh({ ...status, ...cluster });
   } catch (error) {
@@ -89,22 +90,22 @@ async function beat() {
   }
   if (current !== view) return;
   clearTimeout(timer);
-  timer = setTimeout(beatIfWatched, Math.max(BEAT_MS, 3 * (performance.now() - started)));
+  timer = setTimeout(pollIfVisible, Math.max(POLL_INTERVAL_MS, 3 * (performance.now() - started)));
 }
 
-function beatIfWatched() {
-  if (!isPaused && !document.hidden) beat();
+function pollIfVisible() {
+  if (!isPaused && !document.hidden) poll();
 }
 
-/** Apart from the beat, as nodes that do not answer must not hold up the traces. */
-async function askCluster(withNodes) {
+/** Polled separately from the view, so that unresponsive nodes do not delay the traces. */
+async function pollCluster(withNodes) {
   const fresh = await get('/etg/cluster', { nodes: withNodes || null });
   if (withNodes || !view.needsCluster) cluster = fresh;
 }
 
 async function watchCluster() {
-  if (!document.hidden && !view.needsCluster) await askCluster(false).catch(() => {});
-  setTimeout(watchCluster, 2 * BEAT_MS);
+  if (!document.hidden && !view.needsCluster) await pollCluster(false).catch(() => {});
+  setTimeout(watchCluster, 2 * POLL_INTERVAL_MS);
 }
 
 function showStatus({ has_store: hasStore, has_caught_up: hasCaughtUp, traces, index }) {
@@ -150,7 +151,7 @@ function showStatus({ has_store: hasStore, has_caught_up: hasCaughtUp, traces, i
 function togglePause() {
   isPaused = !isPaused;
   if (isPaused) refill(pulse, h('i.dot'), 'Paused');
-  else beat();
+  else poll();
 }
 
 function toggleTheme() {
@@ -187,7 +188,8 @@ addEventListener('keydown', (event) => {
 
 addEventListener('click', (event) => {
   const anchor = event.target.closest('a[href]:not([download])');
-  // After a click, Enter and the space bar are the page's again.
+  // Remove the focus after a click, so that Enter and the space bar act as the page's shortcuts
+  // again.
   if (event.detail > 0) event.target.closest('a, button')?.blur();
   if (!anchor || event.ctrlKey || event.metaKey || event.shiftKey) return;
   event.preventDefault();
@@ -216,7 +218,7 @@ pulse.onclick = togglePause;
 help.onclick = () => help.close();
 document.querySelector('#theme').onclick = toggleTheme;
 document.querySelector('#keys').onclick = KEYS['?'];
-document.addEventListener('visibilitychange', beatIfWatched);
+document.addEventListener('visibilitychange', pollIfVisible);
 addEventListener('popstate', route);
 if (localStorage.theme) document.documentElement.dataset.theme = localStorage.theme;
 route();

@@ -1,4 +1,4 @@
-// Bars over time. They are drawn in a box of their own units, which the browser stretches.
+// Bar charts over time. They are drawn as SVG in their own units, which the browser scales.
 
 import { fill, h, svg } from './dom.js';
 import { clock, compact, day } from './format.js';
@@ -35,7 +35,7 @@ function roundUp(number) {
   return power * [1, 1.5, 2, 3, 4, 6, 8, 10].find((factor) => factor * power >= number);
 }
 
-/** `describe(slot)` words the slot under the pointer. `onDrag` gets the seconds dragged across. */
+/** `describe(slot)` returns the text for the slot under the pointer. `onDrag` gets the dragged range of seconds. */
 export function createPlot({ describe, onDrag, unit = '' }) {
   const [title, legend, top, area, ticks, band] = [
     'h3',

@@ -16,7 +16,7 @@ function wholeness(trace, onclick) {
   const [tone, words] = late
     ? ['warn', plural(late, 'late span')]
     : isPossiblyIncomplete
-      ? ['warn', 'Not proven whole']
+      ? ['warn', 'Possibly incomplete']
       : trouble
         ? ['warn', 'No evidence at hand']
         : ['good', '✓ Whole'];
@@ -28,7 +28,7 @@ function wholeness(trace, onclick) {
   ];
 }
 
-/** `extras` go in the heading. `onSpan` is told each span that is chosen. */
+/** `extras` are added to the heading. `onSpan` is called whenever a span is selected. */
 export function createTrace({ extras, onSpan } = {}) {
   const [element, inspector] = [
     h('article.trace'),
@@ -80,7 +80,7 @@ export function createTrace({ extras, onSpan } = {}) {
     );
   }
 
-  /** Returns whether the trace is there. */
+  /** Loads and shows a trace. Returns whether it was found. */
   async function show(id, spanId) {
     try {
       const fresh = await getTrace(`/etg/traces/${encodeURIComponent(id)}`);
@@ -152,7 +152,7 @@ export function createTraceView(id) {
     title: `Trace ${id}`,
     element: h('.view', trace.element),
     refresh: async (status) => {
-      // Once more when the index has caught up, for any late spans.
+      // Reload once the index has caught up, to get any late spans.
       if (status.has_caught_up && !isFinal) [isShown, isFinal] = [false, true];
       isShown ||= await trace.show(id, parameters().span);
     },

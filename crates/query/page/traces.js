@@ -33,7 +33,8 @@ export function createTraces() {
     h('.split.narrow', h('.pane', plot.element, heads, list), h('.pane', trace.element)),
   );
   const getList = newestOnly();
-  // Once the user turns to the list it stands still, as 500 new traces a second would sweep it away.
+  // The list pauses once the user interacts with it, because 500 new traces a second would scroll
+  // it away.
   let traces = [],
     asked,
     next,
@@ -52,7 +53,7 @@ export function createTraces() {
     if (overview.counts.length) plot.show(overview, ofGroup);
     const isStill = asked && (isHeld || list.scrollTop > 0 || (traces.length > 0 && list.matches(':hover')));
     if (!isStill) {
-      // A trace is asked for by its ID whenever it was.
+      // A search by ID ignores the selected period.
       const isAnyTime =
         !overview.counts.length || parameters().any || /(^|\s)(id|since|until):/.test(q ?? '');
       asked = { q, group, ...(isAnyTime ? {} : timeOf(overview)) };

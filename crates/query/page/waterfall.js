@@ -1,4 +1,4 @@
-// The spans as bars. Only the rows in sight exist, so 50,000 spans cost no more than 50.
+// The waterfall. Only the visible rows are in the DOM, so 50,000 spans cost no more than 50.
 
 import { fill, h } from './dom.js';
 import { count, duration, hue } from './format.js';
@@ -8,10 +8,10 @@ const SPARE_ROWS = 10;
 const INDENT_MAX = 20;
 const EVENTS_MAX = 50;
 
-/** Whether spans are drawn within their callers rather than as their clocks say. It outlasts a trace. */
-let linesUp = false;
+/** Whether to correct clock skew by drawing spans within their parents. It persists across traces. */
+let correctsSkew = false;
 
-/** For each span, the index after the last of its calls. */
+/** For each span, the index after its last descendant. */
 function subtreeEnds(spans) {
   const [ends, open] = [spans.map(() => spans.length), []];
   spans.forEach((span, index) => {
@@ -21,7 +21,7 @@ function subtreeEnds(spans) {
   return ends;
 }
 
-/** How far each span would have to move to lie within its caller, as it does if clocks agree. */
+/** How far each span has to move to lie within its parent, as it would if all clocks agreed. */
 function clockShifts(spans) {
   const callers = [];
   return spans.map((span) => {
@@ -48,7 +48,7 @@ export function createWaterfall(trace, onChoose) {
   const { spans } = trace;
   const [ends, folded] = [subtreeEnds(spans), new Set()];
   const shifts = clockShifts(spans);
-  const startOf = (index) => spans[index].offset_us + (linesUp ? shifts[index] : 0);
+  const startOf = (index) => spans[index].offset_us + (correctsSkew ? shifts[index] : 0);
   const extent = (first, last) => {
     let [start, end] = [Infinity, -Infinity];
     for (let index = first; index < last; index++) {
@@ -142,12 +142,12 @@ export function createWaterfall(trace, onChoose) {
         h('button.badge.info', { onclick: () => zoom(zoomed), title: 'Zoom out (z)' }, 'Zoomed in'),
       shifts.some(Boolean) &&
         h(
-          `button.badge.${linesUp ? 'info' : ''}`,
+          `button.badge.${correctsSkew ? 'info' : ''}`,
           {
             onclick: lineUp,
             title: 'Some spans start outside their callers: clocks disagree, or calls are queued (c)',
           },
-          linesUp ? 'Clocks lined up' : 'Line up clocks',
+          correctsSkew ? 'Clocks lined up' : 'Line up clocks',
         ),
     ];
     fill(
@@ -168,7 +168,7 @@ export function createWaterfall(trace, onChoose) {
   }
 
   function lineUp() {
-    linesUp = !linesUp;
+    correctsSkew = !correctsSkew;
     jumpTo(chosen);
   }
 

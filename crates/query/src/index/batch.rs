@@ -189,7 +189,7 @@ impl Batcher {
         let known = &mut self.known_groups;
         let (id, service, operation, _) = choices
             .find(|(id, .., groups_max)| known.contains(id) || known.len() < *groups_max)
-            .expect("the last choice always has room");
+            .expect("the last choice has no limit");
         known.insert(id);
         self.batch.groups.entry(id).or_insert_with(|| (service.into(), operation.into()));
         id
