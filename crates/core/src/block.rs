@@ -4,7 +4,9 @@ use std::ops::{AddAssign, Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cursor, ErrorSpans, Interval, LogicalTime, Position, Positions, StreamId};
+use crate::{
+    Cursor, ErrorSpans, Interval, LogicalTime, MalformedLine, Position, Positions, StreamId,
+};
 
 /// What a range of a stream holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +93,8 @@ pub struct IndexedBlock {
     pub block: Block,
     /// Its error spans, by the rules that were in force.
     pub errors: ErrorSpans,
+    /// Its first few malformed lines.
+    pub malformed: Vec<MalformedLine>,
     /// The collector that has its index in memory. This only decides who is asked first.
     pub indexed_by: NodeIncarnation,
 }

@@ -128,9 +128,7 @@ impl Plan {
     /// The shard of the traces with this fingerprint, unless the window has no parts.
     #[inline]
     pub fn shard_of(&self, fingerprint: Fingerprint) -> Option<Shard> {
-        // Multiply-shift hashing: with a secret odd multiplier, any two inputs rarely collide.
-        let hash = u64::from(fingerprint.0).wrapping_mul(self.shard_key | 1) >> 32;
-        Shard::new(((hash * u64::from(self.shards)) >> 32) as u32, self.shards)
+        Shard::of(fingerprint, self.shard_key, self.shards)
     }
 
     /// Whether a planner could have made this plan. A checksum shows only that a plan is what

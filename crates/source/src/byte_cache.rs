@@ -12,6 +12,9 @@ pub struct ByteCache {
 }
 
 impl ByteCache {
+    /// An address, with room for a chunk after it, at which nothing is ever found.
+    pub const NOWHERE: u64 = u64::MAX / 2;
+
     /// An empty ring. It takes its memory as it fills.
     pub fn new(capacity: usize) -> Self {
         Self { capacity: capacity.max(1), state: Mutex::new((Vec::with_capacity(capacity), 0)) }
@@ -42,7 +45,7 @@ impl ByteCache {
     /// Fills `buffer` with what was pushed from `address` on. Returns false if that is overwritten.
     pub fn read(&self, address: u64, buffer: &mut [u8]) -> bool {
         let (ring, pushed) = &*self.state.lock().unwrap();
-        if pushed - address > self.capacity as u64 {
+        if pushed.checked_sub(address).is_none_or(|age| age > self.capacity as u64) {
             return false;
         }
         let at = (address % self.capacity as u64) as usize;

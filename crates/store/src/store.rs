@@ -1,10 +1,10 @@
-//! Names, and the few operations that the cluster needs.
+//! The [`Store`] handle: manifest and plans, and the primitive operations on objects.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use etg_core::{PartSummary, Plan, Shard, WindowId};
+use etg_core::{BlockEntry, PartSummary, Plan, Position, Shard, WindowId};
 use futures::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -12,11 +12,11 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Envelope;
-use crate::folder::Folder;
-use crate::low_watermark::{KnownLowWatermark, low_watermark_name};
+use crate::folder::LocalFolder;
+use crate::low_watermark::KnownLowWatermark;
+use crate::names::{MANIFEST, low_watermark_name};
 use crate::{Manifest, StoreError};
 
-pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const END: &str = "end";
 pub(crate) const WINDOWS: &str = "windows";
 /// Keeps folders small enough to list by hand.
@@ -26,8 +26,8 @@ pub(crate) const WINDOWS_PER_FOLDER: u64 = 10_000;
 #[derive(Clone, Debug)]
 pub struct Store {
     pub(crate) objects: Arc<dyn ObjectStore>,
-    pub(crate) folder: Option<Folder>,
-    /// Each request costs money.
+    pub(crate) folder: Option<LocalFolder>,
+    /// Whether each request costs money, as in a bucket.
     pub(crate) is_billed: bool,
     pub(crate) known_low_watermark: Arc<KnownLowWatermark>,
     /// Every window below this had a plan at some time.
@@ -39,27 +39,46 @@ pub struct Store {
 pub(crate) struct End {
     last: WindowId,
     /// Those that are in no plan.
-    #[serde(alias = "receipts")]
     pub part_summaries: Vec<PartSummary>,
 }
 
 /// A plan that is in the store: the only kind from which a part can be written.
+///
+/// Its object holds the [`Plan`] as one line of JSON, and then the plan's new blocks in the postcard
+/// format. Readers of the output decompress only the first line.
 #[derive(Debug)]
 pub struct StoredPlan {
     plan: Arc<Plan>,
     pub(crate) checksum: u64,
-    bytes: u64,
+    envelope: Envelope,
 }
 
 impl StoredPlan {
-    fn new(plan: Plan, envelope: &Envelope) -> Self {
-        let (checksum, bytes) = (envelope.checksum(), envelope.bytes().len() as u64);
-        Self { plan: Arc::new(plan), checksum, bytes }
+    fn new(plan: Arc<Plan>, envelope: Envelope) -> Self {
+        Self { plan, checksum: envelope.checksum(), envelope }
     }
 
-    /// The size of this plan and of all that it has counted.
-    pub fn stored_bytes_after(&self) -> u64 {
-        self.stored_bytes.saturating_add(self.bytes)
+    /// The size of its object.
+    pub fn bytes(&self) -> u64 {
+        self.envelope.bytes().len() as u64
+    }
+
+    /// The blocks that were indexed between the plan before and this one.
+    pub fn blocks(&self) -> Result<Vec<BlockEntry>, StoreError> {
+        let is_sound = |entry: &BlockEntry| {
+            let block = &entry.indexed.block;
+            let indexed_to =
+                self.streams.get(block.stream.index()).map(|it| Position(it.totals.positions));
+            entry.indexed.is_plausible()
+                && block.counts.positions > 0
+                && Some(entry.positions().end) <= indexed_to
+        };
+        let decode = || {
+            let content = self.envelope.content()?;
+            let blocks = content.splitn(2, |&byte| byte == b'\n').nth(1)?;
+            postcard::from_bytes(blocks).ok().filter(|blocks: &Vec<_>| blocks.iter().all(is_sound))
+        };
+        decode().ok_or_else(|| StoreError::damaged(&plan_name(self.window), "damaged"))
     }
 
     /// The plan alone.
@@ -98,7 +117,7 @@ impl Store {
     /// A store in the folder `root`, which must exist.
     pub fn in_folder(root: &std::path::Path) -> Result<Self, StoreError> {
         let objects = Arc::new(LocalFileSystem::new_with_prefix(root)?.with_fsync(true));
-        Ok(Self { folder: Some(Folder::new(root.canonicalize()?)), ..Self::new(objects) })
+        Ok(Self { folder: Some(LocalFolder::new(root.canonicalize()?)), ..Self::new(objects) })
     }
 
     /// A store in the folder `root`, which is made, durably, if it does not exist.
@@ -107,7 +126,7 @@ impl Store {
         Self::in_folder(root)
     }
 
-    /// How long a follower should rest before it asks again, after `quiet` without news.
+    /// How long a reader should sleep between polls, when it has seen no new output for `quiet`.
     pub fn poll_interval(&self, quiet: Duration) -> Duration {
         match self.is_billed {
             true => (quiet / 32).clamp(Duration::from_millis(50), Duration::from_secs(1)),
@@ -120,9 +139,17 @@ impl Store {
         self.is_billed
     }
 
-    /// The store's settings, or `None` if it was never initialised.
+    /// The store's manifest, or `None` if it was never initialised.
     pub async fn manifest(&self) -> Result<Option<Manifest>, StoreError> {
-        self.get_as(&MANIFEST.into(), |envelope| envelope.json()).await
+        #[derive(Deserialize)]
+        struct Version {
+            format: u32,
+        }
+        let decode = |envelope: Envelope| match envelope.json::<Version>()?.format {
+            Manifest::VERSION => envelope.json().map(Ok),
+            found => Some(Err(StoreError::OtherFormat { found, known: Manifest::VERSION })),
+        };
+        self.get_as(&MANIFEST.into(), decode).await?.transpose()
     }
 
     /// Initialises the store unless someone has. Returns the manifest that it has afterwards.
@@ -142,8 +169,9 @@ impl Store {
     /// [retained](Self::check_retained).
     pub async fn plan(&self, window: WindowId) -> Result<Option<StoredPlan>, StoreError> {
         self.get_as(&plan_name(window), |envelope| {
-            let plan = envelope.json().filter(|plan: &Plan| plan.window == window)?;
-            Some(StoredPlan::new(plan, &envelope))
+            let plan: Plan = serde_json::from_slice(&envelope.first_line()?).ok()?;
+            let is_sound = plan.window == window && plan.is_plausible();
+            is_sound.then(|| StoredPlan::new(Arc::new(plan), envelope))
         })
         .await
     }
@@ -204,8 +232,10 @@ impl Store {
         Ok(())
     }
 
-    /// Where a series of objects ends that is numbered without gaps, and has all below `known`. It
-    /// takes no listing: 1 request if nothing is new, and about 30 for a million.
+    /// Returns the first unused number in a series of objects that is numbered without gaps, given
+    /// that all numbers below `known` are used. It is an exponential search followed by a binary
+    /// search, and needs no listing: 1 request if nothing is new, and about 30 for a million
+    /// objects.
     pub(crate) async fn first_absent(
         &self,
         known: u64,
@@ -224,13 +254,25 @@ impl Store {
         Ok(present_below)
     }
 
-    /// Records `plan`, or returns `None` if its window has one already, or once had.
-    pub async fn create_plan(&self, plan: Plan) -> Result<Option<StoredPlan>, StoreError> {
-        let envelope = Envelope::of_json(&plan);
-        let is_ours = self.create(&plan_name(plan.window), &envelope).await?
+    /// Records `plan` with its new `blocks`, or returns `None` if its window has another plan already,
+    /// or once had one. It may be called again after a failure whose outcome is unknown.
+    pub async fn create_plan(
+        &self,
+        plan: Arc<Plan>,
+        blocks: &[BlockEntry],
+    ) -> Result<Option<StoredPlan>, StoreError> {
+        let mut content = serde_json::to_vec(&*plan).expect("a plan is plain data");
+        content.push(b'\n');
+        let envelope = Envelope::of_bytes(
+            &postcard::to_extend(blocks, content).expect("blocks are plain data"),
+        );
+        let name = plan_name(plan.window);
+        let is_same = |stored: Envelope| Some(stored.checksum() == envelope.checksum());
+        let is_ours = (self.create(&name, &envelope).await?
+            || self.get_as(&name, is_same).await? == Some(true))
             && self.low_watermark().await?.window <= plan.window;
         self.known_plans.fetch_max(plan.window.next().0, Ordering::Relaxed);
-        Ok(is_ours.then(|| StoredPlan::new(plan, &envelope)))
+        Ok(is_ours.then(|| StoredPlan::new(plan, envelope)))
     }
 
     /// Whether a part was written.
@@ -241,11 +283,10 @@ impl Store {
     /// Records that `last` and every window before it is finished, with the part summaries still due.
     pub async fn end(
         &self,
-        last: &StoredPlan,
+        last: WindowId,
         part_summaries: &[PartSummary],
     ) -> Result<(), StoreError> {
-        assert!(last.is_last(), "the streams have not ended");
-        let end = End { last: last.window, part_summaries: part_summaries.to_vec() };
+        let end = End { last, part_summaries: part_summaries.to_vec() };
         self.create(&END.into(), &Envelope::of_json(&end)).await.map(drop)
     }
 
@@ -254,7 +295,7 @@ impl Store {
         self.exists(&END.into()).await
     }
 
-    /// The object `name`, as `decode` reads it. One that it cannot read is damaged.
+    /// Fetches the object `name` and passes it to `decode`. If that fails, the object is damaged.
     pub(crate) async fn get_as<T>(
         &self,
         name: &Path,
@@ -270,7 +311,8 @@ impl Store {
         value.map(Some).ok_or_else(|| StoreError::damaged(name, "damaged"))
     }
 
-    /// Returns whether this call made the object. Either way it is durably there afterwards.
+    /// Creates an object if absent, and returns whether this call created it. In either case the
+    /// object exists durably afterwards.
     pub(crate) async fn create(&self, name: &Path, object: &Envelope) -> Result<bool, StoreError> {
         self.check_present()?;
         let is_ours = self.put_if_absent(name, object).await?;
@@ -307,7 +349,8 @@ impl Store {
     async fn put_if_absent(&self, name: &Path, object: &Envelope) -> Result<bool, StoreError> {
         match self.objects.put_opts(name, object.bytes().into(), PutMode::Create.into()).await {
             Ok(_) => Ok(true),
-            // S3's 409 arrives as this too, and only says that another write was under way.
+            // S3's 409 Conflict is reported this way too, and means only that another write was in
+            // progress. That write may yet fail.
             Err(object_store::Error::AlreadyExists { .. }) => match self.is_visible(name).await? {
                 true => Ok(false),
                 false => Err(StoreError::Unavailable(format!("writes of {name} collided"))),
@@ -336,13 +379,13 @@ impl Store {
         }
     }
 
-    /// Tells an object that is not there from a store that is not.
+    /// Called when `name` was not found. Fails if the whole store is gone, not just this object.
     fn absent(&self, name: &Path) -> Result<(), StoreError> {
         if name.as_ref() == MANIFEST { Ok(()) } else { self.check_present() }
     }
 
     fn check_present(&self) -> Result<(), StoreError> {
-        Ok(self.folder.as_ref().map_or(Ok(()), Folder::check_present)?)
+        Ok(self.folder.as_ref().map_or(Ok(()), LocalFolder::check_present)?)
     }
 
     pub(crate) async fn make_durable(&self, name: &Path) -> Result<(), StoreError> {

@@ -1,5 +1,5 @@
-//! Sorts any amount of spans in bounded memory: in place if they fit, else by merging runs from
-//! temporary files. A merge holds only the runs' keys, as each of their items may be a megabyte.
+//! Sorts any amount of spans in bounded memory: in place if they fit, or else by merging sorted runs
+//! from temporary files. A merge holds only the runs' keys, as each of their items may be megabytes.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -7,31 +7,87 @@ use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use std::ops::Range;
 
-/// At this many runs they are merged into one, which bounds the open files.
-const RUNS_MAX: usize = 64;
+use etg_core::{Evidence, Position, StreamId, TraceId};
+
+use crate::protocol::CallError;
+
+/// So many runs are merged into one, which bounds the open files.
+const RUNS_MERGED: usize = 32;
 const RUN_BUFFER_BYTES: usize = 32 << 10;
 /// A larger span is a run of its own, so that a batch never grows by it.
 const BATCHED_BYTES_MAX: usize = 1 << 20;
 /// How many items are fetched into the processor's cache at once.
 const FETCHED_SPANS: usize = 32;
+/// Sorting or merging more memory than this takes long enough to be done on another thread.
+const INLINE_BYTES_MAX: usize = 4 << 20;
 
-/// The order of the output. Spans of one record may have equal keys, and keep their order.
+/// What a key stands for. A trace's evidence comes before its spans.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Record {
+    Evidence,
+    Span,
+}
+
+/// The order of the output. Spans of one OTLP record may have equal keys, and keep their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SortKey {
-    pub trace: u32,
-    pub start_time: u64,
-    pub stream: u32,
-    pub sequence: u64,
+    /// With `digits`, the trace ID. It is taken apart so that the small fields share a word.
+    id: [u64; 2],
+    digits: u8,
+    pub record: Record,
+    /// A span's start time, or the evidence.
+    value: u64,
+    stream: u32,
+    position: u64,
+}
+
+impl SortKey {
+    pub fn of_span(id: TraceId, start_time: u64, stream: StreamId, position: Position) -> Self {
+        let (value, digits) = (id.value(), id.digits());
+        let id = [(value >> 64) as u64, value as u64];
+        Self {
+            id,
+            digits,
+            record: Record::Span,
+            value: start_time,
+            stream: stream.0,
+            position: position.0,
+        }
+    }
+
+    pub fn of_evidence(id: TraceId, evidence: Evidence) -> Self {
+        Self {
+            record: Record::Evidence,
+            ..Self::of_span(id, evidence.0.into(), StreamId(0), Position(0))
+        }
+    }
+
+    pub fn trace_id(&self) -> TraceId {
+        TraceId::new(u128::from(self.id[0]) << 64 | u128::from(self.id[1]), self.digits)
+    }
+
+    /// What [`Self::of_evidence`] was given.
+    pub fn evidence(&self) -> Evidence {
+        Evidence(self.value as u8)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot sort a large part in the temporary folder (TMPDIR): {0}")]
 pub struct SpillError(#[from] io::Error);
 
+impl From<SpillError> for CallError {
+    fn from(error: SpillError) -> Self {
+        Self::Declined(error.to_string())
+    }
+}
+
 pub struct Sorter {
     bytes_max: usize,
     batch: Batch,
+    /// Oldest first.
     runs: Vec<File>,
+    runs_added: usize,
 }
 
 /// Spans in memory.
@@ -42,6 +98,11 @@ pub struct Batch {
 }
 
 impl Batch {
+    fn sort(&mut self) {
+        self.spans
+            .sort_unstable_by(|(a, at), (b, bt)| (a, at.start, at.end).cmp(&(b, bt.start, bt.end)));
+    }
+
     /// Touches the next few items. In sorted order each is a cache miss, and this overlaps them.
     fn fetch(&self, first: usize) {
         let mut sum = 0;
@@ -59,32 +120,40 @@ impl Batch {
 impl Sorter {
     pub fn new(bytes_max: usize) -> Self {
         assert!(bytes_max < 1 << 31, "offsets into a batch have 32 bits");
-        Self { bytes_max, batch: Batch::default(), runs: Vec::new() }
+        Self { bytes_max, batch: Batch::default(), runs: Vec::new(), runs_added: 0 }
     }
 
-    pub fn push(&mut self, key: SortKey, item: &[u8]) -> Result<(), SpillError> {
+    pub async fn push(&mut self, key: SortKey, item: &[u8]) -> Result<(), SpillError> {
         if item.len() > BATCHED_BYTES_MAX {
-            self.spill()?;
-            return self.add_run(Sorted::One(Some((key, item))).into_run()?);
+            self.spill().await?;
+            return self.add_run(Sorted::One(Some((key, item))).into_run()?).await;
         }
         let Batch { items, spans } = &mut self.batch;
         let start = items.len() as u32;
         items.extend_from_slice(item);
         spans.push((key, start..items.len() as u32));
         // Each list has its own limit, as neither gives its memory back.
-        if items.len() > self.bytes_max / 4 * 3 || size_of_val(&spans[..]) > self.bytes_max / 4 {
-            self.spill()?;
+        if items.len() > self.bytes_max / 4 * 3 || size_of_val(&spans[..]) > self.bytes_max / 3 {
+            self.spill().await?;
         }
         Ok(())
     }
 
     /// All that was pushed. Call [`Self::clear`] before pushing more.
-    pub fn sorted(&mut self) -> Result<Sorted<'_>, SpillError> {
-        if self.runs.is_empty() {
-            return Ok(Sorted::of_batch(&mut self.batch));
+    pub async fn sorted(&mut self) -> Result<Sorted<'_>, SpillError> {
+        if !self.runs.is_empty() {
+            self.spill().await?;
+            self.runs_added = 0;
+            return Sorted::of_runs(std::mem::take(&mut self.runs));
         }
-        self.spill()?;
-        Sorted::of_runs(std::mem::take(&mut self.runs))
+        let mut batch = std::mem::take(&mut self.batch);
+        let key_bytes = size_of_val(&batch.spans[..]);
+        self.batch = off_thread_if_large(key_bytes, move || {
+            batch.sort();
+            batch
+        })
+        .await;
+        Ok(Sorted::Batch { batch: &self.batch, next: 0 })
     }
 
     /// Forgets the spans in memory, and keeps the memory.
@@ -93,19 +162,44 @@ impl Sorter {
         self.batch.spans.clear();
     }
 
-    fn spill(&mut self) -> Result<(), SpillError> {
-        let run = Sorted::of_batch(&mut self.batch).into_run()?;
+    async fn spill(&mut self) -> Result<(), SpillError> {
+        let (mut batch, run);
+        batch = std::mem::take(&mut self.batch);
+        let bytes = batch.items.len() + size_of_val(&batch.spans[..]);
+        let write_run = move || {
+            batch.sort();
+            (Sorted::Batch { batch: &batch, next: 0 }.into_run(), batch)
+        };
+        (run, self.batch) = off_thread_if_large(bytes, write_run).await;
         self.clear();
-        self.add_run(run)
+        self.add_run(run?).await
     }
 
-    fn add_run(&mut self, run: File) -> Result<(), SpillError> {
+    /// Merges runs of like size, so that each span is written again only a logarithmic number of times.
+    async fn add_run(&mut self, run: File) -> Result<(), SpillError> {
         self.runs.push(run);
-        if self.runs.len() == RUNS_MAX {
-            self.runs = vec![Sorted::of_runs(std::mem::take(&mut self.runs))?.into_run()?];
+        self.runs_added += 1;
+        let mut added = self.runs_added;
+        while added.is_multiple_of(RUNS_MERGED) {
+            let runs = self.runs.split_off(self.runs.len() - RUNS_MERGED);
+            let merge = move || Sorted::of_runs(runs)?.into_run();
+            self.runs.push(off_thread_if_large(self.bytes_max * RUNS_MERGED, merge).await?);
+            added /= RUNS_MERGED;
         }
         Ok(())
     }
+}
+
+/// Runs `work`, which handles about `bytes`, so that the node goes on planning and answering probes.
+#[allow(clippy::disallowed_methods, reason = "a simulation never has so much to sort")]
+async fn off_thread_if_large<T: Send + 'static>(
+    bytes: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if bytes <= INLINE_BYTES_MAX {
+        return work();
+    }
+    tokio::task::spawn_blocking(work).await.expect("sorting does not panic")
 }
 
 /// Spans on their way out, in order.
@@ -119,11 +213,6 @@ pub enum Sorted<'a> {
 type Head = (SortKey, usize, usize);
 
 impl<'a> Sorted<'a> {
-    fn of_batch(batch: &'a mut Batch) -> Self {
-        batch.spans.sort_unstable_by_key(|(key, at)| (*key, at.start, at.end));
-        Self::Batch { batch, next: 0 }
-    }
-
     fn of_runs(files: Vec<File>) -> Result<Self, SpillError> {
         let open = |file| BufReader::with_capacity(RUN_BUFFER_BYTES, file);
         let mut runs: Vec<_> = files.into_iter().map(open).collect();
@@ -157,8 +246,11 @@ impl<'a> Sorted<'a> {
 
     fn into_run(mut self) -> Result<File, SpillError> {
         let mut run = BufWriter::with_capacity(RUN_BUFFER_BYTES, tempfile::tempfile()?);
-        while let Some((SortKey { trace, start_time, stream, sequence }, item)) = self.next()? {
-            let head = [trace.into(), start_time, stream.into(), sequence, item.len() as u64];
+        while let Some((SortKey { id, digits, record, value, stream, position }, item)) =
+            self.next()?
+        {
+            let small = u64::from(stream) << 32 | u64::from(digits) << 8 | record as u64;
+            let head = [id[0], id[1], small, value, position, item.len() as u64];
             run.write_all(head.map(u64::to_le_bytes).as_flattened())?;
             run.write_all(item)?;
         }
@@ -172,15 +264,18 @@ fn read_head(run: &mut BufReader<File>, number: usize) -> io::Result<Option<Reve
     if io::BufRead::fill_buf(run)?.is_empty() {
         return Ok(None);
     }
-    let mut head = [[0; 8]; 5];
+    let mut head = [[0; 8]; 6];
     run.read_exact(head.as_flattened_mut())?;
-    let [trace, start_time, stream, sequence, length] = head.map(u64::from_le_bytes);
-    let key = SortKey { trace: trace as u32, start_time, stream: stream as u32, sequence };
+    let [high, low, small, value, position, length] = head.map(u64::from_le_bytes);
+    let record = if small as u8 == Record::Span as u8 { Record::Span } else { Record::Evidence };
+    let (digits, stream) = ((small >> 8) as u8, (small >> 32) as u32);
+    let key = SortKey { id: [high, low], digits, record, value, stream, position };
     Ok(Some(Reverse((key, number, length as usize))))
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use proptest::collection::vec;
     use proptest::prelude::*;
 
@@ -190,19 +285,19 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(64))]
 
         #[test]
-        fn sorts_whatever_the_room(
-            spans in vec((0..4u32, 0..4u64, vec(any::<u8>(), 0..40)), 0..300),
+        fn sorts_in_any_amount_of_memory(
+            spans in vec((0..4u128, 0..4u64, vec(any::<u8>(), 0..40)), 0..300),
             bytes_max in prop_oneof![0..300usize, Just(1 << 20)],
         ) {
             let mut sorter = Sorter::new(bytes_max);
             let mut expected = Vec::new();
             for (sequence, (trace, start_time, item)) in (0..).zip(spans) {
-                let key = SortKey { trace, start_time, stream: 1, sequence: sequence / 50 };
-                sorter.push(key, &item).unwrap();
+                let key = SortKey::of_span(TraceId::new(trace, 1), start_time, StreamId(1), Position(sequence / 50));
+                sorter.push(key, &item).now_or_never().unwrap().unwrap();
                 expected.push((key, item));
             }
             expected.sort_by_key(|(key, _)| *key);
-            let mut sorted = sorter.sorted().unwrap();
+            let mut sorted = sorter.sorted().now_or_never().unwrap().unwrap();
             for (key, item) in expected {
                 prop_assert_eq!(sorted.next().unwrap(), Some((key, &item[..])));
             }

@@ -1,14 +1,12 @@
-//! Which node gets a call. It decides who does the work, never what is output.
+//! Which node gets a call. This decides who does the work, and never what is output.
 //!
-//! [`Collectors`] has a method for each question to a collector. [`Placement`] says whom to ask
-//! first, and [`Peers`] asks the next when that one is late. `holders` remembers who stood in.
+//! [`Placement`] says which collectors can read a stream, and in what order to prefer them. [`Peers`]
+//! tracks the health of nodes and makes hedged requests. [`Collectors`] puts the two together.
 
 mod collectors;
-mod holders;
 mod peers;
 mod placement;
-mod stagger;
 
-pub use self::collectors::{Collectors, ScanOrder};
-pub use self::peers::{Handover, Peers};
+pub use self::collectors::{Collectors, Route};
+pub use self::peers::{Peers, Sign};
 pub use self::placement::{Placement, Readable};

@@ -183,6 +183,11 @@ impl Planner {
         last.map_or(WindowId(0), |plan| plan.window.next())
     }
 
+    /// How many windows it knows to have a plan in the store.
+    pub fn stored_windows(&self) -> WindowId {
+        self.stored.as_ref().map_or(WindowId(0), |plan| plan.window.next())
+    }
+
     /// No window will read a block again that an earlier plan than this one lists.
     pub fn first_plan_needed(&self) -> WindowId {
         self.oldest_needed_plan().map_or(WindowId(0), |plan| plan.first_plan_needed)
@@ -634,7 +639,7 @@ impl Planner {
             streams,
             waits: self.waits.values().cloned().collect(),
             is_window_growing: self.is_window_growing,
-            windows: self.stored.as_ref().map_or(0, |plan| plan.window.next().0),
+            windows: self.stored_windows().0,
             windows_open: self.open_windows.len() as u64,
             output: self.output.plus(&self.finished_parts),
         }

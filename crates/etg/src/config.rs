@@ -1,0 +1,232 @@
+//! The configuration file: one TOML file for all roles, whose keys are the names of flags.
+//!
+//! A top-level key applies to every command that has such a flag. A key in a section such as
+//! `[collector]` applies to that command only. Each key is translated into its flag, so the file
+//! and the command line share one parser and one help text. A flag on the command line overrides
+//! the file.
+//!
+//! Functions here take `cli`, the definition of the whole command line, as an argument. That lets
+//! the commands use this module without depending on the list of all commands.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail};
+use clap::{ArgMatches, Command, FromArgMatches};
+use toml::{Table, Value};
+
+use crate::usage::in_one_line;
+
+pub const VARIABLE: &str = "ETG_CONFIG";
+/// These commands create their own streams and clusters, so top-level keys do not apply to them.
+const SELF_CONTAINED: [&str; 2] = ["generate", "demo"];
+/// For `etg up` these flags are counts, whereas for the other commands they are lists of addresses.
+const NOT_FOR_UP: [&str; 2] = ["collectors", "assemblers"];
+
+pub struct Config {
+    table: Table,
+}
+
+/// Parses the process's arguments together with the configuration file, which is read anew.
+pub fn parse(cli: &Command) -> Result<ArgMatches> {
+    Ok(cli.clone().try_get_matches_from(arguments(cli)?)?)
+}
+
+/// Extracts the flags of the innermost subcommand in `matches`.
+pub fn subcommand_args<T: FromArgMatches>(mut matches: &ArgMatches) -> Result<T> {
+    while let Some((_, inner)) = matches.subcommand() {
+        matches = inner;
+    }
+    Ok(T::from_arg_matches(matches)?)
+}
+
+/// The command line, with the flags that the file adds if there is one.
+fn arguments(cli: &Command) -> Result<Vec<OsString>> {
+    let mut words: Vec<OsString> = std::env::args_os().collect();
+    let Some(path) = path() else { return Ok(words) };
+    let config = Config::load(&path, cli)?;
+    let (mut command, mut names, mut end) = (cli, Vec::new(), 0);
+    for (place, word) in words.iter().enumerate().skip(1) {
+        if let Some(subcommand) =
+            command.find_subcommand(word).filter(|_| words[place - 1] != "--config")
+        {
+            names.push(subcommand.get_name());
+            (command, end) = (subcommand, place + 1);
+        }
+    }
+    let given: Vec<_> = words.iter().map(|word| word.to_string_lossy().into_owned()).collect();
+    let is_given =
+        |flag: &String| given.iter().any(|word| name_of(command, word) == name_of(command, flag));
+    let added = config.flags(cli, &names)?.into_iter().filter(|flag| !is_given(flag));
+    words.splice(end..end, added.map(OsString::from));
+    Ok(words)
+}
+
+/// The current name of the flag of `command` that a word of the command line sets, if any.
+fn name_of<'a>(command: &'a Command, word: &str) -> Option<&'a str> {
+    let flag = word.strip_prefix("--")?;
+    current_name(command, flag.split_once('=').map_or(flag, |(name, _)| name))
+}
+
+/// The current name of the flag of `command` that is called `name`, or has `name` as an alias.
+fn current_name<'a>(command: &'a Command, name: &str) -> Option<&'a str> {
+    command.get_arguments().find(|flag| names_of(flag).any(|known| known == name))?.get_long()
+}
+
+/// A flag's long name, and the names that it had in earlier versions.
+fn names_of(flag: &clap::Arg) -> impl Iterator<Item = &str> {
+    flag.get_long().into_iter().chain(flag.get_all_aliases().unwrap_or_default())
+}
+
+/// The file that `--config` or the environment names.
+pub fn path() -> Option<PathBuf> {
+    let words: Vec<_> = std::env::args_os().collect();
+    let own = words.iter().take_while(|&word| word != "--");
+    let mut flags = own.enumerate().filter_map(|(place, word)| match word.to_str()? {
+        "--config" => words.get(place + 1).cloned(),
+        word => word.strip_prefix("--config=").map(OsString::from),
+    });
+    flags.next().or_else(|| std::env::var_os(VARIABLE)).map(PathBuf::from)
+}
+
+impl Config {
+    /// Reads the file, and checks that every key in it is a flag of some command.
+    pub fn load(path: &Path, cli: &Command) -> Result<Self> {
+        let load = || {
+            let text = std::fs::read_to_string(path)?;
+            let table = text.parse().map_err(|error: toml::de::Error| {
+                let start = error.span().map_or(0, |span| span.start);
+                // Do not quote the line, which might contain a secret.
+                anyhow!("line {}: {}", text[..start].split('\n').count(), error.message())
+            })?;
+            check_keys(&table, cli, "")?;
+            anyhow::Ok(Self { table })
+        };
+        load().with_context(|| format!("in {}", path.display()))
+    }
+
+    /// The commands that have a section, each as a path such as `["export", "otlp"]`.
+    pub fn sections(&self) -> Vec<Vec<&str>> {
+        fn within<'a>(table: &'a Table, above: &[&'a str]) -> Vec<Vec<&'a str>> {
+            let inner =
+                table.iter().filter_map(|(name, value)| Some((&name[..], value.as_table()?)));
+            let found: Vec<_> =
+                inner.flat_map(|(name, table)| within(table, &[above, &[name]].concat())).collect();
+            if found.is_empty() && !above.is_empty() { vec![above.into()] } else { found }
+        }
+        within(&self.table, &[])
+    }
+
+    /// Parses the subcommand `names` as if it were started with this file and no flags.
+    pub fn matches(&self, cli: &Command, names: &[&str]) -> Result<ArgMatches> {
+        let flags = self.flags(cli, names)?;
+        let words = ["etg"].iter().chain(names).copied().chain(flags.iter().map(String::as_str));
+        let describe = |error| anyhow!("for {}: {}", names.join(" "), in_one_line(&error));
+        cli.clone().try_get_matches_from(words).map_err(describe)
+    }
+
+    /// The arguments that this file gives to the command `name`.
+    pub fn args<T: FromArgMatches>(&self, cli: &Command, name: &str) -> Result<T> {
+        subcommand_args(&self.matches(cli, &[name])?)
+    }
+
+    /// The flags for the subcommand that `names` lead to.
+    fn flags(&self, cli: &Command, names: &[&str]) -> Result<Vec<String>> {
+        let Some(command) =
+            names.iter().try_fold(cli, |command, name| command.find_subcommand(name))
+        else {
+            return Ok(Vec::new());
+        };
+        let mut settings = Table::new();
+        let mut section = Some(&self.table);
+        for depth in 0..=names.len() {
+            let Some(table) = section else { break };
+            let is_meant = |key: &str| match names.first() {
+                _ if depth > 0 => true,
+                Some(&"up") => !NOT_FOR_UP.contains(&key),
+                Some(name) => !SELF_CONTAINED.contains(name),
+                None => false,
+            };
+            let own = table.iter().filter(|(key, value)| !value.is_table() && is_meant(key));
+            settings.extend(own.filter_map(|(key, value)| {
+                Some((current_name(command, key)?.to_owned(), value.clone()))
+            }));
+            section = names.get(depth).and_then(|&name| table.get(name)?.as_table());
+        }
+        let mut flags = Vec::new();
+        for (key, value) in &settings {
+            push_flags(&mut flags, key, value).with_context(|| format!("key {key}"))?;
+        }
+        Ok(flags)
+    }
+}
+
+fn long_flags(command: &Command) -> Vec<&str> {
+    command.get_arguments().flat_map(names_of).collect()
+}
+
+fn long_flags_within(command: &Command) -> Vec<&str> {
+    let below = command.get_subcommands().filter(|sub| !SELF_CONTAINED.contains(&sub.get_name()));
+    long_flags(command).into_iter().chain(below.flat_map(long_flags_within)).collect()
+}
+
+fn check_keys(table: &Table, command: &Command, section: &str) -> Result<()> {
+    for (key, value) in table {
+        match (value.as_table(), command.find_subcommand(key)) {
+            (Some(inner), Some(subcommand)) => {
+                check_keys(inner, subcommand, &format!("{section}{key}."))?
+            }
+            (Some(_), None) => {
+                let names = command.get_subcommands().map(Command::get_name).collect();
+                bail!("there is no section [{section}{key}]; {}", suggestion(key, names));
+            }
+            (None, _) if long_flags_within(command).contains(&&key[..]) => {}
+            (None, _) => {
+                bail!(
+                    "there is no key {section}{key}; {}",
+                    suggestion(key, long_flags_within(command))
+                )
+            }
+        }
+    }
+    Ok(())
+}
+
+fn suggestion(wrong: &str, names: Vec<&str>) -> String {
+    let likeness = |name: &&str| (strsim::jaro(wrong, name) * 100.0) as u32;
+    match names.into_iter().max_by_key(likeness).filter(|best| likeness(best) > 70) {
+        Some(name) => format!("did you mean {name}?"),
+        None => "sections are named after commands, and keys after their flags".into(),
+    }
+}
+
+fn push_flags(flags: &mut Vec<String>, key: &str, value: &Value) -> Result<()> {
+    match value {
+        Value::Boolean(true) => flags.push(format!("--{key}")),
+        Value::Boolean(false) => {}
+        Value::String(text) => flags.push(format!("--{key}={}", substitute(text)?)),
+        Value::Integer(number) => flags.push(format!("--{key}={number}")),
+        Value::Float(number) => flags.push(format!("--{key}={number}")),
+        Value::Array(values) => {
+            values.iter().try_for_each(|value| push_flags(flags, key, value))?
+        }
+        Value::Datetime(_) | Value::Table(_) => bail!("give text, a number, true or a list"),
+    }
+    Ok(())
+}
+
+/// Fills in `${env:NAME}` and `${env:NAME:-default}`, as the OpenTelemetry Collector does.
+fn substitute(mut text: &str) -> Result<String> {
+    let mut filled = String::new();
+    while let Some((before, rest)) = text.split_once("${env:") {
+        let (reference, after) = rest.split_once('}').context("${env: has no closing }")?;
+        let (name, default) =
+            reference.split_once(":-").map_or((reference, None), |(n, d)| (n, Some(d)));
+        let value = std::env::var(name).ok().filter(|value| !value.is_empty());
+        let value =
+            value.as_deref().or(default).with_context(|| format!("set the variable {name}"))?;
+        filled.extend([before, value]);
+        text = after;
+    }
+    Ok(filled + text)
+}
