@@ -61,12 +61,20 @@ fn time_that_passed_in_silence_survives_a_change_of_planner() {
 
 #[test]
 fn promises_hold_with_retention() {
-    let (mut recreated, mut skips) = (0, 0);
-    for seed in (etg_sim::RETAINED_SEEDS..).take(300) {
-        let (_, record) = check_seed(seed).unwrap_or_else(|failure| panic!("{failure}"));
-        recreated += record.deletions.plans_recreated;
-        skips += record.deletions.skips;
-    }
+    // These seeds are the slowest, so they are spread over threads to keep the fast check fast.
+    const THREADS: usize = 6;
+    let check_share = |first| {
+        let seeds = (etg_sim::RETAINED_SEEDS..).take(300).skip(first).step_by(THREADS);
+        seeds.fold((0, 0), |(recreated, skips), seed| {
+            let (_, record) = check_seed(seed).unwrap_or_else(|failure| panic!("{failure}"));
+            (recreated + record.deletions.plans_recreated, skips + record.deletions.skips)
+        })
+    };
+    let (recreated, skips) = std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..THREADS).map(|n| scope.spawn(move || check_share(n))));
+        let counts = threads.into_iter().map(|thread| thread.join().unwrap());
+        counts.fold((0, 0), |sum, counts| (sum.0 + counts.0, sum.1 + counts.1))
+    });
     assert!(recreated > 0 && skips > 0, "retention overtook no one");
 }
 
