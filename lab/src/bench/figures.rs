@@ -45,7 +45,8 @@ pub struct Figures {
     /// Of the supervisor and all nodes, from their start to their end.
     pub cpu_s: f64,
     pub cat_cpu_s: f64,
-    /// Of `wc -l` on the streams: the floor, F.
+    /// The CPU time of `wc -l` on the streams. Any reader needs at least this, so reports give the
+    /// cost as a multiple of it, and call it F.
     pub floor_cpu_s: f64,
     pub idle_cores: Option<f64>,
     pub roles: Vec<Role>,

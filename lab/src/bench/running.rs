@@ -17,7 +17,7 @@ use super::setup::{Load, Setup};
 use super::{launch, output};
 
 const POLL: Duration = Duration::from_millis(10);
-/// For nodes to start, and to finish once the streams have ended. Only a hang takes longer.
+/// How long nodes have to start, and to finish once the streams have ended.
 const HANG_TIMEOUT: Duration = Duration::from_secs(300);
 /// What a node uses after its last sample is not attributed to it, so the meter samples often
 /// whenever nodes may be about to exit. In between it samples seldom, to disturb them less.
@@ -42,7 +42,7 @@ pub struct Running<'a> {
     pub setup: &'a Setup,
     pub scratch: &'a Scratch,
     progress: &'a ProgressBar,
-    /// A backlog has none.
+    /// Writes the streams. `None` for a backlog, which was written before the cluster started.
     pub feed: Option<Feed>,
     pub cluster: Cluster,
     /// Only where the nodes have addresses of their own.

@@ -109,8 +109,9 @@ impl Setup {
         }
     }
 
-    /// Adds a reach in time to the limit of the wait. What comes on top is 2 s, or up to 5 s where
-    /// the scenario allows for more, so that the default reach keeps the promise of 10 s.
+    /// With a reach in time, no trace can be output before that time has passed. This sets the limit
+    /// of the wait to the reach plus 2 s, or plus 5 s in a scenario whose own limit is above 2 s.
+    /// With the default reach of 5 s, the limit so stays within the promised 10 s.
     pub fn allow_for_reach_time(&mut self) {
         let Some(reach) = self.reach_time else { return };
         let on_top_seconds = if self.wait_limit <= Duration::from_secs(2) { 2 } else { 5 };

@@ -10,7 +10,7 @@ use bytemuck::{Pod, Zeroable};
 /// The text of a trace's ID, padded with zero bytes.
 pub type TraceId = [u8; 32];
 
-/// Stands in for a set of spans. Sums of parts add up to the sum of the whole, in any order.
+/// The checksum of a set of spans. Those of disjoint sets add up, in any order, to that of the union.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Checksum {

@@ -9,12 +9,14 @@ use etg_harness::{ASSEMBLER, COLLECTOR, Node, proc, sample};
 use crate::bench::figures::Check;
 use crate::bench::running::Running;
 
-/// Several turns of each assembler, in a sale.
+/// How long a recovered node's share of the work is measured. In a sale, each assembler gets work
+/// several times within it.
 const SHARE_TIME: Duration = Duration::from_millis(2500);
-/// With this on top, a turn of each of a stream's four collectors. In less, a healthy one may have none.
+/// A collector is measured this much longer. The four collectors of a stream take turns, so in a
+/// shorter time even a healthy one may get no work.
 pub const MORE_FOR_A_COLLECTOR: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-/// What a level may gain from early to late and still be flat: a factor, and a little on top.
+/// Memory and open files count as flat if they grow by at most this factor, plus the noise below.
 const GROWTH_MAX: f64 = 1.25;
 const NOISE_MEGABYTES: f64 = 16.0;
 const NOISE_FILES: f64 = 8.0;
@@ -26,8 +28,8 @@ fn pass_until_left(running: &mut Running, left: Duration) -> Result<()> {
     running.pass(length.saturating_sub(left + running.began.elapsed()))
 }
 
-/// At the end of the traffic, the victim reads at least half as much as others of its role. That
-/// is streams for a collector, and for an assembler the plans of its parts.
+/// Checks that the victim is given work again: near the end of the traffic, it must read at least
+/// half as many bytes as the average of the other nodes of its role.
 pub fn share_is_back(running: &mut Running) -> Result<()> {
     let is_collector = running.victim()?.role == COLLECTOR;
     let time = SHARE_TIME + MORE_FOR_A_COLLECTOR * is_collector.into();
@@ -44,7 +46,7 @@ pub fn share_is_back(running: &mut Running) -> Result<()> {
     Ok(())
 }
 
-/// Some line of the log so far has all of `words`.
+/// Checks that the cluster has explained the fault: one line of its log must hold all of `words`.
 pub fn log_says(running: &mut Running, words: &[&str]) -> Result<()> {
     if running.setup.show_log {
         return Ok(());
@@ -81,7 +83,7 @@ struct Levels {
     files: f64,
 }
 
-/// Of any collector, and of any assembler, while `time` passes.
+/// Lets `time` pass, and returns the highest levels of any collector and of any assembler in it.
 fn highest_levels(running: &mut Running, time: Duration) -> Result<[Levels; 2]> {
     let mut highest = [Levels::default(); 2];
     let start = std::time::Instant::now();

@@ -1,4 +1,4 @@
-//! A node that is cut off from others, without a word to either side.
+//! Network partitions. Packets are dropped silently, so neither side sees a connection close.
 
 use anyhow::{Context, Result};
 use etg_harness::{ASSEMBLER, COLLECTOR, Node};
@@ -26,7 +26,7 @@ pub fn outgoing(running: &mut Running) -> Result<()> {
     cut(running, Lost::Outgoing, |_| true)
 }
 
-/// From every other assembler. Those include the planner, or else its first standby.
+/// Cuts the victim off from every second assembler. Among those is the planner or its first standby.
 pub fn from_some_assemblers(running: &mut Running) -> Result<()> {
     let victim = running.victim()?;
     cut(running, Lost::Both, |other| other.role == ASSEMBLER && other.id % 2 != victim.id % 2)

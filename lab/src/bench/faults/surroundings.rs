@@ -11,7 +11,7 @@ use super::{LEAD, checks};
 use crate::bench::running::Running;
 
 const FIRST_STREAM: &str = "stream-000.log";
-/// They leave any one node a thirtieth of a core.
+/// So many busy loops leave any one node about a thirtieth of a core.
 const HOGS: usize = 30;
 
 /// A trace within the reach of the stall may have a span yet to come, so nothing could output it
@@ -24,7 +24,7 @@ pub fn stall_stream(running: &mut Running) -> Result<()> {
     checks::log_says(running, &["waiting for stream", FIRST_STREAM])
 }
 
-/// Its writer keeps the file open, and so goes on.
+/// Renames a stream's file for a while. Its writer keeps the file open, and so goes on writing.
 pub fn hide_stream(running: &mut Running) -> Result<()> {
     running.pass(LEAD)?;
     let stream = running.scratch.streams().join(FIRST_STREAM);

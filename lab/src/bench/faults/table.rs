@@ -13,12 +13,13 @@ use crate::bench::setup::Setup;
 type Victim = (&'static str, u32);
 
 const A_COLLECTOR: Victim = (COLLECTOR, 1);
-/// It does not plan, but is the first to stand by.
+/// The planner's first standby.
 const AN_ASSEMBLER: Victim = (ASSEMBLER, 1);
 const THE_PLANNER: Victim = (ASSEMBLER, 0);
 /// The longest wait that the loss of one node may cause.
 const TAKEOVER_WAIT_LIMIT: Duration = Duration::from_secs(3);
-/// From the end of a stall. With its usual 8 s, that makes the 10 s of a healthy cluster.
+/// Counted from the end of a stream's stall. With the usual stall of 8 s, that makes the 10 s that
+/// a healthy cluster promises.
 const STALL_WAIT_LIMIT: Duration = Duration::from_secs(2);
 /// The healthy time after a fault, in which a node can take its share back.
 const TAIL: Duration = Duration::from_secs(5);
@@ -159,6 +160,7 @@ fn many(setup: &mut Setup) {
     setup.up_args.push("--no-restart".into());
 }
 
+/// A fault of one node, which the others must make up for within the takeover limit.
 fn one(setup: &mut Setup, victim: Victim) {
     many(setup);
     if victim.0 == COLLECTOR {
@@ -167,6 +169,7 @@ fn one(setup: &mut Setup, victim: Victim) {
     (setup.fault.victim, setup.wait_limit) = (victim, TAKEOVER_WAIT_LIMIT);
 }
 
+/// The same, in a network where packets can be dropped.
 fn cut(setup: &mut Setup, victim: Victim) {
     one(setup, victim);
     setup.fault.needs_lan = true;
