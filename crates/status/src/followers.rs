@@ -1,20 +1,15 @@
 //! Whether a store's streams are being followed, by the word of the collectors that its note names.
 
-use std::time::Duration;
-
 use etg_cluster::grpc::{CallLimits, Credentials, OTHER_STORE, Remote};
-use etg_cluster::protocol::wire;
 use etg_store::{Store, StoreError};
 use futures::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::report::{self, ClusterInfo};
+use crate::report::{self, ClusterInfo, REPORT_TIMEOUT};
 
 /// Spread over the list. A thousand that start together must not each ask all.
 const ASKED_MAX: usize = 16;
-/// Only machines that are gone and nodes that are paused make anyone wait.
-const PATIENCE: Duration = Duration::from_secs(1);
 
 /// What the collectors of a store's last planner say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,11 +38,11 @@ impl Followers {
 
     async fn at(address: &str, credentials: &Credentials) -> Self {
         let listens =
-            async || matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_)));
+            async || matches!(timeout(REPORT_TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_)));
         let Ok(node) = Remote::new(address, credentials, CallLimits::COLLECTOR) else {
             return Self::NotFound;
         };
-        match report::ask(&node, wire::Report::default(), PATIENCE).await {
+        match report::ask(&node, true).await {
             Ok(report) if report.is_following => Self::Found,
             Err(reason) if !reason.contains(OTHER_STORE) && listens().await => Self::Silent,
             _ => Self::NotFound,

@@ -1,11 +1,16 @@
-//! How a cluster is doing. Nothing here has a say in what is output, and nothing counts per span.
+//! Reports how a cluster is doing, to people and to monitoring systems. Nothing in this crate
+//! affects what is output, and nothing in it does work for each span.
 //!
-//! - An [`Observer`] needs only the store. It finds the nodes through the planner's note there, asks
-//!   them, and returns a [`ClusterStatus`], also when no cluster is running.
-//! - A [`Monitor`] is the other end, inside each node. It answers those calls, and serves metrics,
-//!   health and readiness over HTTP.
-//! - An assembler also keeps a [`Watch`], which works out the age of the oldest error not yet
-//!   output and what is holding it up. Those that stand by copy that from the planner.
+//! Status flows from the inside of the cluster outwards, through three types:
+//!
+//! - Every assembler has a [`Watch`]. On the leader, it turns the planner's progress into the age of
+//!   the oldest error that is not yet output, and a [`Verdict`] on what is holding output up. On a
+//!   standby, it copies both from the leader, so that they survive a failover.
+//! - Every node has a [`Monitor`]. It answers calls for the node's report, and [`serve_http`] serves
+//!   its metrics, liveness and readiness.
+//! - An [`Observer`] runs outside the cluster and needs only the store. It finds the nodes'
+//!   addresses there, collects their reports and returns a [`ClusterStatus`]. If no leader answers,
+//!   it falls back on the [`StoredProgress`].
 //!
 //! ```no_run
 //! # async fn show(store: etg_store::Store, manifest: etg_store::Manifest) {
@@ -15,20 +20,25 @@
 //! ```
 
 mod followers;
-mod node;
+mod http;
+mod metrics;
+mod monitor;
 mod observer;
 mod report;
-mod saved;
 mod snapshot;
+mod stored;
+mod tracker;
+mod verdict;
 mod watch;
 pub mod words;
 
 pub use followers::Followers;
-pub use node::{Monitor, serve_http};
-pub use observer::{Observer, Sighting};
-pub use saved::Saved;
+pub use http::serve_http;
+pub use monitor::Monitor;
+pub use observer::Observer;
 pub use snapshot::{
     ClusterStatus, Condition, Counts, NodeState, NodeStatus, Role, Sample, StreamState,
     StreamStatus, Verdict,
 };
+pub use stored::StoredProgress;
 pub use watch::{Members, Watch};

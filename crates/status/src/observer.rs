@@ -6,21 +6,20 @@ use std::time::Duration;
 
 use etg_cluster::Node;
 use etg_cluster::grpc::{CallLimits, Credentials, Remote, Tls};
-use etg_cluster::protocol::wire;
-use etg_core::{OutputCounts, StreamId, TraceId};
 use etg_store::{Manifest, Store};
 use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::report::{self, Addresses, ClusterInfo, Detail, NodeReport, Overview, now_millis};
-use crate::saved::unread_unit;
+use crate::snapshot::{
+    ClusterStatus, Condition, Counts, NodeState, NodeStatus, Role, Verdict, unread_unit,
+};
+use crate::stored::StoredProgress;
+use crate::verdict::malformed_input;
 use crate::words::defuse;
-use crate::{ClusterStatus, Condition, Counts, NodeState, NodeStatus, Role, Saved, Verdict};
 
-const NODE_PATIENCE: Duration = Duration::from_secs(1);
-const STORE_PATIENCE: Duration = Duration::from_secs(5);
-const SEARCH_PATIENCE: Duration = Duration::from_secs(5);
+const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 /// However many people are looking, the assemblers are asked no more often than this.
 const FRESH_FOR: Duration = Duration::from_millis(500);
 /// And the collectors, which may be a thousand, no more often than this.
@@ -37,15 +36,6 @@ pub struct Observer {
     manifest: Manifest,
     asks_collectors: bool,
     state: Mutex<State>,
-}
-
-/// What a running cluster knows of a trace that is not in the store.
-#[derive(Clone, Debug, Default)]
-pub struct Sighting {
-    /// The stream in which an error span of it was read, and waits to be output.
-    pub waiting_in: Option<StreamId>,
-    /// The folders that collectors read, on their machines.
-    pub folders: Vec<String>,
 }
 
 struct State {
@@ -77,32 +67,29 @@ impl Observer {
         if let Some((_, last)) = state.last.as_ref().filter(|(until, _)| Instant::now() < *until) {
             return last.clone();
         }
-        let status = defused(self.take(state).await);
+        let status = sanitized(self.take(state).await);
         let has_planner = status.nodes.iter().any(|node| node.state == NodeState::Planning);
-        let is_dear = self.store.is_billed() && !has_planner;
-        let fresh_for = if is_dear { BILLED_FRESH_FOR } else { FRESH_FOR };
+        let is_costly = self.store.is_billed() && !has_planner;
+        let fresh_for = if is_costly { BILLED_FRESH_FOR } else { FRESH_FOR };
         state.last.insert((Instant::now() + fresh_for, status)).1.clone()
     }
 
-    /// Asks the nodes that the last [`Self::status`] found about `trace`.
-    pub async fn look_for(&self, trace: TraceId) -> Sighting {
-        let state = &mut *self.state.lock().await;
-        let question = wire::Report { is_brief: true, trace: trace.to_string() };
-        let assemblers = state.ask(state.addresses.assemblers.clone(), question, SEARCH_PATIENCE);
-        let waiting_in = assemblers.await.iter().flatten().find_map(|report| report.waiting_in);
+    /// The folders that the collectors read on their own machines, as of the last [`Self::status`].
+    pub async fn stream_folders(&self) -> Vec<String> {
+        let state = self.state.lock().await;
         let collectors = state.collectors.iter().flat_map(|(_, answers)| answers).flatten();
         let mut folders: Vec<_> = collectors.filter_map(|report| report.folder.clone()).collect();
         folders.dedup();
-        Sighting { waiting_in: waiting_in.map(StreamId), folders }
+        folders
     }
 
     async fn take(&self, state: &mut State) -> ClusterStatus {
         let mut assemblers = state.ask_assemblers().await;
-        let mut note = None;
+        let mut info = None;
         if !best_overview(&assemblers).is_some_and(|overview| overview.is_planning) {
-            let read = timeout(STORE_PATIENCE, self.store.cluster_info::<ClusterInfo>()).await;
-            note = read.ok().and_then(Result::ok).flatten();
-            if note.as_ref().is_some_and(|note| state.move_to(&note.addresses)) {
+            let read = timeout(STORE_TIMEOUT, self.store.cluster_info::<ClusterInfo>()).await;
+            info = read.ok().and_then(Result::ok).flatten();
+            if info.as_ref().is_some_and(|info| state.move_to(&info.addresses)) {
                 assemblers = state.ask_assemblers().await;
             }
         }
@@ -118,19 +105,20 @@ impl Observer {
         let detail = planner.map_or(&no_detail, |planner| &planner.detail);
         let mut status = ClusterStatus {
             time_millis: now_millis(),
-            reach: self.manifest.bounds.reach.to_string(),
+            reach: self.manifest.settings.bounds.reach.to_string(),
             unread_unit: unread_unit(&self.manifest).into(),
             nodes: state.nodes(&assemblers, detail),
             ..ClusterStatus::default()
         };
         if let Some(overview) = overview.clone() {
             status.oldest_error_seconds = Some(overview.oldest_error_seconds);
+            status.reach = overview.reach.to_string();
             (status.verdict, status.counts) = (overview.verdict, overview.counts);
             (status.streams, status.history) = (overview.detail.streams, overview.detail.history);
         }
         if planner.is_none() {
             let lacks_tls = state.addresses.uses_tls && state.credentials.tls.is_none();
-            self.fill_from_store(&mut status, note, lacks_tls).await;
+            self.fill_from_store(&mut status, info, lacks_tls).await;
         }
         status
     }
@@ -139,31 +127,32 @@ impl Observer {
     async fn fill_from_store(
         &self,
         status: &mut ClusterStatus,
-        note: Option<ClusterInfo>,
+        info: Option<ClusterInfo>,
         no_tls: bool,
     ) {
         let is_running = status.nodes.iter().any(|node| node.state != NodeState::Unreachable);
-        let (saved, halt) = tokio::join!(
-            timeout(STORE_PATIENCE, Saved::read(&self.store, &self.manifest)),
-            timeout(STORE_PATIENCE, self.store.halt())
+        let (stored, halt) = tokio::join!(
+            timeout(STORE_TIMEOUT, StoredProgress::read(&self.store, &self.manifest)),
+            timeout(STORE_TIMEOUT, self.store.halt())
         );
-        let saved = match saved {
-            Ok(saved) => saved.map_err(|error| error.to_string()),
+        let stored = match stored {
+            Ok(stored) => stored.map_err(|error| error.to_string()),
             Err(_) => Err("the store does not answer".into()),
         };
         let halt = halt.ok().and_then(Result::ok).flatten();
-        status.verdict = without_planner(&saved, halt, note.is_some(), is_running, no_tls);
-        if let Some(note) = note.filter(|_| status.oldest_error_seconds.is_none()) {
-            let age_millis = status.time_millis.saturating_sub(note.output_until_millis);
-            status.oldest_error_seconds = Some(age_millis as f64 / 1e3);
-        }
-        if let Ok(saved) = saved {
-            let Saved { windows, windows_open, has_ended, output, .. } = saved;
-            let OutputCounts { traces, late_spans } = output;
-            status.streams = saved.streams(&self.manifest);
-            status.counts = Counts { traces, late_spans, windows, windows_open, ..status.counts }
-                .having_read(&status.streams);
-            status.oldest_error_seconds = has_ended.then_some(0.0).or(status.oldest_error_seconds);
+        status.verdict = without_planner(&stored, halt, info.is_some(), is_running, no_tls);
+        let stored_age = info.map(|info| info.oldest_error_seconds());
+        status.oldest_error_seconds = status.oldest_error_seconds.or(stored_age);
+        if let Ok(stored) = stored {
+            status.reach = stored.settings.bounds.reach.to_string();
+            status.streams = stored.stream_statuses(&self.manifest);
+            status.counts = Counts::new(&status.streams, stored.output, stored.windows, stored.windows_open);
+            if stored.has_ended {
+                status.oldest_error_seconds = Some(0.0);
+                if let Some(malformed) = malformed_input(&self.manifest, status.counts) {
+                    status.verdict = malformed;
+                }
+            }
         }
         if !is_running {
             status.nodes.clear();
@@ -172,27 +161,27 @@ impl Observer {
 }
 
 fn without_planner(
-    saved: &Result<Saved, String>,
+    stored: &Result<StoredProgress, String>,
     halt: Option<String>,
-    has_note: bool,
+    has_info: bool,
     is_running: bool,
     lacks_tls: bool,
 ) -> Verdict {
     use Condition::*;
-    match (saved, halt) {
-        (Ok(saved), _) if saved.has_ended => {
-            Done.saying("The streams have ended, and every error trace is output.")
+    match (stored, halt) {
+        (Ok(stored), _) if stored.has_ended => {
+            Done.because("The streams have ended, and every error trace is output.")
         }
-        (_, Some(halt)) => Halted.saying(format!("The cluster has halted: {halt}.")),
-        (Err(error), _) => StoreUnavailable.saying(format!("No planner answers, and {error}.")),
-        _ if is_running => NoPlanner.saying("No assembler is planning, so nothing is being read."),
-        _ if !has_note => {
-            Stopped.saying("No cluster has worked on this store yet; start `etg up`.")
+        (_, Some(halt)) => Halted.because(format!("The cluster has halted: {halt}.")),
+        (Err(error), _) => StoreUnavailable.because(format!("No planner answers, and {error}.")),
+        _ if is_running => NoPlanner.because("No assembler is planning, so nothing is being read."),
+        _ if !has_info => {
+            Stopped.because("No cluster has worked on this store yet; start `etg up`.")
         }
         _ if lacks_tls => {
-            Stopped.saying("The cluster uses TLS; give --tls to see how it is doing.")
+            Stopped.because("The cluster uses TLS; give --tls to see how it is doing.")
         }
-        _ => Stopped.saying("No node answers: the cluster is stopped, or out of reach from here."),
+        _ => Stopped.because("No node answers: the cluster is stopped, or out of reach from here."),
     }
 }
 
@@ -205,7 +194,7 @@ fn best_overview(assemblers: &Answers) -> Option<&Overview> {
     })
 }
 
-fn defused(mut status: ClusterStatus) -> ClusterStatus {
+fn sanitized(mut status: ClusterStatus) -> ClusterStatus {
     let names = status.streams.iter_mut().map(|stream| &mut stream.name);
     let of_nodes =
         status.nodes.iter_mut().flat_map(|node| node.problem.iter_mut().chain([&mut node.address]));
@@ -227,22 +216,20 @@ impl State {
     }
 
     async fn ask_assemblers(&mut self) -> Answers {
-        self.ask(self.addresses.assemblers.clone(), wire::Report::default(), NODE_PATIENCE).await
+        self.ask(self.addresses.assemblers.clone()).await
     }
 
     async fn refresh_collectors(&mut self) {
         if self.collectors.as_ref().is_none_or(|(at, _)| at.elapsed() >= COLLECTORS_FRESH_FOR) {
             let addresses = self.addresses.collectors.clone();
-            let answers = self.ask(addresses, wire::Report::default(), NODE_PATIENCE).await;
+            let answers = self.ask(addresses).await;
             self.collectors = Some((Instant::now(), answers));
         }
     }
 
-    async fn ask(&mut self, nodes: Vec<String>, what: wire::Report, patience: Duration) -> Answers {
-        let remotes: Vec<_> = nodes.into_iter().map(|address| self.remote(address)).collect();
-        let ask = async |remote: Result<Arc<dyn Node>, String>| {
-            report::ask(&*remote?, what.clone(), patience).await
-        };
+    async fn ask(&mut self, addresses: Vec<String>) -> Answers {
+        let remotes: Vec<_> = addresses.into_iter().map(|address| self.remote(address)).collect();
+        let ask = async |remote: Result<Arc<dyn Node>, String>| report::ask(&*remote?, false).await;
         let calls: Vec<_> = remotes.into_iter().map(ask).collect();
         join_all(calls).await
     }
@@ -263,9 +250,9 @@ impl State {
                 Role::Assembler,
                 &self.addresses.assemblers,
                 &assemblers[..],
-                &detail.avoided_assemblers,
+                &detail.suspected_assemblers,
             ),
-            (Role::Collector, &self.addresses.collectors, collectors, &detail.avoided_collectors),
+            (Role::Collector, &self.addresses.collectors, collectors, &detail.suspected_collectors),
         ];
         let nodes = groups.into_iter().flat_map(|(role, addresses, answers, avoided)| {
             let nodes = addresses.iter().zip(answers).enumerate();

@@ -4,11 +4,15 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use etg_cluster::Node;
-use etg_cluster::protocol::{Answer, Call, wire};
+use etg_cluster::protocol::{Answer, Call};
+use etg_core::Distance;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::{Counts, Sample, StreamStatus, Verdict};
+use crate::snapshot::{Counts, Sample, StreamStatus, Verdict};
+
+/// How long a node is given to answer. Only a paused node or a vanished machine takes this long.
+pub const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One node's account of itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -22,8 +26,6 @@ pub struct NodeReport {
     pub folder: Option<String>,
     /// From an assembler that has looked at the store.
     pub overview: Option<Overview>,
-    /// From a planner that was asked about a trace: the stream where its error span waits.
-    pub waiting_in: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -41,6 +43,7 @@ pub struct Usage {
 #[serde(default)]
 pub struct Overview {
     pub is_planning: bool,
+    pub reach: Distance,
     /// An age and not a time, so that two machines' clocks need not agree.
     pub oldest_error_seconds: f64,
     pub counts: Counts,
@@ -53,8 +56,8 @@ pub struct Overview {
 #[serde(default)]
 pub struct Detail {
     pub addresses: Addresses,
-    pub avoided_collectors: Vec<usize>,
-    pub avoided_assemblers: Vec<usize>,
+    pub suspected_collectors: Vec<usize>,
+    pub suspected_assemblers: Vec<usize>,
     pub streams: Vec<StreamStatus>,
     pub history: Vec<Sample>,
 }
@@ -76,20 +79,22 @@ pub struct ClusterInfo {
     pub output_until_millis: u64,
 }
 
-/// The report of `node`, or why there is none.
-pub async fn ask(
-    node: &dyn Node,
-    question: wire::Report,
-    patience: Duration,
-) -> Result<NodeReport, String> {
-    match timeout(patience, node.call(Call::Report(question))).await {
-        Ok(Ok(Answer::Reported(reported))) => {
-            serde_json::from_slice(&reported.json).map_err(|_| "its report is malformed".into())
-        }
-        Ok(Ok(_)) => Err("its report is malformed".into()),
-        Ok(Err(error)) => Err(error.to_string()),
-        Err(_) => Err(format!("no answer within {patience:?}")),
+impl ClusterInfo {
+    /// A bound on the oldest error's age, as far as this machine's clock agrees with the writer's.
+    pub fn oldest_error_seconds(&self) -> f64 {
+        now_millis().saturating_sub(self.output_until_millis) as f64 / 1e3
     }
+}
+
+/// The report of `node`, or the reason why there is none.
+pub async fn ask(node: &dyn Node, is_brief: bool) -> Result<NodeReport, String> {
+    let answer = timeout(REPORT_TIMEOUT, node.call(Call::Report { is_brief })).await;
+    let report = match answer.map_err(|_| format!("no answer within {REPORT_TIMEOUT:?}"))? {
+        Ok(Answer::Report(json)) => serde_json::from_slice(&json).ok(),
+        Ok(_) => None,
+        Err(error) => return Err(error.to_string()),
+    };
+    report.ok_or_else(|| "its report is malformed".into())
 }
 
 pub fn now_millis() -> u64 {

@@ -1,5 +1,7 @@
 //! The snapshot. Its JSON is what `etg status --json` prints, so fields are added but not changed.
 
+use etg_core::{Offset, OutputCounts, Position};
+use etg_store::Manifest;
 use serde::{Deserialize, Serialize};
 
 /// A cluster at one moment. No text in it has a control character, but it is not escaped for HTML.
@@ -53,6 +55,12 @@ pub enum Condition {
     OpenTransaction,
     /// No collector can read some stream.
     NoCollector,
+    /// Collectors answer, but cannot read from the Kafka brokers or the files.
+    SourceUnavailable,
+    /// Practically nothing that was read is a span, so the input format is probably wrong.
+    MalformedInput,
+    /// The oldest error has waited much longer than the reach, and no other condition explains it.
+    Overdue,
     /// A window has its plan, but not yet its parts.
     Assembling,
     /// The store is away, full or not answering.
@@ -68,7 +76,7 @@ pub enum Condition {
 
 impl Condition {
     /// Each of them, with its name in JSON and in metrics.
-    pub const ALL: [(Self, &'static str); 12] = [
+    pub const ALL: [(Self, &'static str); 15] = [
         (Self::Flowing, "flowing"),
         (Self::Done, "done"),
         (Self::Backlog, "backlog"),
@@ -76,6 +84,9 @@ impl Condition {
         (Self::LaggingStream, "lagging_stream"),
         (Self::OpenTransaction, "open_transaction"),
         (Self::NoCollector, "no_collector"),
+        (Self::SourceUnavailable, "source_unavailable"),
+        (Self::MalformedInput, "malformed_input"),
+        (Self::Overdue, "overdue"),
         (Self::Assembling, "assembling"),
         (Self::StoreUnavailable, "store_unavailable"),
         (Self::NoPlanner, "no_planner"),
@@ -91,10 +102,10 @@ impl Condition {
     /// Whether traces are delayed though the cluster is at work on them, or ready to be.
     pub fn is_delay(self) -> bool {
         use Condition::*;
-        matches!(self, Backlog | SilentStream | LaggingStream | OpenTransaction | Assembling)
+        matches!(self, Backlog | SilentStream | LaggingStream | OpenTransaction | Assembling | Overdue)
     }
 
-    pub(crate) fn saying(self, sentence: impl Into<String>) -> Verdict {
+    pub(crate) fn because(self, sentence: impl Into<String>) -> Verdict {
         Verdict { condition: self, sentence: sentence.into() }
     }
 }
@@ -116,6 +127,21 @@ pub struct Counts {
     pub windows: u64,
     /// Those that are not yet output.
     pub windows_open: u64,
+}
+
+impl Counts {
+    pub(crate) fn new(
+        streams: &[StreamStatus],
+        output: OutputCounts,
+        windows: u64,
+        windows_open: u64,
+    ) -> Self {
+        let sum =
+            |of: fn(&StreamStatus) -> u64| streams.iter().map(of).fold(0, u64::saturating_add);
+        let (spans, errors) = (sum(|stream| stream.spans), sum(|stream| stream.errors));
+        let (malformed, OutputCounts { traces, late_spans, .. }) = (sum(|it| it.malformed), output);
+        Self { spans, errors, malformed, traces, late_spans, windows, windows_open }
+    }
 }
 
 /// One stream.
@@ -145,6 +171,36 @@ pub struct StreamStatus {
     pub errors: u64,
     /// The lines or records that are no span.
     pub malformed: u64,
+}
+
+impl StreamStatus {
+    /// A stream in an unknown state that holds `totals` up to the offset `read`.
+    pub(crate) fn new(name: String, totals: etg_core::Counts, read: Offset, output: Position) -> Self {
+        let etg_core::Counts { positions: position, spans, errors, malformed, .. } = totals;
+        let output_position = output.0;
+        Self { name, position, output_position, read, spans, errors, malformed, ..Self::default() }
+    }
+}
+
+/// The stream that the others wait for, if the reach is in lines.
+pub(crate) fn slowest(streams: &[StreamStatus]) -> Option<&StreamStatus> {
+    let growing = streams.iter().filter(|stream| stream.state != StreamState::Ended);
+    growing.min_by_key(|stream| stream.position)
+}
+
+/// Collects `streams`, and sets how far each is ahead of the slowest.
+pub(crate) fn set_leads(streams: impl Iterator<Item = StreamStatus>) -> Vec<StreamStatus> {
+    let mut streams: Vec<_> = streams.collect();
+    let slowest = slowest(&streams).map_or(u64::MAX, |stream| stream.position);
+    for stream in &mut streams {
+        stream.ahead_of_slowest = stream.position.saturating_sub(slowest);
+    }
+    streams
+}
+
+/// The value of [`ClusterStatus::unread_unit`] for a store.
+pub(crate) fn unread_unit(manifest: &Manifest) -> &'static str {
+    if manifest.has_record_offsets() { "offsets" } else { "bytes" }
 }
 
 /// What a stream is doing.

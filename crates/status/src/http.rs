@@ -19,7 +19,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::{Monitor, metrics};
+use crate::metrics;
+use crate::monitor::Monitor;
 
 /// One more closes the oldest, so that those who hold connections open keep no one out.
 const CONNECTIONS_MAX: usize = 16;
@@ -58,7 +59,7 @@ fn respond(
     path: &str,
 ) -> hyper::http::Result<Response<Full<Bytes>>> {
     let plain = |status, text: &str| (status, "text/plain", format!("{text}\n"));
-    let (status, kind, body) = match (path, monitor.unreadiness()) {
+    let (status, kind, body) = match (path, monitor.reason_not_ready()) {
         _ if ![Method::GET, Method::HEAD].contains(method) => {
             plain(StatusCode::METHOD_NOT_ALLOWED, "use GET")
         }

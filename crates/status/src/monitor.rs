@@ -1,34 +1,41 @@
 //! What every node tells about itself.
 
-mod http;
-mod metrics;
-mod usage;
-
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
-use etg_cluster::protocol::{Answer, Call, wire};
+use etg_cluster::protocol::{Answer, Call};
 use etg_cluster::{CallError, Node};
-use etg_core::TraceId;
+use prometheus_client::metrics::counter::Counter;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
-pub use self::http::serve_http;
-use self::metrics::Calls;
 use crate::report::{NodeReport, Usage};
-use crate::{Role, Watch};
+use crate::snapshot::Role;
+use crate::watch::Watch;
+
+/// The values of the metrics' `call` label.
+pub(crate) const CALL_NAMES: [&str; 6] = ["ends", "index", "list", "pull", "assemble", "other"];
+
+/// What became of the calls of one kind that this node has received.
+#[derive(Default)]
+pub(crate) struct CallCounts {
+    pub answered: Counter,
+    pub failed: Counter,
+    pub seconds: Counter<f64>,
+}
 
 /// One node's account of itself. It exists before the node does, which may wait long for its store.
 pub struct Monitor {
-    role: Role,
+    pub(crate) role: Role,
     memory_budget_bytes: u64,
     started: Instant,
-    calls: Calls,
+    pub(crate) calls: [CallCounts; CALL_NAMES.len()],
     is_serving: AtomicBool,
     is_leaving: AtomicBool,
     is_following: AtomicBool,
     folder: OnceLock<String>,
-    watch: OnceLock<Arc<Watch>>,
+    pub(crate) watch: OnceLock<Arc<Watch>>,
 }
 
 /// A node whose calls are counted, and which answers those for a report.
@@ -82,50 +89,56 @@ impl Monitor {
     }
 
     /// Why it should get no work, if it should not.
-    fn unreadiness(&self) -> Option<&'static str> {
+    pub(crate) fn reason_not_ready(&self) -> Option<&'static str> {
         let waiting = (!self.is_serving.load(Relaxed)).then_some("waiting for the store");
         self.is_leaving.load(Relaxed).then_some("leaving").or(waiting)
     }
 
-    fn usage(&self) -> Usage {
-        let (memory_bytes, memory_peak_bytes) = usage::memory_bytes();
+    /// The memory figures are 0 on a system without `/proc`.
+    pub(crate) fn usage(&self) -> Usage {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let bytes = |field| {
+            let value = status.lines().find_map(|line| line.strip_prefix(field))?;
+            Some(value.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
+        };
+        let cpu = clock_gettime(ClockId::ProcessCPUTime);
         Usage {
-            memory_bytes,
-            memory_peak_bytes,
+            memory_bytes: bytes("VmRSS:").unwrap_or(0),
+            memory_peak_bytes: bytes("VmHWM:").unwrap_or(0),
             memory_budget_bytes: self.memory_budget_bytes,
-            cpu_seconds: usage::cpu_seconds(),
+            cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
             uptime_seconds: self.started.elapsed().as_secs_f64(),
         }
     }
 
-    async fn report(&self, question: &wire::Report) -> NodeReport {
-        let watch = self.watch.get();
-        let waiting_in = match watch.zip(TraceId::parse(question.trace.as_bytes())) {
-            Some((watch, trace)) => watch.find(trace).await,
-            None => None,
-        };
-        NodeReport {
+    fn report(&self, is_brief: bool) -> Answer {
+        let report = NodeReport {
             is_leaving: self.is_leaving.load(Relaxed),
             is_following: self.is_following.load(Relaxed),
-            usage: if question.is_brief { Usage::default() } else { self.usage() },
+            usage: if is_brief { Usage::default() } else { self.usage() },
             folder: self.folder.get().cloned(),
-            overview: watch.and_then(|watch| watch.overview(question.is_brief)),
-            waiting_in: waiting_in.map(|stream| stream.0),
-        }
+            overview: self.watch.get().and_then(|watch| watch.overview(is_brief)),
+        };
+        Answer::Report(serde_json::to_vec(&report).expect("a report is plain data").into())
     }
 }
 
 #[async_trait]
 impl Node for Monitored {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
-        if let Call::Report(question) = &call {
-            let report = self.monitor.report(question).await;
-            let json = serde_json::to_vec(&report).expect("a report is plain data");
-            return Ok(Answer::Reported(wire::Reported { json: json.into() }));
-        }
-        let (counts, started) = (self.monitor.calls.of(&call), Instant::now());
+        let counts = &self.monitor.calls[match call {
+            Call::Report { is_brief } => return Ok(self.monitor.report(is_brief)),
+            Call::Ends(_) => 0,
+            Call::Index(_) => 1,
+            Call::ListSpans(_) => 2,
+            Call::Pull(_) => 3,
+            Call::Assemble { .. } => 4,
+            Call::Probe { .. } => 5,
+        }];
+        let started = Instant::now();
         let answer = self.node.call(call).await;
-        counts.note(started.elapsed(), answer.is_ok());
+        if answer.is_ok() { &counts.answered } else { &counts.failed }.inc();
+        counts.seconds.inc_by(started.elapsed().as_secs_f64());
         answer
     }
 }

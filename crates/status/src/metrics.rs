@@ -1,0 +1,139 @@
+//! The metrics. But for the count of calls, they are worked out when someone asks.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::encoding::text;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use crate::monitor::{CALL_NAMES, CallCounts, Monitor};
+use crate::report::{Detail, Overview, now_millis};
+use crate::snapshot::{Condition, StreamStatus, unread_unit};
+use crate::words::defuse;
+
+type Labels = Vec<(&'static str, String)>;
+
+/// One scrape's metrics. A counter's name gets `_total` added, and a help text a full stop.
+#[derive(Default)]
+struct Scrape(Registry);
+
+impl Scrape {
+    fn gauge(&mut self, name: &str, help: &str, value: f64) {
+        let gauge = Gauge::<f64, AtomicU64>::default();
+        gauge.set(value);
+        self.0.register(name, help, gauge);
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: f64) {
+        let counter = Counter::<f64>::default();
+        counter.inc_by(value);
+        self.0.register(name, help, counter);
+    }
+
+    fn gauges(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (Labels, f64)>) {
+        let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+        values.into_iter().for_each(|(labels, value)| _ = family.get_or_create(&labels).set(value));
+        self.0.register(name, help, family);
+    }
+
+    fn counters(&mut self, name: &str, help: &str, all: impl IntoIterator<Item = (Labels, f64)>) {
+        let family = Family::<Labels, Counter<f64>>::default();
+        all.into_iter().for_each(|(labels, value)| _ = family.get_or_create(&labels).inc_by(value));
+        self.0.register(name, help, family);
+    }
+}
+
+/// The library writes values as they are, and a file may have any name.
+fn label(key: &'static str, value: &str) -> Labels {
+    vec![(key, defuse(value, 256).replace('\\', r"\\").replace('"', "\\\""))]
+}
+
+/// All of a node's metrics, as OpenMetrics text.
+pub fn render(monitor: &Monitor) -> String {
+    let mut scrape = Scrape::default();
+    add_node(&mut scrape, monitor);
+    if let Some(watch) = monitor.watch.get()
+        && let Some(overview) = watch.overview(false)
+    {
+        add_cluster(&mut scrape, &overview);
+        if overview.is_planning {
+            add_leader(&mut scrape, &overview);
+            add_streams(&mut scrape, &overview.detail.streams, unread_unit(&watch.manifest));
+        }
+    }
+    let mut page = String::new();
+    text::encode(&mut page, &scrape.0).expect("a string can grow");
+    page
+}
+
+fn add_node(scrape: &mut Scrape, monitor: &Monitor) {
+    let usage = monitor.usage();
+    let labels = [label("role", monitor.role.name()), label("version", env!("CARGO_PKG_VERSION"))];
+    scrape.gauges("etg_node_info", "Always 1", [(labels.concat(), 1.0)]);
+    scrape.gauge("etg_ready", "Whether it takes work", f64::from(monitor.reason_not_ready().is_none()));
+    let budget = usage.memory_budget_bytes as f64;
+    scrape.gauge("etg_memory_budget_bytes", "The most memory that it may use", budget);
+    let peak = usage.memory_peak_bytes as f64;
+    scrape.gauge("etg_memory_peak_bytes", "The most memory that it has used", peak);
+    scrape.gauge("process_resident_memory_bytes", "Its memory now", usage.memory_bytes as f64);
+    scrape.counter("process_cpu_seconds", "Its processor time", usage.cpu_seconds);
+    static STARTED: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
+    let started = *STARTED.get_or_init(|| now_millis() as f64 / 1e3 - usage.uptime_seconds);
+    scrape.gauge("process_start_time_seconds", "When it was started", started);
+
+    let each = |of: fn(&CallCounts) -> f64| {
+        CALL_NAMES.iter().zip(&monitor.calls).map(move |(name, t)| (label("call", name), of(t)))
+    };
+    scrape.counters("etg_calls", "Calls that it answered", each(|t| t.answered.get() as f64));
+    scrape.counters("etg_calls_failed", "Calls that it could not", each(|t| t.failed.get() as f64));
+    scrape.counters("etg_call_seconds", "The time that calls took", each(|t| t.seconds.get()));
+}
+
+/// From every assembler, so that they stay when the planner goes.
+fn add_cluster(scrape: &mut Scrape, overview: &Overview) {
+    scrape.gauge(
+        "etg_oldest_error_age_seconds",
+        "No error that is still to be output, read or not, entered its stream longer ago",
+        overview.oldest_error_seconds,
+    );
+    let reach_seconds = overview.reach.millis.unwrap_or(0) as f64 / 1e3;
+    scrape.gauge("etg_reach_seconds", "The reach in time, which every error waits", reach_seconds);
+    scrape.gauge("etg_planning", "Whether this assembler plans", f64::from(overview.is_planning));
+    let conditions = Condition::ALL.map(|(condition, name)| {
+        (label("condition", name), f64::from(condition == overview.verdict.condition))
+    });
+    scrape.gauges("etg_condition", "1 for what output is waiting for", conditions);
+}
+
+fn add_leader(scrape: &mut Scrape, overview: &Overview) {
+    let (counts, Detail { suspected_collectors, suspected_assemblers, .. }) =
+        (overview.counts, &overview.detail);
+    scrape.counter("etg_traces", "Traces output", counts.traces as f64);
+    let late_spans = counts.late_spans as f64;
+    scrape.counter("etg_late_spans", "Spans that came after their trace was output", late_spans);
+    scrape.counter("etg_windows", "Windows with a plan", counts.windows as f64);
+    scrape.gauge("etg_windows_open", "Windows not yet output", counts.windows_open as f64);
+    let avoided = [("collector", suspected_collectors), ("assembler", suspected_assemblers)];
+    let avoided = avoided.map(|(role, nodes)| (label("kind", role), nodes.len() as f64));
+    scrape.gauges("etg_nodes_avoided", "Nodes that the planner has found slow or silent", avoided);
+}
+
+fn add_streams(scrape: &mut Scrape, streams: &[StreamStatus], unit: &str) {
+    let each = |of: fn(&StreamStatus) -> f64| {
+        streams.iter().map(move |stream| (label("stream", &stream.name), of(stream)))
+    };
+    let unread = streams.iter().filter_map(|s| Some((label("stream", &s.name), s.unread? as f64)));
+    scrape.gauges(&format!("etg_stream_unread_{unit}"), "What is not yet read", unread);
+    let lag = each(|stream| stream.lag_seconds);
+    scrape.gauges("etg_stream_lag_seconds", "Nothing unread entered it longer ago", lag);
+    let silence = each(|stream| stream.silent_seconds);
+    scrape.gauges("etg_stream_silent_seconds", "Since something new was read from it", silence);
+    let ahead = each(|stream| stream.ahead_of_slowest as f64);
+    scrape.gauges("etg_stream_ahead_positions", "How far it is read beyond the slowest", ahead);
+    scrape.counters("etg_spans", "Spans read", each(|stream| stream.spans as f64));
+    scrape.counters("etg_error_spans", "Error spans read", each(|stream| stream.errors as f64));
+    let malformed = each(|stream| stream.malformed as f64);
+    scrape.counters("etg_malformed", "Lines or records that are no span", malformed);
+}

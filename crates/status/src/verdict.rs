@@ -1,0 +1,209 @@
+//! Decides from the planner's progress what output is waiting for.
+//!
+//! The decision rests on types and durations alone. The text of a failure is quoted for people, and
+//! is never examined. The planner attaches a failure to any task that is briefly slow, so a failure
+//! counts only once its task has made no progress for [`FAULT_MIN`].
+//!
+//! One fault soon causes many symptoms: when the store is down, the streams fall behind and output
+//! becomes overdue as well. The checks therefore run from causes to symptoms, and the first that
+//! applies gives the verdict. The last check is the age of the oldest error itself, so the verdict
+//! is never `Flowing` while output is overdue, even for a reason that no other check knows.
+
+use std::time::Duration;
+
+use etg_core::planner::{Cause, Progress, Task, Wait};
+use etg_core::{Format, StreamId};
+use etg_store::Manifest;
+use tokio::time::Instant;
+
+use crate::snapshot::{
+    Condition, Counts, StreamState, StreamStatus, Verdict, set_leads, slowest, unread_unit,
+};
+use crate::words::{amount, count, seconds, several};
+
+/// Failing over from a few unresponsive nodes, or writing an ordinary window, takes less than this.
+const FAULT_MIN: Duration = Duration::from_secs(3);
+/// Output is overdue once the oldest error has waited this much longer than the reach in time.
+const OVERDUE_SECONDS: f64 = 5.0;
+/// A stream is behind if it may hold unread data that is older than this.
+const BEHIND_SECONDS: f64 = 2.0;
+/// A stream is silent if it has not grown for this long.
+const SILENT_SECONDS: f64 = 3.0;
+
+fn seconds_since(time: std::time::Instant) -> f64 {
+    Instant::from_std(time).elapsed().as_secs_f64()
+}
+
+/// The tasks that have made no progress for too long, each with what is to blame.
+fn stalled(progress: &Progress) -> impl Iterator<Item = (&Wait, Cause)> {
+    let is_long = |wait: &&Wait| seconds_since(wait.since) >= FAULT_MIN.as_secs_f64();
+    progress.waits.iter().filter(is_long).filter_map(|wait| match (&wait.failure, wait.task) {
+        (Some(failure), _) => Some((wait, failure.cause)),
+        (None, Task::CreatePlan) => Some((wait, Cause::Store)),
+        (None, Task::Assemble(_)) => Some((wait, Cause::Assemblers)),
+        (None, Task::QueryEnds | Task::Index(_)) => None,
+    })
+}
+
+/// The state of each stream. No stream's lag is reported as more than `oldest_error_seconds`, which
+/// is also the only bound on it while a new leader has yet to catch up.
+pub fn stream_statuses(
+    manifest: &Manifest,
+    progress: &Progress,
+    oldest_error_seconds: f64,
+) -> Vec<StreamStatus> {
+    let mut causes = vec![None; progress.streams.len()];
+    for (wait, cause) in stalled(progress) {
+        match wait.task {
+            Task::QueryEnds => causes.fill(Some(cause)),
+            Task::Index(stream) => causes[stream.index()] = Some(cause),
+            Task::CreatePlan | Task::Assemble(_) => {}
+        }
+    }
+    set_leads((0..).map(StreamId).zip(&progress.streams).map(|(id, stream)| {
+        let lag_seconds = match stream.indexed_until {
+            _ if stream.has_ended => 0.0,
+            Some(time) => seconds_since(time),
+            None => oldest_error_seconds,
+        };
+        let silent_seconds = seconds_since(stream.grown_at);
+        let state = match causes[id.index()] {
+            _ if stream.has_ended => StreamState::Ended,
+            Some(Cause::OpenTransaction) => StreamState::HeldBack,
+            Some(_) => StreamState::Unreadable,
+            None if lag_seconds > BEHIND_SECONDS && stream.unindexed_offsets != Some(0) => {
+                StreamState::Behind
+            }
+            None if silent_seconds > SILENT_SECONDS => StreamState::Silent,
+            None => StreamState::Live,
+        };
+        let (name, output) = (manifest.stream_name(id), stream.output_position);
+        let indexed = StreamStatus::new(name, stream.totals, stream.indexed_offset, output);
+        let unread = stream.unindexed_offsets;
+        StreamStatus { state, unread, lag_seconds, silent_seconds, ..indexed }
+    }))
+}
+
+/// The verdict if practically nothing that was read is a span. A few spans are tolerated, because
+/// an empty line counts as one.
+pub fn malformed_input(manifest: &Manifest, counts: Counts) -> Option<Verdict> {
+    (counts.malformed > counts.spans.saturating_mul(100)).then(|| {
+        Condition::MalformedInput.because(format!(
+            "The input is malformed: {} could not be read in the format `{}`. If the streams are in \
+             another format, name it with --input, and use a new store.",
+            several(counts.malformed, position_unit(manifest)),
+            manifest.input,
+        ))
+    })
+}
+
+fn position_unit(manifest: &Manifest) -> &'static str {
+    if manifest.input == Format::Lines { "line" } else { "record" }
+}
+
+/// All that a leader's verdict depends on.
+pub struct Situation<'a> {
+    pub manifest: &'a Manifest,
+    pub progress: &'a Progress,
+    pub streams: &'a [StreamStatus],
+    pub counts: Counts,
+    pub oldest_error_seconds: f64,
+}
+
+impl Situation<'_> {
+    pub fn verdict(&self) -> Verdict {
+        use Cause::*;
+        [Store, Collectors, Source, OpenTransaction, Assemblers]
+            .into_iter()
+            .find_map(|cause| self.fault(cause))
+            .or_else(|| malformed_input(self.manifest, self.counts))
+            .unwrap_or_else(|| self.without_fault())
+    }
+
+    fn fault(&self, cause: Cause) -> Option<Verdict> {
+        let (wait, _) = stalled(self.progress).find(|&(_, found)| found == cause)?;
+        let time = seconds(seconds_since(wait.since));
+        let streams = |state| self.name_streams(state).unwrap_or_else(|| "the streams".into());
+        let (unreadable, held_back) =
+            (streams(StreamState::Unreadable), streams(StreamState::HeldBack));
+        let (condition, summary) = match (cause, wait.task) {
+            (Cause::OpenTransaction, _) => {
+                let sentence = format!("A producer's open transaction holds back {held_back}.");
+                return Some(Condition::OpenTransaction.because(sentence));
+            }
+            (Cause::Store, _) => {
+                (Condition::StoreUnavailable, format!("Traces have waited {time} for the store"))
+            }
+            (Cause::Collectors, _) => {
+                (Condition::NoCollector, format!("No collector answers for {unreadable}"))
+            }
+            (Cause::Source, _) => {
+                let source = if self.manifest.topic.is_some() { "Kafka" } else { "disk" };
+                let summary = format!("The collectors cannot read {unreadable} from {source}");
+                (Condition::SourceUnavailable, summary)
+            }
+            (Cause::Assemblers, Task::Assemble(window)) => {
+                (Condition::Assembling, format!("Window {window} has been in assembly for {time}"))
+            }
+            (Cause::Assemblers, _) => return None,
+        };
+        Some(condition.because(match &wait.failure {
+            Some(failure) => format!("{summary}: {}.", failure.reason),
+            None => format!("{summary}."),
+        }))
+    }
+
+    fn without_fault(&self) -> Verdict {
+        let bounds = self.progress.settings.bounds;
+        let reach_seconds = bounds.reach.millis.unwrap_or(0) as f64 / 1e3;
+        let is_overdue = self.oldest_error_seconds > reach_seconds + OVERDUE_SECONDS;
+        // With a reach in lines alone, the other streams are left unread on purpose for as long as
+        // the slowest has nothing to read. That is no backlog.
+        let awaited = slowest(self.streams).filter(|stream| stream.state != StreamState::Behind);
+        match (awaited.zip(bounds.lines_alone()), self.name_streams(StreamState::Behind)) {
+            (Some((stream, reach)), _) if is_overdue => self.waiting_for(stream, reach),
+            (None, Some(behind)) => {
+                let unread = self.streams.iter().filter_map(|stream| stream.unread);
+                let unread = amount(unread.fold(0, u64::saturating_add), unread_unit(self.manifest));
+                Condition::Backlog.because(format!("Catching up on {behind}, with {unread} unread."))
+            }
+            _ if is_overdue => Condition::Overdue.because(format!(
+                "Output is overdue: the oldest error has waited {}, and the reach is {}. No fault \
+                 is present now, so the cluster is recovering from one or is overloaded.",
+                seconds(self.oldest_error_seconds),
+                bounds.reach,
+            )),
+            _ => Condition::Flowing.because("Nothing is holding output up."),
+        }
+    }
+
+    fn waiting_for(&self, stream: &StreamStatus, reach: u64) -> Verdict {
+        let (name, position) = (&stream.name, count(stream.position));
+        let reach = several(reach, position_unit(self.manifest));
+        let until = format!("traces wait until it is {reach} past them");
+        if stream.state != StreamState::Silent {
+            return Condition::LaggingStream
+                .because(format!("Stream {name} is the slowest, at position {position}; {until}."));
+        }
+        let silence = seconds(stream.silent_seconds);
+        let is_silent = |other: &StreamStatus| other.state == StreamState::Silent;
+        let subject = if self.streams.len() > 1 && self.streams.iter().all(is_silent) {
+            format!("All streams are silent, and the shortest, {name}, has been")
+        } else {
+            format!("Stream {name} has been silent")
+        };
+        Condition::SilentStream
+            .because(format!("{subject} for {silence} at position {position}; {until}, or ends."))
+    }
+
+    /// Names the streams that are in `state`, as in `stream a.log and 3 more`.
+    fn name_streams(&self, state: StreamState) -> Option<String> {
+        let mut streams = self.streams.iter().filter(|stream| stream.state == state);
+        let first = &streams.next()?.name;
+        Some(match streams.count() {
+            0 => format!("stream {first}"),
+            others if others + 1 == self.streams.len() => format!("all {} streams", others + 1),
+            others => format!("stream {first} and {others} more"),
+        })
+    }
+}

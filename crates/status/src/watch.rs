@@ -1,0 +1,246 @@
+//! An assembler's view of the whole cluster, and the status objects that it keeps in the store.
+//!
+//! The watch runs beside the coordinator and only reads from it, so the work never waits for it.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use etg_cluster::{Assembler, Coordinator, Halt, Node};
+use etg_store::{Manifest, Store, StoreError};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{debug, warn};
+
+use crate::report::{self, Addresses, ClusterInfo, Detail, Overview, now_millis};
+use crate::snapshot::{Condition, Counts, Verdict};
+use crate::tracker::Tracker;
+use crate::verdict::{Situation, malformed_input, stream_statuses};
+
+/// How often the background tasks run, which is also the length of a sample of the history.
+const TICK: Duration = Duration::from_secs(1);
+/// A leader reads its planner's progress this often in a tick, so that the history shows peaks.
+const READINGS_PER_TICK: u32 = 4;
+/// A standby repeats the leader's last verdict for this long, and then says that there is no leader.
+const LEADER_VERDICT_TTL: Duration = Duration::from_secs(3);
+/// How often the cluster info is written while the totals change, and while they do not.
+const INFO_INTERVAL_BUSY: Duration = Duration::from_secs(10);
+const INFO_INTERVAL_IDLE: Duration = Duration::from_secs(300);
+const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A leader that works without a fault for this many ticks shows that an earlier halt was put right.
+const TICKS_TO_CLEAR_HALT: u32 = 5;
+
+/// The cluster's nodes, as one assembler knows them.
+#[derive(Clone, Default)]
+pub struct Members {
+    /// The collectors' addresses.
+    pub collectors: Vec<String>,
+    /// The assemblers' addresses.
+    pub assemblers: Vec<String>,
+    /// Whether the nodes are called with TLS.
+    pub uses_tls: bool,
+    /// The assemblers other than this one.
+    pub colleagues: Vec<Arc<dyn Node>>,
+}
+
+/// Tracks the age of the oldest error that is not yet output, and what that error is waiting for.
+pub struct Watch {
+    assembler: Arc<Assembler>,
+    store: Store,
+    pub(crate) manifest: Manifest,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    members: Members,
+    suspected_assemblers: Vec<usize>,
+    /// `None` until the store and the other assemblers were asked, as any figure would be a guess.
+    tracker: Option<Tracker>,
+    /// The last verdict of another assembler that was the leader, and when it was asked.
+    leader_verdict: Option<(Instant, Verdict)>,
+    has_led: bool,
+}
+
+impl Watch {
+    /// The watch of `assembler`, which works for `store`.
+    pub fn new(assembler: Arc<Assembler>, store: Store, manifest: Manifest) -> Self {
+        Self { assembler, store, manifest, state: Mutex::default() }
+    }
+
+    /// Runs `coordinator` and watches it. If it halts, the reason is left in the store, where
+    /// `etg status` finds it after the nodes have exited.
+    pub async fn over(&self, coordinator: &Coordinator, members: Members) -> Result<(), Halt> {
+        self.state.lock().unwrap().members = members;
+        let result = tokio::select! {
+            biased;
+            result = coordinator.run() => result,
+            never = self.run(coordinator) => match never {},
+        };
+        if let Err(halt) = &result {
+            _ = timeout(FINAL_WRITE_TIMEOUT, self.store.write_halt(&halt.to_string())).await;
+        }
+        // A short run may end before the watch has ever seen this node lead.
+        if result.is_ok() || self.state.lock().unwrap().has_led {
+            let write = async { self.start_tracker().await.is_ok() && self.write_info().await };
+            _ = timeout(FINAL_WRITE_TIMEOUT, write).await;
+        }
+        result
+    }
+
+    async fn run(&self, coordinator: &Coordinator) -> Infallible {
+        while self.start_tracker().await.is_err() {
+            sleep(TICK).await;
+        }
+        tokio::join!(self.record_history(coordinator), self.poll_peers(), self.update_store()).0
+    }
+
+    /// Starts from what the store and the other assemblers know. In a store that has never had a
+    /// leader, errors count as waiting from now on.
+    async fn start_tracker(&self) -> Result<(), StoreError> {
+        if self.state.lock().unwrap().tracker.is_none() {
+            let info = self.store.cluster_info::<ClusterInfo>().await?;
+            let mut tracker = Tracker::new(info.map_or(0.0, |info| info.oldest_error_seconds()));
+            let asked_at = Instant::now();
+            for (_, overview) in self.ask_peers(None, false).await {
+                tracker.merge_report(&overview, asked_at);
+            }
+            self.state.lock().unwrap().tracker = Some(tracker);
+        }
+        Ok(())
+    }
+
+    /// Also warns, once, if all input is malformed.
+    async fn record_history(&self, coordinator: &Coordinator) -> Infallible {
+        let mut has_warned = false;
+        loop {
+            let readings = if self.is_leader() { READINGS_PER_TICK } else { 1 };
+            for _ in 0..readings {
+                sleep(TICK / readings).await;
+                if let Some(own) = self.overview(true).filter(|own| own.is_planning && !has_warned)
+                    && let Some(verdict) = malformed_input(&self.manifest, own.counts)
+                {
+                    warn!("{}", verdict.sentence);
+                    has_warned = true;
+                }
+            }
+            let state = &mut *self.state.lock().unwrap();
+            state.suspected_assemblers = coordinator.suspected_assemblers();
+            state.tracker.iter_mut().for_each(Tracker::finish_sample);
+        }
+    }
+
+    fn is_leader(&self) -> bool {
+        self.assembler.health().planning.is_some()
+    }
+
+    /// A standby asks the leader, or all assemblers while it knows of no leader. A node that has just
+    /// become the leader asks all of them once, as one may have led while this node was cut off.
+    async fn poll_peers(&self) -> Infallible {
+        let (mut leader, mut was_leader) = (None, false);
+        loop {
+            sleep(TICK).await;
+            let is_leader = self.is_leader();
+            if std::mem::replace(&mut was_leader, is_leader) && is_leader {
+                continue;
+            }
+            let asked_at = Instant::now();
+            let overviews = self.ask_peers(leader.take().filter(|_| !is_leader), true).await;
+            let state = &mut *self.state.lock().unwrap();
+            for (peer, overview) in overviews {
+                state.tracker.iter_mut().for_each(|it| it.merge_report(&overview, asked_at));
+                if overview.is_planning {
+                    (leader, state.leader_verdict) = (Some(peer), Some((asked_at, overview.verdict)));
+                }
+            }
+        }
+    }
+
+    async fn ask_peers(&self, only: Option<usize>, is_brief: bool) -> Vec<(usize, Overview)> {
+        let peers = self.state.lock().unwrap().members.colleagues.clone();
+        let ask = async |peer: usize| {
+            Some((peer, report::ask(&*peers[peer], is_brief).await.ok()?.overview?))
+        };
+        let chosen = (0..peers.len()).filter(|&peer| only.is_none_or(|only| only == peer));
+        join_all(chosen.map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// While this node leads, it keeps the cluster info fresh, and deletes the record of an earlier
+    /// halt. The deletion waits for some ticks without a fault, because a leader that takes over from
+    /// a halted one meets the same problem within moments, unless a fault keeps it from getting there.
+    async fn update_store(&self) -> Infallible {
+        let (mut written, mut healthy_ticks, mut is_halt_cleared) = (None, 0, false);
+        loop {
+            if let Some(own) = self.overview(true).filter(|_| self.is_leader()) {
+                let is_due = |(at, counts): (Instant, Counts)| {
+                    let is_idle = counts == own.counts;
+                    at.elapsed() >= if is_idle { INFO_INTERVAL_IDLE } else { INFO_INTERVAL_BUSY }
+                };
+                if written.is_none_or(is_due) && self.write_info().await {
+                    written = Some((Instant::now(), own.counts));
+                }
+                use Condition::*;
+                let is_blocked = matches!(
+                    own.verdict.condition,
+                    NoCollector | SourceUnavailable | StoreUnavailable | Assembling | NoPlanner
+                );
+                healthy_ticks = if is_blocked { 0 } else { healthy_ticks + 1 };
+                if healthy_ticks >= TICKS_TO_CLEAR_HALT && !is_halt_cleared {
+                    is_halt_cleared = self.store.forget_halt().await.is_ok();
+                }
+                sleep(TICK).await;
+            } else {
+                (written, healthy_ticks, is_halt_cleared) = (None, 0, false);
+                sleep(TICK / READINGS_PER_TICK).await;
+            }
+        }
+    }
+
+    /// Returns whether the cluster info was written.
+    async fn write_info(&self) -> bool {
+        let Some(own) = self.overview(false) else { return false };
+        let age_millis = (own.oldest_error_seconds * 1e3) as u64;
+        let output_until_millis = now_millis().saturating_sub(age_millis);
+        let info = ClusterInfo { addresses: own.detail.addresses, output_until_millis };
+        let written = self.store.write_cluster_info(&info).await;
+        written.inspect_err(|error| debug!("cannot write the cluster info: {error}")).is_ok()
+    }
+
+    /// Brings the tracker up to date with this node's planner, and reports on the whole cluster.
+    pub(crate) fn overview(&self, is_brief: bool) -> Option<Overview> {
+        let (manifest, progress) = (&self.manifest, self.assembler.progress());
+        let state = &mut *self.state.lock().unwrap();
+        state.has_led |= progress.is_some();
+        let tracker = state.tracker.as_mut()?;
+        let mut streams = Vec::new();
+        let verdict = match (&progress, &state.leader_verdict) {
+            (Some(progress), _) => {
+                streams = stream_statuses(manifest, progress, tracker.oldest_error_seconds());
+                tracker.merge_progress(progress, &streams);
+                let (counts, oldest_error_seconds) = (tracker.counts, tracker.oldest_error_seconds());
+                let streams = &streams;
+                Situation { manifest, progress, streams, counts, oldest_error_seconds }.verdict()
+            }
+            (None, Some((at, verdict))) if at.elapsed() < LEADER_VERDICT_TTL => verdict.clone(),
+            (None, _) => Condition::NoPlanner.because("No assembler is planning."),
+        };
+        let detail = (!is_brief).then(|| {
+            let Members { collectors, assemblers, uses_tls, .. } = state.members.clone();
+            Detail {
+                addresses: Addresses { collectors, assemblers, uses_tls },
+                suspected_collectors: self.assembler.suspected_collectors(),
+                suspected_assemblers: state.suspected_assemblers.clone(),
+                streams,
+                history: tracker.history.clone().into(),
+            }
+        });
+        Some(Overview {
+            is_planning: progress.is_some(),
+            reach: progress.as_ref().map_or(&manifest.settings, |it| &it.settings).bounds.reach,
+            oldest_error_seconds: tracker.oldest_error_seconds(),
+            counts: tracker.counts,
+            verdict,
+            detail: detail.unwrap_or_default(),
+        })
+    }
+}
