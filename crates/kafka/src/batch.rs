@@ -1,78 +1,81 @@
 //! One batch of records, as Kafka has stored them since 0.11.
 //!
-//! Its values are read where they lie, or unpacked a piece at a time. So nothing is allocated for a
+//! Its values are read where they lie, or decompressed a piece at a time. So nothing is allocated for a
 //! record, and memory does not grow with how well a batch was compressed.
 
 use std::io::{self, Cursor, Read};
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 
 use crate::failure;
-use crate::unzstd::Zstd;
+use crate::unzstd::{Zstd, ZstdBudget};
 
 /// The base offset and the length, which counts what follows it.
 const PREFIX_BYTES: usize = 12;
 const HEADER_BYTES: usize = 61;
+const FORMAT_AT: usize = 16;
+const LAST_OFFSET_DELTA_AT: usize = 23;
 const CODEC_BITS: u16 = 0b111;
 const TRANSACTIONAL_BIT: u16 = 1 << 4;
 const CONTROL_BIT: u16 = 1 << 5;
-const UNPACK_BYTES: usize = 64 << 10;
+const DECOMPRESS_STEP_BYTES: usize = 64 << 10;
 /// Java's clients frame snappy so, with two version numbers after it. Others do not frame it.
 const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
 /// At best, three bytes stand for 64.
 const SNAPPY_RATIO_MAX: usize = 22;
 
-/// A batch that is still packed.
+/// What can be learned of a batch without checking or decompressing it.
+pub struct Outline {
+    /// Up to past its last record, even if compaction has removed that.
+    pub offsets: Range<u64>,
+    pub wire_bytes: usize,
+}
+
+impl Outline {
+    /// That of the first batch in `fetched`, unless the broker has cut it off.
+    pub fn of(fetched: &[u8]) -> io::Result<Option<Self>> {
+        let Some(mut prefix) = fetched.get(..PREFIX_BYTES) else { return Ok(None) };
+        let (base_offset, wire_bytes) =
+            (prefix.get_u64(), PREFIX_BYTES + prefix.get_u32() as usize);
+        let Some(batch) = fetched.get(..wire_bytes) else { return Ok(None) };
+        if wire_bytes < HEADER_BYTES || batch[FORMAT_AT] != 2 {
+            return Err(failure(format!("the batch at offset {base_offset} has an old format")));
+        }
+        let offset_count = u64::from((&batch[LAST_OFFSET_DELTA_AT..]).get_u32()) + 1;
+        Ok(Some(Self {
+            offsets: base_offset..base_offset.saturating_add(offset_count),
+            wire_bytes,
+        }))
+    }
+}
+
+/// A batch whose checksum is right, and whose records are still compressed.
 pub struct Batch {
-    pub base_offset: u64,
-    /// Past its last record, even if compaction has removed that.
-    pub end_offset: u64,
+    pub offsets: Range<u64>,
     pub leader_epoch: i32,
     pub producer: i64,
-    pub wire_bytes: usize,
+    pub body: Bytes,
     attributes: u16,
     count: u32,
-    body: Bytes,
 }
 
 impl Batch {
-    /// The offset at which the first batch in `fetched` starts.
-    pub fn next_offset(fetched: &[u8]) -> Option<u64> {
-        fetched.first_chunk().copied().map(u64::from_be_bytes)
-    }
-
-    /// Takes the first batch off `fetched`. A fetch may end in part of one, which is no batch.
-    pub fn split_from(fetched: &mut Bytes) -> io::Result<Option<Self>> {
-        let Some(mut length) = fetched.get(8..PREFIX_BYTES) else { return Ok(None) };
-        let wire_bytes = PREFIX_BYTES + length.get_u32() as usize;
-        if fetched.len() < wire_bytes {
-            return Ok(None);
-        }
+    /// Takes the first batch off `fetched`.
+    pub fn split_from(fetched: &mut Bytes) -> io::Result<Self> {
+        let Outline { offsets, wire_bytes } = Outline::of(fetched)?.ok_or_else(malformed)?;
         let mut batch = fetched.split_to(wire_bytes);
-        let (base_offset, _) = (batch.get_u64(), batch.get_u32());
-        if wire_bytes < HEADER_BYTES || batch[4] != 2 {
-            return Err(failure(format!("the batch at offset {base_offset} has an old format")));
-        }
-        let (leader_epoch, _, checksum) = (batch.get_i32(), batch.get_u8(), batch.get_u32());
+        batch.advance(PREFIX_BYTES);
+        let (leader_epoch, _format, checksum) = (batch.get_i32(), batch.get_u8(), batch.get_u32());
         if crc32c::crc32c(&batch) != checksum {
-            return Err(failure(format!("the batch at offset {base_offset} is damaged")));
+            return Err(failure(format!("the batch at offset {} is damaged", offsets.start)));
         }
-        let (attributes, last_delta) = (batch.get_u16(), batch.get_u32());
+        let (attributes, _last_offset_delta) = (batch.get_u16(), batch.get_u32());
         let (_timestamps, producer) = (batch.get_u128(), batch.get_i64());
         let (_producer_epoch, _sequence, count) =
             (batch.get_u16(), batch.get_u32(), batch.get_u32());
-        let end_offset = base_offset.saturating_add(u64::from(last_delta) + 1);
-        let body = batch;
-        Ok(Some(Self {
-            base_offset,
-            end_offset,
-            leader_epoch,
-            producer,
-            wire_bytes,
-            attributes,
-            count,
-            body,
-        }))
+        Ok(Self { offsets, leader_epoch, producer, body: batch, attributes, count })
     }
 
     pub fn is_transactional(&self) -> bool {
@@ -84,46 +87,44 @@ impl Batch {
         self.attributes & CONTROL_BIT != 0
     }
 
-    /// Reading fails if zstd would need more than `history_bytes_max` of what it has unpacked.
-    pub fn open(self, history_bytes_max: u64) -> io::Result<Values> {
-        let packed = Cursor::new(self.body.clone());
-        let (window, packed): (_, Box<dyn Read + Send>) = match self.attributes & CODEC_BITS {
+    /// Starts to decompress it.
+    pub fn open(self, zstd: &Arc<ZstdBudget>) -> io::Result<Values> {
+        let compressed = Cursor::new(self.body.clone());
+        let (buffered, compressed): (_, Box<dyn Read + Send>) = match self.attributes & CODEC_BITS {
             0 => (self.body, Box::new(io::empty())),
-            1 => (Bytes::new(), Box::new(flate2::bufread::MultiGzDecoder::new(packed))),
-            2 => (unpack_snappy(&self.body)?.into(), Box::new(io::empty())),
-            3 => (Bytes::new(), Box::new(lz4_flex::frame::FrameDecoder::new(packed))),
-            4 => (Bytes::new(), Box::new(Zstd::new(self.body, history_bytes_max)?)),
+            1 => (Bytes::new(), Box::new(flate2::bufread::MultiGzDecoder::new(compressed))),
+            2 => (decompress_snappy(&self.body)?.into(), Box::new(io::empty())),
+            3 => (Bytes::new(), Box::new(lz4_flex::frame::FrameDecoder::new(compressed))),
+            4 => (Bytes::new(), Box::new(Zstd::new(self.body, zstd.clone()))),
             codec => return Err(failure(format!("compression number {codec} is unknown"))),
         };
-        let Self { base_offset, end_offset, count, .. } = self;
-        let body = Body { window, packed, taken_bytes: 0 };
-        Ok(Values { base_offset, end_offset, records_left: count, record_end: 0, body })
+        let body = Body { buffered, compressed, taken_bytes: 0 };
+        Ok(Values { offsets: self.offsets, records_left: self.count, record_end: 0, body })
     }
 }
 
-fn unpack_snappy(body: &[u8]) -> io::Result<Vec<u8>> {
+fn decompress_snappy(body: &[u8]) -> io::Result<Vec<u8>> {
     // Room is taken for the size that a piece claims, before any of it is read.
-    let unpack = |piece: &[u8]| {
+    let decompress = |piece: &[u8]| {
         if snap::raw::decompress_len(piece)? / SNAPPY_RATIO_MAX > piece.len() {
             return Err(malformed());
         }
         Ok(snap::raw::Decoder::new().decompress_vec(piece)?)
     };
     let Some(mut framed) = body.strip_prefix(SNAPPY_MAGIC).and_then(|rest| rest.get(8..)) else {
-        return unpack(body);
+        return decompress(body);
     };
-    let mut unpacked = Vec::new();
+    let mut decompressed = Vec::new();
     while let Ok(bytes) = framed.try_get_u32() {
         let piece = framed.split_off(..bytes as usize).ok_or_else(malformed)?;
-        unpacked.extend(unpack(piece)?);
+        decompressed.extend(decompress(piece)?);
     }
-    Ok(unpacked)
+    Ok(decompressed)
 }
 
 /// The values of a batch's records, in order.
 pub struct Values {
-    pub end_offset: u64,
-    base_offset: u64,
+    pub offsets: Range<u64>,
     records_left: u32,
     /// Where in the body the current record ends.
     record_end: u64,
@@ -131,7 +132,7 @@ pub struct Values {
 }
 
 impl Values {
-    /// How much of the unpacked batch lies behind.
+    /// How much of the decompressed batch lies behind.
     pub fn taken_bytes(&self) -> u64 {
         self.body.taken_bytes
     }
@@ -148,7 +149,7 @@ impl Values {
         let (_attributes, _timestamp, delta) = (body.byte()?, body.length()?, body.length()?);
         let key_bytes = body.length()?;
         body.skip(key_bytes)?;
-        Ok(Some((self.base_offset.saturating_add(delta), body.length()? as usize)))
+        Ok(Some((self.offsets.start.saturating_add(delta), body.length()? as usize)))
     }
 
     /// Fills `buffer` with more of the current value.
@@ -156,7 +157,7 @@ impl Values {
         while !buffer.is_empty() {
             let bytes = self.body.available()?.min(buffer.len());
             let (filled, rest) = buffer.split_at_mut(bytes);
-            filled.copy_from_slice(&self.body.window[..bytes]);
+            filled.copy_from_slice(&self.body.buffered[..bytes]);
             self.body.advance(bytes);
             buffer = rest;
         }
@@ -165,32 +166,33 @@ impl Values {
 }
 
 struct Body {
-    window: Bytes,
-    /// What follows the window.
-    packed: Box<dyn Read + Send>,
+    buffered: Bytes,
+    /// What follows the buffered bytes.
+    compressed: Box<dyn Read + Send>,
     taken_bytes: u64,
 }
 
 impl Body {
-    /// How much is in the window: at least one byte.
+    /// How much is buffered: at least one byte.
     #[inline]
     fn available(&mut self) -> io::Result<usize> {
-        if self.window.is_empty() {
+        if self.buffered.is_empty() {
             self.refill()?;
         }
-        Ok(self.window.len())
+        Ok(self.buffered.len())
     }
 
     #[cold]
     fn refill(&mut self) -> io::Result<()> {
-        let mut window = Vec::with_capacity(UNPACK_BYTES);
-        let read = self.packed.by_ref().take(UNPACK_BYTES as u64).read_to_end(&mut window);
-        self.window = window.into();
+        let mut buffered = Vec::with_capacity(DECOMPRESS_STEP_BYTES);
+        let read =
+            self.compressed.by_ref().take(DECOMPRESS_STEP_BYTES as u64).read_to_end(&mut buffered);
+        self.buffered = buffered.into();
         if read.map_err(failure)? == 0 { Err(malformed()) } else { Ok(()) }
     }
 
     fn advance(&mut self, bytes: usize) {
-        self.window.advance(bytes);
+        self.buffered.advance(bytes);
         self.taken_bytes += bytes as u64;
     }
 
@@ -205,7 +207,7 @@ impl Body {
 
     fn byte(&mut self) -> io::Result<u8> {
         self.available()?;
-        let byte = self.window[0];
+        let byte = self.buffered[0];
         self.advance(1);
         Ok(byte)
     }
@@ -235,11 +237,11 @@ mod tests {
     #[test]
     fn snappy_may_not_claim_more_than_it_could_hold() {
         let zeros = vec![0; 1 << 20];
-        let packed = snap::raw::Encoder::new().compress_vec(&zeros).unwrap();
-        assert!(unpack_snappy(&packed).unwrap() == zeros);
+        let compressed = snap::raw::Encoder::new().compress_vec(&zeros).unwrap();
+        assert!(decompress_snappy(&compressed).unwrap() == zeros);
         let four_gigabytes = [0xff, 0xff, 0xff, 0xff, 0x0f, 0, 0];
         assert_eq!(
-            unpack_snappy(&four_gigabytes).unwrap_err().to_string(),
+            decompress_snappy(&four_gigabytes).unwrap_err().to_string(),
             malformed().to_string()
         );
     }

@@ -1,374 +1,296 @@
-//! Which broker to ask about a topic, and what to ask it.
+//! The requests about a topic that take more than one broker.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use etg_core::Anchor;
+use futures::future::select_ok;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
-use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
-use kafka_protocol::messages::list_offsets_response::ListOffsetsPartitionResponse;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, MetadataRequest, TopicName};
-use kafka_protocol::protocol::Request;
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use kafka_protocol::messages::{
+    FindCoordinatorRequest, GroupId, ListOffsetsRequest, MetadataRequest, OffsetCommitRequest,
+    TopicName,
+};
 
-use crate::connection::{Connection, check};
-use crate::listing::{Follower, Leader, Listing};
+use crate::broker::{BACKOFF_MIN, Broker, Wait};
+use crate::connection::check;
+use crate::metadata::{BrokerAddress, Metadata, host_and_port};
+use crate::offsets::{Answer, Answers};
 use crate::security::Security;
 use crate::{Address, Properties, failure};
 
-/// For this long after a broker has failed, requests for it fail at once.
-const REST_MIN: Duration = Duration::from_millis(250);
 /// Longer than Kafka takes by default to replace a leader that has died.
 const ELECTION_MAX: Duration = Duration::from_secs(30);
-/// Far shorter than Kafka takes to depose a leader that has been cut off.
-const LISTING_TRUSTED_FOR: Duration = Duration::from_secs(1);
-/// So many brokers are asked for new partitions, or fewer if they are most of all brokers.
-const WITNESSES_MAX: usize = 3;
+/// A question that any broker can answer goes to so many at once: a quorum, and two that may hang.
+const BROKERS_AT_ONCE: usize = 5;
+pub(crate) const READ_COMMITTED: i8 = 1;
 const READ_UNCOMMITTED: i8 = 0;
-const READ_COMMITTED: i8 = 1;
-const LISTING_VERSION: i16 = 12;
-/// The first version that names the topic by its ID, which a topic made anew does not share.
-const FETCH_VERSION: i16 = 13;
-/// The first in which a broker tells that its log has diverged from what was read.
-const FETCH_VERSION_WITH_EPOCH: i16 = 12;
 
 /// One end of a partition.
 #[derive(Clone, Copy, Debug)]
 pub enum Edge {
-    /// The oldest record that retention has left.
-    Start = -2,
-    /// Past the last committed record.
-    End = -1,
+    /// The log start offset: the oldest record that retention has left.
+    Start,
+    /// The last stable offset: past the last record that no open transaction hides.
+    End,
 }
 
-/// Blocking requests about one topic. It has no threads, and does nothing between requests.
+/// An offset that a leader can list, as the timestamp and the isolation level that ask for it.
+#[derive(Clone, Copy)]
+pub(crate) struct Query(i64, i8);
+
+impl Query {
+    pub const LOG_START: Self = Self(-2, READ_COMMITTED);
+    pub const LAST_STABLE: Self = Self(-1, READ_COMMITTED);
+    pub const HIGH_WATERMARK: Self = Self(-1, READ_UNCOMMITTED);
+}
+
+/// What [`Client::describe`] returns.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TopicInfo {
+    /// What tells the topic from an earlier one of its name.
+    pub id: String,
+    /// How many partitions it has.
+    pub partitions: u32,
+}
+
+/// Requests about one topic. It does nothing between them, and any of its futures may be dropped.
 pub struct Client {
     address: Address,
-    security: Security,
-    connections: HashMap<String, Connection>,
-    /// Until when each broker that has failed is left alone, and why.
-    resting: HashMap<String, (Instant, String)>,
-    listing: Listing,
-    /// The broker to ask first, as another's listing was in doubt.
-    informant: Option<String>,
-    /// For each partition, the epoch whose leader is known to show all that was committed.
-    caught_up_epochs: HashMap<u32, i32>,
+    security: Arc<Security>,
+    brokers: Mutex<HashMap<BrokerAddress, Arc<Broker>>>,
+    metadata: Mutex<Option<Arc<Metadata>>>,
+    rotation: AtomicUsize,
 }
 
 impl Client {
     /// A client that has yet to connect. Fails only if `properties` are wrong.
     pub fn new(address: Address, properties: &Properties) -> io::Result<Self> {
-        let security = Security::new(properties)?;
-        let (connections, resting, listing, informant, caught_up_epochs) = Default::default();
-        Ok(Self { address, security, connections, resting, listing, informant, caught_up_epochs })
+        let security = Arc::new(Security::new(properties)?);
+        let (brokers, metadata, rotation) = Default::default();
+        Ok(Self { address, security, brokers, metadata, rotation })
     }
 
-    /// Asks afresh how many partitions there are, and who leads them.
-    pub fn count_partitions(&mut self) -> io::Result<u32> {
-        self.listing.leaders.clear();
-        let reply = self.ask_any(&self.listing_request(), LISTING_VERSION)?;
-        let partitions;
-        (self.listing, partitions) = Listing::of(&self.address.topic, &reply)?;
-        Ok(partitions)
+    /// The topic as it is now.
+    pub async fn describe(&self) -> io::Result<TopicInfo> {
+        let metadata = self.metadata(Duration::ZERO, Wait::Fully).await?;
+        let id = metadata.topic_id.simple().to_string();
+        Ok(TopicInfo { id, partitions: metadata.partitions.len() as u32 })
     }
 
-    /// The same of several brokers, as one that is cut off does not hear of new partitions.
-    pub(crate) fn count_partitions_with_witnesses(&mut self) -> io::Result<u32> {
-        let mut partitions = self.count_partitions()?;
-        let mut others = self.brokers_to_ask();
-        // By listed addresses alone, or one broker could be two witnesses.
-        others.retain(|broker| self.listing.brokers.values().any(|listed| listed == broker));
-        let needed = WITNESSES_MAX.min(others.len() / 2 + 1);
-        if needed == 1 {
-            return Ok(partitions);
-        }
-        let mut witnesses = 0;
-        for broker in others {
-            let Ok((listing, count)) = self.listing_by(&broker) else { continue };
-            if count > partitions {
-                (self.listing, self.informant, partitions) = (listing, Some(broker), count);
-            }
-            witnesses += 1;
-            if witnesses == needed {
-                return Ok(partitions);
-            }
-        }
-        Err(failure(format!("only {witnesses} of its brokers answer")))
-    }
-
-    fn listing_request(&self) -> MetadataRequest {
-        MetadataRequest::default()
-            .with_topics(Some(vec![MetadataRequestTopic::default().with_name(Some(self.name()))]))
-            .with_allow_auto_topic_creation(false)
-    }
-
-    /// What tells the topic from an earlier one of its name, as it was last listed.
-    pub fn topic_id(&self) -> String {
-        self.listing.topic_id.simple().to_string()
-    }
-
-    /// The offset at one end of a partition.
-    pub fn offset(&mut self, partition: u32, edge: Edge) -> io::Result<u64> {
-        let leader = self.leader(partition)?;
-        self.list_offset(partition, &leader, edge, READ_COMMITTED)
-    }
-
-    /// Where a partition's committed records end, and those of open transactions, for certain.
-    pub(crate) fn ends(&mut self, partition: u32) -> io::Result<(u64, u64)> {
-        let leader = self.leader(partition)?;
-        // In this order, only an open transaction can make the first greater.
-        let written = self.list_offset(partition, &leader, Edge::End, READ_UNCOMMITTED)?;
-        let stable = self.list_offset(partition, &leader, Edge::End, READ_COMMITTED)?;
-        self.confirm_epoch(partition, leader.epoch)?;
-        Ok((stable, written))
-    }
-
-    /// Fails unless the leader of `epoch` is still the partition's. One that is cut off from the
-    /// controller never hears that it was deposed, and goes on naming the end that it had. But its
-    /// successor knows, and is one of the replicas that were in sync with it. Where those were few,
-    /// Kafka may also elect another (KIP-966), so at least half of all replicas must agree.
-    pub(crate) fn confirm_epoch(&mut self, partition: u32, epoch: i32) -> io::Result<()> {
-        // Replicas join a partition, and catch up with it, without a new epoch.
-        if self.listing.made.is_none_or(|made| made.elapsed() > LISTING_TRUSTED_FOR) {
-            self.count_partitions()?;
-        }
-        let leader = self.leader(partition)?;
-        let deposed = || failure(format!("partition {partition} has a new leader"));
-        let mut verdict = if leader.epoch == epoch { Ok(()) } else { Err(deposed()) };
-        let mut witnesses = 0;
-        for Follower { address, is_in_sync } in &leader.followers {
-            if !is_in_sync && witnesses >= leader.witnesses_min {
-                break;
-            }
-            match self.has_moved_on(address, partition, leader.epoch) {
-                Ok(false) => witnesses += 1,
-                Ok(true) => {
-                    self.informant = Some(address.clone());
-                    self.listing.leaders.clear();
-                    return Err(deposed());
-                }
-                Err(error) if *is_in_sync => verdict = Err(error),
-                Err(_) => {}
-            }
-        }
-        if verdict.is_ok() && witnesses < leader.witnesses_min {
-            verdict = Err(failure(format!("most replicas of partition {partition} are down")));
-        }
-        verdict.inspect_err(|_| self.doubt_listing())
-    }
-
-    /// Whether `broker` knows of a later epoch, or of no leader at all.
-    fn has_moved_on(&mut self, broker: &str, partition: u32, epoch: i32) -> io::Result<bool> {
-        // Of `epoch` itself, one that has handed its replica over would speak as a follower does.
-        let found = self.ask_offset(broker, partition, epoch + 1, Edge::End, READ_COMMITTED)?;
-        if found.error_code == ResponseError::UnknownLeaderEpoch.code() {
-            return Ok(false);
-        }
-        let (listing, _) = self.listing_by(broker)?;
-        Ok(listing.leaders.get(&partition).is_none_or(|leader| leader.epoch > epoch))
-    }
-
-    fn listing_by(&mut self, broker: &str) -> io::Result<(Listing, u32)> {
-        let request = self.listing_request();
-        let reply = self.ask(broker, LISTING_VERSION, |_| request.clone())?;
-        Listing::of(&self.address.topic, &reply)
-    }
-
-    fn list_offset(
-        &mut self,
-        partition: u32,
-        leader: &Leader,
-        edge: Edge,
-        isolation: i8,
-    ) -> io::Result<u64> {
-        let found = self.ask_offset(&leader.address, partition, leader.epoch, edge, isolation)?;
-        check(found.error_code).inspect_err(|_| self.doubt_listing())?;
-        Ok(found.offset as u64)
-    }
-
-    fn ask_offset(
-        &mut self,
-        broker: &str,
-        partition: u32,
-        epoch: i32,
-        edge: Edge,
-        isolation: i8,
-    ) -> io::Result<ListOffsetsPartitionResponse> {
-        let asked = ListOffsetsPartition::default()
-            .with_partition_index(partition as i32)
-            .with_current_leader_epoch(epoch)
-            .with_timestamp(edge as i64);
-        let topic = ListOffsetsTopic::default().with_name(self.name()).with_partitions(vec![asked]);
-        let request = ListOffsetsRequest::default()
-            .with_replica_id((-1).into())
-            .with_isolation_level(isolation)
-            .with_topics(vec![topic]);
-        let reply = self.ask(broker, 5, |_| request.clone())?;
-        let found = reply.topics.into_iter().flat_map(|topic| topic.partitions).next();
-        found.ok_or_else(|| failure("no offset was listed"))
-    }
-
-    /// Leaders will be listed again, by the next broker, in case the last is out of touch.
-    fn doubt_listing(&mut self) {
-        let now = Instant::now();
-        let is_rested = |it: &String| self.resting.get(it).is_none_or(|(until, _)| *until <= now);
-        let brokers = self.brokers_to_ask().into_iter().filter(is_rested);
-        // Round and round, in the order of their addresses.
-        self.informant = brokers.min_by_key(|it| (Some(it) <= self.informant.as_ref(), it.clone()));
-        if let Some(informant) = &self.informant {
-            // Or one that has failed once would never be asked while a stale one answers.
-            self.resting.remove(informant);
-        }
-        self.listing.leaders.clear();
-    }
-
-    /// The same, but it waits while the partition gets a leader: that of a new topic, or one for a
-    /// broker that has died. For commands, which unlike nodes have nobody to ask them again.
-    pub fn offset_once_led(&mut self, partition: u32, edge: Edge) -> io::Result<u64> {
+    /// The offset at one end of every partition. It waits up to 30 s while partitions get their
+    /// leaders, as they do in a new topic or after a broker has died.
+    pub async fn offsets(&self, edge: Edge) -> io::Result<Vec<u64>> {
+        let query = match edge {
+            Edge::Start => Query::LOG_START,
+            Edge::End => Query::LAST_STABLE,
+        };
         let started = Instant::now();
         loop {
-            match self.offset(partition, edge) {
-                Err(_) if started.elapsed() < ELECTION_MAX => std::thread::sleep(REST_MIN),
-                answer => return answer,
+            let attempt = async {
+                let metadata = self.metadata(Duration::ZERO, Wait::Fully).await?;
+                let all = Vec::from_iter(0..metadata.partitions.len() as u32);
+                self.list_offsets(&metadata, &all, query, Wait::Fully).await.into_iter().collect()
+            };
+            match attempt.await {
+                Err(_) if started.elapsed() < ELECTION_MAX => tokio::time::sleep(BACKOFF_MIN).await,
+                offsets => return offsets,
             }
         }
     }
 
-    /// The batch that holds `from`, and more up to `bytes`, with the epoch of the leader that sent
-    /// them. It does not wait for any to come.
-    /// The only error code that it leaves to the caller is that of an offset out of range.
-    pub(crate) fn fetch(
-        &mut self,
-        partition: u32,
-        from: Anchor,
-        bytes: usize,
-    ) -> io::Result<(PartitionData, i32)> {
-        // A leader that has merely moved is found by listing them again.
-        self.try_fetch(partition, from, bytes).or_else(|_| self.try_fetch(partition, from, bytes))
-    }
-
-    fn try_fetch(
-        &mut self,
-        index: u32,
-        from: Anchor,
-        bytes: usize,
-    ) -> io::Result<(PartitionData, i32)> {
-        let leader = self.leader(index)?;
-        let epoch = leader.epoch;
-        if self.caught_up_epochs.get(&index) != Some(&epoch) {
-            // For a moment, a new leader's fetches name an end before records that were committed.
-            // It refuses to list its end for just as long (KIP-207).
-            self.offset(index, Edge::End)?;
-            self.caught_up_epochs.insert(index, epoch);
-        }
-        let topic =
-            FetchTopic::default().with_topic(self.name()).with_topic_id(self.listing.topic_id);
-        let reply = self.ask(&leader.address, FETCH_VERSION, |version| {
-            let read_epoch = if version >= FETCH_VERSION_WITH_EPOCH { from.epochs } else { 0 };
-            let partition = FetchPartition::default()
-                .with_partition(index as i32)
-                .with_current_leader_epoch(epoch)
-                .with_fetch_offset(from.record as i64)
-                .with_last_fetched_epoch(read_epoch.wrapping_sub(1) as i32)
-                .with_partition_max_bytes(bytes as i32);
-            FetchRequest::default()
-                .with_isolation_level(READ_COMMITTED)
-                .with_topics(vec![topic.clone().with_partitions(vec![partition])])
-        })?;
-        let data = reply.responses.into_iter().flat_map(|topic| topic.partitions).next();
-        let data = check(reply.error_code).and(data.ok_or_else(|| failure("it is over its quota")));
-        let checked = data.and_then(|data| match data.error_code {
-            code if code == ResponseError::OffsetOutOfRange.code() => Ok(data),
-            code => check(code).map(|()| data),
+    /// Sets the offsets of a consumer group, one for each partition in order, for lag tools to read.
+    /// No one joins the group.
+    pub async fn commit(&self, group: &str, offsets: &[u64]) -> io::Result<()> {
+        let find = FindCoordinatorRequest::default().with_key(group.to_owned().into());
+        let ask = |broker| {
+            let reply = self.broker(&broker).ask(find.clone(), 3, Wait::Fully);
+            reply.map(|reply| reply.and_then(|it| check(it.error_code).map(|()| it))).boxed()
+        };
+        let asked = Vec::from_iter(self.known_brokers().into_iter().take(BROKERS_AT_ONCE).map(ask));
+        let (coordinator, _) = select_ok(asked).await?;
+        let partitions = (0..).zip(offsets).map(|(partition, &offset)| {
+            OffsetCommitRequestPartition::default()
+                .with_partition_index(partition)
+                .with_committed_offset(offset as i64)
         });
-        Ok((checked.inspect_err(|_| self.doubt_listing())?, epoch))
+        let topic = OffsetCommitRequestTopic::default()
+            .with_name(self.topic_name())
+            .with_partitions(partitions.collect());
+        let commit = OffsetCommitRequest::default()
+            .with_group_id(GroupId(group.to_owned().into()))
+            .with_topics(vec![topic]);
+        let coordinator = self.broker(&host_and_port(&coordinator.host, coordinator.port));
+        let reply = coordinator.ask(commit, 8, Wait::Fully).await?;
+        let mut partitions = reply.topics.iter().flat_map(|topic| &topic.partitions);
+        partitions.try_for_each(|partition| check(partition.error_code))
     }
 
-    pub(crate) fn name(&self) -> TopicName {
+    pub(crate) fn topic_name(&self) -> TopicName {
         TopicName(self.address.topic.clone().into())
     }
 
-    fn leader(&mut self, partition: u32) -> io::Result<Leader> {
-        if !self.listing.leaders.contains_key(&partition) {
-            self.count_partitions()?;
-        }
-        self.listing.leaders.get(&partition).cloned().ok_or_else(|| {
-            self.doubt_listing();
-            failure(format!("partition {partition} has no leader"))
-        })
+    pub(crate) fn broker(&self, address: &BrokerAddress) -> Arc<Broker> {
+        let new = || Arc::new(Broker::new(address.clone(), self.security.clone()));
+        self.brokers.lock().unwrap().entry(address.clone()).or_insert_with(new).clone()
     }
 
-    /// Last those that have failed. Before them the informant, then those that are connected.
-    fn brokers_to_ask(&self) -> Vec<String> {
-        let known = self.address.brokers.iter().chain(self.listing.brokers.values());
-        let mut brokers = Vec::<String>::new();
-        for broker in known {
-            if !brokers.contains(broker) {
-                brokers.push(broker.clone());
+    /// The bootstrap brokers and the live ones. Each call starts with another, so that no stale or
+    /// hanging broker is always asked.
+    fn known_brokers(&self) -> Vec<BrokerAddress> {
+        let mut known = BTreeSet::from_iter(self.address.brokers.iter().map(|it| it[..].into()));
+        known.extend(self.metadata.lock().unwrap().iter().flat_map(|it| it.brokers.clone()));
+        let mut known = Vec::from_iter(known);
+        let first = self.rotation.fetch_add(1, Relaxed) % known.len().max(1);
+        known.rotate_left(first);
+        known
+    }
+
+    /// Metadata that is younger than `age_max`. To renew it, brokers are asked concurrently until a
+    /// quorum has answered. If none does, the answers that there are make do, and are marked so.
+    pub(crate) async fn metadata(
+        &self,
+        age_max: Duration,
+        wait: Wait,
+    ) -> io::Result<Arc<Metadata>> {
+        let cached = self.metadata.lock().unwrap().clone();
+        if let Some(cached) = cached.filter(|it| it.received_at.elapsed() < age_max) {
+            return Ok(cached);
+        }
+        let ask = |broker: BrokerAddress| async { (self.metadata_by(&broker, wait).await, broker) };
+        let (mut brokers, mut asked_count) = (self.known_brokers(), 0);
+        let (mut pending, mut answers) = (FuturesUnordered::new(), Vec::new());
+        let mut error = failure("no broker is known");
+        let agreed = loop {
+            while pending.len() < BROKERS_AT_ONCE && asked_count < brokers.len() {
+                pending.push(ask(brokers[asked_count].clone()));
+                asked_count += 1;
+            }
+            match pending.next().await {
+                Some((Ok(answer), broker)) => {
+                    let new = answer.brokers.iter().filter(|it| !brokers.contains(it));
+                    brokers.extend(Vec::from_iter(new.cloned()));
+                    answers.push((broker, answer));
+                }
+                Some((Err(reason), _)) => error = reason,
+                None => break None,
+            }
+            if let Some(agreed) = answers.iter().find(|(_, it)| it.finds_quorum_in(&answers)) {
+                break Some(agreed);
+            }
+        };
+        let (_, base) = agreed.or(answers.first()).ok_or(error)?;
+        let mut merged =
+            Metadata { has_quorum: agreed.is_some(), received_at: Instant::now(), ..base.clone() };
+        answers.iter().for_each(|(broker, answer)| merged.merge(answer, Some(broker)));
+        let mut cached = self.metadata.lock().unwrap();
+        cached.iter().for_each(|cached| merged.merge(cached, None));
+        Ok(cached.insert(Arc::new(merged)).clone())
+    }
+
+    async fn metadata_by(&self, broker: &BrokerAddress, wait: Wait) -> io::Result<Metadata> {
+        let topic = MetadataRequestTopic::default().with_name(Some(self.topic_name()));
+        let request = MetadataRequest::default()
+            .with_topics(Some(vec![topic]))
+            .with_allow_auto_topic_creation(false);
+        Metadata::new(&self.address.topic, self.broker(broker).ask(request, 12, wait).await?)
+    }
+
+    /// An offset of each of `partitions`, confirmed as [`crate::offsets`] explains. Each broker gets
+    /// one request, for the partitions that it leads and those that it follows.
+    pub(crate) async fn list_offsets(
+        &self,
+        metadata: &Metadata,
+        partitions: &[u32],
+        query: Query,
+        wait: Wait,
+    ) -> Vec<io::Result<u64>> {
+        let mut by_broker = HashMap::<_, BTreeSet<u32>>::new();
+        for &partition in partitions {
+            let Ok((leader, _)) = metadata.leader(partition) else { continue };
+            let followers = metadata.partitions[partition as usize].confirming_followers();
+            for broker in followers.chain([leader]) {
+                by_broker.entry(broker.clone()).or_default().insert(partition);
             }
         }
-        brokers.sort_by_key(|broker| {
-            let is_informant = self.informant.as_ref() == Some(broker);
-            (
-                self.resting.contains_key(broker),
-                !is_informant,
-                !self.connections.contains_key(broker),
-            )
+        let (mut pending, mut answers) = (FuturesUnordered::new(), Answers::default());
+        for (broker, asked) in by_broker {
+            pending.push(async move {
+                (self.ask_replica(&broker, metadata, asked, query, wait).await, broker)
+            });
+        }
+        loop {
+            let verdicts = partitions.iter().map(|&it| answers.verdict(metadata, it).transpose());
+            if let Some(verdicts) = verdicts.collect() {
+                return verdicts;
+            }
+            let (answer, broker) = pending.next().await.expect("all answers decide everything");
+            answers.0.insert(broker, answer);
+        }
+    }
+
+    async fn ask_replica(
+        &self,
+        broker: &BrokerAddress,
+        metadata: &Metadata,
+        partitions: BTreeSet<u32>,
+        Query(timestamp, isolation_level): Query,
+        wait: Wait,
+    ) -> io::Result<HashMap<u32, Answer>> {
+        let epoch = |partition: u32| metadata.partitions[partition as usize].leader_epoch;
+        let leads = |partition| metadata.leader(partition).is_ok_and(|(it, _)| it == broker);
+        // A follower is asked about the next epoch, and UNKNOWN_LEADER_EPOCH proves that it knows of
+        // none. About the current one, a former replica would answer just as a follower does.
+        let asked = partitions.iter().map(|&partition| {
+            ListOffsetsPartition::default()
+                .with_partition_index(partition as i32)
+                .with_current_leader_epoch(
+                    epoch(partition).saturating_add((!leads(partition)).into()),
+                )
+                .with_timestamp(timestamp)
         });
-        brokers
-    }
+        let topic = ListOffsetsTopic::default()
+            .with_name(self.topic_name())
+            .with_partitions(asked.collect());
+        let request = ListOffsetsRequest::default()
+            .with_replica_id((-1).into())
+            .with_isolation_level(isolation_level)
+            .with_topics(vec![topic]);
+        let reply = self.broker(broker).ask(request, 5, wait).await?;
 
-    /// Asks brokers until one answers.
-    pub(crate) fn ask_any<R: Request + Clone>(
-        &mut self,
-        request: &R,
-        version_max: i16,
-    ) -> io::Result<R::Response> {
-        let mut reply = Err(failure("no broker is known"));
-        for broker in self.brokers_to_ask() {
-            reply = reply.or_else(|_| self.ask(&broker, version_max, |_| request.clone()));
-        }
-        reply
-    }
-
-    /// Sends what `request` makes for the version that is agreed on.
-    pub(crate) fn ask<R: Request>(
-        &mut self,
-        broker: &str,
-        version_max: i16,
-        request: impl Fn(i16) -> R,
-    ) -> io::Result<R::Response> {
-        let started = Instant::now();
-        let call = |mut connection: Connection| -> io::Result<_> {
-            let version = connection.version::<R>(version_max);
-            Ok((connection.call(&request(version), version)?, connection))
-        };
-        let result: io::Result<_> = match self.resting.get(broker) {
-            Some((until, reason)) if started < *until => Err(failure(reason)),
-            _ => match self.connections.remove(broker).map(call) {
-                Some(Ok(answered)) => Ok(answered),
-                Some(Err(error)) if error.kind() == io::ErrorKind::TimedOut => Err(error),
-                // Brokers close connections that are idle, or whose login has expired.
-                _ => Connection::open(broker, &self.security).and_then(call),
+        let (mut answers, mut doubtful) = (HashMap::new(), Vec::new());
+        for listed in reply.topics.into_iter().flat_map(|topic| topic.partitions) {
+            let partition = listed.partition_index as u32;
+            if leads(partition) {
+                let offset = check(listed.error_code)
+                    .and_then(|()| listed.offset.try_into().map_err(|_| failure("no offset")));
+                let failed = |error| Answer::Failed(format!("broker {broker}: {error}"));
+                answers.insert(partition, offset.map_or_else(failed, Answer::Offset));
+            } else if listed.error_code == ResponseError::UnknownLeaderEpoch.code() {
+                answers.insert(partition, Answer::Confirmed);
+            } else if partitions.contains(&partition) {
+                doubtful.push(partition);
             }
-            .inspect_err(|error| {
-                let until = Instant::now() + started.elapsed().max(REST_MIN);
-                self.resting.insert(broker.into(), (until, error.to_string()));
-            }),
-        };
-        let (reply, connection) = result.map_err(|error| {
-            self.listing.leaders.clear();
-            failure(format!("broker {broker}: {error}"))
-        })?;
-        self.resting.remove(broker);
-        self.connections.insert(broker.into(), connection);
-        Ok(reply)
+        }
+        // Any other error may mean a new leader. The follower's own metadata tells, and names it.
+        if !doubtful.is_empty() {
+            let theirs = self.metadata_by(broker, wait).await?;
+            for partition in doubtful {
+                let stays = theirs.leader(partition).is_ok_and(|(_, it)| it <= epoch(partition));
+                answers.insert(partition, if stays { Answer::Confirmed } else { Answer::Deposed });
+            }
+            if let Some(cached) = &mut *self.metadata.lock().unwrap() {
+                Arc::make_mut(cached).merge(&theirs, None);
+            }
+        }
+        Ok(answers)
     }
-}
-
-pub(crate) fn host_and_port(host: &str, port: i32) -> String {
-    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }

@@ -1,10 +1,9 @@
-//! One broker, one request at a time.
+//! One connection to a broker, with one request at a time.
 
-use std::io::{self, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
-use std::time::Duration;
+use std::io;
+use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{
@@ -12,111 +11,125 @@ use kafka_protocol::messages::{
     SaslHandshakeRequest,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::timeout;
 
 use crate::failure;
-use crate::security::{Sasl, Security};
+use crate::security::Security;
 
-/// A collector does nothing else while it waits, so it soon gives up and says so.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A request fails once the broker has sent nothing for this long.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Brokers take no batch this large, unless they are told to.
 const REPLY_BYTES_MAX: usize = 100 << 20;
 /// How a TLS alert begins.
 const TLS_ALERT: [u8; 2] = [0x15, 0x03];
 
-trait Socket: Read + Write + Send {}
+trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
 
-impl<T: Read + Write + Send> Socket for T {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
 
-/// After an error it must be dropped.
+/// It must be dropped after an error, or if one of its futures was dropped.
 pub struct Connection {
     socket: Box<dyn Socket>,
     versions: Vec<ApiVersion>,
-    requests: i32,
+    correlation_id: i32,
+    /// When to log in before the next request. `None` once the session is known not to expire.
+    login_due: Option<Instant>,
 }
 
 impl Connection {
-    /// Connects to `host:port`, and logs in.
-    pub fn open(broker: &str, security: &Security) -> io::Result<Self> {
+    /// Connects to `host:port`.
+    pub async fn open(broker: &str, security: &Security) -> io::Result<Self> {
         let mut socket = Err(failure("its name has no address"));
-        for address in broker.to_socket_addrs()? {
-            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT));
+        for address in timeout(SILENCE_TIMEOUT, lookup_host(broker)).await?? {
+            if socket.is_err() {
+                let connected = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+                socket = connected.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
+            }
         }
         let socket = socket?;
         socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(SILENCE_TIMEOUT))?;
-        socket.set_write_timeout(Some(SILENCE_TIMEOUT))?;
         let host = broker.rsplit_once(':').unwrap_or_default().0.trim_matches(['[', ']']);
         let socket: Box<dyn Socket> = match &security.tls {
-            Some(tls) => Box::new(tls.wrap(host, socket)?),
+            Some(tls) => Box::new(in_time(tls.wrap(host, socket)).await?),
             None => Box::new(socket),
         };
-        let mut connection = Self { socket, versions: Vec::new(), requests: 0 };
-        connection.versions = connection.call(&ApiVersionsRequest::default(), 0)?.api_keys;
-        if let Some(sasl) = &security.sasl {
-            connection.log_in(sasl)?;
-        }
+        let login_due = Some(Instant::now());
+        let mut connection = Self { socket, versions: Vec::new(), correlation_id: 0, login_due };
+        connection.versions = connection.call(0, |_| ApiVersionsRequest::default()).await?.api_keys;
         Ok(connection)
     }
 
-    fn log_in(&mut self, sasl: &Sasl) -> io::Result<()> {
+    /// Logs in if that was not done yet, or if most of the session's lifetime is over (KIP-368).
+    pub async fn keep_logged_in(&mut self, security: &Security) -> io::Result<()> {
+        let started = Instant::now();
+        let is_due = self.login_due.is_some_and(|due| due <= started);
+        let Some(sasl) = security.sasl.as_ref().filter(|_| is_due) else { return Ok(()) };
+        let (mut login, mut reply) = (sasl.start().await?, None::<Bytes>);
         let handshake = SaslHandshakeRequest::default().with_mechanism(sasl.mechanism.into());
-        check(self.call(&handshake, 1)?.error_code)?;
-        sasl.log_in(|message| {
+        check(self.call(1, |_| handshake).await?.error_code)?;
+        while let Some(message) = login.step(reply.as_deref())? {
             let request = SaslAuthenticateRequest::default().with_auth_bytes(message.into());
-            let reply = self.call(&request, 0)?;
-            check(reply.error_code).map(|()| reply.auth_bytes.into())
-        })
+            let response = self.call(1, |_| request).await?;
+            check(response.error_code)?;
+            let lifetime = Duration::from_millis(response.session_lifetime_ms.max(0) as u64);
+            self.login_due = started.checked_add(lifetime * 3 / 4).filter(|_| !lifetime.is_zero());
+            reply = Some(response.auth_bytes);
+        }
+        Ok(())
     }
 
-    /// The newest version of a request that the broker knows, up to `version_max`.
-    pub fn version<R: Request>(&self, version_max: i16) -> i16 {
+    /// Sends what `request` makes for the newest version that the broker knows, up to `version_max`.
+    pub async fn call<R: Request>(
+        &mut self,
+        version_max: i16,
+        request: impl FnOnce(i16) -> R,
+    ) -> io::Result<R::Response> {
         let known = self.versions.iter().find(|api| api.api_key == R::KEY);
-        known.map_or(version_max, |api| api.max_version.min(version_max))
-    }
-
-    pub fn call<R: Request>(&mut self, request: &R, version: i16) -> io::Result<R::Response> {
-        self.requests = self.requests.wrapping_add(1);
+        let version = known.map_or(version_max, |api| api.max_version.min(version_max));
+        self.correlation_id = self.correlation_id.wrapping_add(1);
         let header = RequestHeader::default()
             .with_request_api_key(R::KEY)
             .with_request_api_version(version)
-            .with_correlation_id(self.requests)
+            .with_correlation_id(self.correlation_id)
             .with_client_id(Some("etg".into()));
         let mut frame = vec![0; 4];
         header.encode(&mut frame, R::header_version(version)).map_err(failure)?;
-        request.encode(&mut frame, version).map_err(failure)?;
+        request(version).encode(&mut frame, version).map_err(failure)?;
         let length = frame.len() as u32 - 4;
         frame[..4].copy_from_slice(&length.to_be_bytes());
-        self.socket.write_all(&frame)?;
+        in_time(self.socket.write_all(&frame)).await?;
 
-        let mut reply = self.receive().map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => failure("it closed the connection"),
-            io::ErrorKind::WouldBlock => io::ErrorKind::TimedOut.into(),
-            _ => error,
-        })?;
+        let length = self.receive(4).await?;
+        if length.starts_with(&TLS_ALERT) {
+            return Err(failure("it speaks TLS; set security.protocol"));
+        }
+        let mut reply = self.receive(bytes::Buf::get_u32(&mut &length[..]) as usize).await?;
         let header = ResponseHeader::decode(&mut reply, R::Response::header_version(version));
-        if header.map_err(failure)?.correlation_id != self.requests {
+        if header.map_err(failure)?.correlation_id != self.correlation_id {
             return Err(failure("it answered another request"));
         }
         R::Response::decode(&mut reply, version).map_err(failure)
     }
 
-    fn receive(&mut self) -> io::Result<Bytes> {
-        let mut length = [0; 4];
-        self.socket.read_exact(&mut length)?;
-        if length.starts_with(&TLS_ALERT) {
-            return Err(failure("it speaks TLS; set security.protocol"));
-        }
-        let bytes = u32::from_be_bytes(length) as usize;
+    async fn receive(&mut self, bytes: usize) -> io::Result<Bytes> {
         if bytes > REPLY_BYTES_MAX {
             return Err(failure("it does not speak Kafka's protocol"));
         }
-        let mut reply = Vec::with_capacity(bytes);
-        if (&mut self.socket).take(bytes as u64).read_to_end(&mut reply)? < bytes {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+        let mut buffer = Vec::with_capacity(bytes).limit(bytes);
+        while buffer.has_remaining_mut() {
+            if in_time(self.socket.read_buf(&mut buffer)).await? == 0 {
+                return Err(failure("it closed the connection"));
+            }
         }
-        Ok(reply.into())
+        Ok(buffer.into_inner().into())
     }
+}
+
+async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(SILENCE_TIMEOUT, step).await?
 }
 
 /// Fails with the name of a broker's error code, if it is one.

@@ -1,30 +1,37 @@
 //! A Kafka topic as span streams: partition N is stream N.
 //!
 //! A consumer library reads ahead on threads of its own, as far as it likes. A collector is told
-//! which stretch to read, and must keep a budget. So this crate sends the few requests that it needs
-//! by itself, when asked (`journal/kafka.md`). Their encoding, TLS and SASL are libraries'.
+//! which intervals to read, and must keep a memory budget. So this crate sends the few requests that
+//! it needs by itself, on the caller's tokio runtime (`journal/async-kafka-client.md`). Their
+//! encoding, TLS and SASL are libraries'.
 //!
 //! From the outside in:
 //!
-//! - [`Topic`] is the [`Streams`](etg_source::Streams). It decides what to fetch and how much.
-//! - `fetched` turns the batches of one fetch into the bytes that a file would hold, leaving out
-//!   aborted transactions, and `batch` unpacks one batch.
-//! - [`Client`] knows which broker leads which partition from a `listing`, and `connection` talks to one.
+//! - [`Topic`] is the [`Source`](etg_source::Source). It groups intervals by their leaders, and
+//!   decides what a broker's answer proves. `fetch_size` says how much to ask for.
+//! - `records` turns fetched batches into the bytes that a file would hold, leaving out aborted
+//!   transactions. `batch` and `unzstd` decode one batch.
+//! - [`Client`] keeps the topic's `metadata`, and lists offsets that the replicas have confirmed.
+//! - `broker` pools the connections to one broker and backs off from it. Each `connection` logs in as
+//!   `security` and `oauth` say.
 //! - [`Address`] and [`Properties`] are what the user gives.
 
 mod batch;
+mod broker;
 mod client;
 mod connection;
-mod fetched;
-mod groups;
-mod listing;
+mod fetch_size;
+mod metadata;
+mod oauth;
+mod offsets;
+mod records;
 mod security;
 mod settings;
 mod topic;
 mod unzstd;
 
-pub use client::{Client, Edge};
-pub use fetched::Delimiter;
+pub use client::{Client, Edge, TopicInfo};
+pub use records::Delimiter;
 pub use settings::{Address, Properties};
 pub use topic::{Ending, Topic};
 

@@ -76,6 +76,18 @@ impl Properties {
         Ok(properties)
     }
 
+    /// Refuses settings that only this crate's client supports. librdkafka is built without the HTTP
+    /// client that its OAuth needs, and would fail with a message that does not say so.
+    pub fn for_librdkafka(self) -> io::Result<Self> {
+        if self.get("sasl.mechanism").is_some_and(|it| it.eq_ignore_ascii_case("OAUTHBEARER")) {
+            return Err(failure(
+                "this command cannot log in with OAUTHBEARER; give it a --kafka-config with SCRAM, \
+                 PLAIN or a client certificate",
+            ));
+        }
+        Ok(self)
+    }
+
     /// All that librdkafka needs to reach `address`.
     pub fn with_brokers(
         mut self,
@@ -92,6 +104,10 @@ impl Properties {
 
     pub(crate) fn get(&self, name: &str) -> Option<&str> {
         self.0.get(name).map(String::as_str)
+    }
+
+    pub(crate) fn require(&self, name: &str) -> io::Result<&str> {
+        self.get(name).ok_or_else(|| failure(format!("set {name}")))
     }
 
     fn add_lines(&mut self, text: &str) -> io::Result<()> {

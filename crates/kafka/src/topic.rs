@@ -1,339 +1,430 @@
-//! A topic as [`Streams`]: what to fetch, how much, and what a broker's answer proves.
+//! A topic as a [`Source`]: which broker is asked for what, and what its answer proves.
 
-use std::collections::HashMap;
-use std::io;
+use std::collections::{HashMap, VecDeque};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use etg_core::{Anchor, Gaps, StreamId, TopicOutset};
-use etg_source::{Filled, Measured, Opened, ReadError, Recent, RecordStream, Streams};
+use async_trait::async_trait;
+use etg_core::{Cursor, Interval, StreamEnd, StreamId};
+use etg_source::{Change, Ends, Filled, More, Reader, Readers, Source, SourceError};
+use futures::{FutureExt, StreamExt, stream};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::FetchRequest;
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::PartitionData;
 
-use crate::fetched::Fetched;
-use crate::{Client, Delimiter, Edge, failure};
+use crate::broker::{BACKOFF_MIN, Wait};
+use crate::client::{Client, Query, READ_COMMITTED};
+use crate::connection::check;
+use crate::failure;
+use crate::fetch_size::FetchSizer;
+use crate::metadata::{BrokerAddress, Metadata};
+use crate::records::{Delimiter, Records};
+use crate::unzstd::ZstdBudget;
 
-/// A broker cuts its reply at the size that is asked for, in the middle of a batch, and that part is
-/// wasted. But it always sends the first batch whole. So batches are fetched one at a time, unless
-/// at least [`BATCHES_PER_FETCH_MIN`] fit into what is wanted.
-const FETCH_BYTES_MAX: usize = 2 << 20;
-const BATCHES_PER_FETCH_MIN: usize = 8;
-/// Where so many fetches in a row are this slow, a round trip for each batch could not keep up with
-/// a busy partition. Two batches are then worth the waste.
-const SLOW_FETCHES: u8 = 4;
-const SLOW_FETCH: Duration = Duration::from_millis(5);
-/// How long an open transaction may hold up a partition before the planner is told.
-const HELD_BACK_AFTER: Duration = Duration::from_secs(1);
+/// Readers go by metadata of up to this age, so they leave a deposed leader even if it never fails.
+const METADATA_AGE_MAX: Duration = Duration::from_secs(5);
+/// What one [`Source::open`] may fetch ahead, over all brokers.
+const PREFETCH_BYTES_MAX: usize = 4 << 20;
+/// It asks no more brokers at once than can each have this much of that.
+const BROKER_SHARE_BYTES_MIN: usize = 512 << 10;
+/// The first version of Fetch in which a broker tells that its log has diverged from what was read.
+const FETCH_VERSION_WITH_EPOCH: i16 = 12;
 
-/// When a partition counts as ended. That is final for the store.
+/// When a partition's high watermark counts as its final end.
 #[derive(Clone, Debug)]
 pub enum Ending {
     /// A topic has no end of its own.
     Never,
-    /// At the first end that is reached.
+    /// As soon as it is asked for.
     Now,
-    /// At the first end that is reached once this file exists.
+    /// Once this file exists.
     Once(PathBuf),
 }
 
-/// The partitions of one topic. Its clones share one reader.
-#[derive(Clone)]
+/// The partitions of one topic.
 pub struct Topic {
-    reader: Arc<Mutex<Reader>>,
-    recent: Arc<Mutex<Recent>>,
-}
-
-struct Reader {
     client: Client,
-    outset: TopicOutset,
-    history_bytes_max: u64,
-    gaps: Gaps,
-    has_missed_records: bool,
+    id: String,
     delimiter: Delimiter,
     ending: Ending,
-    partition: u32,
-    /// Outlasts a request, in case the next one goes on from there.
-    fetched: Fetched,
-    /// The first end that a broker has told of since the last seek.
-    end: Option<End>,
-    /// An earlier end, which is not passed until the next seek.
-    stop: u64,
-    shapes: HashMap<u32, Shape>,
-    fetched_bytes: u64,
-}
-
-#[derive(Clone, Copy)]
-struct End {
-    offset: u64,
-    /// With the records of open transactions, and those behind them.
-    written: u64,
-    /// Of the leader that told.
-    epoch: i32,
-    is_final: bool,
-    is_held_back: bool,
-}
-
-/// What earlier fetches have shown of a partition.
-#[derive(Default)]
-struct Shape {
-    /// How many of the last fetches were slow, in a row.
-    slow_fetches: u8,
-    batch_bytes: Option<usize>,
-    /// Where it ended, open transactions included, when it was first to be ended.
-    end_min: Option<u64>,
-    /// Both fade with each fetch. Their ratio is that of compression.
-    wire_bytes: usize,
-    stream_bytes: usize,
-    /// The offset at which an open transaction hides records, and since when.
-    held: Option<(i64, Instant)>,
+    zstd: Arc<ZstdBudget>,
+    fetch_bytes_max: usize,
+    sizers: Mutex<HashMap<u32, FetchSizer>>,
 }
 
 impl Topic {
-    /// The topic that `client` reaches, which must be the one that `outset` describes. It keeps
-    /// the newest `recent_bytes` that were read.
+    /// The topic that `client` reaches, which must still have the ID `topic_id`.
+    ///
+    /// All its readers together use a zstd window of at most `zstd_window_bytes_max`. As that says how
+    /// much memory there is, it also sets the size of a fetch: a quarter as much, from 2 to 8 MiB.
     pub fn new(
         client: Client,
-        outset: TopicOutset,
+        topic_id: String,
         delimiter: Delimiter,
         ending: Ending,
-        recent_bytes: usize,
+        zstd_window_bytes_max: u64,
     ) -> Self {
-        let fetched = Fetched::empty(Anchor::default(), delimiter);
-        let (gaps, has_missed_records, partition, end, shapes, fetched_bytes) = Default::default();
-        let reader = Reader {
+        let zstd = ZstdBudget::new(zstd_window_bytes_max);
+        let fetch_bytes_max = (zstd_window_bytes_max / 4).clamp(2 << 20, 8 << 20) as usize;
+        Self {
             client,
-            outset,
-            history_bytes_max: u64::MAX,
-            gaps,
-            has_missed_records,
+            id: topic_id,
             delimiter,
             ending,
-            partition,
-            fetched,
-            end,
-            stop: u64::MAX,
-            shapes,
-            fetched_bytes,
+            zstd,
+            fetch_bytes_max,
+            sizers: Mutex::default(),
+        }
+    }
+
+    /// Metadata that is younger than `age_max`, and of the right topic.
+    async fn metadata(&self, age_max: Duration, wait: Wait) -> Result<Arc<Metadata>, SourceError> {
+        let metadata = self.client.metadata(age_max, wait).await?;
+        match metadata.topic_id.simple().to_string() == self.id {
+            true => Ok(metadata),
+            false if metadata.has_quorum => Err(Change::Replaced.into()),
+            false => Err(no_quorum()),
+        }
+    }
+
+    fn with_sizer<T>(&self, partition: u32, action: impl FnOnce(&mut FetchSizer) -> T) -> T {
+        action(self.sizers.lock().unwrap().entry(partition).or_default())
+    }
+
+    /// Opens `readers`, each of which comes with its place in the caller's list.
+    async fn open_all<'a>(&'a self, readers: Vec<Placed<'a>>, wanted_bytes: usize) -> Readers<'a> {
+        let mut metadata = self.metadata(METADATA_AGE_MAX, Wait::Fully).await;
+        if metadata
+            .as_ref()
+            .is_ok_and(|it| readers.iter().any(|r| it.leader(r.1.partition).is_err()))
+        {
+            metadata = self.metadata(BACKOFF_MIN, Wait::Fully).await;
+        }
+        let metadata = match metadata {
+            Ok(metadata) => metadata,
+            Err(error) => {
+                return stream::iter(readers).map(move |r| (r.0, Err(error.clone()))).boxed();
+            }
         };
-        Self { reader: Arc::new(reader.into()), recent: Arc::new(Recent::new(recent_bytes).into()) }
+        let (mut queues, mut leaderless) = (HashMap::<_, VecDeque<_>>::new(), Vec::new());
+        for (place, reader) in readers {
+            match metadata.leader(reader.partition) {
+                Ok((leader, _)) => {
+                    queues.entry(leader.clone()).or_default().push_back((place, reader))
+                }
+                Err(error) => leaderless.push((place, Err(error.into()))),
+            }
+        }
+        let total_bytes = self.fetch_bytes_max.min(PREFETCH_BYTES_MAX);
+        let at_once = queues.len().clamp(1, total_bytes / BROKER_SHARE_BYTES_MIN);
+        let by_broker = queues.into_iter().map(move |(leader, queue)| {
+            let sizes = Sizes { wanted_bytes, bytes_max: total_bytes / at_once };
+            self.open_at(leader, metadata.clone(), queue, sizes)
+        });
+        let by_broker = Vec::from_iter(by_broker);
+        stream::iter(leaderless).chain(stream::iter(by_broker).flatten_unordered(at_once)).boxed()
     }
 
-    /// From now on, a batch cannot be read if unpacking it takes more of its history than this.
-    pub fn limit_history(&self, bytes: u64) {
-        self.reader().history_bytes_max = bytes;
+    /// Opens the readers of one leader with a single fetch, if what they need fits into one. Otherwise
+    /// each further fetch is sent once the caller has taken the readers of the last.
+    fn open_at<'a>(
+        &'a self,
+        leader: BrokerAddress,
+        metadata: Arc<Metadata>,
+        queue: VecDeque<Placed<'a>>,
+        sizes: Sizes,
+    ) -> Readers<'a> {
+        let fetches = stream::unfold(queue, move |mut queue| {
+            let (leader, metadata) = (leader.clone(), metadata.clone());
+            async move {
+                let (mut asked, mut total_bytes) = (Vec::new(), 0);
+                for (_, reader) in &queue {
+                    let partition = reader.request(&metadata, sizes);
+                    total_bytes += partition.partition_max_bytes as usize;
+                    if total_bytes > sizes.bytes_max && !asked.is_empty() {
+                        break;
+                    }
+                    asked.push(partition);
+                }
+                let readers = Vec::from_iter(queue.drain(..asked.len()));
+                if readers.is_empty() {
+                    return None;
+                }
+                let replies = self.fetch(&leader, &metadata, asked, sizes.bytes_max).await;
+                let mut opened = Vec::from_iter(readers.into_iter().zip(replies));
+                // Those that got nothing come last, as they will make the caller wait.
+                opened.sort_by_key(|(_, reply)| !reply.as_ref().is_ok_and(has_records));
+                let opened = stream::iter(opened).then(move |((place, mut reader), reply)| {
+                    let metadata = metadata.clone();
+                    async move {
+                        let taken = reader.take_or_retry(&metadata, reply, sizes).await;
+                        (place, taken.map(|()| Box::new(reader) as Box<dyn Reader>))
+                    }
+                });
+                Some((opened, queue))
+            }
+        });
+        fetches.flatten().boxed()
     }
 
-    /// From now on, what lies in `gaps` is left out.
-    pub fn accept(&self, gaps: Gaps) {
-        let reader = &mut *self.reader();
-        reader.has_missed_records &= reader.gaps == gaps;
-        reader.gaps = gaps;
-    }
-
-    /// Whether records were found deleted, and no gap has been accepted since.
-    pub fn has_missed_records(&self) -> bool {
-        self.reader().has_missed_records
-    }
-
-    fn reader(&self) -> MutexGuard<'_, Reader> {
-        self.reader.lock().unwrap()
+    /// Sends one fetch, which does not wait for records to come. Returns a reply for each of `asked`.
+    async fn fetch(
+        &self,
+        leader: &BrokerAddress,
+        metadata: &Metadata,
+        asked: Vec<FetchPartition>,
+        bytes_max: usize,
+    ) -> Vec<Reply> {
+        let partitions = Vec::from_iter(asked.iter().map(|it| it.partition));
+        let topic = FetchTopic::default()
+            .with_topic(self.client.topic_name())
+            .with_topic_id(metadata.topic_id)
+            .with_partitions(asked);
+        let request = move |version| {
+            let mut topic = topic.clone();
+            if version < FETCH_VERSION_WITH_EPOCH {
+                topic.partitions.iter_mut().for_each(|it| it.last_fetched_epoch = -1);
+            }
+            FetchRequest::default()
+                .with_isolation_level(READ_COMMITTED)
+                .with_max_bytes(bytes_max as i32)
+                .with_topics(vec![topic])
+        };
+        let reply = self.client.broker(leader).fetch(request).await;
+        let reply = match reply.and_then(|reply| check(reply.error_code).map(|()| reply)) {
+            Ok(reply) => reply,
+            Err(error) => return vec![Err(error.into()); partitions.len()],
+        };
+        let listed = reply.responses.into_iter().flat_map(|topic| topic.partitions);
+        let mut listed = HashMap::<_, _>::from_iter(listed.map(|it| (it.partition_index, it)));
+        let take = |it| Ok(listed.remove(&it).ok_or_else(|| failure("its leader left it out"))?);
+        partitions.into_iter().map(take).collect()
     }
 }
 
-impl Streams for Topic {
-    fn open(&self, stream: StreamId) -> io::Result<Opened<'_>> {
-        Ok(Opened::Records(Box::new(Partition { topic: self, stream })))
+#[async_trait]
+impl Source for Topic {
+    fn is_remote(&self) -> bool {
+        true
     }
 
-    fn count(&self) -> io::Result<usize> {
-        Ok(self.reader().client.count_partitions_with_witnesses()? as usize)
-    }
-
-    fn measure(&self, stream: StreamId) -> Result<Measured, ReadError> {
-        let Reader { client, outset, shapes, .. } = &mut *self.reader();
-        let (extent, written) = client.ends(stream.0).map_err(ReadError::Io)?;
-        if client.topic_id() != outset.id {
-            return Err(ReadError::Replaced);
-        }
-        let shape = shapes.entry(stream.0).or_default();
-        Ok(Measured {
-            extent,
-            written,
-            is_held_back: shape.note_ends(extent as i64, written as i64),
-        })
-    }
-
-    fn fetched_bytes(&self) -> u64 {
-        self.reader().fetched_bytes
-    }
-
-    fn past_gap(&self, stream: StreamId, from: Anchor) -> Option<Anchor> {
-        let reader = self.reader();
-        let record = reader.gaps.resume_at(stream);
-        let is_lost = from.record.max(reader.outset.start(stream)) < record;
-        is_lost.then_some(Anchor { record, ..Anchor::default() })
-    }
-}
-
-struct Partition<'a> {
-    topic: &'a Topic,
-    stream: StreamId,
-}
-
-impl RecordStream for Partition<'_> {
-    fn recent(&self) -> MutexGuard<'_, Recent> {
-        self.topic.recent.lock().unwrap()
-    }
-
-    fn seek(&self, mut from: Anchor) {
-        let reader = &mut *self.topic.reader();
-        from.record = from.record.max(reader.outset.start(self.stream));
-        if reader.partition != self.stream.0 || !reader.fetched.skip_to(from) {
-            reader.partition = self.stream.0;
-            reader.fetched = Fetched::empty(from, reader.delimiter);
-        }
-        (reader.end, reader.stop) = (None, u64::MAX);
-    }
-
-    fn stop_at(&self, offset: u64) {
-        self.topic.reader().stop = offset;
-    }
-
-    fn confirm_end(&self) -> Result<u64, ReadError> {
-        let reader = &mut *self.topic.reader();
-        // A stop was confirmed when it was measured.
-        let is_stop = |end: &End| !end.is_final && reader.fetched.has_passed(reader.stop);
-        let Some(end) = reader.end.filter(|end| !is_stop(end)) else { return Ok(0) };
-        reader.client.confirm_epoch(self.stream.0, end.epoch).map_err(ReadError::Io)?;
-        Ok(end.written)
-    }
-
-    fn read(&self, buffer: &mut [u8], wanted_bytes: usize) -> Result<Filled, ReadError> {
-        let reader = &mut *self.topic.reader();
-        reader.read(buffer, wanted_bytes).inspect_err(|_| {
-            reader.fetched = Fetched::empty(Anchor::default(), reader.delimiter);
-        })
-    }
-}
-
-impl Reader {
-    fn read(&mut self, buffer: &mut [u8], wanted_bytes: usize) -> Result<Filled, ReadError> {
-        if self.fetched.is_drained() && !self.fetched.has_passed(self.stop) {
-            self.fetch(wanted_bytes)?;
-        }
-        let bytes = self.fetched.read(buffer, self.stop).map_err(ReadError::Io)?;
-        let Fetched { anchor, batch_bytes_max, .. } = self.fetched;
-        let is_drained = self.fetched.is_drained();
-        let shape = self.shapes.entry(self.partition).or_default();
-        shape.stream_bytes += bytes;
-        if is_drained && batch_bytes_max > 0 {
-            shape.batch_bytes = Some(batch_bytes_max.max(shape.batch_bytes.unwrap_or(0) / 2));
-        }
-        let reached = self.end.filter(|end| is_drained && anchor.record >= end.offset);
-        Ok(Filled {
-            bytes,
-            anchor,
-            is_drained,
-            is_spent: self.fetched.is_spent(),
-            caught_up: reached.is_some() || self.fetched.has_passed(self.stop),
-            has_ended: reached.is_some_and(|end| end.is_final),
-            is_held_back: self.end.is_some_and(|end| end.is_held_back),
-        })
-    }
-
-    fn fetch(&mut self, wanted_bytes: usize) -> Result<(), ReadError> {
-        // Before the fetch, or its end could be older than the file.
-        let is_ending = match &self.ending {
+    async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
+        // The file first, as a high watermark that was listed before it could miss the last write.
+        let is_final = match &self.ending {
             Ending::Never => false,
             Ending::Now => true,
-            Ending::Once(file) => file.exists(),
+            Ending::Once(file) => file.try_exists()?,
         };
-        let bytes = self.shapes.entry(self.partition).or_default().fetch_bytes(wanted_bytes);
-        let started = Instant::now();
-        let data = self.client.fetch(self.partition, self.fetched.anchor, bytes);
-        let (data, epoch) = data.map_err(ReadError::Io)?;
-        if let Err(error) = self.check(&data) {
-            // A deposed leader lacks what was read from its successor, and that is no loss.
-            self.client.confirm_epoch(self.partition, epoch).map_err(ReadError::Io)?;
-            return Err(error);
+        let metadata = self.metadata(Duration::ZERO, Wait::Briefly).await?;
+        // A broker that is cut off does not hear of new partitions.
+        if !metadata.has_quorum {
+            return Err(no_quorum());
         }
-        self.fetched_bytes += data.records.as_ref().map_or(0, |records| records.len() as u64);
-        let shape = self.shapes.entry(self.partition).or_default();
-        let is_held_back = shape.note(&data);
-        shape.note_time(started.elapsed());
-        let (offset, written) = (data.last_stable_offset as u64, data.high_watermark as u64);
-        // A transaction that looks open may already have been confirmed to its producer.
-        let is_final = is_ending && offset >= *shape.end_min.get_or_insert(written);
-        self.end.get_or_insert(End { offset, written, epoch, is_final, is_held_back });
-        self.fetched.refill(data, self.history_bytes_max);
-        Ok(())
+        let partitions = Vec::from_iter(streams.iter().map(|stream| stream.0));
+        let offsets = self
+            .client
+            .list_offsets(&metadata, &partitions, Query::HIGH_WATERMARK, Wait::Briefly)
+            .await;
+        let ends = offsets.into_iter().map(|offset| Ok(StreamEnd { offset: offset?, is_final }));
+        Ok(Ends { stream_count: metadata.partitions.len() as u32, ends: ends.collect() })
     }
 
-    /// Fails unless `data` goes on from what was read before.
-    fn check(&mut self, data: &PartitionData) -> Result<(), ReadError> {
-        let needed = self.fetched.anchor.record;
-        if self.client.topic_id() != self.outset.id || data.diverging_epoch.end_offset >= 0 {
-            return Err(ReadError::Replaced);
-        }
-        if data.error_code != 0 {
-            let oldest = self.client.offset(self.partition, Edge::Start).map_err(ReadError::Io)?;
-            let is_deleted = needed < oldest;
-            self.has_missed_records |= is_deleted;
-            return Err(if is_deleted {
-                ReadError::Deleted(needed..oldest)
-            } else {
-                ReadError::Shrunk
-            });
-        }
-        if data.last_stable_offset < 0 || data.high_watermark < needed as i64 {
-            return Err(ReadError::Io(failure("its new leader does not know its end yet")));
-        }
-        Ok(())
+    fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a> {
+        let reader = |&Interval { stream, from, until }| PartitionReader {
+            topic: self,
+            partition: stream.0,
+            records: Records::new(from, until.offset, self.delimiter, self.zstd.clone()),
+            last_stable_offset: u64::MAX,
+        };
+        let mut readers = Vec::from_iter(intervals.iter().map(reader).enumerate());
+        // Empty intervals go last, because the first partition that has a batch gets it in any case.
+        readers.sort_by_key(|(_, reader)| reader.records.is_at_end());
+        self.open_all(readers, wanted_bytes).flatten_stream().boxed()
     }
 }
 
-impl Shape {
-    fn fetch_bytes(&self, wanted_bytes: usize) -> usize {
-        let ratio = (self.wire_bytes + 1) as f64 / (self.stream_bytes + 1) as f64;
-        let bytes = FETCH_BYTES_MAX.min((wanted_bytes as f64 * ratio) as usize);
-        let batches_min = if self.slow_fetches >= SLOW_FETCHES { 2 } else { BATCHES_PER_FETCH_MIN };
-        let is_worth_it = self.batch_bytes.is_some_and(|b| b * batches_min <= bytes);
-        if is_worth_it { bytes } else { 1 }
+/// What a fetch brought for one partition.
+type Reply = Result<PartitionData, SourceError>;
+type Placed<'a> = (usize, PartitionReader<'a>);
+
+/// What the caller means to read of each partition, and the most that one fetch may bring.
+#[derive(Clone, Copy)]
+struct Sizes {
+    wanted_bytes: usize,
+    bytes_max: usize,
+}
+
+struct PartitionReader<'a> {
+    topic: &'a Topic,
+    partition: u32,
+    records: Records,
+    /// As of the last fetch.
+    last_stable_offset: u64,
+}
+
+impl PartitionReader<'_> {
+    fn request(&self, metadata: &Metadata, sizes: Sizes) -> FetchPartition {
+        let Records { cursor, until, .. } = self.records;
+        let bytes = self.topic.with_sizer(self.partition, |sizer| {
+            sizer.size(until.saturating_sub(cursor.offset), sizes.wanted_bytes, sizes.bytes_max)
+        });
+        FetchPartition::default()
+            .with_partition(self.partition as i32)
+            .with_current_leader_epoch(metadata.partitions[self.partition as usize].leader_epoch)
+            .with_fetch_offset(cursor.offset as i64)
+            .with_last_fetched_epoch(cursor.check.wrapping_sub(1) as i32)
+            .with_partition_max_bytes(bytes as i32)
     }
 
-    fn note_time(&mut self, fetch: Duration) {
-        self.slow_fetches =
-            if fetch < SLOW_FETCH { 0 } else { self.slow_fetches.saturating_add(1) };
+    /// Fetches this partition alone. The broker then owes it the batch at the cursor, if it has one.
+    async fn fetch(&mut self, metadata: &Metadata, sizes: Sizes) -> Reply {
+        let (leader, _) = metadata.leader(self.partition)?;
+        let asked = vec![self.request(metadata, sizes)];
+        self.topic.fetch(leader, metadata, asked, sizes.bytes_max).await.remove(0)
     }
 
-    /// Takes note of a fetch. Returns whether the partition is held back.
-    fn note(&mut self, data: &PartitionData) -> bool {
-        if let Some(records) = data.records.as_ref().filter(|records| !records.is_empty()) {
-            self.wire_bytes = self.wire_bytes - self.wire_bytes / 8 + records.len();
-            self.stream_bytes -= self.stream_bytes / 8;
+    /// Takes `reply`. If that fails and the partition has another leader by now, it asks that one.
+    async fn take_or_retry(
+        &mut self,
+        metadata: &Metadata,
+        reply: Reply,
+        sizes: Sizes,
+    ) -> Result<(), SourceError> {
+        let taken = self.take(metadata, reply).await;
+        if !matches!(taken, Err(SourceError::Unavailable(_))) {
+            return taken;
         }
-        self.note_ends(data.last_stable_offset, data.high_watermark)
+        let newer = self.topic.metadata(BACKOFF_MIN, Wait::Fully).await?;
+        if newer.leader(self.partition).ok() == metadata.leader(self.partition).ok() {
+            return taken;
+        }
+        let reply = self.fetch(&newer, sizes).await;
+        self.take(&newer, reply).await
     }
 
-    /// Takes note of where committed records end, and all. Returns whether it is held back.
-    fn note_ends(&mut self, stable: i64, written: i64) -> bool {
-        let same = self.held.filter(|&(offset, _)| offset == stable);
-        self.held = (stable < written).then(|| same.unwrap_or((stable, Instant::now())));
-        self.held.is_some_and(|(_, since)| since.elapsed() > HELD_BACK_AFTER)
+    /// Takes the batches of `reply`, if the log goes on from the cursor and reaches the interval's end.
+    async fn take(&mut self, metadata: &Metadata, reply: Reply) -> Result<(), SourceError> {
+        let data = reply?;
+        let Records { cursor, until, .. } = self.records;
+        let is_out_of_range = data.error_code == ResponseError::OffsetOutOfRange.code();
+        if !is_out_of_range {
+            check(data.error_code)?;
+        }
+        if is_out_of_range
+            || data.diverging_epoch.end_offset >= 0
+            || data.high_watermark < until as i64
+        {
+            return self.diagnose(metadata, &data).await;
+        }
+        let stable = data.last_stable_offset.try_into();
+        self.last_stable_offset = stable.map_err(|_| leader_is_behind())?;
+        let mut batches = data.records.unwrap_or_default();
+        let end = self.topic.with_sizer(self.partition, |sizer| sizer.note_fetch(&mut batches))?;
+        if end > cursor.offset {
+            self.records.refill(batches, data.aborted_transactions.unwrap_or_default());
+        }
+        Ok(())
+    }
+
+    /// Finds out why the leader's log does not have the interval. A [`Change`] halts the cluster, so it
+    /// takes proof: a deposed leader lacks what was read from its successor, and a new one may not have
+    /// raised its high watermark yet, and neither is a loss.
+    async fn diagnose(
+        &mut self,
+        asked: &Metadata,
+        data: &PartitionData,
+    ) -> Result<(), SourceError> {
+        let (topic, partition) = (self.topic, self.partition);
+        let metadata = topic.metadata(Duration::ZERO, Wait::Fully).await?;
+        if metadata.leader(partition)? != asked.leader(partition)? {
+            return Err(failure(format!("partition {partition} has a new leader")).into());
+        }
+        let partitions = [partition];
+        let confirmed = |query| {
+            let offsets = topic.client.list_offsets(&metadata, &partitions, query, Wait::Fully);
+            offsets.map(|mut offsets| offsets.remove(0))
+        };
+        let Records { cursor, until, .. } = self.records;
+        let high_watermark = confirmed(Query::HIGH_WATERMARK).await?;
+        if data.diverging_epoch.end_offset >= 0 {
+            return Err(Change::Replaced.into());
+        } else if high_watermark < until {
+            return Err(Change::Shrunk.into());
+        } else if data.error_code == 0 {
+            return Err(leader_is_behind());
+        }
+        match confirmed(Query::LOG_START).await? {
+            start if cursor.offset < start => Err(Change::Deleted(cursor.offset..start).into()),
+            // All before the cursor was deleted, and with it the epoch that could not be compared.
+            start if cursor.offset == start && cursor.check != 0 => {
+                self.records.cursor.check = 0;
+                Ok(())
+            }
+            _ => Err(Change::Shrunk.into()),
+        }
+    }
+
+    /// What is left, apart from any pause.
+    fn more(&self) -> More {
+        match () {
+            () if self.records.is_at_end() => More::None,
+            () if !self.records.is_drained() => More::Buffered,
+            () if self.records.cursor.offset >= self.last_stable_offset => More::AfterTransaction,
+            () => More::Unbuffered,
+        }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn large_batches_come_several_at_a_time_only_from_a_distant_broker() {
-        let mut shape = Shape { batch_bytes: Some(400_000), ..Shape::default() };
-        assert_eq!(shape.fetch_bytes(8 << 20), 1);
-        (0..SLOW_FETCHES).for_each(|_| shape.note_time(Duration::from_millis(80)));
-        assert_eq!(shape.fetch_bytes(8 << 20), FETCH_BYTES_MAX);
-        shape.note_time(Duration::from_millis(1));
-        assert_eq!(shape.fetch_bytes(8 << 20), 1);
+#[async_trait]
+impl Reader for PartitionReader<'_> {
+    async fn read(
+        &mut self,
+        buffer: &mut [u8],
+        wanted_bytes: usize,
+    ) -> Result<Filled, SourceError> {
+        if self.more() == More::Unbuffered {
+            let sizes = Sizes { wanted_bytes, bytes_max: self.topic.fetch_bytes_max };
+            let metadata = self.topic.metadata(METADATA_AGE_MAX, Wait::Fully).await?;
+            let reply = self.fetch(&metadata, sizes).await;
+            self.take_or_retry(&metadata, reply, sizes).await?;
+            if self.more() == More::Unbuffered {
+                return Err(failure("its leader sends no records where it has some").into());
+            }
+        }
+        let before = self.records.cursor.offset;
+        let (bytes, needs_pause) = self.records.read(buffer)?;
+        let offsets = self.records.cursor.offset - before;
+        self.topic.with_sizer(self.partition, |sizer| sizer.note_read(bytes, offsets));
+        let more = match self.more() {
+            More::Buffered | More::Unbuffered if needs_pause => More::AfterPause,
+            more => more,
+        };
+        Ok(Filled { bytes, more })
     }
+
+    fn cursor(&self, unused_bytes: usize) -> Result<Cursor, SourceError> {
+        // Each record ends in a delimiter or follows its length, so unused bytes are of the open one.
+        let cursor = self.records.cursor;
+        let skip_bytes = cursor.skip_bytes.checked_sub(unused_bytes as u32);
+        Ok(Cursor { skip_bytes: skip_bytes.ok_or(Change::Replaced)?, ..cursor })
+    }
+
+    fn seek(&mut self, from: Cursor, skip_bytes: u64) {
+        assert_eq!(skip_bytes, 0, "a remote source is given no bytes to skip");
+        self.records.seek(from);
+    }
+}
+
+fn has_records(data: &PartitionData) -> bool {
+    data.records.as_ref().is_some_and(|records| !records.is_empty())
+}
+
+fn no_quorum() -> SourceError {
+    SourceError::Unavailable("too few of the topic's brokers answer".into())
+}
+
+fn leader_is_behind() -> SourceError {
+    SourceError::Unavailable("its new leader has not raised its high watermark yet".into())
 }

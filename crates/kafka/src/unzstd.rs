@@ -1,10 +1,16 @@
-//! Unpacking zstd within a budget.
+//! Decompressing zstd within a memory budget that all readers of a topic share.
 //!
-//! A decoder keeps as much history as the producer's window says, which Java's highest level sets to
-//! 128 MiB for even the smallest batch. But it touches that memory only as it unpacks. So a batch is
-//! refused only if both its window and its content are too large.
+//! A decoder keeps as much of its output as the producer's window says, which Java's highest level
+//! sets to 128 MiB for even the smallest batch. But it touches that memory only as it decompresses.
+//! So a batch is refused only if both its window and its content are larger than the budget.
+//!
+//! Only one decoder at a time may have produced more than [`SMALL_BYTES`]. A reader that gets that
+//! far frees the previous such decoder, whose owner starts its batch again when it next reads. That
+//! is rare, as a reader seldom pauses within a batch. Waiting for a turn instead could deadlock with
+//! the other locks that readers hold.
 
 use std::io::{self, Cursor, Read};
+use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
 
@@ -12,51 +18,81 @@ use crate::failure;
 
 /// The largest window that the library takes.
 const WINDOW_LOG_MAX: u32 = 30;
+const SMALL_BYTES: u64 = 512 << 10;
+
+type Slot = Mutex<Option<zstd::Decoder<'static, Cursor<Bytes>>>>;
+
+pub struct ZstdBudget {
+    window_log_max: u32,
+    large_decoder: Mutex<Weak<Slot>>,
+}
+
+impl ZstdBudget {
+    pub fn new(window_bytes_max: u64) -> Arc<Self> {
+        let window_log_max = window_bytes_max.max(SMALL_BYTES).ilog2().min(WINDOW_LOG_MAX);
+        Arc::new(Self { window_log_max, large_decoder: Mutex::default() })
+    }
+
+    fn give_to(&self, decoder: &Arc<Slot>) {
+        let mut large = self.large_decoder.lock().unwrap();
+        if let Some(other) = large.upgrade().filter(|other| !Arc::ptr_eq(other, decoder)) {
+            *other.lock().unwrap() = None;
+        }
+        *large = Arc::downgrade(decoder);
+    }
+}
 
 pub struct Zstd {
-    packed: Bytes,
-    window_log_max: u32,
-    /// First one that takes any window, for as much as the largest that we can afford.
-    decoder: io::Take<zstd::Decoder<'static, Cursor<Bytes>>>,
+    compressed: Bytes,
+    budget: Arc<ZstdBudget>,
+    decoder: Arc<Slot>,
+    produced_bytes: u64,
 }
 
 impl Zstd {
-    pub fn new(packed: Bytes, history_bytes_max: u64) -> io::Result<Self> {
-        let window_log_max = history_bytes_max.ilog2().min(WINDOW_LOG_MAX);
-        let decoder = decoder(&packed, WINDOW_LOG_MAX)?.take(1 << window_log_max);
-        Ok(Self { packed, window_log_max, decoder })
+    pub fn new(compressed: Bytes, budget: Arc<ZstdBudget>) -> Self {
+        Self { compressed, budget, decoder: Arc::default(), produced_bytes: 0 }
     }
 
-    fn unpack(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.decoder.limit() == 0 {
-            // Starting anew lets the library check the window, and that of each further frame.
-            self.decoder = decoder(&self.packed, self.window_log_max)?.take(u64::MAX);
-            io::copy(&mut self.decoder.by_ref().take(1 << self.window_log_max), &mut io::sink())?;
+    fn decompress(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.produced_bytes >= SMALL_BYTES {
+            self.budget.give_to(&self.decoder);
         }
-        self.decoder.read(buffer)
+        // Any window will do until the output is as large as the budget. Starting again at that point
+        // lets the library check the window, and that of each further frame.
+        let budget_bytes = 1 << self.budget.window_log_max;
+        let (window_log_max, bytes_max) = match self.produced_bytes < budget_bytes {
+            true => (WINDOW_LOG_MAX, budget_bytes - self.produced_bytes),
+            false => (self.budget.window_log_max, u64::MAX),
+        };
+        let mut slot = self.decoder.lock().unwrap();
+        let mut decoder = match slot.take().filter(|_| self.produced_bytes != budget_bytes) {
+            Some(decoder) => decoder,
+            None => {
+                let mut decoder = zstd::Decoder::with_buffer(Cursor::new(self.compressed.clone()))?;
+                decoder.window_log_max(window_log_max)?;
+                io::copy(&mut decoder.by_ref().take(self.produced_bytes), &mut io::sink())?;
+                decoder
+            }
+        };
+        let bytes = decoder.by_ref().take(bytes_max).read(buffer)?;
+        self.produced_bytes += bytes as u64;
+        *slot = Some(decoder);
+        Ok(bytes)
     }
 }
 
 impl Read for Zstd {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.unpack(buffer).map_err(|error| match error.to_string().contains("too much memory") {
+        self.decompress(buffer).map_err(|error| match error.to_string().contains("too much memory") {
             true => failure(format!(
                 "a batch has a zstd window of over {} MiB, and fills it; give collectors a --memory \
                  of eight times that window (1GiB for zstd's level 22), and lower the producer's level",
-                1 << self.window_log_max >> 20
+                1 << self.budget.window_log_max >> 20
             )),
             false => error,
         })
     }
-}
-
-fn decoder(
-    packed: &Bytes,
-    window_log_max: u32,
-) -> io::Result<zstd::Decoder<'static, Cursor<Bytes>>> {
-    let mut decoder = zstd::Decoder::with_buffer(Cursor::new(packed.clone()))?;
-    decoder.window_log_max(window_log_max)?;
-    Ok(decoder)
 }
 
 #[cfg(test)]
@@ -67,20 +103,20 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
-    /// Packs a frame for each window and length, and reads them back with 1 MiB of history.
+    /// Compresses a frame for each window and length, and reads them back with a budget of 1 MiB.
     fn round_trip(frames: &[(u32, usize)]) -> io::Result<()> {
-        let (mut packed, mut content, mut unpacked) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut compressed, mut content, mut output) = (Vec::new(), Vec::new(), Vec::new());
         for &(window_log, bytes) in frames {
             let start = content.len();
             content.extend((start..start + bytes).map(|at| (at % 251) as u8));
-            let mut encoder = zstd::Encoder::new(&mut packed, 1)?;
+            let mut encoder = zstd::Encoder::new(&mut compressed, 1)?;
             encoder.window_log(window_log)?;
             encoder.write_all(&content[start..])?;
             encoder.finish()?;
         }
-        let mut zstd = Zstd::new(packed.into(), MIB as u64)?;
-        zstd.by_ref().take(content.len() as u64).read_to_end(&mut unpacked)?;
-        assert!(unpacked == content);
+        let mut zstd = Zstd::new(compressed.into(), ZstdBudget::new(MIB as u64));
+        zstd.by_ref().take(content.len() as u64).read_to_end(&mut output)?;
+        assert!(output == content);
         Ok(())
     }
 
@@ -90,6 +126,23 @@ mod tests {
         round_trip(&[(27, MIB - 1)]).unwrap();
         for frames in [&[(21, MIB + 1)][..], &[(20, 2 * MIB), (27, 2 * MIB)]] {
             assert!(round_trip(frames).unwrap_err().to_string().contains("over 1 MiB"));
+        }
+    }
+
+    #[test]
+    fn of_two_large_batches_only_one_has_a_decoder_and_both_read_right() {
+        let content = Vec::from_iter((0..3 * MIB).map(|at| (at % 251) as u8));
+        let compressed = Bytes::from(zstd::encode_all(&content[..], 1).unwrap());
+        let budget = ZstdBudget::new(MIB as u64);
+        let mut readers = [(); 2].map(|()| Zstd::new(compressed.clone(), budget.clone()));
+        let mut output = vec![0; MIB / 4];
+        for (step, expected) in content.chunks(output.len()).enumerate() {
+            for reader in &mut readers {
+                reader.read_exact(&mut output).unwrap();
+                assert!(output == expected);
+            }
+            let decoders = readers.iter().filter(|it| it.decoder.lock().unwrap().is_some());
+            assert_eq!(decoders.count(), if step < 2 { 2 } else { 1 });
         }
     }
 }

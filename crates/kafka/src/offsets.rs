@@ -1,0 +1,69 @@
+//! When a leader's answer to ListOffsets may be believed. There is no I/O here.
+//!
+//! A leader that is cut off from the controller never hears that it was deposed, and goes on naming
+//! the high watermark that it had. Its partition would seem idle, and traces would be output without
+//! their spans. But its successor knows, and is one of the replicas that were in sync with it. So an
+//! offset counts only once every in-sync follower has said that it knows of no later leader epoch.
+//! Where few are in sync, Kafka may also elect another replica (KIP-966), so with the leader at
+//! least half of all replicas must have said so.
+//!
+//! The followers may answer before the leader does. Each answer is given after the call began, so no
+//! successor had taken a record by then, which is all that the caller needs. A new leader's high
+//! watermark lags for a moment, but it refuses to list offsets for just as long (KIP-207).
+
+use std::collections::HashMap;
+use std::io;
+
+use crate::failure;
+use crate::metadata::{BrokerAddress, Metadata};
+
+/// What one replica has said about one partition.
+#[derive(Clone)]
+pub enum Answer {
+    /// From the leader.
+    Offset(u64),
+    /// From a follower that knows of no later epoch.
+    Confirmed,
+    /// From a follower that knows of a later epoch, or of no leader at all.
+    Deposed,
+    Failed(String),
+}
+
+/// The answers of the brokers that have answered or failed so far, by partition.
+#[derive(Default)]
+pub struct Answers(pub HashMap<BrokerAddress, io::Result<HashMap<u32, Answer>>>);
+
+impl Answers {
+    fn of(&self, broker: &BrokerAddress, partition: u32) -> Option<Answer> {
+        let missing = || Answer::Failed(format!("broker {broker}: no offset was listed"));
+        Some(match self.0.get(broker)? {
+            Ok(answers) => answers.get(&partition).cloned().unwrap_or_else(missing),
+            Err(error) => Answer::Failed(error.to_string()),
+        })
+    }
+
+    /// The confirmed offset of `partition`, or `None` while further answers could still confirm it.
+    pub fn verdict(&self, metadata: &Metadata, partition: u32) -> io::Result<Option<u64>> {
+        let offset = match self.of(metadata.leader(partition)?.0, partition) {
+            Some(Answer::Offset(offset)) => Some(offset),
+            Some(Answer::Failed(reason)) => return Err(failure(reason)),
+            _ => None,
+        };
+        let listed = &metadata.partitions[partition as usize];
+        let (mut confirmations, mut pending, mut awaits_in_sync) = (0, 0, false);
+        for follower in listed.confirming_followers() {
+            let is_in_sync = listed.in_sync.contains(follower);
+            match self.of(follower, partition) {
+                None => (pending, awaits_in_sync) = (pending + 1, awaits_in_sync || is_in_sync),
+                Some(Answer::Confirmed) => confirmations += 1,
+                Some(Answer::Failed(reason)) if is_in_sync => return Err(failure(reason)),
+                Some(Answer::Failed(_)) => {}
+                Some(_) => return Err(failure(format!("partition {partition} has a new leader"))),
+            }
+        }
+        if confirmations + pending < listed.confirmations_min {
+            return Err(failure(format!("most replicas of partition {partition} are down")));
+        }
+        Ok(offset.filter(|_| !awaits_in_sync && confirmations >= listed.confirmations_min))
+    }
+}

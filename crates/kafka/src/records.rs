@@ -1,0 +1,206 @@
+//! The committed records of an interval, as the bytes that a file would hold. There is no I/O here.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use etg_core::Cursor;
+use kafka_protocol::messages::fetch_response::AbortedTransaction;
+
+use crate::batch::{Batch, Values};
+use crate::unzstd::ZstdBudget;
+
+/// Once a read has this much, it ends with the current batch. The caller may later fetch again from
+/// where a read began, and that wastes least at the start of a batch.
+const READ_BYTES_MIN: usize = 16 << 10;
+/// Keys, headers and aborted records fill no block, and a megabyte of zstd can hold 30 GB of keys. A
+/// reader that went through any amount of them would time out, and so would each further attempt.
+const SKIPPED_BYTES_MAX: u64 = 64 << 20;
+
+/// What sets one record's value apart from the next in the stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delimiter {
+    /// A newline after it, unless it ends in one.
+    Newline,
+    /// Its length before it, in four bytes, big-endian.
+    Length,
+}
+
+/// Decodes fetched batches, from a cursor up to an offset. Both may lie within a batch.
+pub struct Records {
+    /// The place of the next byte. Its offset never exceeds `until`.
+    pub cursor: Cursor,
+    pub until: u64,
+    delimiter: Delimiter,
+    zstd: Arc<ZstdBudget>,
+    /// Bytes of keys, headers and aborted records since the last pause.
+    skipped_bytes: u64,
+    /// Whole batches that are yet to be opened, and the aborted transactions that overlap them.
+    batches: Bytes,
+    aborted: Vec<AbortedTransaction>,
+    /// The open batch, and the open record in it.
+    values: Option<Values>,
+    record: Option<Record>,
+}
+
+/// What is left of the record at the cursor.
+struct Record {
+    length: [u8; 4],
+    length_left: usize,
+    value_left: usize,
+    owes_newline: bool,
+    /// How many of these bytes lie before the cursor.
+    unwanted_bytes: usize,
+}
+
+impl Records {
+    pub fn new(cursor: Cursor, until: u64, delimiter: Delimiter, zstd: Arc<ZstdBudget>) -> Self {
+        let (skipped_bytes, batches, aborted, values, record) = Default::default();
+        Self { cursor, until, delimiter, zstd, skipped_bytes, batches, aborted, values, record }
+    }
+
+    /// Takes the whole batches of a fetch from the cursor.
+    pub fn refill(&mut self, batches: Bytes, aborted: Vec<AbortedTransaction>) {
+        (self.batches, self.aborted) = (batches, aborted);
+    }
+
+    /// Goes on at `cursor`. What was fetched is kept, unless the cursor lies behind.
+    pub fn seek(&mut self, cursor: Cursor) {
+        if (cursor.offset, cursor.skip_bytes) < (self.cursor.offset, self.cursor.skip_bytes) {
+            (self.batches, self.values, self.record) = Default::default();
+        }
+        self.advance_to(cursor.offset);
+        if let Some(record) = &mut self.record {
+            record.unwanted_bytes += (cursor.skip_bytes - self.cursor.skip_bytes) as usize;
+        }
+        self.cursor = cursor;
+    }
+
+    pub fn is_at_end(&self) -> bool {
+        self.cursor.offset >= self.until
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.values.is_none() && self.batches.is_empty()
+    }
+
+    /// Whether the caller should pause. This is only so between records, once the cursor has moved.
+    fn needs_pause(&self) -> bool {
+        self.skipped_bytes > SKIPPED_BYTES_MAX && self.record.is_none()
+    }
+
+    /// Fills some of `buffer`. Returns how much, and whether the caller should pause.
+    pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<(usize, bool)> {
+        let mut filled = 0;
+        while filled < buffer.len() && !self.is_at_end() && !self.needs_pause() {
+            match (&mut self.values, &mut self.record) {
+                (Some(values), Some(record)) => {
+                    let bytes = record.read(values, &mut buffer[filled..])?;
+                    filled += bytes;
+                    self.cursor.skip_bytes = self.cursor.skip_bytes.wrapping_add(bytes as u32);
+                    if record.is_done() {
+                        self.advance_to(self.cursor.offset + 1);
+                    }
+                }
+                (Some(values), None) => {
+                    let (before, end_offset) = (values.taken_bytes(), values.offsets.end);
+                    match (values.next_record()?, values.taken_bytes() - before) {
+                        (Some((offset, bytes)), skipped) => {
+                            self.open_record(offset, bytes, skipped)
+                        }
+                        (None, _) => {
+                            self.values = None;
+                            self.advance_to(end_offset);
+                        }
+                    }
+                }
+                (None, _) if self.batches.is_empty() || filled >= READ_BYTES_MIN => break,
+                (None, _) => self.open_batch()?,
+            }
+        }
+        let needs_pause = self.needs_pause();
+        if needs_pause {
+            self.skipped_bytes = 0;
+        }
+        Ok((filled, needs_pause))
+    }
+
+    fn open_batch(&mut self) -> io::Result<()> {
+        let batch = Batch::split_from(&mut self.batches)?;
+        let is_wanted = self.cursor.offset < batch.offsets.end && batch.offsets.start < self.until;
+        if is_wanted {
+            self.cursor.check = u64::from((batch.leader_epoch as u32).wrapping_add(1));
+        }
+        let holds_batch = |aborted: &AbortedTransaction| {
+            aborted.producer_id.0 == batch.producer
+                && aborted.first_offset < batch.offsets.end as i64
+        };
+        let is_aborted = batch.is_transactional() && self.aborted.iter().any(holds_batch);
+        if batch.is_marker() {
+            // A producer's transactions follow each other, so this ends the one that has begun.
+            self.aborted.retain(|aborted| !holds_batch(aborted));
+        }
+        if is_wanted && !is_aborted && !batch.is_marker() {
+            self.values = Some(batch.open(&self.zstd)?);
+        } else {
+            self.skipped_bytes += if is_wanted { batch.body.len() as u64 } else { 0 };
+            self.advance_to(batch.offsets.end);
+        }
+        Ok(())
+    }
+
+    fn open_record(&mut self, offset: u64, value_bytes: usize, skipped_bytes: u64) {
+        self.advance_to(offset);
+        if offset == self.cursor.offset {
+            self.skipped_bytes += skipped_bytes;
+            self.record = Some(Record {
+                length: (value_bytes as u32).to_be_bytes(),
+                length_left: if self.delimiter == Delimiter::Length { 4 } else { 0 },
+                value_left: value_bytes,
+                owes_newline: self.delimiter == Delimiter::Newline,
+                unwanted_bytes: self.cursor.skip_bytes as usize,
+            });
+        }
+    }
+
+    fn advance_to(&mut self, offset: u64) {
+        let offset = offset.min(self.until);
+        if offset > self.cursor.offset {
+            (self.cursor.offset, self.cursor.skip_bytes, self.record) = (offset, 0, None);
+        }
+    }
+}
+
+impl Record {
+    fn is_done(&self) -> bool {
+        self.length_left + self.value_left == 0 && !self.owes_newline
+    }
+
+    /// Fills some of `buffer`, which is not empty, and returns how much. That may be nothing.
+    fn read(&mut self, values: &mut Values, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.unwanted_bytes == 0 {
+            return self.read_piece(values, buffer);
+        }
+        let room = self.unwanted_bytes.min(buffer.len());
+        self.unwanted_bytes -= self.read_piece(values, &mut buffer[..room])?;
+        Ok(0)
+    }
+
+    fn read_piece(&mut self, values: &mut Values, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.length_left > 0 {
+            let bytes = self.length_left.min(buffer.len());
+            buffer[..bytes].copy_from_slice(&self.length[4 - self.length_left..][..bytes]);
+            self.length_left -= bytes;
+            Ok(bytes)
+        } else if self.value_left > 0 {
+            let bytes = self.value_left.min(buffer.len());
+            values.read(&mut buffer[..bytes])?;
+            self.value_left -= bytes;
+            self.owes_newline &= self.value_left > 0 || buffer[bytes - 1] != b'\n';
+            Ok(bytes)
+        } else {
+            (buffer[0], self.owes_newline) = (b'\n', false);
+            Ok(1)
+        }
+    }
+}
