@@ -3,8 +3,8 @@
 //! A fetch names where it starts and how many bytes it wants, but not where to stop. Whatever lies
 //! beyond the interval is wasted. So is the last batch of a reply, if the broker has cut it off at the
 //! size that was asked for. But the first batch of a reply always comes whole. The size is therefore
-//! estimated from earlier fetches: just enough for the offsets that are left, or else a whole number
-//! of batches.
+//! estimated from earlier fetches: a whole number of batches, and no more than the offsets that are
+//! left will take.
 
 use std::io;
 
@@ -14,8 +14,8 @@ use crate::batch::Outline;
 
 /// What is asked of a partition of which nothing is known. Batches up to this size count as small.
 const SMALL_BYTES: usize = 64 << 10;
-/// An estimate for the rest of an interval is raised by a sixteenth and by this much. If it fell
-/// short, the last batch would be fetched twice.
+/// An estimate for the rest of an interval is raised by at least this much. If it fell short, the
+/// last batch would be fetched twice.
 const MARGIN_BYTES: usize = 2 << 10;
 
 /// What earlier fetches have shown of a partition.
@@ -57,8 +57,12 @@ impl FetchSizer {
         }
         let wire_bytes = |offsets: f64| (offsets * self.fetched.bytes_per_offset()) as usize;
         let wanted = wire_bytes(wanted_bytes as f64 / self.read.bytes_per_offset());
-        let rest = wire_bytes(offsets_left as f64 * 17.0 / 16.0).saturating_add(MARGIN_BYTES);
-        if rest <= bytes_max.min(wanted.saturating_add(wanted / 4 + MARGIN_BYTES)) {
+        let rest = match wire_bytes(offsets_left as f64).min(bytes_max) {
+            // The interval may end within a batch, which is of use only if it comes whole.
+            rest if rest > self.batch_bytes => rest.next_multiple_of(self.batch_bytes),
+            rest => rest + rest / 16,
+        } + MARGIN_BYTES;
+        if rest <= bytes_max.min(wanted.saturating_add(self.batch_bytes + MARGIN_BYTES)) {
             return rest;
         }
         match wanted.div_ceil(self.batch_bytes).min(bytes_max / self.batch_bytes) {

@@ -24,6 +24,8 @@ pub struct KafkaOptions {
     pub is_separable: bool,
     /// More lines for each broker's properties, which win over ours.
     pub properties: String,
+    /// More options for each broker's JVM, such as `-Dname=value`.
+    pub java_options: Vec<String>,
     /// A second listener, named `SECURE`, with this protocol. Its keys go into `properties`.
     pub secure_protocol: Option<&'static str>,
     /// The folder in which to make a temporary one for the data.
@@ -32,8 +34,14 @@ pub struct KafkaOptions {
 
 impl Default for KafkaOptions {
     fn default() -> Self {
-        let (properties, scratch) = (String::new(), std::env::temp_dir());
-        Self { brokers: 1, is_separable: false, properties, secure_protocol: None, scratch }
+        Self {
+            brokers: 1,
+            is_separable: false,
+            properties: String::new(),
+            java_options: Vec::new(),
+            secure_protocol: None,
+            scratch: std::env::temp_dir(),
+        }
     }
 }
 
@@ -44,6 +52,7 @@ pub struct Kafka {
     /// From the first broker to the controller.
     relay: Option<Relay>,
     libraries: PathBuf,
+    java_options: Vec<String>,
     folder: TempDir,
 }
 
@@ -77,6 +86,7 @@ impl Kafka {
             brokers: brokers.collect::<Result<_>>()?,
             relay: None,
             libraries: libraries.join("libs/*"),
+            java_options: options.java_options.clone(),
             folder: TempDir::with_prefix_in("etg-kafka-", &options.scratch)?,
         };
         if options.is_separable {
@@ -140,6 +150,7 @@ impl Kafka {
                 if hosts.exists() {
                     java.arg(format!("-Djdk.net.hosts.file={}", hosts.display()));
                 }
+                java.args(&self.java_options);
                 java.args(["-Xmx1g", "-cp"]).arg(&self.libraries).arg("kafka.Kafka");
                 java.arg(self.file(broker, "properties"));
                 let daemon = Daemon::start(&java, &self.file(broker, "log"))?;

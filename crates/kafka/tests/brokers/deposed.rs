@@ -1,0 +1,112 @@
+//! A broker that has lost the controller. It never hears that it was deposed, and goes on answering.
+
+use etg_core::Cursor;
+use etg_harness::KafkaOptions;
+use etg_kafka::{Ending, Properties};
+use etg_source::{BlockReader, SourceError};
+use rdkafka::metadata::MetadataPartition;
+use rdkafka::producer::Producer;
+
+use crate::{
+    PATIENCE, Site, TOPIC, answer, client_of, end, ends, index, interval, only_if, reader_of, send,
+};
+
+impl Site {
+    /// Three brokers, which take turns to lead the partitions.
+    fn separable(partitions: u32) -> Self {
+        let options = KafkaOptions { brokers: 3, is_separable: true, ..KafkaOptions::default() };
+        Self::with(partitions, &options)
+    }
+
+    /// Waits until every broker that is in touch says so of every partition.
+    async fn await_partitions(&self, holds: impl Fn(&MetadataPartition) -> bool) {
+        for broker in self.kafka.bootstrap_in_touch().split(',') {
+            answer(async || {
+                // A new one each time, as an old one may have taken to the broker that is cut off.
+                let producer = self.producer(&[("bootstrap.servers", broker)]);
+                let metadata = producer.client().fetch_metadata(Some(TOPIC), PATIENCE);
+                only_if(metadata.is_ok_and(|it| it.topics()[0].partitions().iter().all(&holds)))
+            })
+            .await;
+        }
+    }
+
+    async fn depose_first(&mut self) {
+        self.kafka.cut_off_first();
+        self.await_partitions(|it| it.leader() > 0 && !it.isr().contains(&0)).await;
+    }
+
+    /// Gives the only partition to these brokers.
+    async fn move_partition(&self, replicas: &[i32]) {
+        let partition = serde_json::json!({"topic": TOPIC, "partition": 0, "replicas": replicas});
+        let order = serde_json::json!({"version": 1, "partitions": [partition]});
+        let arguments = ["--execute", "--reassignment-json-file"];
+        self.tool_with_file("reassign.ReassignPartitionsCommand", &arguments, &order);
+        self.await_partitions(|it| it.replicas() == replicas && it.isr().len() == replicas.len())
+            .await;
+    }
+
+    /// The first answer of a new reader, whose only bootstrap broker is the deposed one.
+    async fn first_answer<T>(
+        &self,
+        ask: impl AsyncFn(&BlockReader) -> Result<T, SourceError>,
+    ) -> T {
+        let id = answer(async || Ok(self.client().describe().await?)).await.id;
+        let bootstrap = self.kafka.bootstrap();
+        let client = client_of(bootstrap.split(',').next().unwrap(), &Properties::default());
+        let reader = reader_of(client, id, Ending::Never);
+        answer(async || ask(&reader).await).await
+    }
+}
+
+/// Which collector is asked what is a matter of chance. So here each question gets a new reader.
+#[tokio::test]
+async fn whatever_a_reader_is_asked_first_it_gets_right_in_the_end_and_never_wrong() {
+    let mut site = Site::separable(3);
+    send(&site.producer(&[]), 0..3, 0..1);
+    site.depose_first().await;
+    site.kafka.tool("TopicCommand", &["--alter", "--topic", TOPIC, "--partitions", "4"]).unwrap();
+    send(&site.producer(&[]), 0..4, 1..2);
+
+    assert_eq!(site.first_answer(async |reader| ends(reader, 0).await).await.stream_count, 4);
+    for stream in 0..3 {
+        assert_eq!(site.first_answer(async |reader| end(reader, stream).await).await.offset, 2);
+        let read = async |from| {
+            site.first_answer(async |reader| index(reader, interval(stream, from, 2)).await).await.0
+        };
+        let block = read(Cursor::at(0)).await;
+        assert_eq!(block.counts.positions, 2);
+        // From beyond the end of the old leader's log, which must not pass for one that has shrunk.
+        assert_eq!(read(block.end).await.end, block.end);
+        site.first_answer(async |reader| reader.index_again(block).await).await;
+    }
+}
+
+/// The old leader names a follower that no longer has the partition.
+#[tokio::test]
+async fn a_partition_that_has_moved_to_other_brokers_is_found() {
+    let mut site = Site::separable(1);
+    site.kafka.configure("--topic", TOPIC, "min.insync.replicas=1").unwrap();
+    site.move_partition(&[0]).await;
+    site.move_partition(&[0, 1]).await;
+    send(&site.producer(&[]), 0..1, 0..1);
+    site.depose_first().await;
+    site.move_partition(&[2]).await;
+    send(&site.producer(&[]), 0..1, 1..2);
+    assert_eq!(site.first_answer(async |reader| end(reader, 0).await).await.offset, 2);
+}
+
+#[tokio::test]
+async fn a_reader_that_knew_the_old_leader_sees_no_shrunken_log_and_no_old_end() {
+    let mut site = Site::separable(3);
+    send(&site.producer(&[]), 0..3, 0..1);
+    let reader = site.open(Ending::Never).await;
+    answer(async || only_if(ends(&reader, 3).await?.ends.iter().all(Result::is_ok))).await;
+    site.depose_first().await;
+    send(&site.producer(&[]), 0..3, 1..3);
+    for stream in 0..3 {
+        let rest = answer(async || index(&reader, interval(stream, Cursor::at(2), 3)).await).await;
+        assert_eq!(rest.0.counts.positions, 1);
+        assert_eq!(answer(async || end(&reader, stream).await).await.offset, 3);
+    }
+}
