@@ -117,8 +117,8 @@ export function describeEvidence({ evidence, spans, is_possibly_incomplete: isPo
         h(
           'tr',
           h('td', stream.name, stream.has_ended && h('span.quiet', ' ended')),
-          h('td.number', range(stream.own)),
-          h('td.number', range(stream.gather)),
+          h('td.number', range(stream.owned)),
+          h('td.number', range(stream.read)),
         ),
       ),
     ),

@@ -2,28 +2,31 @@
 
 use std::fs;
 use std::io::Write;
+use std::ops::ControlFlow;
 
 use etg_core::line::LINE_BYTES_MAX;
-use etg_core::{Block, BlockIndex, Cursor, Rules, StreamId};
-use etg_source::{BlockReader, Folder, LoadedBlock, ReadError, Streams};
+use etg_core::planner::IndexRequest;
+use etg_core::{Counts, Cursor, Format, Interval, Rules, StreamId};
+use etg_source::{
+    BlockReader, Change, Files, ReaderLimits, Source, SourceError, Stop, check_cursor,
+};
+use futures::FutureExt;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
+const STREAM: StreamId = StreamId(0);
+
 struct Rig {
     dir: tempfile::TempDir,
-    folder: Folder,
     reader: BlockReader,
-}
-
-fn empty(start: Cursor) -> LoadedBlock {
-    LoadedBlock::new(BlockIndex::new(start))
 }
 
 impl Rig {
     fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let folder = Folder::new(dir.path(), &["a.log".into()], true);
-        Self { dir, folder, reader: BlockReader::new(Rules::new(&[])) }
+        let files = Box::new(Files::new(dir.path(), &["a.log".into()], true));
+        let limits = ReaderLimits { readers: 1, cached_bytes: 0 };
+        Self { dir, reader: BlockReader::new(files, Format::Lines, limits) }
     }
 
     fn append(&self, name: &str, bytes: &[u8]) {
@@ -31,20 +34,34 @@ impl Rig {
         file.unwrap().write_all(bytes).unwrap();
     }
 
-    /// Scans until it has caught up, and reads each block again to see that it ends the same.
-    fn scan(&mut self, mut start: Cursor, bytes_max: usize) -> Result<Cursor, ReadError> {
-        let stream = self.folder.open(StreamId(0))?;
+    /// Indexes up to the file's end, and each block a second time to see that it comes out the same.
+    #[tokio::main(flavor = "current_thread")]
+    async fn index(
+        &self,
+        (mut from, mut totals): (Cursor, Counts),
+        bytes_max: usize,
+    ) -> (Cursor, Counts) {
+        let until = self.reader.source().ends(&[STREAM]).await.unwrap().ends.remove(0).unwrap();
         loop {
-            let mut loaded = empty(start);
-            let caught_up = stream.scan(&mut self.reader, &mut loaded, bytes_max, None)?.caught_up;
-            let block = Block { turn: 0, start, end: *loaded.index.end() };
-            stream.read_up_to(&mut self.reader, &mut empty(start), &block, true)?;
-            start = block.end;
-            if caught_up {
-                break;
+            let interval = Interval { stream: STREAM, from, until };
+            let (request, mut new) =
+                (IndexRequest { interval, bytes_max, error_bytes_max: 1 << 20, turn: 0 }, None);
+            let take = |_, block: Result<_, _>| {
+                new = Some(block.unwrap());
+                ControlFlow::Continue(())
+            };
+            self.reader.index(&[request], &Rules::new(&[]), take).await;
+            let etg_source::NewBlock { cached, stop, .. } = new.unwrap();
+            assert_eq!(
+                self.reader.index_again(cached.block, true).await.unwrap().index,
+                cached.index
+            );
+            from = cached.block.end;
+            totals += cached.block.counts;
+            if stop == Stop::IntervalEnd {
+                return (from, totals);
             }
         }
-        Ok(start)
     }
 }
 
@@ -65,39 +82,39 @@ proptest! {
         bytes_max in 20_000..400_000usize,
     ) {
         let bytes = lines.join(&b'\n');
-        let mut whole = Rig::new();
+        let whole = Rig::new();
         whole.append("a.log", &bytes);
         whole.append("a.log.done", b"");
-        let expected = whole.scan(Cursor::default(), usize::MAX).unwrap();
+        let expected = whole.index(Default::default(), usize::MAX);
         let count = lines.len() - usize::from(lines.last().is_some_and(Vec::is_empty));
-        prop_assert_eq!(expected.position.0, count as u64);
+        prop_assert_eq!(expected.1.positions, count as u64);
 
         let mut cuts: Vec<_> = cuts.iter().map(|cut| cut.index(bytes.len() + 1)).collect();
         cuts.extend([0, bytes.len()]);
         cuts.sort();
-        let (mut rig, mut cursor) = (Rig::new(), Cursor::default());
+        let (rig, mut cursor) = (Rig::new(), Default::default());
         for piece in cuts.windows(2) {
             rig.append("a.log", &bytes[piece[0]..piece[1]]);
-            cursor = rig.scan(cursor, bytes_max).unwrap();
+            cursor = rig.index(cursor, bytes_max);
         }
         rig.append("a.log.done", b"");
-        prop_assert_eq!(rig.scan(cursor, bytes_max).unwrap(), expected);
+        prop_assert_eq!(rig.index(cursor, bytes_max), expected);
     }
 }
 
 #[test]
 fn a_changed_stream_is_noticed() {
-    let mut rig = Rig::new();
+    let rig = Rig::new();
     rig.append("a.log", b"a|1|||||||\n");
     rig.append("a.log.done", b"");
-    let end = rig.scan(Cursor::default(), 100).unwrap();
-    let mut scan_of = |bytes: &str| {
+    let end = rig.index(Default::default(), 100).0;
+    let check = |bytes: &str| {
         fs::write(rig.dir.path().join("a.log"), bytes).unwrap();
-        rig.scan(end, 100)
+        check_cursor(rig.reader.source(), STREAM, end).now_or_never().unwrap()
     };
-    assert!(matches!(scan_of("a|1"), Err(ReadError::Shrunk)));
-    assert!(matches!(scan_of("a|2|||||||\n"), Err(ReadError::Replaced)));
-    assert!(matches!(scan_of("a|1|||||||\n\n"), Err(ReadError::GrownAfterEnd)));
+    assert!(matches!(check("a|1"), Err(SourceError::Changed(Change::Shrunk))));
+    assert!(matches!(check("a|2|||||||\n"), Err(SourceError::Changed(Change::Replaced))));
+    assert!(matches!(check("a|1|||||||\n\n"), Err(SourceError::Changed(Change::GrownAfterEnd))));
 }
 
 #[test]
@@ -107,6 +124,8 @@ fn no_name_leads_out_of_the_folder() {
     fs::create_dir(&streams).unwrap();
     fs::write(&private, "").unwrap();
     for name in ["../private.log".into(), private.display().to_string()] {
-        assert!(Folder::new(&streams, &[name], false).open(StreamId(0)).is_err());
+        let files = Files::new(&streams, &[name], false);
+        assert!(files.ends(&[STREAM]).now_or_never().unwrap().unwrap().ends[0].is_err());
+        assert!(check_cursor(&files, STREAM, Cursor::default()).now_or_never().unwrap().is_err());
     }
 }

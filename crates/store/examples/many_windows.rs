@@ -21,13 +21,15 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let latest = store.latest_plan().await?.ok_or("the store has no plan")?;
     let creations = (latest.window.next().0..windows.parse()?).map(WindowId).map(|window| {
         let (finished_below, part_summaries) = (window, Vec::new());
-        store.create_plan(Plan {
+        let plan = Plan {
             window,
             finished_below,
             part_summaries,
             shards: 0,
-            ..latest.clone()
-        })
+            first_plan_needed: window,
+            ..(*latest).clone()
+        };
+        store.create_plan(Arc::new(plan), &[])
     });
     stream::iter(creations).buffer_unordered(32).try_for_each(async |_| Ok(())).await?;
     if let [low_watermark] = low_watermark {

@@ -27,7 +27,7 @@ const IN_MEMORY: &str = "compressing into memory cannot fail";
 const FOOTER_BYTES: usize = 4 + 8;
 
 /// A stored object whose checksum has been computed or verified.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Envelope {
     bytes: Bytes,
     content_end: usize,

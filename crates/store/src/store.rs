@@ -46,7 +46,7 @@ pub(crate) struct End {
 ///
 /// Its object holds the [`Plan`] as one line of JSON, and then the plan's new blocks in the postcard
 /// format. Readers of the output decompress only the first line.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct StoredPlan {
     plan: Arc<Plan>,
     pub(crate) checksum: u64,

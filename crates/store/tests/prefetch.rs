@@ -1,8 +1,10 @@
 //! Fetching parts ahead changes nothing that a reader sees.
 
+mod common;
+
 use std::sync::Arc;
 
-use etg_core::{Bounds, Format, Frontier, Plan, Shard, Strays};
+use etg_core::{Format, Shard};
 use etg_store::{Next, Output, PartWriter, Store, StoredPlan};
 
 /// A part of one trace with `shard + 1` spans, and a page for each.
@@ -14,7 +16,7 @@ async fn write(store: &Store, plan: &StoredPlan, shard: u32) {
         part.flush_page().await.unwrap();
     }
     part.end_trace();
-    part.finish(Strays::default()).await.unwrap();
+    part.finish().await.unwrap();
 }
 
 async fn read(output: &mut Output) -> String {
@@ -28,9 +30,7 @@ async fn read(output: &mut Output) -> String {
 #[tokio::test]
 async fn parts_come_in_order_and_never_past_one_that_is_missing() {
     let store = Store::new(Arc::new(object_store::memory::InMemory::new()));
-    let frontier = Frontier::new(1, Bounds::lines(0));
-    let plan = Plan { shards: 4, ..frontier.plan(&frontier.provable_end()) };
-    let plan = store.create_plan(plan).await.unwrap().unwrap();
+    let plan = store.create_plan(common::plan(0, 4), &[]).await.unwrap().unwrap();
     for shard in [0, 1, 3] {
         write(&store, &plan, shard).await;
     }

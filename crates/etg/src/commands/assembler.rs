@@ -1,11 +1,12 @@
-//! `etg assembler`: one assembler, and its planner, in one process.
+//! `etg assembler`: one assembler, and its coordinator, in one process.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use etg_cluster::grpc::CallLimits;
-use etg_cluster::{Assembler, AssemblerLimits, Pace, Planner};
+use etg_cluster::{Assembler, AssemblerLimits, Coordinator};
+use etg_core::planner::Pace;
 use etg_status::{Monitor, Role, Watch};
 use etg_store::{Store, StoreError};
 use tokio::time::timeout;
@@ -44,14 +45,14 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let monitor = Monitor::new(Role::Assembler, args.node.memory);
     let (store, manifest) = args.node.start(format!("assembler {name}"), &monitor).await?;
     init::check_config(&manifest, cli)?;
-    prove_fit(&store).await?;
+    check_conditional_write(&store).await?;
     let credentials = args.node.credentials(&manifest)?;
     let mut membership =
         Membership::discover(args.members, cli, &credentials, args.id, args.node.listen).await?;
     let memory =
         memory_after_connections(args.node.memory, membership.collector_count(), "--memory")?;
     let limits = AssemblerLimits::within(memory);
-    let collectors = membership.collectors(&manifest)?.into_iter().map(|(node, _)| node).collect();
+    let collectors = membership.collectors(&manifest)?;
     let assembler = Arc::new(Assembler::new(store.clone(), manifest.clone(), collectors, limits));
     let client = match &args.streams {
         Some(Source::Topic(address)) => Some(args.kafka.client(address)?),
@@ -65,16 +66,16 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
             assembler.set_collectors(membership.collectors(&manifest)?);
             let (id, assemblers) = membership.assemblers()?;
             let members = membership.members(&assemblers, credentials.tls.is_some());
-            let planner = Planner::new(assembler.clone(), id, assemblers, Pace::default())
-                .with_retention(args.retention.resolve());
+            let (pace, retention) = (Pace::within(memory), args.retention.resolve());
+            let coordinator = Coordinator::new(assembler.clone(), id, assemblers, pace, retention);
             tokio::select! {
                 biased;
                 () = &mut terminated => {}
                 () = membership.changed(&manifest, args.node.memory) => continue,
-                never = assembler.greet_collectors(id) => match never {},
-                planned = watch.over(&planner, members) => return Ok(planned?),
+                never = assembler.connect_to_collectors(id) => match never {},
+                planned = watch.over(&coordinator, members) => return Ok(planned?),
             }
-            _ = timeout(args.node.drain, planner.leave()).await;
+            _ = timeout(args.node.drain, coordinator.leave()).await;
             return Ok(());
         }
     };
@@ -87,7 +88,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
 }
 
 /// Each writer tries for itself, as its way to the bucket may not be that of `etg init`.
-async fn prove_fit(store: &Store) -> Result<()> {
+async fn check_conditional_write(store: &Store) -> Result<()> {
     loop {
         match store.prove_conditional_write(fastrand::u64(..)).await {
             Err(error @ StoreError::Unavailable(_)) => warn!("waiting: {error}"),

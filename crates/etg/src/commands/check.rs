@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anstyle::AnsiColor;
 use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::grpc::{CallLimits, Credentials};
-use etg_cluster::protocol::{Call, wire};
+use etg_cluster::protocol::Call;
 use etg_cluster::{CollectorLimits, Placement};
 use etg_core::{Format, StreamId};
 use etg_store::Manifest;
@@ -69,7 +69,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<ExitCode> {
         findings.say("nodes", count_nodes(&roles, collectors.len(), assemblers.len()));
         let mut manifest = roles.init.settings()?;
         if !args.offline
-            && let Some(found) = findings.note("streams", try_streams(&roles))
+            && let Some(found) = findings.note("streams", try_streams(&roles).await)
         {
             let stored = findings.note("store", roles.init.try_store(&found).await).flatten();
             findings.say("readers", count_readers(&found, &collectors));
@@ -95,8 +95,8 @@ fn read_roles(cli: &clap::Command) -> Result<(Roles, String)> {
     };
     roles.collector.node.check_listen()?;
     roles.assembler.node.check_listen()?;
-    let Manifest { input, bounds, .. } = roles.init.settings()?;
-    Ok((roles, format!("{input}, {}", bounds::flags(&bounds))))
+    let Manifest { input, settings, .. } = roles.init.settings()?;
+    Ok((roles, format!("{input}, {}", bounds::flags(&settings.bounds))))
 }
 
 fn count_nodes(roles: &Roles, collectors: usize, assemblers: usize) -> Result<String> {
@@ -106,8 +106,8 @@ fn count_nodes(roles: &Roles, collectors: usize, assemblers: usize) -> Result<St
     Ok(format!("{collectors} collectors and {assemblers} assemblers{caution}"))
 }
 
-fn try_streams(roles: &Roles) -> Result<(Manifest, String)> {
-    let manifest = roles.init.wanted()?;
+async fn try_streams(roles: &Roles) -> Result<(Manifest, String)> {
+    let manifest = roles.init.wanted().await?;
     let text = format!("{} streams, from {}", manifest.streams.len(), manifest.streams[0]);
     Ok((manifest, text))
 }
@@ -116,7 +116,7 @@ fn count_readers(manifest: &Manifest, collectors: &[Member]) -> Result<String> {
     let readable: Vec<_> =
         collectors.iter().map(|c| c.readable(manifest)).collect::<Result<_>>()?;
     let placement = Placement::new(manifest.streams.len(), &readable);
-    let readers = (0..).map(StreamId).map(|stream| placement.preference(stream, 0).count());
+    let readers = (0..).map(StreamId).map(|stream| placement.readers(stream).len());
     match readers.zip(&manifest.streams).min() {
         Some((0, name)) => bail!("no collector is listed for stream {name}"),
         Some((1, name)) => {
@@ -134,7 +134,7 @@ async fn try_nodes(roles: &Roles, stored: Option<&Manifest>, nodes: &[Member]) -
     let credentials = Credentials { store_id, tls: roles.assembler.node.tls.load()? };
     let security = if credentials.tls.is_some() { "mutual TLS" } else { "plain text" };
     let remotes = Directory::new(credentials, CallLimits::COLLECTOR).connect(nodes)?;
-    let probe = Call::Probe(wire::Probe::default());
+    let probe = Call::Probe { is_leaving: false };
     let probes =
         remotes.iter().map(|node| tokio::time::timeout(PROBE_TIMEOUT, node.call(probe.clone())));
     let mut answering = 0;
@@ -150,7 +150,7 @@ async fn try_nodes(roles: &Roles, stored: Option<&Manifest>, nodes: &[Member]) -
     Ok(format!("{security}; {answering} of {} nodes are running", nodes.len()))
 }
 
-/// Whether the collectors can keep an index of all that windows gather.
+/// Whether the collectors can keep an index of all that windows read.
 fn judge_memory(
     roles: &Roles,
     manifest: &Manifest,
@@ -162,14 +162,15 @@ fn judge_memory(
     let index_bytes =
         CollectorLimits::for_store(roles.collector.node.memory, manifest).index_bytes as u64;
     let room_spans = index_bytes * collectors as u64 / span_bytes;
-    let (reach, behind) = (manifest.bounds.reach, manifest.bounds.lookback.unwrap_or_default());
+    let (reach, behind) =
+        (manifest.settings.bounds.reach, manifest.settings.bounds.lookback.unwrap_or_default());
     let behind = behind.max(reach);
     let too_little =
         "answers would be right, but blocks read again and again; add collectors or memory";
     if let (None, Some(lines)) = (behind.millis, behind.lines) {
         let lines = lines.saturating_add(reach.lines.unwrap_or(0).saturating_mul(2));
         let held = lines.saturating_mul(manifest.streams.len().max(1) as u64);
-        let sums = format!("room for {room_spans} spans, and windows gather {held} positions");
+        let sums = format!("room for {room_spans} spans, and windows read {held} positions");
         ensure!(held <= room_spans, "{sums}: {too_little}");
         return Ok(sums);
     }

@@ -1,6 +1,7 @@
 //! `etg collector`: one collector in one process.
 
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use etg_cluster::grpc::CallLimits;
@@ -9,13 +10,9 @@ use etg_status::{Monitor, Role};
 use tokio::time::timeout;
 
 use super::init;
-use crate::flags::{EndFlags, OpenStreams, Source, StreamsFlags};
+use crate::flags::{EndFlags, Source, StreamsFlags};
 use crate::node::following::{OnUnresponsive, Run};
-use crate::node::{NodeFlags, supervised, terminated, topic};
-
-/// The share of the budget that zstd may take. At the smallest that is 8 MiB, the window of levels up
-/// to 19 and of Go's clients. It comes out of the slack, which grows twice as fast.
-const BUDGET_PER_HISTORY: u64 = 8;
+use crate::node::{NodeFlags, supervised, terminated};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,11 +48,10 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     if let Source::Folder(folder) = source {
         monitor.set_folder(std::path::absolute(folder)?.display().to_string());
     }
-    let OpenStreams { streams, topic } =
-        args.streams.open(&store, &manifest, &args.end, args.node.memory).await?;
-    topic.iter().for_each(|topic| topic.limit_history(args.node.memory / BUDGET_PER_HISTORY));
+    let source = args.streams.open(&manifest, &args.end, args.node.memory)?;
     let limits = CollectorLimits::for_store(args.node.memory, &manifest);
-    let collector = Collector::new(streams, manifest.input, manifest.rules(), limits);
+    let started = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let collector = Collector::new(source, manifest.input, limits, started.as_millis() as u64);
     let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);
     let leave = async {
         terminated.await;
@@ -64,6 +60,5 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     tokio::select! {
         served = args.node.serve(monitor.serve(collector.clone()), CallLimits::COLLECTOR, &store, &manifest) => served,
         () = leave => Ok(()),
-        never = topic::watch_gaps(&store, topic) => match never {},
     }
 }

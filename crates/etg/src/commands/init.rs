@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::MEMORY_BYTES_MIN;
-use etg_core::{Format, Rule, StreamId};
+use etg_core::{Format, Rule, Settings, StreamId};
 use etg_kafka::Edge;
+use etg_source::{SourceError, check_cursor};
 use etg_store::{Location, Manifest, Store};
-use etg_source::{ReadError, Streams};
 
 use crate::config::{self, Config};
 use crate::flags::bounds::{self, BoundsFlags};
-use crate::flags::{EndFlags, Source, StoreFlag, StreamsFlags, check_format};
+use crate::flags::{EndFlags, Source, StoreFlag, StreamsFlags};
 use crate::node::members;
 
 /// Keeps clap from taking the inner list for a list of values.
@@ -42,7 +42,7 @@ pub struct Args {
 }
 
 pub async fn run(args: &Args) -> Result<(Store, Manifest)> {
-    let wanted = args.wanted()?;
+    let wanted = args.wanted().await?;
     let store = create(&args.store.location).await?;
     let manifest = store.initialise(&wanted).await?;
     args.check_fits(&store, &manifest, &wanted).await?;
@@ -57,14 +57,14 @@ impl Args {
         let input = self.input.unwrap_or(if is_topic { Format::OtlpProto } else { Format::Lines });
         // Without TLS, knowing it is all that a caller needs. So it must not follow from the time.
         let id = getrandom::u64().context("the system gives no random numbers")?;
-        Ok(Manifest { input, ..Manifest::new(id, Vec::new(), bounds, rules) })
+        Ok(Manifest { input, ..Manifest::new(id, Vec::new(), Settings::new(bounds, rules)) })
     }
 
     /// The manifest of a new store, with the streams as they are now.
-    pub fn wanted(&self) -> Result<Manifest> {
+    pub async fn wanted(&self) -> Result<Manifest> {
         if self.stream_names.is_empty() {
             let start = if self.start_at_end { Edge::End } else { Edge::Start };
-            return self.streams.describe(self.settings()?, start);
+            return self.streams.describe(self.settings()?, start).await;
         }
         ensure!(matches!(self.streams.source, Source::Folder(_)), "--stream-names is for files");
         let streams = BTreeSet::from_iter(self.stream_names.concat()).into_iter().collect();
@@ -85,15 +85,13 @@ impl Args {
     }
 
     async fn check_fits(&self, store: &Store, stored: &Manifest, wanted: &Manifest) -> Result<()> {
-        check_format(stored, &self.store.location)?;
         self.streams.check(stored)?;
         check_settings(stored, wanted)?;
         check_names(stored, wanted)?;
         // Streams that are named are on other machines, whose collectors check them.
         if self.stream_names.is_empty() {
-            let end = EndFlags::default();
-            let opened = self.streams.open(store, stored, &end, MEMORY_BYTES_MIN).await?;
-            check_streams(store, stored, &*opened.streams).await?;
+            let source = self.streams.open(stored, &EndFlags::default(), MEMORY_BYTES_MIN)?;
+            check_streams(store, stored, &*source).await?;
         }
         Ok(())
     }
@@ -129,14 +127,18 @@ fn check_settings(stored: &Manifest, wanted: &Manifest) -> Result<()> {
         wanted.input
     );
     ensure!(
-        stored.bounds == wanted.bounds,
+        stored.settings.bounds == wanted.settings.bounds,
         "the store was made with {}, not {}; give the same, or start a new store",
-        bounds::flags(&stored.bounds),
-        bounds::flags(&wanted.bounds),
+        bounds::flags(&stored.settings.bounds),
+        bounds::flags(&wanted.settings.bounds),
     );
-    if stored.error_rules != wanted.error_rules {
-        let flags: Vec<_> =
-            stored.error_rules.iter().map(|rule| format!("--error-rule '{rule}'")).collect();
+    if stored.settings.error_rules != wanted.settings.error_rules {
+        let flags: Vec<_> = stored
+            .settings
+            .error_rules
+            .iter()
+            .map(|rule| format!("--error-rule '{rule}'"))
+            .collect();
         let flags = if flags.is_empty() { "no --error-rule".into() } else { flags.join(" ") };
         bail!("the store was made with other error rules; give {flags}, or start a new store");
     }
@@ -144,8 +146,12 @@ fn check_settings(stored: &Manifest, wanted: &Manifest) -> Result<()> {
 }
 
 fn check_names(stored: &Manifest, wanted: &Manifest) -> Result<()> {
-    if let (Some(topic), Some(then), Some(now)) = (&stored.topic, &stored.outset, &wanted.outset) {
-        ensure!(then.id == now.id, "topic {topic} was replaced by a new one; start a new store");
+    if let (Some(then), Some(now)) = (&stored.topic, &wanted.topic) {
+        ensure!(
+            then.id == now.id,
+            "topic {} was replaced by a new one; start a new store",
+            now.name
+        );
         return Ok(());
     }
     if let Some(lost) = stored.streams.iter().find(|name| !wanted.streams.contains(name)) {
@@ -157,18 +163,21 @@ fn check_names(stored: &Manifest, wanted: &Manifest) -> Result<()> {
     Ok(())
 }
 
-/// Checks each stream against its saved position.
-async fn check_streams(store: &Store, manifest: &Manifest, streams: &dyn Streams) -> Result<()> {
+/// Checks that each stream still goes on from where the newest plan has left it.
+async fn check_streams(
+    store: &Store,
+    manifest: &Manifest,
+    source: &dyn etg_source::Source,
+) -> Result<()> {
     let Some(plan) = store.latest_plan().await? else { return Ok(()) };
-    for (id, saved) in (0..).map(StreamId).zip(plan.streams.iter().map(|stream| stream.scanned())) {
-        if streams.past_gap(id, saved.anchor).is_some() {
-            continue;
-        }
+    let gaps = store.gaps(manifest).await?;
+    let cursors = (0..).map(StreamId).zip(plan.streams.iter().map(|stream| stream.indexed));
+    for (id, cursor) in cursors.filter(|&(id, cursor)| cursor.offset >= gaps.resume_at(id)) {
         let name = manifest.stream_name(id);
-        match streams.open(id).map_err(ReadError::Io).and_then(|stream| stream.check(&saved)) {
+        match check_cursor(source, id, cursor).await {
             Ok(()) => {}
-            Err(ReadError::Io(error)) => bail!("cannot read stream {name}: {error}"),
-            Err(change) => bail!("stream {name} {}", change.with_remedy()),
+            Err(SourceError::Changed(change)) => bail!("stream {name} {}", change.with_remedy()),
+            Err(error) => bail!("cannot read stream {name}: {error}"),
         }
     }
     Ok(())

@@ -3,9 +3,9 @@
 use std::io::Write;
 
 use anyhow::Result;
-use etg_core::{Cursor, StreamId, WindowId};
+use etg_core::{RestartPoint, StreamId, WindowId};
+use etg_source::TAIL_CHECKSUM_BYTES;
 use etg_store::{Manifest, Store, StoreError};
-use etg_source::SEAL_BYTES;
 use serde::Serialize;
 
 use crate::flags::StoreFlag;
@@ -76,12 +76,12 @@ async fn rows(store: &Store, manifest: &Manifest) -> Result<Vec<Row>, StoreError
         None => Default::default(),
     };
     store.check_retained(low_watermark).await?;
-    let place = |starts: &[Cursor], index: usize| {
+    let place = |starts: &[RestartPoint], index: usize| {
         let start = starts.get(index).copied().unwrap_or_default();
-        let offset = match &manifest.outset {
-            Some(topic) => start.anchor.record.max(topic.start(StreamId(index as u32))),
+        let offset = match &manifest.topic {
+            Some(topic) => start.offset.max(topic.start_offsets.get(index).copied().unwrap_or(0)),
             // A file is recognised by the bytes just before a block.
-            None => start.offset.saturating_sub(SEAL_BYTES as u64),
+            None => start.offset.saturating_sub(TAIL_CHECKSUM_BYTES as u64),
         };
         Place { position: start.position.0, offset }
     };
@@ -94,15 +94,6 @@ async fn rows(store: &Store, manifest: &Manifest) -> Result<Vec<Row>, StoreError
 }
 
 /// For each stream, the start of the first block that `window` or a later one can read.
-async fn starts(store: &Store, window: WindowId) -> Result<Vec<Cursor>, StoreError> {
-    let plan = store.existing_plan(window).await?;
-    let mut inherited = Vec::new();
-    for &earlier in &plan.inherits {
-        inherited.push(store.existing_plan(earlier).await?.shared());
-    }
-    let streams = plan.with_inherited(&inherited).streams.into_iter().map(|stream| {
-        let first = stream.blocks.iter().find(|block| block.end.position > stream.gather.start);
-        first.or(stream.blocks.last()).map(|block| block.start).unwrap_or_default()
-    });
-    Ok(streams.collect())
+async fn starts(store: &Store, window: WindowId) -> Result<Vec<RestartPoint>, StoreError> {
+    Ok(store.existing_plan(window).await?.streams.iter().map(|stream| stream.needed_from).collect())
 }

@@ -28,15 +28,12 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) = args.store.open().await?;
     store.prove_conditional_write(fastrand::u64(..)).await?;
-    let streams = args
-        .streams
-        .open(&store, &manifest, &EndFlags::default(), MEMORY_BYTES_PER_ROLE)
-        .await?
-        .streams;
+    let source = args.streams.open(&manifest, &EndFlags::default(), MEMORY_BYTES_PER_ROLE)?;
     let limits = CollectorLimits::for_store(MEMORY_BYTES_PER_ROLE, &manifest);
-    let collector = Arc::new(Collector::new(streams, manifest.input, manifest.rules(), limits));
+    let collector = Arc::new(Collector::new(source, manifest.input, limits, 0));
     let limits = AssemblerLimits::within(MEMORY_BYTES_PER_ROLE);
-    let assembler = Assembler::new(store.clone(), manifest.clone(), vec![collector], limits);
+    let assembler =
+        Assembler::new(store.clone(), manifest.clone(), vec![(collector, None)], limits);
 
     let Some(latest) = store.latest_plan().await? else { return Ok(()) };
     let has_ended = store.has_ended().await?;
@@ -68,7 +65,7 @@ impl Repair {
             for shard in plan.shards() {
                 checked += 1;
                 let part = format!("part {} of window {window}", shard.index());
-                match self.mend(&plan, shard).await {
+                match self.repair_part(&plan, shard).await {
                     Ok(false) => {}
                     Ok(true) => {
                         println!("rebuilt {part}");
@@ -88,7 +85,7 @@ impl Repair {
     }
 
     /// Returns whether the part had to be rebuilt.
-    async fn mend(&self, plan: &StoredPlan, shard: Shard) -> Result<bool> {
+    async fn repair_part(&self, plan: &StoredPlan, shard: Shard) -> Result<bool> {
         let (store, window) = (&self.store, plan.window);
         if store.is_intact(plan, shard).await? {
             return Ok(false);
@@ -109,28 +106,23 @@ impl Repair {
             "no record of its text is left; if no stream has changed, give --trust-streams"
         );
         store.discard_pages(window, shard).await?;
-        let (part, strays) = self.assembler.prepare(plan, shard).await?;
+        let part = self.assembler.prepare(plan.clone(), shard).await?;
         ensure!(
             digest.is_none_or(|digest| digest == part.digest()),
             "it would not be what was output, so a stream has changed; restore lines {}",
-            self.gathered(plan)
+            self.read_ranges(plan)
         );
         store.discard_part(plan, shard).await?;
-        part.finish(strays).await?;
+        part.finish().await?;
         Ok(true)
     }
 
     /// Where the change must be. A digest cannot tell in which stream.
-    fn gathered(&self, plan: &StoredPlan) -> String {
-        let streams = (0..).map(StreamId).zip(&plan.streams).filter(|(_, s)| !s.gather.is_empty());
-        let stretches = streams.map(|(id, StreamPlan { gather, .. })| {
-            format!(
-                "{} to {} of {}",
-                gather.start,
-                gather.end.back(1),
-                self.manifest.stream_name(id)
-            )
+    fn read_ranges(&self, plan: &StoredPlan) -> String {
+        let streams = (0..).map(StreamId).zip(&plan.streams).filter(|(_, s)| !s.read.is_empty());
+        let ranges = streams.map(|(id, StreamPlan { read, .. })| {
+            format!("{} to {} of {}", read.start, read.end.back(1), self.manifest.stream_name(id))
         });
-        stretches.collect::<Vec<_>>().join(", ")
+        ranges.collect::<Vec<_>>().join(", ")
     }
 }

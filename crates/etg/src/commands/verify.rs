@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use etg_core::StreamId;
 use etg_kafka::{Client, Edge};
 use etg_reference::{Expected, Flaw, Input, Report, Rules};
 use etg_store::{Manifest, Output, Sections, Store};
@@ -30,20 +29,20 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let (store, manifest) = args.store.open().await?;
     args.streams.check(&manifest)?;
-    let rules: Vec<_> = manifest.error_rules.iter().map(ToString::to_string).collect();
+    let rules: Vec<_> = manifest.settings.error_rules.iter().map(ToString::to_string).collect();
 
     // A running cluster may output spans that come after the streams are read here. So how much
     // of the output to check is settled first.
     let (mut so_far, mut late) = (ByteCount(0), Vec::new());
     let mut is_finished = store.has_ended().await?;
-    if manifest.bounds.lookback.is_some() {
+    if manifest.settings.bounds.lookback.is_some() {
         // These first, so that the trace of each is among those checked.
         let mut records = Output::new(store.clone()).with_sections(Sections::Late);
         is_finished = cat::copy(&mut records, &mut late).await?;
     }
     if !is_finished {
         let is_all = cat::copy(&mut Output::new(store.clone()), &mut so_far).await?;
-        is_finished = is_all && manifest.bounds.lookback.is_none();
+        is_finished = is_all && manifest.settings.bounds.lookback.is_none();
     }
     let output_bytes = if is_finished { u64::MAX } else { so_far.0 };
     let input = manifest.input.to_string().parse()?;
@@ -59,10 +58,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     };
     let (spans, malformed) = (expected.spans(), expected.malformed());
     // The streams do not show when a span entered them, so only a reach in lines can be judged.
-    if let Some(reach) = manifest.bounds.lines_alone() {
+    if let Some(reach) = manifest.settings.bounds.lines_alone() {
         expected = expected.with_reach(reach);
     }
-    if manifest.bounds.lookback.is_some() {
+    if manifest.settings.bounds.lookback.is_some() {
         expected = expected.with_late_records(&late[..])?;
     }
     let report = check(store.clone(), output_bytes, expected).await?;
@@ -93,19 +92,14 @@ async fn offsets(
     store: &Store,
     manifest: &Manifest,
     is_finished: bool,
-    mut client: Client,
+    client: Client,
 ) -> Result<Vec<Range<u64>>> {
     let ends: Vec<_> = match store.latest_plan().await?.filter(|_| is_finished) {
-        Some(last) => last.streams.iter().map(|stream| stream.scanned().anchor.record).collect(),
-        None => {
-            let partitions = 0..client.count_partitions()?;
-            partitions
-                .map(|partition| client.offset_once_led(partition, Edge::End))
-                .collect::<Result<_, _>>()?
-        }
+        Some(last) => last.streams.iter().map(|stream| stream.indexed.offset).collect(),
+        None => client.offsets(Edge::End).await?,
     };
-    let outset = manifest.outset.clone().unwrap_or_default();
-    Ok((0..).zip(ends).map(|(partition, end)| outset.start(StreamId(partition))..end).collect())
+    let starts = manifest.topic.iter().flat_map(|topic| topic.start_offsets.iter().copied());
+    Ok(starts.chain(std::iter::repeat(0)).zip(ends).map(|(start, end)| start..end).collect())
 }
 
 /// Checks the first `output_bytes` of what `etg cat --format items` would print.

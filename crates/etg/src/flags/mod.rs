@@ -9,6 +9,6 @@ pub mod tls;
 
 pub use self::memory::{MEMORY_DEFAULT, memory_after_connections, memory_bytes};
 pub use self::retention::RetentionFlags;
-pub use self::store::{StoreFlag, check_format};
-pub use self::streams::{EndFlags, KafkaConfigFlag, OpenStreams, Source, StreamsFlags};
+pub use self::store::StoreFlag;
+pub use self::streams::{EndFlags, KafkaConfigFlag, Source, StreamsFlags};
 pub use self::tls::TlsFlags;

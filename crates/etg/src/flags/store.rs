@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use etg_store::{Location, Manifest, Store, StoreError};
 use tracing::info;
 
@@ -36,7 +36,6 @@ impl StoreFlag {
             if let Some(store) = &store {
                 match store.manifest().await {
                     Ok(Some(manifest)) => {
-                        check_format(&manifest, &self.location)?;
                         return Ok((store.clone(), manifest));
                     }
                     Ok(None) => {}
@@ -55,17 +54,6 @@ impl StoreFlag {
     async fn try_open(&self) -> Result<Option<(Store, Manifest)>> {
         let Some(store) = self.location.open()? else { return Ok(None) };
         let Some(manifest) = store.manifest().await? else { return Ok(None) };
-        check_format(&manifest, &self.location)?;
         Ok(Some((store, manifest)))
     }
-}
-
-pub fn check_format(manifest: &Manifest, location: &Location) -> Result<()> {
-    ensure!(
-        manifest.version == Manifest::VERSION,
-        "the store in {location} has format {}, and this etg knows format {}; use the etg that made it",
-        manifest.version,
-        Manifest::VERSION
-    );
-    Ok(())
 }

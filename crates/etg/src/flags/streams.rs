@@ -4,11 +4,14 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
-use etg_cluster::CollectorLimits;
-use etg_core::{Format, TopicOutset};
+use etg_core::Format;
 use etg_kafka::{Address, Client, Delimiter, Edge, Ending, Properties, Topic};
-use etg_store::{Manifest, Store};
-use etg_source::{Folder, Streams};
+use etg_source::Files;
+use etg_store::{Manifest, TopicOrigin};
+
+/// The share of a budget that zstd's window may take. At the smallest budget that is 8 MiB, the window of
+/// levels up to 19 and of Go's clients. It comes out of the slack, which grows twice as fast.
+const BUDGET_PER_ZSTD_WINDOW: u64 = 8;
 
 /// Where the streams are.
 #[derive(Clone, Debug)]
@@ -79,20 +82,13 @@ impl EndFlags {
     }
 }
 
-/// The streams, ready for a collector.
-pub struct OpenStreams {
-    pub streams: Box<dyn Streams>,
-    /// The same, if they are a topic.
-    pub topic: Option<Topic>,
-}
-
 impl StreamsFlags {
     /// A manifest like `settings`, with the streams that there are now.
-    pub fn describe(&self, settings: Manifest, start: Edge) -> Result<Manifest> {
+    pub async fn describe(&self, settings: Manifest, start: Edge) -> Result<Manifest> {
         match &self.source {
             Source::Folder(folder) => {
                 let shown = folder.display();
-                let streams = Folder::list(folder).with_context(|| {
+                let streams = Files::list(folder).with_context(|| {
                     format!(
                         "cannot read {shown}; give --streams a folder with a *.log file for each stream"
                     )
@@ -104,18 +100,15 @@ impl StreamsFlags {
                 Ok(Manifest { streams, ..settings })
             }
             Source::Topic(address) => {
-                let mut client = self.config.client(address)?;
+                let (client, name) = (self.config.client(address)?, address.topic.clone());
                 let unreadable = || format!("cannot read {address}");
-                let partitions = 0..client.count_partitions().with_context(unreadable)?;
-                let starts =
-                    partitions.clone().map(|partition| client.offset_once_led(partition, start));
-                let starts = starts.collect::<Result<_, _>>().with_context(unreadable)?;
+                let id = client.describe().await.with_context(unreadable)?.id;
+                let start_offsets = client.offsets(start).await.with_context(unreadable)?;
+                let streams =
+                    (0..start_offsets.len()).map(|number| format!("{name}-{number}")).collect();
                 Ok(Manifest {
-                    streams: partitions
-                        .map(|number| format!("{}-{number}", address.topic))
-                        .collect(),
-                    topic: Some(address.topic.clone()),
-                    outset: Some(TopicOutset { id: client.topic_id(), starts }),
+                    streams,
+                    topic: Some(TopicOrigin { name, id, start_offsets }),
                     ..settings
                 })
             }
@@ -126,28 +119,29 @@ impl StreamsFlags {
     pub fn check(&self, manifest: &Manifest) -> Result<()> {
         match (&self.source, &manifest.topic) {
             (Source::Folder(_), None) => Ok(()),
-            (Source::Topic(address), Some(topic)) if address.topic == *topic => Ok(()),
+            (Source::Topic(address), Some(topic)) if address.topic == topic.name => Ok(()),
             (_, Some(topic)) => {
-                bail!("the store was made from topic {topic}; give that, or start a new store")
+                bail!(
+                    "the store was made from topic {}; give that, or start a new store",
+                    topic.name
+                )
             }
             (_, None) => bail!("the store was made from files; give those, or start a new store"),
         }
     }
 
-    /// The streams of `store`, for a collector with a budget of `memory_bytes`.
-    pub async fn open(
+    /// The streams of `manifest`, for a reader with a budget of `memory_bytes`.
+    pub fn open(
         &self,
-        store: &Store,
         manifest: &Manifest,
         end: &EndFlags,
         memory_bytes: u64,
-    ) -> Result<OpenStreams> {
+    ) -> Result<Box<dyn etg_source::Source>> {
         self.check(manifest)?;
         let address = match &self.source {
             Source::Topic(address) => address,
             Source::Folder(folder) => {
-                let streams = Box::new(Folder::new(folder, &manifest.streams, end.follow));
-                return Ok(OpenStreams { streams, topic: None });
+                return Ok(Box::new(Files::new(folder, &manifest.streams, end.follow)));
             }
         };
         let ending = match &end.stop_file {
@@ -155,15 +149,19 @@ impl StreamsFlags {
             None if end.stop_at_end => Ending::Now,
             None => Ending::Never,
         };
-        let is_proto = manifest.input == Format::OtlpProto;
-        let topic = Topic::new(
-            self.config.client(address)?,
-            manifest.outset.clone().unwrap_or_default(),
-            if is_proto { Delimiter::Length } else { Delimiter::Newline },
+        let delimiter = if manifest.input == Format::OtlpProto {
+            Delimiter::Length
+        } else {
+            Delimiter::Newline
+        };
+        let (client, id) =
+            (self.config.client(address)?, manifest.topic.clone().unwrap_or_default().id);
+        Ok(Box::new(Topic::new(
+            client,
+            id,
+            delimiter,
             ending,
-            CollectorLimits::recent_bytes(memory_bytes, manifest),
-        );
-        topic.accept(store.gaps().await?);
-        Ok(OpenStreams { streams: Box::new(topic.clone()), topic: Some(topic) })
+            memory_bytes / BUDGET_PER_ZSTD_WINDOW,
+        )))
     }
 }

@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use etg_cluster::grpc::Credentials;
+use etg_source::Files;
 use etg_status::Followers;
 use etg_store::{Location, Manifest, Store};
-use etg_source::Folder;
 
 use crate::flags::{EndFlags, Source};
 
@@ -61,7 +61,7 @@ impl Run<'_> {
         }
         let (have_ended, remedy) = match self.source {
             Source::Folder(streams) => {
-                let streams = Folder::new(streams, &self.manifest.streams, true);
+                let streams = Files::new(streams, &self.manifest.streams, true);
                 (streams.have_ended()?, "give --follow too")
             }
             Source::Topic(_) => (false, "leave out --stop-at-end"),

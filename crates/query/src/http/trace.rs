@@ -103,14 +103,14 @@ async fn evidence(source: &Source, window: WindowId) -> Result<Value> {
     let streams = (0..).map(StreamId).zip(&plan.streams).map(|(id, stream)| {
         json!({
             "name": source.manifest.stream_name(id),
-            "own": [stream.own.start, stream.own.end],
-            "gather": [stream.gather.start, stream.gather.end],
-            "has_ended": stream.scanned().has_ended(),
+            "owned": [stream.owned.start, stream.owned.end],
+            "read": [stream.read.start, stream.read.end],
+            "has_ended": stream.indexed.has_ended(),
         })
     });
     Ok(json!({
         "window": window,
-        "reach": source.manifest.bounds.reach.to_string(),
+        "reach": plan.settings.bounds.reach.to_string(),
         "streams": streams.collect::<Value>(),
     }))
 }

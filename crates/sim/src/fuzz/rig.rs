@@ -10,8 +10,8 @@ use etg_cluster::{
     Assembler, AssemblerLimits, CallError, Collector, CollectorLimits, Node, Pace, Planner,
 };
 use etg_core::{Rules, StreamId};
-use etg_store::{Manifest, Store};
 use etg_source::{ByteStream, Extent, Opened, Streams};
+use etg_store::{Manifest, Store};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;

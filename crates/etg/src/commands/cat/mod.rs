@@ -9,6 +9,7 @@ mod warnings;
 use std::io::Write;
 
 use anyhow::Result;
+use etg_core::OutputCounts;
 use etg_otlp::{Encoder, JsonWriter};
 use etg_store::{Next, Output, Page, Sections, StoreError};
 use tracing::warn;
@@ -79,8 +80,12 @@ pub async fn run(args: Args) -> Result<()> {
     let parts_ahead = if store.is_billed() && !args.late { PREFETCH_PARTS } else { 0 };
     let mut output = Output::new(store).with_sections(sections).with_prefetch(parts_ahead);
     let printed = copy_with_warnings(&mut output, args.follow, &mut out, Some(input)).await;
-    if !output.strays().is_empty() {
-        warn!("producers broke the reach of {}: {}", manifest.bounds.reach, output.strays());
+    if let OutputCounts { late_records: late_records @ 1.., late_spans, .. } = output.counts() {
+        warn!(
+            "producers broke the reach of {}: {late_records} late records hold {late_spans} spans that came \
+             after their traces were output (`etg cat --late` prints them)",
+            manifest.settings.bounds.reach
+        );
     }
     terminal::ignore_closed(printed.map(drop))
 }

@@ -7,9 +7,9 @@ use etg_cluster::protocol::{Answer, Call, wire};
 use etg_cluster::{Collector, CollectorLimits, Node};
 use etg_core::{Filter, StreamId, TraceId};
 use etg_otlp::Encoder;
+use etg_source::BLOCK_BYTES_MAX;
 use etg_status::Saved;
 use etg_store::{Manifest, Store};
-use etg_source::BLOCK_BYTES_MAX;
 
 use crate::flags::{EndFlags, StreamsFlags};
 

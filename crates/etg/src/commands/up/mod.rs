@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use etg_cluster::grpc::Credentials;
-use etg_core::Cursor;
+use etg_core::{Counts, Format};
 use etg_status::Observer;
 use etg_status::Role;
 use etg_store::{Location, Store, StoreError};
@@ -111,7 +111,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
                 init::run(&args.init).await?;
             }
             _ = timeout(PLAN_CHECK_TIMEOUT, audit).await;
-            report_totals(&store).await.map(|()| ExitCode::SUCCESS)
+            report_totals(&store, manifest.input).await.map(|()| ExitCode::SUCCESS)
         }
         // The node has logged the reason already, but other nodes may have logged since.
         Outcome::Halted(reason) => bail!("the cluster has halted: {reason}"),
@@ -193,20 +193,20 @@ async fn report_lost_plan(store: Store) {
     }
 }
 
-async fn report_totals(store: &Store) -> Result<()> {
+async fn report_totals(store: &Store, input: Format) -> Result<()> {
     let last = store.latest_plan().await?.context("the store has ended without a plan")?;
-    let total = |of: fn(Cursor) -> u64| last.streams.iter().map(|s| of(s.scanned())).sum::<u64>();
-    let (read, unit) = match (total(|cursor| cursor.position.0), total(|cursor| cursor.spans)) {
-        (lines, 0) => (format!("{lines} lines"), "lines"),
-        (records, spans) => (format!("{spans} spans in {records} records"), "records or spans"),
+    let mut totals = Counts::default();
+    last.streams.iter().for_each(|stream| totals += stream.totals);
+    let (read, unit) = match input {
+        Format::Lines => (format!("{} lines", totals.positions), "lines"),
+        _ => {
+            (format!("{} spans in {} records", totals.spans, totals.positions), "records or spans")
+        }
     };
-    let malformed = match total(|cursor| cursor.malformed) {
+    let malformed = match totals.malformed {
         0 => String::new(),
         count => format!(", {count} malformed {unit}"),
     };
-    info!(
-        "done: {read}, {} error spans{malformed}; read the traces with `etg cat`",
-        total(|cursor| cursor.errors),
-    );
+    info!("done: {read}, {} error spans{malformed}; read the traces with `etg cat`", totals.errors,);
     Ok(())
 }

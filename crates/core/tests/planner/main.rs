@@ -1,0 +1,155 @@
+//! The planner and the window rule, against a model that knows no windows.
+//!
+//! The worlds are so small that nearly every trace touches the edge of a window, and their producers
+//! keep the reach with nothing to spare. Answers come in any order, and the planner may be replaced at
+//! any point.
+
+mod model;
+
+use std::collections::BTreeMap;
+
+use etg_core::{Bounds, Distance};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::strategy::ValueTree;
+use proptest::test_runner::TestRunner;
+
+use self::model::{Move, Span, World};
+
+const STREAMS: usize = 3;
+const REACH_MILLIS: u64 = 60;
+const LOOKBACK_MILLIS: u64 = 200;
+/// Fills the positions that no other trace has.
+const HEALTHY_TRACE: usize = 999;
+
+fn with_driver(
+    streams: impl Strategy<Value = Vec<Vec<Span>>>,
+    adds_streams: bool,
+) -> impl Strategy<Value = World> {
+    let wait = prop_oneof![8 => 0..15u64, 1 => 0..120u64].prop_map(Move::Wait);
+    let moves = prop_oneof![30 => wait, 120 => (0..4usize).prop_map(Move::Answer), 1 => Just(Move::Restart)];
+    (streams, 1..4usize, 1..8u64, vec(moves, 0..600)).prop_map(
+        move |(streams, intervals_per_stream, block_lines, moves)| {
+            let ends_at =
+                streams.iter().flatten().map(|span| span.entered).max().unwrap_or(0) + 300;
+            World { streams, ends_at, adds_streams, intervals_per_stream, block_lines, moves }
+        },
+    )
+}
+
+/// For each trace: its start, and for each span its stream, its distance from the start, and whether
+/// it is an error.
+fn traces(
+    start_max: u64,
+    spread: u64,
+) -> impl Strategy<Value = Vec<(u64, Vec<(usize, u64, bool)>)>> {
+    let span =
+        (0..STREAMS, prop_oneof![Just(0), Just(spread), 0..=spread], prop::bool::weighted(0.4));
+    vec((0..start_max, vec(span, 1..6)), 0..30)
+}
+
+/// No trace's positions differ by more than `reach`. Streams grow unevenly, and stall now and then.
+fn worlds_in_lines(reach: u64) -> impl Strategy<Value = World> {
+    let pauses = vec(vec(prop_oneof![12 => 0..20u64, 1 => 100..200u64], 0..40), STREAMS);
+    let streams = (pauses, traces(40, reach)).prop_map(|(pauses, traces)| {
+        let mut spans = BTreeMap::new();
+        for (trace, (first, places)) in traces.into_iter().enumerate() {
+            for (stream, distance, is_error) in places {
+                spans.entry((stream, first + distance)).or_insert((trace, is_error));
+            }
+        }
+        let lines = |(stream, pauses): (usize, Vec<u64>)| {
+            let line = |entered: &mut u64, (position, pause)| {
+                let (trace, is_error) =
+                    spans.get(&(stream, position)).copied().unwrap_or((HEALTHY_TRACE, false));
+                *entered += pause;
+                Some(Span { trace, is_error, entered: *entered })
+            };
+            (0..).zip(pauses).scan(0, line).collect()
+        };
+        pauses.into_iter().enumerate().map(lines).collect()
+    });
+    with_driver(streams, false)
+}
+
+/// No trace's spans enter further apart than `spread_millis`.
+fn worlds_in_time(spread_millis: u64) -> impl Strategy<Value = World> {
+    let streams = traces(800, spread_millis).prop_map(|traces| {
+        let mut streams = vec![Vec::new(); STREAMS];
+        for (trace, (first, spans)) in traces.into_iter().enumerate() {
+            for (stream, delay, is_error) in spans {
+                streams[stream].push(Span { trace, is_error, entered: first + delay });
+            }
+        }
+        streams.iter_mut().for_each(|stream| stream.sort_by_key(|span| span.entered));
+        streams
+    });
+    with_driver(streams, true)
+}
+
+fn in_time(reach_millis: u64, lookback_millis: Option<u64>) -> Bounds {
+    Bounds {
+        reach: Distance::millis(reach_millis),
+        lookback: lookback_millis.map(Distance::millis),
+    }
+}
+
+fn is_right(world: &World, bounds: Bounds) -> bool {
+    world.output(&world.plans(bounds)) == (world.failing_traces(), Vec::new())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1500))]
+
+    #[test]
+    fn a_reach_in_lines_outputs_each_error_trace_once_and_whole(
+        (reach, world) in (0..5u64).prop_flat_map(|reach| (Just(reach), worlds_in_lines(reach))),
+    ) {
+        prop_assert_eq!(world.output(&world.plans(Bounds::lines(reach))).0, world.failing_traces());
+    }
+
+    #[test]
+    fn so_does_a_reach_in_time(world in worlds_in_time(REACH_MILLIS), has_lookback: bool) {
+        prop_assert!(is_right(&world, in_time(REACH_MILLIS, has_lookback.then_some(LOOKBACK_MILLIS))));
+    }
+
+    #[test]
+    fn within_the_lookback_each_span_is_output_once_and_no_trace_twice(world in worlds_in_time(LOOKBACK_MILLIS)) {
+        let (mut traces, late) = world.output(&world.plans(in_time(REACH_MILLIS, Some(LOOKBACK_MILLIS))));
+        for (trace, places) in late {
+            let output = traces.iter_mut().find(|(other, _)| *other == trace);
+            output.expect("a late record belongs to a trace").1.extend(places);
+        }
+        traces.iter_mut().for_each(|(_, places)| places.sort_unstable());
+        prop_assert_eq!(traces, world.failing_traces());
+    }
+
+    #[test]
+    fn a_trace_that_breaks_the_reach_in_lines_is_still_output(world in worlds_in_lines(9)) {
+        let (traces, _) = world.output(&world.plans(Bounds::lines(3)));
+        prop_assert!(world.failing_traces().iter().all(|(it, _)| traces.iter().any(|(other, _)| it == other)));
+    }
+}
+
+fn count_of_200(worlds: impl Strategy<Value = World>, holds: impl Fn(&World) -> bool) -> usize {
+    let mut runner = TestRunner::deterministic();
+    (0..200).filter(|_| holds(&worlds.new_tree(&mut runner).unwrap().current())).count()
+}
+
+/// Shows that the worlds above are hard enough to mean something.
+#[test]
+fn the_worlds_need_the_whole_reach_and_every_part_of_the_rule() {
+    let one_line_short =
+        count_of_200(worlds_in_lines(4), |world| !is_right(world, Bounds::lines(3)));
+    let half_the_time = count_of_200(worlds_in_time(REACH_MILLIS), |it| {
+        !is_right(it, in_time(REACH_MILLIS / 2, None))
+    });
+    let output_early = count_of_200(worlds_in_lines(4), |world| {
+        world.plans(Bounds::lines(4)).iter().any(|(plan, _)| !plan.early.is_empty())
+    });
+    let with_late_records = count_of_200(worlds_in_time(LOOKBACK_MILLIS), |world| {
+        !world.output(&world.plans(in_time(REACH_MILLIS, Some(LOOKBACK_MILLIS)))).1.is_empty()
+    });
+    let counts = [one_line_short, half_the_time, output_early, with_late_records];
+    assert!(counts.iter().all(|&count| count > 20), "{counts:?}");
+}

@@ -1,0 +1,27 @@
+//! What the store's tests share.
+
+use std::sync::Arc;
+
+use etg_core::{Bounds, Plan, Settings, StreamPlan, WindowId};
+
+/// The plan of a window that has so many parts, and that needs no earlier plan.
+pub fn plan(window: u64, shards: u32) -> Arc<Plan> {
+    Arc::new(Plan {
+        window: WindowId(window),
+        settings: Settings::new(Bounds::lines(0), Vec::new()),
+        streams: vec![StreamPlan::default()],
+        early: Default::default(),
+        first_plan_needed: WindowId(window),
+        shards,
+        shard_key: 0,
+        errors_max: shards.into(),
+        time: Default::default(),
+        indexed_until: Default::default(),
+        reads_from: Default::default(),
+        outages: Default::default(),
+        finished_below: WindowId(window),
+        part_summaries: Vec::new(),
+        stored_bytes: 0,
+        output: Default::default(),
+    })
+}
