@@ -153,3 +153,26 @@ fn the_worlds_need_the_whole_reach_and_every_part_of_the_rule() {
     let counts = [one_line_short, half_the_time, output_early, with_late_records];
     assert!(counts.iter().all(|&count| count > 20), "{counts:?}");
 }
+
+/// Each error is within the lookback of the one before it, but not of the first.
+#[test]
+fn a_chain_of_errors_makes_one_trace_and_silence_then_releases_the_stream() {
+    let error = |entered| Span { trace: 0, entered, is_error: true };
+    let streams = vec![[0, 160, 320].map(error).into()];
+    let world = World {
+        streams,
+        ends_at: 2_000,
+        adds_streams: false,
+        intervals_per_stream: 1,
+        block_lines: 1,
+        moves: Vec::new(),
+    };
+    let plans = world.plans(in_time(10, Some(LOOKBACK_MILLIS)));
+    let record = |position| (0, vec![(0, position)]);
+    assert_eq!(world.output(&plans), (vec![record(0)], vec![record(1), record(2)]));
+
+    // Well before the stream ends, a plan has said that none of it is needed any more.
+    let (released, _) =
+        plans.iter().find(|(plan, _)| plan.streams[0].needed_from.offset == 3).unwrap();
+    assert!(released.time.0 < 1_000 && released.first_plan_needed == released.window);
+}
