@@ -37,8 +37,9 @@ impl Followers {
     }
 
     async fn at(address: &str, credentials: &Credentials) -> Self {
-        let listens =
-            async || matches!(timeout(REPORT_TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_)));
+        let listens = async || {
+            matches!(timeout(REPORT_TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_)))
+        };
         let Ok(node) = Remote::new(address, credentials, CallLimits::COLLECTOR) else {
             return Self::NotFound;
         };

@@ -72,7 +72,11 @@ fn add_node(scrape: &mut Scrape, monitor: &Monitor) {
     let usage = monitor.usage();
     let labels = [label("role", monitor.role.name()), label("version", env!("CARGO_PKG_VERSION"))];
     scrape.gauges("etg_node_info", "Always 1", [(labels.concat(), 1.0)]);
-    scrape.gauge("etg_ready", "Whether it takes work", f64::from(monitor.reason_not_ready().is_none()));
+    scrape.gauge(
+        "etg_ready",
+        "Whether it takes work",
+        f64::from(monitor.reason_not_ready().is_none()),
+    );
     let budget = usage.memory_budget_bytes as f64;
     scrape.gauge("etg_memory_budget_bytes", "The most memory that it may use", budget);
     let peak = usage.memory_peak_bytes as f64;

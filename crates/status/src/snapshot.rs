@@ -102,7 +102,10 @@ impl Condition {
     /// Whether traces are delayed though the cluster is at work on them, or ready to be.
     pub fn is_delay(self) -> bool {
         use Condition::*;
-        matches!(self, Backlog | SilentStream | LaggingStream | OpenTransaction | Assembling | Overdue)
+        matches!(
+            self,
+            Backlog | SilentStream | LaggingStream | OpenTransaction | Assembling | Overdue
+        )
     }
 
     pub(crate) fn because(self, sentence: impl Into<String>) -> Verdict {
@@ -175,7 +178,12 @@ pub struct StreamStatus {
 
 impl StreamStatus {
     /// A stream in an unknown state that holds `totals` up to the offset `read`.
-    pub(crate) fn new(name: String, totals: etg_core::Counts, read: Offset, output: Position) -> Self {
+    pub(crate) fn new(
+        name: String,
+        totals: etg_core::Counts,
+        read: Offset,
+        output: Position,
+    ) -> Self {
         let etg_core::Counts { positions: position, spans, errors, malformed, .. } = totals;
         let output_position = output.0;
         Self { name, position, output_position, read, spans, errors, malformed, ..Self::default() }

@@ -164,8 +164,10 @@ impl Situation<'_> {
             (Some((stream, reach)), _) if is_overdue => self.waiting_for(stream, reach),
             (None, Some(behind)) => {
                 let unread = self.streams.iter().filter_map(|stream| stream.unread);
-                let unread = amount(unread.fold(0, u64::saturating_add), unread_unit(self.manifest));
-                Condition::Backlog.because(format!("Catching up on {behind}, with {unread} unread."))
+                let unread =
+                    amount(unread.fold(0, u64::saturating_add), unread_unit(self.manifest));
+                Condition::Backlog
+                    .because(format!("Catching up on {behind}, with {unread} unread."))
             }
             _ if is_overdue => Condition::Overdue.because(format!(
                 "Output is overdue: the oldest error has waited {}, and the reach is {}. No fault \
@@ -182,8 +184,9 @@ impl Situation<'_> {
         let reach = several(reach, position_unit(self.manifest));
         let until = format!("traces wait until it is {reach} past them");
         if stream.state != StreamState::Silent {
-            return Condition::LaggingStream
-                .because(format!("Stream {name} is the slowest, at position {position}; {until}."));
+            return Condition::LaggingStream.because(format!(
+                "Stream {name} is the slowest, at position {position}; {until}."
+            ));
         }
         let silence = seconds(stream.silent_seconds);
         let is_silent = |other: &StreamStatus| other.state == StreamState::Silent;

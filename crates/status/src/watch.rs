@@ -150,7 +150,8 @@ impl Watch {
             for (peer, overview) in overviews {
                 state.tracker.iter_mut().for_each(|it| it.merge_report(&overview, asked_at));
                 if overview.is_planning {
-                    (leader, state.leader_verdict) = (Some(peer), Some((asked_at, overview.verdict)));
+                    (leader, state.leader_verdict) =
+                        (Some(peer), Some((asked_at, overview.verdict)));
                 }
             }
         }
@@ -217,7 +218,8 @@ impl Watch {
             (Some(progress), _) => {
                 streams = stream_statuses(manifest, progress, tracker.oldest_error_seconds());
                 tracker.merge_progress(progress, &streams);
-                let (counts, oldest_error_seconds) = (tracker.counts, tracker.oldest_error_seconds());
+                let (counts, oldest_error_seconds) =
+                    (tracker.counts, tracker.oldest_error_seconds());
                 let streams = &streams;
                 Situation { manifest, progress, streams, counts, oldest_error_seconds }.verdict()
             }
