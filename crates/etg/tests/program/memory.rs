@@ -34,7 +34,7 @@ fn finish_within_budget(world: &World, up: &mut Process) -> Vec<u8> {
 }
 
 #[track_caller]
-fn run_within_budget(world: &World, flags: &str) -> Vec<u8> {
+pub fn run_within_budget(world: &World, flags: &str) -> Vec<u8> {
     finish_within_budget(world, &mut world.up_live(&format!("{FLAGS} {flags}")))
 }
 

@@ -14,6 +14,14 @@ impl World {
         printed.unwrap_or_else(|error| panic!("{error}: {}", command.stderr()))
     }
 
+    /// What `etg status` prints for people.
+    #[track_caller]
+    pub fn status_text(&self) -> String {
+        let mut command = self.etg("status --store store");
+        command.exits();
+        String::from_utf8(command.stdout()).unwrap()
+    }
+
     /// The first snapshot of `etg status` that `holds`.
     #[track_caller]
     pub fn await_status(&self, what: &str, holds: impl Fn(&Value) -> bool) -> Value {

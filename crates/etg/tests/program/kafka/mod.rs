@@ -3,11 +3,16 @@
 //! A test writes its lines to the world's files, where the reference reads them, and a [`Site`] sends
 //! the same lines to the topic.
 
+mod backlog;
+mod broker_loss;
 mod deposed;
 mod failures;
 mod reading;
+mod released;
+mod requests;
 mod retention;
 mod security;
+mod transactions;
 
 use std::fs;
 use std::time::Duration;

@@ -1,0 +1,63 @@
+//! Streams that are not in the format that the cluster was told to expect.
+//!
+//! Malformed lines stop nothing, so such a cluster runs smoothly and will never output a trace.
+//! `etg status` has to say so, and to name the flag that was probably forgotten.
+
+use crate::harness::{Traffic, World};
+
+const FLAGS: &str = "--collectors 2 --reach 100";
+const LINES_PER_STREAM: usize = 300;
+
+/// A valid request with one failing span, which only `--input otlp-json` would understand.
+const OTLP_JSON: &str = concat!(
+    r#"{"resourceSpans":[{"scopeSpans":[{"spans":[{"traceId":"5b8efff798038103d269b633813fc60c","#,
+    r#""spanId":"eee19b7ec3c1b174","name":"pay","status":{"code":2}}]}]}]}"#,
+    "\n"
+);
+
+fn world_of_otlp_json() -> World {
+    let world = World::new(2);
+    (0..2).for_each(|stream| world.append(stream, OTLP_JSON.repeat(LINES_PER_STREAM)));
+    world
+}
+
+#[track_caller]
+fn assert_status_suggests_input_flag(world: &World) {
+    let status = world.await_status("every line to be counted as malformed", |status| {
+        status["counts"]["malformed"] == 2 * LINES_PER_STREAM
+    });
+    let verdict = &status["verdict"];
+    assert!(verdict["condition"] != "flowing", "{verdict}");
+    assert!(verdict["sentence"].as_str().unwrap().contains("--input"), "{verdict}");
+    let text = world.status_text();
+    assert!(!text.contains('✓') && text.contains("--input"), "{text}");
+}
+
+#[test]
+fn status_gives_no_good_verdict_while_all_input_is_malformed() {
+    let world = world_of_otlp_json();
+    let _up = world.up_live(FLAGS);
+    assert_status_suggests_input_flag(&world);
+}
+
+#[test]
+fn status_gives_no_good_verdict_after_a_run_in_which_all_input_was_malformed() {
+    let world = world_of_otlp_json();
+    world.up(FLAGS).exits();
+    assert_status_suggests_input_flag(&world);
+}
+
+#[test]
+fn a_few_malformed_lines_among_spans_leave_the_verdict_good() {
+    let world = World::new(2);
+    world.append(0, OTLP_JSON.repeat(3));
+    world.append(1, OTLP_JSON.repeat(3));
+    Traffic::SMALL.append(&world, 0..1000);
+    world.pad_streams(200);
+    let mut up = world.up_live(FLAGS);
+    world.await_all_traces(&mut up);
+    world.await_status("a good verdict", |status| {
+        status["counts"]["malformed"] == 6 && status["verdict"]["condition"] == "flowing"
+    });
+    assert!(world.status_text().contains('✓'));
+}
