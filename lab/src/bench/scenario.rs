@@ -130,7 +130,56 @@ pub const SCENARIOS: &[Scenario] = &[
             setup.wait_limit += Duration::from_secs(300);
         },
     ),
+    Scenario::new(
+        "kafka-16",
+        "500,000 OTLP spans/s in 16 partitions, with waits timed from a trace's last span",
+        |setup| live_otlp_on_kafka(setup, 16),
+    ),
+    Scenario::new(
+        "kafka-512",
+        "The same spans a second and the same nodes, with 512 partitions",
+        |setup| live_otlp_on_kafka(setup, 512),
+    ),
+    Scenario::new("kafka-idle", "512 partitions without traffic, for 30 s", |setup| {
+        otlp_on_kafka(setup, 512);
+        setup.load = Load::Idle;
+    }),
+    Scenario::new(
+        "kafka-backlog",
+        "20M OTLP spans that are in 16 partitions at the start. Try --memory 64MiB too",
+        |setup| {
+            otlp_on_kafka(setup, 16);
+            (setup.load, setup.seconds) = (Load::Backlog, 10);
+        },
+    ),
+    Scenario::new(
+        "kafka-failing-backlog",
+        "8M such spans for two collectors, in traces of 4 spans of which 1 in 5 fails",
+        |setup| {
+            otlp_on_kafka(setup, 2);
+            (setup.load, setup.seconds, setup.collectors) = (Load::Backlog, 4, 2);
+            (setup.traffic.failing, setup.traffic.trace_spans) = (0.2, Some(4));
+        },
+    ),
 ];
+
+/// The rate is a quarter of the sale's, so that the feed keeps up with 512 partitions too. A feed that
+/// falls seconds behind writes its partitions so unevenly that it breaks the reach itself.
+fn live_otlp_on_kafka(setup: &mut Setup, partitions: usize) {
+    otlp_on_kafka(setup, partitions);
+    setup.traffic.rate = 500_000;
+}
+
+/// The sale as OTLP protobuf in a topic, with a reach of 5 s.
+fn otlp_on_kafka(setup: &mut Setup, partitions: usize) {
+    (setup.is_on_kafka, setup.seconds) = (true, 30);
+    setup.reach_time = Some(Duration::from_secs(5));
+    let traffic = &mut setup.traffic;
+    // The generator spreads a trace over a number of positions, and the more partitions share the
+    // rate, the longer those take to pass. This keeps a trace's spans as close in time as in the sale.
+    traffic.reach = traffic.reach * traffic.streams as u64 / partitions as u64;
+    (traffic.streams, traffic.format) = (partitions, Encoding::OtlpProto);
+}
 
 fn by_time(setup: &mut Setup) {
     (setup.reach_time, setup.seconds) = (Some(Duration::from_secs(5)), 30);
