@@ -56,4 +56,5 @@ was doing other work too. Every answer was right.
 - [The last independent check](last-independent-check.md): a third, of the finished program, which first found a deposed Kafka leader cutting traces short.
 - [A security review](security-review.md): what was attacked, what gave way, and what held.
 - [The lab](lab.md): benchmarks and checkers are a program of their own, on one harness.
+- [The stalls of the first engine](stalls.md): a black-box test for each, and how it failed.
 - [Bugs](bugs.md): each one, and what found it.
