@@ -6,13 +6,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use etg_core::{StreamId, TraceId};
 use etg_status::words::{count, defuse, several};
-use etg_status::{ClusterStatus, Saved, Verdict};
+use etg_status::{ClusterStatus, StoredProgress, Verdict};
 use etg_store::{Manifest, Store};
 use serde::Serialize;
 
 use super::args::Args;
 use super::display::NAME_CHARS_MAX;
-use super::in_streams::{self, Traceable};
+use super::in_plans::find_waiting_error;
+use super::in_streams::{self, TraceInStreams};
 use crate::flags::{KafkaConfigFlag, Source, StreamsFlags};
 use crate::terminal::{BOLD, DIM, GREEN, RED, YELLOW, wrap};
 
@@ -59,19 +60,20 @@ pub async fn explain(
     store: &Store,
     manifest: &Manifest,
     ids: &BTreeSet<TraceId>,
-    saved: &Saved,
+    progress: &StoredProgress,
 ) -> Result<Absence> {
     let observer = args.cluster.observer(store.clone(), manifest.clone())?;
     let status = observer.status().await;
-    let sighting = observer.look_for(args.id).await;
+    let waiting_error = find_waiting_error(store, ids, progress).await?;
     let name = |stream| defuse(&manifest.stream_name(stream), NAME_CHARS_MAX);
     let search = async |source| {
         let config = KafkaConfigFlag { kafka_config: args.kafka.kafka_config.clone() };
-        in_streams::find(&StreamsFlags { source, config }, (store, manifest), ids, saved).await
+        in_streams::find(&StreamsFlags { source, config }, (store, manifest), ids, progress).await
     };
-    let own_folder = sighting.folders.iter().map(PathBuf::from).find(|folder| folder.is_dir());
+    let folders = observer.stream_folders().await;
+    let own_folder = folders.iter().map(PathBuf::from).find(|folder| folder.is_dir());
     let found = match (args.streams.clone(), own_folder) {
-        _ if sighting.waiting_in.is_some() => None,
+        _ if waiting_error.is_some() => None,
         (Some(source), _) => Some(search(source).await.context("cannot search the streams")?),
         // This machine's folder of that name may hold only some of the streams, or others.
         (None, Some(folder)) => search(Source::Folder(folder)).await.ok(),
@@ -85,16 +87,16 @@ pub async fn explain(
             .await?
             .streams
             .iter()
-            .map(|s| s.own.start.0)
+            .map(|s| s.owned.start.0)
             .collect(),
     };
-    let (state, sentence) = match (sighting.waiting_in, found) {
-        (Some(stream), _) => waiting(&format!("in stream {}", name(stream)), &status),
-        (None, Some(found)) if found.errors.is_empty() => without_error(&found, manifest, saved),
-        (None, Some(found)) => with_error(&found, &kept_from, saved, &status, name),
-        (None, None) => unsearched(low_watermark.0, saved),
+    let (state, sentence) = match (waiting_error, found) {
+        (Some((stream, position)), _) => waiting(&place(&name(stream), position.0), &status),
+        (None, Some(found)) if found.errors.is_empty() => without_error(&found, progress),
+        (None, Some(found)) => with_error(&found, &kept_from, progress, &status, name),
+        (None, None) => unsearched(low_watermark.0, progress),
     };
-    let output_positions = (0..).map(StreamId).zip(&saved.output_until);
+    let output_positions = (0..).map(StreamId).zip(&progress.output_until);
     let output_positions = output_positions
         .map(|(id, position)| StreamPosition { stream: name(id), position: position.0 })
         .collect();
@@ -107,6 +109,10 @@ pub async fn explain(
     })
 }
 
+fn place(stream: &str, position: u64) -> String {
+    format!("in stream {stream} at position {}", count(position))
+}
+
 fn waiting(place: &str, status: &ClusterStatus) -> (State, String) {
     let why = match status.verdict.condition.is_well() {
         true => &format!("It is output once all streams are {} past that.", status.reach),
@@ -116,20 +122,18 @@ fn waiting(place: &str, status: &ClusterStatus) -> (State, String) {
 }
 
 fn with_error(
-    found: &Traceable,
+    found: &TraceInStreams,
     kept_from: &[u64],
-    saved: &Saved,
+    progress: &StoredProgress,
     status: &ClusterStatus,
     name: impl Fn(StreamId) -> String,
 ) -> (State, String) {
-    let place = |&(stream, position): &(StreamId, u64)| {
-        format!("in stream {} at position {}", name(stream), count(position))
-    };
+    let place = |&(stream, position): &(StreamId, u64)| place(&name(stream), position);
     let before = |front: &[u64]| {
         let is_before = |(id, at): &&(StreamId, u64)| front.get(id.index()).is_some_and(|f| at < f);
         found.errors.iter().find(is_before).map(place)
     };
-    let output: Vec<_> = saved.output_until.iter().map(|position| position.0).collect();
+    let output: Vec<_> = progress.output_until.iter().map(|position| position.0).collect();
     match (before(kept_from), before(&output)) {
         (Some(place), _) => {
             let how = "It was output, and retention has since deleted its window";
@@ -143,7 +147,7 @@ fn with_error(
     }
 }
 
-fn without_error(found: &Traceable, manifest: &Manifest, saved: &Saved) -> (State, String) {
+fn without_error(found: &TraceInStreams, progress: &StoredProgress) -> (State, String) {
     let Some(lowest) = found.lowest else {
         let positions = several(found.ends.iter().sum(), "position");
         return (
@@ -151,9 +155,10 @@ fn without_error(found: &Traceable, manifest: &Manifest, saved: &Saved) -> (Stat
             format!("None of the streams' {positions} has a span of it."),
         );
     };
-    let is_out_of_reach = manifest.bounds.reach.lines.is_some_and(|reach| {
-        let mut streams = found.ends.iter().zip(&saved.scanned);
-        streams.all(|(&end, scanned)| scanned.has_ended() || end > lowest.saturating_add(reach))
+    let is_out_of_reach = progress.settings.bounds.reach.lines.is_some_and(|reach| {
+        let mut streams = found.ends.iter().zip(&progress.streams);
+        streams
+            .all(|(&end, stream)| stream.indexed.has_ended() || end > lowest.saturating_add(reach))
     });
     let spans = format!("The streams have {} of it, and no error", several(found.spans, "span"));
     if found.is_passed || is_out_of_reach {
@@ -162,7 +167,7 @@ fn without_error(found: &Traceable, manifest: &Manifest, saved: &Saved) -> (Stat
     (State::HealthySoFar, format!("{spans}. More may come within the reach."))
 }
 
-fn unsearched(low_watermark: u64, saved: &Saved) -> (State, String) {
+fn unsearched(low_watermark: u64, progress: &StoredProgress) -> (State, String) {
     let mut sentence = match low_watermark {
         0 => "No error span of it".to_owned(),
         _ => format!(
@@ -170,7 +175,7 @@ fn unsearched(low_watermark: u64, saved: &Saved) -> (State, String) {
             several(low_watermark, "window")
         ),
     };
-    sentence += match saved.has_ended {
+    sentence += match progress.has_ended {
         true => " is in the streams, which have ended. It is healthy, or the ID is wrong",
         false => " lies before the positions below. It is healthy or newer, or the ID is wrong",
     };

@@ -73,9 +73,9 @@ impl Search {
         window: WindowId,
     ) -> Result<(), StoreError> {
         let plan = store.existing_plan(window).await?;
-        for shard in
-            plan.shards().filter(|shard| ids.iter().any(|id| shard.holds(id.fingerprint())))
-        {
+        let holds_trace =
+            |&shard: &_| ids.iter().any(|id| plan.shard_of(id.fingerprint()) == Some(shard));
+        for shard in plan.shards().filter(holds_trace) {
             let from = Checkpoint { window, shard: shard.index(), spans: 0 };
             let traces = Traces::of_part(store.clone(), manifest.input, from);
             let mut traces = traces.with_sections(Sections::All);

@@ -1,15 +1,16 @@
-//! Finding one trace in the streams, with a collector of our own, so that the cluster's are spared.
+//! Finds one trace in the streams. It reads them itself, so that the cluster's collectors are spared.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 
-use anyhow::{Context, Result, bail};
-use etg_cluster::protocol::{Answer, Call, wire};
-use etg_cluster::{Collector, CollectorLimits, Node};
-use etg_core::{Filter, StreamId, TraceId};
-use etg_otlp::Encoder;
-use etg_source::BLOCK_BYTES_MAX;
-use etg_status::Saved;
+use anyhow::{Context, Result};
+use etg_cluster::CollectorLimits;
+use etg_core::planner::IndexRequest;
+use etg_core::{Block, Cursor, Filter, Format, Interval, Offset, Rules, StreamId, TraceId};
+use etg_source::{BlockReader, NewBlock, Stop, check_cursor};
+use etg_status::StoredProgress;
 use etg_store::{Manifest, Store};
+use indicatif::ProgressBar;
 
 use crate::flags::{EndFlags, StreamsFlags};
 
@@ -17,24 +18,34 @@ const MEMORY_BYTES: u64 = 128 << 20;
 
 /// What the streams hold of a trace.
 #[derive(Default)]
-pub struct Traceable {
+pub struct TraceInStreams {
     pub spans: u64,
-    /// The lowest position of one of them.
+    /// The lowest position of any of its spans.
     pub lowest: Option<u64>,
-    /// Whether one of them lies before the output position of its stream.
+    /// Whether one of its spans lies before the output position of its stream.
     pub is_passed: bool,
-    /// Each stream's first error span.
+    /// The position of its first error span in each stream that has one.
     pub errors: Vec<(StreamId, u64)>,
-    /// How far each stream was searched.
+    /// The position up to which each stream was searched.
     pub ends: Vec<u64>,
 }
 
+/// What one stream holds of the trace, with positions counted from where the search began.
+#[derive(Default)]
+struct Matches {
+    spans: u64,
+    first_span: Option<u64>,
+    first_error: Option<u64>,
+    searched: u64,
+}
+
 struct Search<'a> {
-    collector: Collector,
-    manifest: &'a Manifest,
+    reader: BlockReader,
+    format: Format,
+    rules: Rules,
     ids: &'a BTreeSet<TraceId>,
-    saved: &'a Saved,
-    found: Traceable,
+    filter: Filter,
+    bar: ProgressBar,
 }
 
 /// Reads all streams from their start to their present end.
@@ -42,89 +53,107 @@ pub async fn find(
     flags: &StreamsFlags,
     (store, manifest): (&Store, &Manifest),
     ids: &BTreeSet<TraceId>,
-    saved: &Saved,
-) -> Result<Traceable> {
-    // A last line without its newline counts only if the cluster took it for one.
-    let end = EndFlags { follow: !saved.has_ended, ..EndFlags::default() };
-    let streams = flags.open(store, manifest, &end, MEMORY_BYTES).await?.streams;
-    for (id, scanned) in (0..).map(StreamId).zip(&saved.scanned) {
-        let check = || anyhow::Ok(streams.open(id)?.check(scanned)?);
-        check().with_context(|| format!("stream {}", manifest.stream_name(id)))?;
+    progress: &StoredProgress,
+) -> Result<TraceInStreams> {
+    // A last line without its newline counts only if the cluster has counted it.
+    let end = EndFlags { follow: !progress.has_ended, ..EndFlags::default() };
+    let source = flags.open(manifest, &end, MEMORY_BYTES)?;
+    let filter = Filter::encode(u32::BITS, ids.iter().map(|id| id.fingerprint()));
+    let positions = progress.streams.iter().map(|stream| stream.totals.positions).sum();
+    let search = Search {
+        reader: BlockReader::new(
+            source,
+            manifest.input,
+            CollectorLimits::within(MEMORY_BYTES).reading,
+        ),
+        format: manifest.input,
+        rules: Rules::new(&progress.settings.error_rules),
+        ids,
+        filter: Filter::decode(&filter)?,
+        bar: super::display::progress_bar("Looking in the streams", positions),
+    };
+    let (gaps, mut found) = (store.gaps(manifest).await?, TraceInStreams::default());
+    for (id, planned) in (0..).map(StreamId).zip(&progress.streams) {
+        let searched = search.read_stream(id, gaps.resume_at(id), planned.indexed).await;
+        let (matches, up_to_indexed) =
+            searched.with_context(|| format!("stream {}", manifest.stream_name(id)))?;
+        // After a gap, the search begins at a position that is not 0. The plan tells the position of
+        // its cursor, from which we count back.
+        let base = planned.totals.positions.saturating_sub(up_to_indexed);
+        let first_span = matches.first_span.map(|position| base + position);
+        found.spans += matches.spans;
+        found.lowest = found.lowest.into_iter().chain(first_span).min();
+        found.is_passed |= first_span.is_some_and(|at| at < progress.output_until[id.index()].0);
+        found.errors.extend(matches.first_error.map(|position| (id, base + position)));
+        found.ends.push(base + matches.searched);
     }
-    let (rules, limits) = (manifest.rules(), CollectorLimits::within(MEMORY_BYTES));
-    let collector = Collector::new(streams, manifest.input, rules, limits);
-    let mut search = Search { collector, manifest, ids, saved, found: Traceable::default() };
-    let positions = saved.scanned.iter().map(|cursor| cursor.position.0).sum();
-    let bar = super::display::progress_bar("Looking in the streams", positions);
-    for stream in 0..saved.scanned.len() as u32 {
-        let name = || format!("stream {}", manifest.stream_name(StreamId(stream)));
-        search.read_stream(stream, |positions| bar.inc(positions)).await.with_context(name)?;
-    }
-    Ok(search.found)
+    Ok(found)
 }
 
 impl Search<'_> {
-    async fn read_stream(&mut self, stream: u32, advance: impl Fn(u64)) -> Result<()> {
-        let mut start = wire::Cursor::default();
+    /// Searches `stream` from `start`. Also returns how many positions it found before `indexed`.
+    async fn read_stream(
+        &self,
+        stream: StreamId,
+        start: Offset,
+        indexed: Cursor,
+    ) -> Result<(Matches, u64)> {
+        let (source, mut from) = (self.reader.source(), Cursor::at(start));
+        let mut matches = Matches::default();
+        if indexed.offset > start {
+            check_cursor(source, stream, indexed).await?;
+            from = self.read(Interval { stream, from, until: indexed.end() }, &mut matches).await?;
+        }
+        let up_to_indexed = matches.searched;
+        let until = source.ends(&[stream]).await?.ends.remove(0)?;
+        if !from.has_ended() && until > from.end() {
+            self.read(Interval { stream, from, until }, &mut matches).await?;
+        }
+        Ok((matches, up_to_indexed))
+    }
+
+    /// Searches `interval` block by block, and returns the cursor at which it stopped.
+    async fn read(&self, mut interval: Interval, matches: &mut Matches) -> Result<Cursor> {
         loop {
-            let scan = wire::Scan {
-                stream,
-                block: Some(wire::Block { start: Some(start), end: Some(start) }),
-                bytes_max: BLOCK_BYTES_MAX as u32,
-                needed_from: vec![u64::MAX; stream as usize + 1],
-                until: None,
+            let (bytes_max, error_bytes_max) = (Block::BYTES_MAX, Block::BYTES_MAX);
+            let request = IndexRequest { interval, bytes_max, error_bytes_max, turn: 0 };
+            let mut result = None;
+            let take = |_, block| {
+                result = Some(block);
+                ControlFlow::Continue(())
             };
-            let Answer::Scanned(wire::Scanned { end: Some(end), caught_up, .. }) =
-                self.collector.call(Call::Scan(scan)).await?
-            else {
-                bail!("a scan has no end");
-            };
-            self.pull(stream, start, end).await?;
-            advance(end.position - std::mem::replace(&mut start, end).position);
-            if caught_up {
-                self.found.ends.push(end.position);
-                return Ok(());
+            self.reader.index(&[request], &self.rules, take).await;
+            let block = result.expect("the first request is always answered")?;
+            self.search_block(&block, matches).await?;
+            interval.from = block.cached.block.end;
+            if block.stop != Stop::Full {
+                return Ok(interval.from);
             }
         }
     }
 
-    async fn pull(&mut self, stream: u32, start: wire::Cursor, end: wire::Cursor) -> Result<()> {
-        let filter = Filter::encode(u32::BITS, self.ids.iter().map(|id| id.fingerprint()));
-        let blocks = vec![wire::Block { start: Some(start), end: Some(end) }];
-        let (mut framed, mut positions) = (Vec::new(), Vec::new());
-        let (mut resume_at, mut skip_bytes) = (Some(start.position), 0);
-        while let Some(from_position) = resume_at {
-            let (blocks, to_position) = (blocks.clone(), end.position);
-            let slice = Some(wire::Slice { stream, blocks, from_position, to_position });
-            let pull =
-                wire::Pull { slice, filter: filter.clone().into(), skip_bytes, is_brief: false };
-            let Answer::Spans(spans) = self.collector.call(Call::Pull(pull)).await? else {
-                bail!("a pull has no spans");
-            };
-            framed.extend(&spans.items);
-            positions.extend(spans.steps.iter().scan(0, |position, step| {
-                *position += step;
-                Some(*position)
-            }));
-            (resume_at, skip_bytes) = (spans.resume_at, spans.skip_bytes);
+    async fn search_block(&self, block: &NewBlock, matches: &mut Matches) -> Result<()> {
+        let (index, lines) = (&block.cached.index, block.cached.block.counts.positions);
+        let (candidates, start): (Vec<_>, _) =
+            (index.find(&(0..lines as u32), &self.filter).collect(), matches.searched);
+        let position = |line: u32| start + u64::from(line);
+        // The index knows only fingerprints, so each candidate is read to compare its whole ID.
+        for candidates in candidates.chunks(64) {
+            let (layout, mut framed) = (index.layout(), Vec::new());
+            let items: Vec<_> =
+                candidates.iter().map(|&(_, span)| index.item(&layout, span)).collect();
+            self.reader.copy_items(&block.cached, &items, &mut framed).await?;
+            for (item, &(line, _)) in self.format.items(&framed).zip(candidates) {
+                if self.format.sort_key(item).is_some_and(|(id, _)| self.ids.contains(&id)) {
+                    matches.spans += 1;
+                    matches.first_span.get_or_insert(position(line));
+                }
+            }
         }
-        for (item, position) in self.manifest.input.items(&framed).zip(positions) {
-            self.note(StreamId(stream), position, item);
-        }
+        let error = block.errors.iter().find(|error| self.ids.contains(&error.trace_id()));
+        matches.first_error = matches.first_error.or(error.map(|error| position(error.line)));
+        matches.searched += lines;
+        self.bar.inc(lines);
         Ok(())
-    }
-
-    fn note(&mut self, stream: StreamId, position: u64, item: &[u8]) {
-        let (input, found) = (self.manifest.input, &mut self.found);
-        // The filter knows only fingerprints.
-        if input.sort_key(item).is_some_and(|(id, _)| self.ids.contains(&id)) {
-            found.spans += 1;
-            found.lowest = Some(found.lowest.map_or(position, |lowest| lowest.min(position)));
-            found.is_passed |= position < self.saved.output_until[stream.index()].0;
-            let is_first = found.errors.last().is_none_or(|&(last, _)| last != stream);
-            if is_first && Encoder::new(input, self.manifest.rules()).is_error(item) {
-                found.errors.push((stream, position));
-            }
-        }
     }
 }

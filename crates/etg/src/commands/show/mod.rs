@@ -3,6 +3,7 @@
 mod absence;
 mod args;
 mod display;
+mod in_plans;
 mod in_store;
 mod in_streams;
 mod waterfall;
@@ -12,8 +13,8 @@ use std::fmt::Write;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use etg_core::{Format, StreamId, TraceId};
-use etg_status::Saved;
+use etg_core::{Format, Rules, StreamId, TraceId};
+use etg_status::StoredProgress;
 use etg_status::words::{count, defuse, several};
 use etg_store::Manifest;
 use etg_trace::{Decoder, Span, Trace};
@@ -32,13 +33,13 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let (store, manifest) = args.cluster.store.open().await?;
     let ids = spellings(args.id, manifest.input);
     // In this order: what the store is then said to lack, it lacked at these positions.
-    let saved = Saved::read(&store, &manifest).await?;
+    let progress = StoredProgress::read(&store, &manifest).await?;
     let mut stored = in_store::find(&store, &manifest, &ids, 0).await?;
     if stored.is_none() {
-        let absence = absence::explain(&args, &store, &manifest, &ids, &saved).await?;
+        let absence = absence::explain(&args, &store, &manifest, &ids, &progress).await?;
         // It may have come out while we looked.
-        stored =
-            in_store::find(&store, &manifest, &ids, saved.windows - saved.windows_open).await?;
+        stored = in_store::find(&store, &manifest, &ids, progress.windows - progress.windows_open)
+            .await?;
         if stored.is_none() {
             match args.json {
                 true => terminal::print_json(&absence)?,
@@ -47,7 +48,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
     }
     let Some(stored) = stored else { return Ok(ExitCode::from(EXIT_NOT_THERE)) };
-    let decoder = Decoder::new(manifest.input, manifest.rules());
+    let decoder = Decoder::new(manifest.input, Rules::new(&stored.plan.settings.error_rules));
     let items = |framed| manifest.input.items(framed);
     let on_time = items(&stored.framed).filter_map(|item| decoder.span(item)).count();
     let trace = decoder.trace(items(&stored.framed).chain(items(&stored.late)));
@@ -77,9 +78,10 @@ fn spellings(id: TraceId, input: Format) -> BTreeSet<TraceId> {
 /// Why the trace is whole, or why it may not be.
 fn evidence(stored: &Stored, manifest: &Manifest, verbose: bool, width: usize) -> Result<String> {
     let Stored { plan, checkpoint, .. } = stored;
-    let (reach, streams) = (manifest.bounds.reach, several(plan.streams.len() as u64, "stream"));
-    let from = plan.streams.iter().map(|stream| stream.gather.start.0).min().unwrap_or(0);
-    let to = plan.streams.iter().map(|stream| stream.gather.end.0).max().unwrap_or(0);
+    let (reach, streams) =
+        (plan.settings.bounds.reach, several(plan.streams.len() as u64, "stream"));
+    let from = plan.streams.iter().map(|stream| stream.read.start.0).min().unwrap_or(0);
+    let to = plan.streams.iter().map(|stream| stream.read.end.0).max().unwrap_or(0);
     let gathered = format!(
         "window {} gathered positions {} to {} of {streams}, once each had ended or was the reach of \
          {reach} past the error",
@@ -102,8 +104,8 @@ fn evidence(stored: &Stored, manifest: &Manifest, verbose: bool, width: usize) -
     let mut text = format!("\n{style}{}{style:#}\n", wrap(&sentence, width, "  "));
     for (id, stream) in (0..).map(StreamId).zip(&plan.streams).filter(|_| verbose) {
         let name = defuse(&manifest.stream_name(id), NAME_CHARS_MAX);
-        let (from, to) = (count(stream.gather.start.0), count(stream.gather.end.0));
-        let end = if stream.scanned().has_ended() { ", ended" } else { "" };
+        let (from, to) = (count(stream.read.start.0), count(stream.read.end.0));
+        let end = if stream.indexed.has_ended() { ", ended" } else { "" };
         writeln!(text, "{DIM}  {name}  {from} to {to}{end}{DIM:#}")?;
     }
     if stored.spans_left_out > 0 {
@@ -136,8 +138,8 @@ fn to_json(trace: &Trace, on_time: usize, stored: &Stored, manifest: &Manifest) 
         })
     });
     let streams = (0..).map(StreamId).zip(&stored.plan.streams).map(|(id, stream)| {
-        let (name, has_ended) = (manifest.stream_name(id), stream.scanned().has_ended());
-        json!({"name": name, "gather": [stream.gather.start, stream.gather.end], "has_ended": has_ended})
+        let (name, has_ended) = (manifest.stream_name(id), stream.indexed.has_ended());
+        json!({"name": name, "gather": [stream.read.start, stream.read.end], "has_ended": has_ended})
     });
     json!({
         "id": trace.id.to_string(),
@@ -147,7 +149,7 @@ fn to_json(trace: &Trace, on_time: usize, stored: &Stored, manifest: &Manifest) 
         "spans_left_out": stored.spans_left_out,
         "evidence": {
             "window": stored.plan.window,
-            "reach": manifest.bounds.reach.to_string(),
+            "reach": stored.plan.settings.bounds.reach.to_string(),
             "is_possibly_incomplete": stored.is_possibly_incomplete,
             "streams": streams.collect::<Value>(),
         },
