@@ -89,10 +89,10 @@ impl Feed {
             fs::read_dir(self.dir.join("streams"))?.flatten().map(|file| file.path()).collect();
         files.sort();
         for (file, stream) in files.iter().zip(&plan.streams) {
-            let bytes = stream.blocks[0].start.offset.saturating_sub(64 << 20);
+            let bytes = stream.needed_from.offset.saturating_sub(64 << 20);
             punch_hole(&File::options().write(true).open(file)?, bytes)?;
         }
-        Ok(latest.streams[0].own.end.0)
+        Ok(latest.streams[0].owned.end.0)
     }
 }
 

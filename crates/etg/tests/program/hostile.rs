@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use etg_cluster::grpc::headers;
-use etg_cluster::protocol::{Call, wire};
+use etg_cluster::protocol::{Call, Pull, Slice, encode};
+use etg_core::{Block, StreamId, WindowId};
 use etg_store::Location;
 use futures::channel::oneshot;
 use futures::future::{join_all, poll_fn, select};
 use h2::client::SendRequest;
 use h2::{RecvStream, SendStream};
-use prost::Message;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::time::timeout;
 
@@ -115,7 +115,7 @@ async fn call_with(
     claimed_bytes: u32,
     body: Bytes,
 ) -> Option<http::Response<RecvStream>> {
-    let request = http::Request::post("http://node/etg.v1.Node/Call")
+    let request = http::Request::post("http://node/etg.v1.Work/Call")
         .header("content-type", "application/grpc");
     let request =
         headers.iter().fold(request, |request, &(name, value)| request.header(name, value));
@@ -128,6 +128,13 @@ async fn call_with(
         stream.send_data(Bytes::new(), true).ok()?;
     }
     response.await.ok()
+}
+
+/// A `Frame` of the nodes' protocol that holds `message`.
+fn framed(message: &[u8]) -> Bytes {
+    let mut frame = Vec::new();
+    prost::encoding::bytes::encode(1, &message.to_vec(), &mut frame);
+    frame.into()
 }
 
 #[test]
@@ -163,7 +170,9 @@ fn well_framed_garbage() {
                 let likely = |byte: u8| {
                     [0, 0, 0, 1, 1, 2, 0xff, 0xff, byte / 32, byte][usize::from(byte) % 10]
                 };
-                let body: Bytes = garbage(seed, seed % 64).into_iter().map(likely).collect();
+                let message: Vec<u8> = garbage(seed, seed % 64).into_iter().map(likely).collect();
+                // Every other one is garbage only inside its frame.
+                let body = if seed % 2 == 0 { message.into() } else { framed(&message) };
                 timeout(PATIENCE, call_with(client.clone(), headers, body.len() as u32, body))
             });
             let mut answered = 0;
@@ -249,24 +258,30 @@ fn unfinished_calls_that_stay_do_not_stop_the_work() {
 }
 
 #[test]
-fn a_message_that_is_a_hundred_times_larger_once_decoded() {
-    let slice = wire::Slice { blocks: vec![wire::Block::default(); 520_000], ..Default::default() };
-    let pull = Call::Pull(wire::Pull { slice: Some(slice), ..Default::default() });
-    let body = Bytes::from(wire::Request { call: Some(pull) }.encode_to_vec());
+fn the_message_that_grows_most_when_it_is_decoded() {
+    let (start, end, counts, digest, lines, filter) = Default::default();
+    let block = Block { stream: StreamId(0), start, end, counts, digest };
+    let slices = vec![Slice { block, lines, listed_in: WindowId(0), is_lookback: false }; 54_000];
+    let body = framed(&encode(&Call::Pull(Pull { slices, skip_bytes: 0, filter, bytes_max: 1 })));
+    assert!((1_000_000..1 << 20).contains(&body.len()), "it is not as large as a request may be");
     survives_insider(|addr, store_id| {
-        let (headers, bytes) = (headers(!store_id), body.len() as u32);
-        block_on(async { call_with(connect(addr).await?, &headers, bytes, body.clone()).await });
+        for headers in [headers(!store_id), headers(store_id)] {
+            let bytes = body.len() as u32;
+            block_on(async {
+                call_with(connect(addr).await?, &headers, bytes, body.clone()).await
+            });
+        }
     });
 }
 
 /// Or those who come again and again would hold all places for calls, for ever.
 #[test]
-fn a_stranger_is_refused_before_its_message_has_come() {
+fn a_caller_of_another_store_is_refused_before_its_message_has_come() {
     survives_insider(|addr, store_id| {
         for headers in [&[][..], &headers(!store_id)] {
             let reply = block_on(async {
                 let client = connect(addr).await.unwrap();
-                let request = http::Request::post("http://node/etg.v1.Node/Call");
+                let request = http::Request::post("http://node/etg.v1.Work/Call");
                 let request =
                     headers.iter().fold(request, |all, &(name, value)| all.header(name, value));
                 let mut client = client.ready().await.unwrap();
