@@ -17,12 +17,18 @@ const SMALL_BYTES: usize = 64 << 10;
 /// An estimate for the rest of an interval is raised by at least this much. If it fell short, the
 /// last batch would be fetched twice.
 const MARGIN_BYTES: usize = 2 << 10;
+/// Batches of uneven size end anywhere, and half of one is wasted on average. Unless so many of them
+/// fit into a fetch, they are fetched one at a time.
+const UNEVEN_BATCHES_MIN: usize = 4;
+/// Batches count as even once so many in a row were within an eighth of the largest.
+const EVEN_BATCHES_MIN: usize = 8;
 
 /// What earlier fetches have shown of a partition.
 #[derive(Default)]
 pub struct FetchSizer {
     /// The size of the largest recent batch.
     batch_bytes: usize,
+    even_batches: usize,
     /// Of the batches that were fetched, and of the records that were read out of them.
     fetched: Density,
     read: Density,
@@ -65,8 +71,10 @@ impl FetchSizer {
         if rest <= bytes_max.min(wanted.saturating_add(self.batch_bytes + MARGIN_BYTES)) {
             return rest;
         }
+        let batches_min =
+            if self.even_batches >= EVEN_BATCHES_MIN { 2 } else { UNEVEN_BATCHES_MIN };
         match wanted.div_ceil(self.batch_bytes).min(bytes_max / self.batch_bytes) {
-            0 | 1 if self.batch_bytes > SMALL_BYTES => 1,
+            batches if batches < batches_min && self.batch_bytes > SMALL_BYTES => 1,
             batches => batches.max(1) * self.batch_bytes,
         }
     }
@@ -76,13 +84,15 @@ impl FetchSizer {
     pub fn note_fetch(&mut self, fetched: &mut Bytes) -> io::Result<u64> {
         let (mut bytes, mut offsets, mut end, mut largest) = (0, 0, 0, 0);
         while let Some(batch) = Outline::of(&fetched[bytes..])? {
+            let is_even = batch.wire_bytes.abs_diff(self.batch_bytes) <= self.batch_bytes / 8;
+            self.even_batches = if is_even { self.even_batches + 1 } else { 0 };
             bytes += batch.wire_bytes;
             offsets += batch.offsets.end - batch.offsets.start;
             (end, largest) = (batch.offsets.end, batch.wire_bytes.max(largest));
         }
         fetched.truncate(bytes);
         if bytes > 0 {
-            self.batch_bytes = largest.max(self.batch_bytes / 2);
+            self.batch_bytes = largest.max(self.batch_bytes / 4 * 3);
             self.fetched.add(bytes, offsets, 0.75);
             self.read.add(0, 0, 0.75);
         }
@@ -91,5 +101,26 @@ impl FetchSizer {
 
     pub fn note_read(&mut self, bytes: usize, offsets: u64) {
         self.read.add(bytes, offsets, 1.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_batches_come_several_at_a_time_if_they_are_even_or_many_fit() {
+        let density = || Density { bytes: 1_000.0, offsets: 1.0 };
+        let mut sizer = FetchSizer {
+            batch_bytes: 900_000,
+            even_batches: 0,
+            fetched: density(),
+            read: density(),
+        };
+        assert_eq!(sizer.size(1 << 20, 8 << 20, 2 << 20), 1);
+        assert_eq!(sizer.size(1 << 20, 8 << 20, 8 << 20), 9 * 900_000);
+        sizer.even_batches = EVEN_BATCHES_MIN;
+        assert_eq!(sizer.size(1 << 20, 8 << 20, 2 << 20), 2 * 900_000);
+        assert!((10_000..13_000).contains(&sizer.size(10, 8 << 20, 2 << 20)), "only what is left");
     }
 }
