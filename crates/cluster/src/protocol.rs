@@ -1,22 +1,21 @@
-//! The messages of `proto/etg.proto`, and the one trait through which nodes exchange them.
+//! What nodes ask of each other, and the one trait through which they do so.
+//!
+//! Every call may be repeated, dropped, or sent to another node of the same role. None changes
+//! anything that an answer depends on. A call to a collector covers all streams that the caller
+//! wants from that collector, so the number of calls grows with the nodes and not with the streams.
+
+use std::ops::Range;
 
 use async_trait::async_trait;
-use etg_core::{
-    Anchor, Block, Cursor, DecodeError, Distance, Framing, Position, Shard, Slice, Strays, StreamId,
-};
-pub use wire::reply::Answer;
-pub use wire::request::Call;
+use bytes::Bytes;
+use etg_core::planner::{Capacity, Cause, Failure, IndexOutcome, IndexRequest};
+use etg_core::{Block, DecodeError, PartSummary, Rule, StreamId, WindowId};
+use etg_source::{Ends, SourceError};
+use etg_store::StoreError;
+use serde::{Deserialize, Serialize};
 
-/// The generated messages.
-#[allow(missing_docs, clippy::too_many_lines, reason = "generated")]
-pub mod wire {
-    tonic::include_proto!("etg.v1");
-}
-
-/// A reply has no more bytes of spans than this, and that is room for the longest line.
+/// A reply has no more bytes of spans than this.
 pub(crate) const REPLY_BYTES_MAX: usize = 2 << 20;
-/// The same for a brief pull, of which more can be under way in the same memory.
-pub(crate) const BRIEF_REPLY_BYTES_MAX: usize = REPLY_BYTES_MAX / 8;
 
 /// A collector or an assembler, here or far away.
 #[async_trait]
@@ -25,146 +24,194 @@ pub trait Node: Send + Sync {
     async fn call(&self, call: Call) -> Result<Answer, CallError>;
 }
 
+/// A request to a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Call {
+    /// To any node: are you there? Answered with [`Answer::Health`].
+    Probe {
+        /// The caller is an assembler that is shutting down, so a standby should look for a leader.
+        is_leaving: bool,
+    },
+    /// To any node, for `etg status`: how are you doing? Answered with [`Answer::Report`].
+    Report {
+        /// Leave out streams, nodes and history.
+        is_brief: bool,
+    },
+    /// Planner to collector: where do these streams end? Answered with [`Answer::Ends`].
+    Ends(Vec<StreamId>),
+    /// Planner to collector. Answered with [`Answer::Indexed`].
+    Index(Index),
+    /// Assembler to collector. Answered with [`Answer::Fingerprints`].
+    ListSpans(ListSpans),
+    /// Assembler to collector. Answered with [`Answer::Spans`].
+    Pull(Pull),
+    /// Planner to assembler: write this part. Answered with [`Answer::Assembled`].
+    Assemble {
+        /// Its plan is in the store.
+        window: WindowId,
+        /// Which of the window's parts.
+        shard: u32,
+    },
+}
+
+impl Call {
+    /// Whether it must be answered even while the node is busy with as much work as it takes.
+    pub fn is_control(&self) -> bool {
+        matches!(self, Self::Probe { .. } | Self::Report { .. })
+    }
+}
+
+/// Index one block for each of these requests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Index {
+    /// Each for another stream.
+    pub requests: Vec<IndexRequest>,
+    /// The rules that the user has added, as in force for these blocks.
+    pub error_rules: Vec<Rule>,
+    /// The window whose plan is likely to list the blocks.
+    pub window: WindowId,
+    /// Blocks that only earlier plans list will not be asked for again.
+    pub first_plan_needed: WindowId,
+}
+
+/// Some lines or records of one block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    /// All that a collector needs to read the block again, if it does not hold its index.
+    pub block: Block,
+    /// Which of its lines or records, numbered from 0.
+    pub lines: Range<u32>,
+    /// The plan that lists the block.
+    pub listed_in: WindowId,
+    /// The window only looks back on the block, so few of its spans will be wanted.
+    pub is_lookback: bool,
+}
+
+/// List the fingerprints of one shard's spans in these slices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListSpans {
+    /// Where to look.
+    pub slices: Vec<Slice>,
+    /// The shard's number.
+    pub shard: u32,
+    /// The plan's number of shards.
+    pub shards: u32,
+    /// The plan's key for sharding.
+    pub shard_key: u64,
+    /// How many bits of each fingerprint to send.
+    pub bits: u32,
+}
+
+/// Send the spans in these slices that pass a filter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pull {
+    /// Where to look.
+    pub slices: Vec<Slice>,
+    /// How many bytes of the items of the first slice's first line were received already.
+    pub skip_bytes: u64,
+    /// An encoded [`etg_core::Filter`].
+    pub filter: Bytes,
+    /// The reply is to have no more bytes of spans than this.
+    pub bytes_max: usize,
+}
+
+/// A reply from a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// How a node is.
+    Health(Health),
+    /// JSON that the crate `etg-status` defines.
+    Report(Bytes),
+    /// The collector had an end for at least one of the streams.
+    Ends(Ends),
+    /// One outcome for each request, of which at least one is not deferred, and an estimate of what
+    /// this collector can keep.
+    Indexed(Vec<IndexOutcome>, Capacity),
+    /// An encoded [`etg_core::Filter`] of the first so many slices, which are at least one.
+    Fingerprints(Bytes, usize),
+    /// The spans that were pulled.
+    Spans(Spans),
+    /// The part that is in the store, whoever has written it.
+    Assembled(PartSummary),
+}
+
+/// How a node is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// A collector's [`etg_core::NodeIncarnation::incarnation`].
+    pub incarnation: u64,
+    /// An assembler that cannot reach the store or any collector, or that is shutting down.
+    pub is_stuck: bool,
+    /// If it is an assembler that plans: the window that its next plan is for.
+    pub planning: Option<WindowId>,
+}
+
+/// The spans that a [`Pull`] has found, as far as they fit one reply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spans {
+    /// Framed items, in the order of the slices. An item that is larger than a reply comes in
+    /// fragments, each in a reply of its own.
+    pub items: Bytes,
+    /// Where each item lies that ends in this reply.
+    pub places: Vec<Place>,
+    /// Where to go on, unless this is all: at a line, and after so many bytes of its items.
+    pub resume: Option<(Place, u64)>,
+}
+
+/// A line or record among the slices of one call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    /// Which slice.
+    pub slice: u32,
+    /// Which line or record of that slice's block.
+    pub line: u32,
+}
+
 /// Why a call has no answer.
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CallError {
-    /// Avoid this node for a while.
+    /// The node did not answer, and should be avoided for a while.
     #[error("{0}")]
     Unreachable(String),
-    /// The node is well, but ask another for this.
+    /// The node is well, but will not do this, so another should be asked.
     #[error("{0}")]
-    Unable(String),
-    /// The stream that this node sees is not the one that was read before.
+    Declined(String),
+    /// A collector is well, but its source has failed it for this stream.
+    #[error("{1}")]
+    Source(StreamId, SourceError),
+    /// An assembler is well, but something that it depends on has failed it.
+    #[error("{}", .0.reason)]
+    Blocked(Failure),
+    /// Most collectors have found that a stream is not the one that was read before.
     #[error("{0}")]
     StreamChanged(String),
 }
 
+impl CallError {
+    /// Whether it says that a stream has changed.
+    pub(crate) fn is_change(&self) -> bool {
+        matches!(self, Self::Source(_, SourceError::Changed(_)) | Self::StreamChanged(_))
+    }
+}
+
 impl From<DecodeError> for CallError {
-    fn from(malformed: DecodeError) -> Self {
-        Self::Unable(malformed.to_string())
+    fn from(error: DecodeError) -> Self {
+        Self::Declined(error.to_string())
     }
 }
 
-impl From<Cursor> for wire::Cursor {
-    fn from(cursor: Cursor) -> Self {
-        let Cursor { position, offset, framing, spans, errors, malformed, digest, seal, anchor } =
-            cursor;
-        let Anchor { record, skip_bytes, epochs } = anchor;
-        let (framing, bytes_left) = match framing {
-            Framing::LineStart => (wire::Framing::LineStart, 0),
-            Framing::InsideLongLine => (wire::Framing::InsideLongLine, 0),
-            Framing::InsideLongRecord { bytes_left } => {
-                (wire::Framing::InsideLongRecord, bytes_left)
-            }
-            Framing::Ended => (wire::Framing::Ended, 0),
-        };
-        let (position, framing) = (position.0, framing.into());
-        Self {
-            position,
-            offset,
-            framing,
-            bytes_left,
-            spans,
-            errors,
-            malformed,
-            digest,
-            seal,
-            record,
-            skip_bytes,
-            epochs,
-        }
+impl From<StoreError> for CallError {
+    fn from(error: StoreError) -> Self {
+        Self::Blocked(Failure { cause: Cause::Store, reason: error.to_string() })
     }
 }
 
-impl From<&Block> for wire::Block {
-    fn from(block: &Block) -> Self {
-        Self { start: Some(block.start.into()), end: Some(block.end.into()) }
-    }
+/// The bytes of a [`Call`], or of the result of one.
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("messages are plain data")
 }
 
-impl From<&Slice> for wire::Slice {
-    fn from(slice: &Slice) -> Self {
-        Self {
-            stream: slice.stream.0,
-            blocks: slice.pieces().map(|(block, _)| block.into()).collect(),
-            from_position: slice.positions.start.0,
-            to_position: slice.positions.end.0,
-        }
-    }
-}
-
-impl From<Shard> for wire::Shard {
-    fn from(shard: Shard) -> Self {
-        Self { index: shard.index(), count: shard.count() }
-    }
-}
-
-impl From<Strays> for wire::Strays {
-    fn from(Strays { early_traces, late_traces, late_spans, covering }: Strays) -> Self {
-        let (covering_lines, covering_millis) = (covering.lines, covering.millis);
-        Self { early_traces, late_traces, late_spans, covering_lines, covering_millis }
-    }
-}
-
-impl From<wire::Strays> for Strays {
-    fn from(strays: wire::Strays) -> Self {
-        let wire::Strays { early_traces, late_traces, late_spans, .. } = strays;
-        let covering = Distance { lines: strays.covering_lines, millis: strays.covering_millis };
-        Self { early_traces, late_traces, late_spans, covering }
-    }
-}
-
-pub(crate) fn decode_cursor(cursor: Option<wire::Cursor>) -> Result<Cursor, DecodeError> {
-    let wire::Cursor {
-        position,
-        offset,
-        framing,
-        bytes_left,
-        spans,
-        errors,
-        malformed,
-        digest,
-        seal,
-        record,
-        skip_bytes,
-        epochs,
-    } = cursor.ok_or(DecodeError("cursor"))?;
-    let framing = match framing.try_into().map_err(|_| DecodeError("cursor"))? {
-        wire::Framing::LineStart => Framing::LineStart,
-        wire::Framing::InsideLongLine => Framing::InsideLongLine,
-        wire::Framing::InsideLongRecord => Framing::InsideLongRecord { bytes_left },
-        wire::Framing::Ended => Framing::Ended,
-    };
-    Ok(Cursor {
-        position: Position(position),
-        offset,
-        framing,
-        spans,
-        errors,
-        malformed,
-        digest,
-        seal,
-        anchor: Anchor { record, skip_bytes, epochs },
-    })
-}
-
-/// The block's turn is not sent, as it only serves to choose the collector.
-pub(crate) fn decode_block(block: Option<wire::Block>) -> Result<Block, DecodeError> {
-    let block = block.ok_or(DecodeError("block"))?;
-    Ok(Block { turn: 0, start: decode_cursor(block.start)?, end: decode_cursor(block.end)? })
-}
-
-pub(crate) fn decode_slice(slice: Option<wire::Slice>) -> Result<Slice, DecodeError> {
-    let slice = slice.ok_or(DecodeError("slice"))?;
-    let blocks = slice.blocks.into_iter().map(Some).map(decode_block);
-    let blocks: Vec<_> = blocks.collect::<Result<_, _>>()?;
-    if !blocks.iter().flat_map(|block| [block.start.position, block.end.position]).is_sorted() {
-        return Err(DecodeError("slice"));
-    }
-    let positions = Position(slice.from_position)..Position(slice.to_position);
-    Ok(Slice { stream: StreamId(slice.stream), blocks, positions })
-}
-
-pub(crate) fn decode_shard(shard: Option<wire::Shard>) -> Result<Shard, DecodeError> {
-    shard.and_then(|shard| Shard::new(shard.index, shard.count)).ok_or(DecodeError("shard"))
+/// The message that [`encode`] has made.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes(bytes).map_err(|_| DecodeError("message"))
 }

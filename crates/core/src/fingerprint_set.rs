@@ -41,6 +41,12 @@ impl FingerprintSet {
         }
     }
 
+    /// Removes all fingerprints.
+    pub fn clear(&mut self) {
+        self.words.fill(0);
+        self.listed = Some(Vec::new());
+    }
+
     /// False only if `fingerprint` was never inserted.
     #[inline]
     pub fn may_contain(&self, fingerprint: Fingerprint) -> bool {

@@ -28,6 +28,7 @@ pub mod planner;
 mod rules;
 mod settings;
 mod skim;
+mod sort_key;
 mod stream;
 mod time;
 mod window_rule;

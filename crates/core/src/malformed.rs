@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::line::LINE_BYTES_MAX;
-use crate::otlp::RECORD_BYTES_MAX;
+use crate::format::{LINE_BYTES_MAX, OTLP_RECORD_BYTES_MAX};
 
 /// Why a line, a record or one span of a record belongs to no trace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -20,8 +19,8 @@ pub enum Malformed {
     /// A bad second field.
     #[error("its startTime is not a number that fits 64 bits")]
     StartTime,
-    /// A record longer than [`RECORD_BYTES_MAX`].
-    #[error("it is longer than {RECORD_BYTES_MAX} bytes")]
+    /// A record longer than [`OTLP_RECORD_BYTES_MAX`].
+    #[error("it is longer than {OTLP_RECORD_BYTES_MAX} bytes")]
     RecordTooLong,
     /// A record that the end of its stream cuts off.
     #[error("the stream ends in the middle of it")]

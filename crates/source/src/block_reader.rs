@@ -87,6 +87,7 @@ impl BlockReader {
             rules,
             scratch,
             giant_lock: &self.giant_lock,
+            is_remote: self.cache.is_some(),
             cache: self.cache.as_ref(),
         }
     }
@@ -140,11 +141,17 @@ impl BlockReader {
     }
 
     /// Indexes a block that some collector has indexed before, and checks that it has not changed.
-    pub async fn index_again(&self, block: Block) -> Result<CachedBlock, SourceError> {
+    /// Its bytes are cached only if `keeps_bytes`, so that old blocks do not push out new ones.
+    pub async fn index_again(
+        &self,
+        block: Block,
+        keeps_bytes: bool,
+    ) -> Result<CachedBlock, SourceError> {
         let (mut turn, interval, rules) = (self.turn().await, [block.interval()], Rules::new(&[]));
         let reader = open_one(&*self.source, &interval, block.counts.bytes as usize).await;
         let (mut reader, mut tools) =
             (reader.map_err(shrunk_if_short)?, self.tools(&rules, &mut turn.0));
+        tools.cache.take_if(|_| !keeps_bytes);
         let mut cached =
             Indexer::new(&mut tools, &mut *reader, interval[0]).index_again(block).await?;
         cached.index.finish();

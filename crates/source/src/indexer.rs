@@ -43,7 +43,9 @@ pub struct Tools<'a> {
     pub scratch: &'a mut Vec<u8>,
     /// Held while a giant record is in memory, because a budget has room for only one.
     pub giant_lock: &'a Mutex<()>,
-    /// Where the block's bytes are to be kept, if the source is remote.
+    /// Whether the block is to be divided into chunks that can be fetched again.
+    pub is_remote: bool,
+    /// Where those chunks are to be kept, if at all.
     pub cache: Option<&'a ByteCache>,
 }
 
@@ -167,9 +169,9 @@ impl<'a, 'b> Indexer<'a, 'b> {
     fn consume(&mut self, bytes: usize) -> Result<(), SourceError> {
         let consumed = self.rest.start..self.rest.start + bytes;
         self.rest.start = consumed.end;
-        if let Some(cache) = self.tools.cache.filter(|_| bytes > 0) {
-            let (end, address) =
-                (self.index.counts().bytes as u32, cache.push(&self.tools.scratch[consumed]));
+        if self.tools.is_remote && bytes > 0 {
+            let (end, chunk) = (self.index.counts().bytes as u32, &self.tools.scratch[consumed]);
+            let address = self.tools.cache.map_or(ByteCache::NOWHERE, |cache| cache.push(chunk));
             let cursor = std::mem::replace(&mut self.cursor, self.reader.cursor(self.rest.len())?);
             self.chunks.push(Chunk {
                 bytes: end - bytes as u32..end,

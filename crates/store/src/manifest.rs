@@ -1,9 +1,9 @@
-//! The settings that a store keeps for life.
+//! What a store is made with, and keeps for life.
 
-use etg_core::{Bounds, Format, Rule, Rules, StreamId, TopicOutset};
+use etg_core::{Format, Offset, Rules, Settings, StreamId};
 use serde::{Deserialize, Serialize};
 
-/// All that the output depends on, besides the streams' bytes and the plans.
+/// Which streams a store belongs to, and the settings with which it began.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// The version of the store's format.
@@ -15,45 +15,45 @@ pub struct Manifest {
     pub input: Format,
     /// The names of the streams that the store was made with, in order.
     pub streams: Vec<String>,
-    /// If the streams are a Kafka topic's partitions, its name. More of them may then be added.
-    pub topic: Option<String>,
-    /// And how it stood when the store was made.
-    #[serde(rename = "origin", default, skip_serializing_if = "Option::is_none")]
-    pub outset: Option<TopicOutset>,
-    /// The reach and the lookback.
-    pub bounds: Bounds,
-    /// The rules that the user added, sorted.
-    pub error_rules: Vec<Rule>,
+    /// Set if the streams are a Kafka topic's partitions. More of them may then be added.
+    pub topic: Option<TopicOrigin>,
+    /// The settings of the first window. Each plan records those of its own.
+    pub settings: Settings,
+}
+
+/// A topic as it was when a store was made from it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TopicOrigin {
+    /// The topic's name.
+    pub name: String,
+    /// Kafka's ID of the topic, which tells it from a later topic of the same name.
+    pub id: String,
+    /// The offset of position 0 in each partition. Partitions that are added later start at 0.
+    pub start_offsets: Vec<Offset>,
 }
 
 impl Manifest {
     /// The version that this program reads and writes.
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
 
-    /// The manifest of a new store.
-    pub fn new(id: u64, streams: Vec<String>, bounds: Bounds, mut error_rules: Vec<Rule>) -> Self {
-        error_rules.sort();
-        error_rules.dedup();
-        Self {
-            version: Self::VERSION,
-            id,
-            input: Format::Lines,
-            streams,
-            topic: None,
-            outset: None,
-            bounds,
-            error_rules,
-        }
+    /// The manifest of a new store for files of lines.
+    pub fn new(id: u64, streams: Vec<String>, settings: Settings) -> Self {
+        Self { version: Self::VERSION, id, input: Format::Lines, streams, topic: None, settings }
+    }
+
+    /// Whether every offset of a stream is the start of a record, so that reading can begin anywhere.
+    pub fn has_record_offsets(&self) -> bool {
+        self.topic.is_some()
     }
 
     /// Which spans are errors in this store.
     pub fn rules(&self) -> Rules {
-        Rules::new(&self.error_rules)
+        self.settings.rules()
     }
 
     /// What to call a stream, also one that was added since the store was made.
     pub fn stream_name(&self, stream: StreamId) -> String {
-        let added = || format!("{}-{}", self.topic.as_deref().unwrap_or_default(), stream.0);
+        let added = || format!("{}-{}", self.topic.as_ref().map_or("", |it| &it.name), stream.0);
         self.streams.get(stream.index()).cloned().unwrap_or_else(added)
     }
 }

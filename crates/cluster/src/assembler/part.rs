@@ -1,119 +1,231 @@
-//! The making of one part: its late records, if there is a lookback, and its traces.
+//! The making of one part: its late records, and then its traces.
+//!
+//! No set of trace IDs is ever held in memory. Fingerprints choose which spans to pull, and may choose
+//! too many. The exact decision is made by sorting: each piece of [`Evidence`] goes into the sorter
+//! under its trace ID, where it comes out just ahead of that trace's spans. One pass over the sorted
+//! records then applies the window rule to each trace in turn.
 
-use std::collections::BTreeSet;
-
-use etg_core::{Bounds, Position, Strays, StreamId, StreamPlan, Stretch, TraceId, Wanted};
+use etg_core::{
+    BlockEntry, ErrorSpan, Evidence, FingerprintSet, Position, Positions, StreamPlan, TraceId,
+};
 use etg_store::PartWriter;
 
-use super::gather::Gathering;
-use super::sorter::{SortKey, Sorter};
+use super::pull::Puller;
+use super::sorter::{Record, SortKey, Sorter};
 use crate::protocol::CallError;
 
-/// The planner and the probes share the thread, so writing lets them in every few milliseconds.
-const SPANS_BETWEEN_YIELDS: u64 = 4096;
+/// The planner and the probes share the thread, so long loops let them in every few milliseconds.
+const STEPS_BETWEEN_YIELDS: usize = 4096;
+/// Late spans are rare, so the set of their fingerprints is sized for no more than this.
+const LATE_TRACES_EXPECTED: u64 = 16 << 10;
+
+/// The sorters of one part.
+pub struct Sorters {
+    /// The evidence of error spans, which shows which traces are worth pulling.
+    errors: Sorter,
+    /// The spans that were pulled, and the evidence that decides on them.
+    spans: Sorter,
+}
+
+impl Sorters {
+    pub fn new(sort_bytes: usize) -> Self {
+        Self { errors: Sorter::new(sort_bytes / 4), spans: Sorter::new(sort_bytes) }
+    }
+}
 
 pub struct PartMaker<'a, 'store> {
-    pub gathering: Gathering<'a>,
-    pub bounds: Bounds,
-    pub sorter: &'a mut Sorter,
+    pub puller: Puller<'a>,
+    pub sorters: &'a mut Sorters,
     pub part: PartWriter<'store>,
-    pub strays: Strays,
+}
+
+/// Which error spans a pass over the plans is for.
+#[derive(Clone, Copy)]
+enum Errors {
+    /// Those that can make a trace this window's business.
+    Candidates,
+    /// Those in the lookback range.
+    Earlier,
 }
 
 impl<'store> PartMaker<'_, 'store> {
-    /// The part, ready to be published, and how its traces kept the reach.
-    /// `is_possibly_incomplete` is awaited once all is gathered.
-    pub async fn run(
-        mut self,
-        is_possibly_incomplete: impl Future<Output = Result<bool, etg_store::StoreError>>,
-    ) -> Result<(PartWriter<'store>, Strays), CallError> {
-        let (owned, earlier) = self.gathering.list_errors().await?;
-        let wanted = Wanted::new(owned, &earlier);
-        if self.bounds.lookback.is_some() {
+    /// The part, ready to be published.
+    pub async fn run(mut self) -> Result<PartWriter<'store>, CallError> {
+        let Puller { plan, gaps, .. } = self.puller;
+        let (mut candidates, mut earlier, has_lost_blocks) = self.size_sets().await?;
+        self.part.set_possibly_incomplete(has_lost_blocks || gaps.are_near(plan));
+
+        let errors = &mut self.sorters.errors;
+        sort_errors(&self.puller, Errors::Candidates, errors, |span| {
+            candidates.insert(span.fingerprint);
+            true
+        })
+        .await?;
+        sort_errors(&self.puller, Errors::Earlier, errors, |span| {
+            earlier.iter_mut().for_each(|earlier| earlier.insert(span.fingerprint));
+            candidates.may_contain(span.fingerprint)
+        })
+        .await?;
+
+        if let Some(earlier) = earlier {
             self.add_late_records(earlier).await?;
         }
-        self.add_traces(&wanted).await?;
-        self.part.set_possibly_incomplete(is_possibly_incomplete.await?);
-        Ok((self.part, self.strays))
+        candidates.clear();
+        self.add_traces(candidates).await?;
+        Ok(self.part)
     }
 
-    /// A trace with an error behind this window was output by an earlier one, and no earlier window
-    /// saw what is fresh in this one. So its spans there are late, and late for the first time.
-    async fn add_late_records(&mut self, earlier: Vec<TraceId>) -> Result<(), CallError> {
-        let (emitted, mut late) = (Wanted::new(earlier, &[]), BTreeSet::new());
-        let mut keep = |key: SortKey, item: &[u8]| {
-            late.insert(key.trace);
-            Ok(self.sorter.push(key, item)?)
-        };
-        self.gathering.pull_spans(&emitted, StreamPlan::fresh, &mut keep).await?;
-        self.strays.late_traces = late.len() as u64;
-        self.strays.late_spans = self.write_sorted().await?;
-        self.part.end_late_records().await?;
-
-        // To say what reach would have done, see where those traces began.
-        let stretches = self.pull_whole(&emitted.only(&late), false).await?;
-        stretches.iter().for_each(|stretch| self.cover(stretch));
-        Ok(())
-    }
-
-    async fn add_traces(&mut self, wanted: &Wanted) -> Result<(), CallError> {
-        for stretch in self.pull_whole(wanted, true).await? {
-            if stretch.exceeds(self.bounds.reach) {
-                self.strays.early_traces += 1;
-                self.cover(&stretch);
+    /// Empty sets for the candidates and, if there can be late spans, for the traces with an earlier
+    /// error. Also says whether a gap has taken any block that the window reads.
+    async fn size_sets(&self) -> Result<(FingerprintSet, Option<FingerprintSet>, bool), CallError> {
+        let Puller { plans, plan, gaps, limits, .. } = self.puller;
+        let (mut blocks, mut counts, mut has_lost_blocks) = (plans.blocks(plan), [0, 0], false);
+        while let Some((_, entries)) = blocks.next().await? {
+            for entry in entries.iter() {
+                let (block, ranges) =
+                    (&entry.indexed.block, &plan.streams[entry.indexed.block.stream.index()]);
+                has_lost_blocks |= gaps.has_lost(block) && entry.lines_at(&ranges.read).is_some();
+                for (count, errors) in counts.iter_mut().zip([Errors::Candidates, Errors::Earlier])
+                {
+                    *count +=
+                        if errors.may_be_in(&self.puller, entry) { block.counts.errors } else { 0 };
+                }
             }
         }
-        self.write_sorted().await.map(drop)
+        let set =
+            |errors: u64| FingerprintSet::new(errors / u64::from(plan.shards), limits.set_bytes);
+        Ok((set(counts[0]), plan.settings.bounds.lookback.map(|_| set(counts[1])), has_lost_blocks))
     }
 
-    /// Pulls all that the window gathers of `traces`, into the sorter if `keeps`. With a lookback,
-    /// returns how far each of them stretches.
-    async fn pull_whole(
-        &mut self,
-        traces: &Wanted,
-        keeps: bool,
-    ) -> Result<Vec<Stretch>, CallError> {
-        let measured = if self.bounds.lookback.is_some() { traces.fingerprints().len() } else { 0 };
-        let mut stretches = vec![Stretch::default(); measured];
-        let timeline = &self.gathering.plan.timeline;
-        let mut take = |key: SortKey, item: &[u8]| {
-            if let Some(stretch) = stretches.get_mut(key.trace as usize) {
-                stretch.include(StreamId(key.stream), Position(key.sequence), timeline);
-            }
-            if keeps {
-                self.sorter.push(key, item)?;
-            }
-            Ok(())
+    /// Writes the spans in the new range whose traces have an error span in the lookback range.
+    async fn add_late_records(&mut self, earlier: FingerprintSet) -> Result<(), CallError> {
+        let mut pulled = FingerprintSet::new(LATE_TRACES_EXPECTED, self.puller.limits.set_bytes);
+        let on_span = |id: TraceId, _| {
+            pulled.insert(id.fingerprint());
+            Evidence::NONE
         };
-        self.gathering.pull_spans(traces, |stream| stream.gather.clone(), &mut take).await?;
-        Ok(stretches)
-    }
-
-    fn cover(&mut self, stretch: &Stretch) {
-        self.strays.covering = self.strays.covering.max(stretch.covering(self.bounds.reach));
-    }
-
-    /// Empties the sorter into the part. Returns how many spans that were.
-    async fn write_sorted(&mut self) -> Result<u64, CallError> {
-        let mut spans = self.sorter.sorted()?;
-        let (mut current, mut count) = (None, 0u64);
-        while let Some((key, item)) = spans.next()? {
-            if current.replace(key.trace).is_some_and(|previous| previous != key.trace) {
-                self.part.end_trace();
-            }
-            if self.part.push_span(item) {
-                self.part.flush_page().await?;
-            }
-            count += 1;
-            if count % SPANS_BETWEEN_YIELDS == 0 {
-                tokio::task::yield_now().await;
-            }
+        self.puller.pull(&earlier, StreamPlan::new_range, &mut self.sorters.spans, on_span).await?;
+        if !pulled.is_empty() {
+            let is_pulled = |span: &ErrorSpan| pulled.may_contain(span.fingerprint);
+            sort_errors(&self.puller, Errors::Earlier, &mut self.sorters.spans, is_pulled).await?;
+            self.write_sorted(Evidence::is_late).await?;
         }
-        if current.is_some() {
+        Ok(self.puller.plans.watchdog.during(self.part.end_late_records()).await?)
+    }
+
+    /// Writes the window's traces. `wanted` is an empty set of the right size for them.
+    async fn add_traces(&mut self, mut wanted: FingerprintSet) -> Result<(), CallError> {
+        let Sorters { errors, spans } = &mut *self.sorters;
+        let (mut sorted, mut steps) = (errors.sorted().await?, 0);
+        let mut trace: Option<(TraceId, Evidence)> = None;
+        loop {
+            let next = sorted.next()?.map(|(key, _)| (key.trace_id(), key.evidence()));
+            match (&mut trace, next) {
+                (Some((id, evidence)), Some((next_id, more))) if *id == next_id => {
+                    *evidence = *evidence | more
+                }
+                _ => {
+                    if let Some((id, evidence)) =
+                        trace.filter(|(_, evidence)| evidence.is_candidate())
+                    {
+                        wanted.insert(id.fingerprint());
+                        spans.push(SortKey::of_evidence(id, evidence), &[]).await?;
+                    }
+                    let Some(next) = next else { break };
+                    trace = Some(next);
+                }
+            }
+            yield_now_and_then(&mut steps).await;
+        }
+        drop(sorted);
+        errors.clear();
+        let plan = self.puller.plan;
+        let on_span = |_, position: Position| Evidence::of_span(plan, position);
+        self.puller.pull(&wanted, |ranges| ranges.read.clone(), spans, on_span).await?;
+        self.write_sorted(Evidence::is_output).await
+    }
+
+    /// Empties the sorter of spans, and writes those of each trace whose evidence passes `rule`.
+    async fn write_sorted(&mut self, rule: fn(Evidence) -> bool) -> Result<(), CallError> {
+        let (mut sorted, mut steps) = (self.sorters.spans.sorted().await?, 0);
+        let (mut trace, mut evidence, mut is_open) = (None, Evidence::NONE, false);
+        while let Some((key, item)) = sorted.next()? {
+            if trace.replace(key.trace_id()) != trace {
+                if std::mem::take(&mut is_open) {
+                    self.part.end_trace();
+                }
+                evidence = Evidence::NONE;
+            }
+            if key.record == Record::Evidence {
+                evidence = evidence | key.evidence();
+            } else if is_open || rule(evidence) {
+                is_open = true;
+                if self.part.push_span(item) {
+                    self.puller.plans.watchdog.during(self.part.flush_page()).await?;
+                }
+            }
+            yield_now_and_then(&mut steps).await;
+        }
+        if is_open {
             self.part.end_trace();
         }
-        drop(spans);
-        self.sorter.clear();
-        Ok(count)
+        drop(sorted);
+        self.sorters.spans.clear();
+        Ok(())
+    }
+}
+
+impl Errors {
+    fn positions(self, puller: &Puller, entry: &BlockEntry) -> Positions {
+        let ranges = &puller.plan.streams[entry.indexed.block.stream.index()];
+        match self {
+            Self::Earlier => ranges.lookback(),
+            Self::Candidates if puller.plan.early.is_empty() => ranges.owned.clone(),
+            Self::Candidates => ranges.owned.start..ranges.read.end,
+        }
+    }
+
+    /// An error span in a lost block does not count, or a trace could be output without it.
+    fn may_be_in(self, puller: &Puller, entry: &BlockEntry) -> bool {
+        let block = &entry.indexed.block;
+        block.counts.errors > 0
+            && entry.lines_at(&self.positions(puller, entry)).is_some()
+            && !puller.gaps.has_lost(block)
+    }
+}
+
+/// Shows `choose` each of the shard's `errors`, and gives `sorter` the evidence of those it chooses.
+async fn sort_errors(
+    puller: &Puller<'_>,
+    errors: Errors,
+    sorter: &mut Sorter,
+    mut choose: impl FnMut(&ErrorSpan) -> bool + Send,
+) -> Result<(), CallError> {
+    let (plan, mut blocks, mut steps) = (puller.plan, puller.plans.blocks(puller.plan), 0);
+    while let Some((_, entries)) = blocks.next().await? {
+        for entry in entries.iter().filter(|entry| errors.may_be_in(puller, entry)) {
+            let positions = errors.positions(puller, entry);
+            for span in entry.indexed.errors.iter() {
+                let position = entry.first + span.line.into();
+                if positions.contains(&position)
+                    && plan.shard_of(span.fingerprint) == Some(puller.shard)
+                    && choose(&span)
+                {
+                    let evidence = Evidence::of_error(plan, entry.indexed.block.stream, position);
+                    sorter.push(SortKey::of_evidence(span.trace_id(), evidence), &[]).await?;
+                }
+            }
+            steps += entry.indexed.block.counts.errors as usize / 16;
+            yield_now_and_then(&mut steps).await;
+        }
+    }
+    Ok(())
+}
+
+async fn yield_now_and_then(steps: &mut usize) {
+    *steps += 1;
+    if *steps >= STEPS_BETWEEN_YIELDS {
+        *steps = 0;
+        tokio::task::yield_now().await;
     }
 }

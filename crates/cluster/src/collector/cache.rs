@@ -1,89 +1,90 @@
-//! The blocks that a collector holds, within its limits.
+//! The block indexes that a collector holds, within its limit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use etg_core::{Block, BlockIndex, Format, StreamId};
-use etg_source::LoadedBlock;
+use etg_core::{Block, Offset, StreamId, WindowId};
+use etg_source::CachedBlock;
 use tracing::warn;
 
 use crate::throttle::Throttle;
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+/// About what the cache's own structures take for each block.
+const OVERHEAD_BYTES: usize = size_of::<CachedBlock>() + 256;
 
-/// A block's stream and the offset of its start.
-type Key = (StreamId, u64);
+/// Two planners, or a repeated call, may have made different blocks from one start.
+type Key = (StreamId, Offset, u32, u64);
 
+fn key(block: &Block) -> Key {
+    (block.stream, block.start.offset, block.start.skip_bytes, block.digest)
+}
+
+/// Blocks are ordered by the plan that lists them, and the oldest go first. Every window goes through
+/// its lookback from the start, so evicting the least recently used would always drop the very block
+/// that is needed next.
 pub struct Cache {
-    format: Format,
-    index_bytes_max: usize,
-    blocks: BTreeMap<Key, LoadedBlock>,
-    index_bytes: usize,
+    bytes_max: usize,
+    bytes: usize,
+    blocks: BTreeMap<Key, (WindowId, Arc<CachedBlock>)>,
+    by_age: BTreeSet<(WindowId, Key)>,
+    /// Those of `by_age` that can be made smaller, which is tried before any is dropped.
+    compressible: BTreeSet<(WindowId, Key)>,
     warnings: Throttle,
 }
 
 impl Cache {
-    pub fn new(format: Format, index_bytes_max: usize) -> Self {
+    pub fn new(bytes_max: usize) -> Self {
+        let (blocks, by_age, compressible) = Default::default();
         let warnings = Throttle::new(1, WARNING_INTERVAL);
-        Self { format, index_bytes_max, blocks: BTreeMap::new(), index_bytes: 0, warnings }
+        Self { bytes_max, bytes: 0, blocks, by_age, compressible, warnings }
     }
 
-    /// Frees what finished windows held. Also forgets `block` if it was scanned further than the
-    /// planner knows, as when a reply was lost: the planner must hear of all that is new to it.
-    pub fn prepare_scan(&mut self, stream: StreamId, block: &Block, needed_from: &[u64]) {
-        let scanned = (stream, block.start.offset);
-        let stale = self.blocks.iter().filter(|&(key, loaded)| {
-            let end = loaded.index.end();
-            let is_passed =
-                needed_from.get(key.0.index()).is_some_and(|&from| end.position.0 < from);
-            is_passed || (*key == scanned && *end != block.end)
-        });
-        for key in stale.map(|(&key, _)| key).collect::<Vec<_>>() {
-            self.remove(key);
+    /// The memory that `cached` takes in the cache.
+    pub fn bytes_of(cached: &CachedBlock) -> usize {
+        cached.heap_bytes() + OVERHEAD_BYTES
+    }
+
+    /// The index of `block`, if it is held. The caller knows which plan lists the block, which was
+    /// only a guess when it was indexed.
+    pub fn get(&mut self, block: &Block, listed_in: WindowId) -> Option<Arc<CachedBlock>> {
+        let (guess, cached) =
+            self.blocks.get(&key(block)).filter(|held| held.1.block == *block)?.clone();
+        if guess != listed_in {
+            self.link(listed_in, cached.clone());
         }
+        Some(cached)
     }
 
-    /// Whether any of `block` is held.
-    pub fn holds(&self, stream: StreamId, block: &Block) -> bool {
-        self.blocks.contains_key(&(stream, block.start.offset))
+    /// Keeps a block. It stays until the next is inserted, even if it alone is over the limit.
+    pub fn insert(&mut self, listed_in: WindowId, cached: Arc<CachedBlock>) {
+        self.shrink_to(self.bytes_max.saturating_sub(Self::bytes_of(&cached)));
+        self.link(listed_in, cached);
     }
 
-    /// As much of `block` as is held, which may be nothing.
-    pub fn take(&mut self, stream: StreamId, block: &Block) -> LoadedBlock {
-        let held = self.remove((stream, block.start.offset));
-        if let Some(loaded) = held.filter(|loaded| loaded.index.leads_to(block)) {
-            return loaded;
+    /// Drops the blocks that only plans before `first_plan_needed` list, and any excess over the limit.
+    pub fn forget_before(&mut self, first_plan_needed: WindowId) {
+        while let Some(&(_, key)) =
+            self.by_age.first().filter(|oldest| oldest.0 < first_plan_needed)
+        {
+            self.unlink(key);
         }
-        // A giant record's index is kept though it is over the limit, but not beside the next one.
-        self.shrink_to_limit();
-        LoadedBlock::new(BlockIndex::of_format(self.format, block.start))
+        self.shrink_to(self.bytes_max);
     }
 
-    /// Keeps a block, and makes room by packing others, and then by dropping them.
-    pub fn put(&mut self, stream: StreamId, mut loaded: LoadedBlock) {
-        let offset = loaded.index.start().offset;
-        if loaded.index.end().offset == offset {
-            return;
-        }
-        if self.is_crowded() {
-            loaded.index.shrink_to_fit();
-        }
-        self.index_bytes += Self::cost_bytes(&loaded);
-        self.shrink_to_limit();
-        self.blocks.insert((stream, offset), loaded);
-    }
-
-    fn shrink_to_limit(&mut self) {
-        while self.index_bytes > self.index_bytes_max {
-            if let Some(earliest) = self.blocks.values_mut().find(|loaded| loaded.index.can_pack())
-            {
-                self.index_bytes -= Self::cost_bytes(earliest);
-                earliest.index.pack();
-                self.index_bytes += Self::cost_bytes(earliest);
+    fn shrink_to(&mut self, bytes: usize) {
+        while self.bytes > bytes {
+            if let Some((listed_in, key)) = self.compressible.pop_first() {
+                let mut cached = self.unlink(key).expect("it is listed");
+                // A block that is being pulled from stays as it is.
+                Arc::get_mut(&mut cached).into_iter().for_each(|cached| cached.index.compress());
+                self.link(listed_in, cached);
+                self.compressible.remove(&(listed_in, key));
                 continue;
             }
-            let Some(key) = self.first_to_go() else { break };
-            self.remove(key);
+            let Some(&(_, oldest)) = self.by_age.first() else { return };
+            self.unlink(oldest);
             if self.warnings.allows() {
                 warn!(
                     "what windows look back on does not fit this collector's memory, so blocks are \
@@ -93,52 +94,20 @@ impl Cache {
         }
     }
 
-    /// The earliest block of the stream that has the most. Every window goes through the lookback from
-    /// its start, so the block that was used longest ago is the very one to be needed next.
-    fn first_to_go(&self) -> Option<Key> {
-        let keys: Vec<Key> = self.blocks.keys().copied().collect();
-        keys.chunk_by(|a, b| a.0 == b.0).max_by_key(|stream| stream.len()).map(|stream| stream[0])
+    fn link(&mut self, listed_in: WindowId, cached: Arc<CachedBlock>) {
+        let key = key(&cached.block);
+        self.unlink(key);
+        self.bytes += Self::bytes_of(&cached);
+        self.by_age.insert((listed_in, key));
+        self.compressible.extend(cached.index.can_compress().then_some((listed_in, key)));
+        self.blocks.insert(key, (listed_in, cached));
     }
 
-    /// Whether reading further ahead would soon push out indexes that are still needed.
-    pub fn is_crowded(&self) -> bool {
-        self.index_bytes > self.index_bytes_max / 2
-    }
-
-    fn cost_bytes(loaded: &LoadedBlock) -> usize {
-        loaded.index.heap_bytes() + loaded.marks.heap_bytes() + 2 * size_of::<LoadedBlock>()
-    }
-
-    fn remove(&mut self, key: Key) -> Option<LoadedBlock> {
-        let loaded = self.blocks.remove(&key)?;
-        self.index_bytes -= Self::cost_bytes(&loaded);
-        Some(loaded)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use etg_core::{Cursor, Rules};
-
-    use super::*;
-
-    #[test]
-    fn a_lookback_a_little_too_long_is_read_again_only_in_part() {
-        let load = |offset| {
-            let mut index = BlockIndex::new(Cursor { offset, ..Cursor::default() });
-            index.feed(b"\n", &Rules::new(&[]));
-            LoadedBlock::new(index)
-        };
-        let index_bytes = 18 * Cache::cost_bytes(&load(0));
-        let mut cache = Cache::new(Format::Lines, index_bytes);
-        let mut pass = || {
-            let missed = (0..20).filter(|&offset| {
-                let is_missed = cache.remove((StreamId(0), offset)).is_none();
-                cache.put(StreamId(0), load(offset));
-                is_missed
-            });
-            missed.count()
-        };
-        assert_eq!([pass(), pass(), pass()], [20, 3, 3]);
+    fn unlink(&mut self, key: Key) -> Option<Arc<CachedBlock>> {
+        let (listed_in, cached) = self.blocks.remove(&key)?;
+        self.bytes -= Self::bytes_of(&cached);
+        self.by_age.remove(&(listed_in, key));
+        self.compressible.remove(&(listed_in, key));
+        Some(cached)
     }
 }

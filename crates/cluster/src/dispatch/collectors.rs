@@ -1,272 +1,148 @@
-//! The collectors as an assembler sees them: which one to ask about a block, and what.
+//! The collectors as an assembler sees them: which one to ask, and what a failure means.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use etg_core::{Block, DecodeError, Front, Position, Shard, Slice, StreamId};
+use etg_core::planner::{Cause, Failure};
+use etg_core::{Block, NodeIncarnation, StreamId};
+use etg_source::SourceError;
 use etg_store::Manifest;
-use tokio::time::timeout;
-use tracing::warn;
 
-use super::holders::Holders;
-use super::peers::{Handover, Peers};
-use super::placement::{Placement, Readable, rotated};
-use super::stagger::Stagger;
-use crate::protocol::{Answer, Call, CallError, Node, wire};
-use crate::throttle::Throttle;
+use super::peers::{Peers, Sign};
+use super::placement::{Placement, Readable};
+use crate::protocol::{Answer, Call, CallError, Node};
+use crate::watchdog::Step;
 
 /// Ten times what a call takes under the sale's load, and a tenth of the wait that a fault may cost.
-const PATIENCE_MIN: Duration = Duration::from_millis(300);
-/// Silent collectors take long to fail, the more so the more there are. The log need not wait.
-const SILENCE_NOTICE: Duration = Duration::from_secs(3);
-/// Keeps a request small, and its work short.
-const CALL_BLOCKS_MAX: usize = 256;
-const STREAMS_MAX: u32 = 100_000;
-/// A stand-in would be busy with more blocks for so long that its own calls became late too.
-const HANDOVER_BLOCKS_MAX: usize = 12;
-const WRONG_ANSWER: DecodeError = DecodeError("answer");
+const SILENCE_MIN: Duration = Duration::from_millis(300);
 
-/// What the planner wants scanned.
-pub struct ScanOrder<'a> {
-    pub stream: StreamId,
-    pub block: Block,
-    pub bytes_max: usize,
-    /// An earlier end of the stream, at which to stop.
-    pub until: Option<u64>,
-    pub needed_from: &'a Front,
-    /// So many of the block's collectors are asked last instead of first.
-    pub passed_over: usize,
-}
-
+/// One list of collectors. It is replaced as a whole when collectors are added or removed.
 pub struct Collectors {
-    /// Replaced as a whole when collectors are added or removed. A call keeps the one it began with.
-    members: Mutex<Arc<Membership>>,
-    manifest: Manifest,
-    notices: Throttle,
-    stagger: Stagger,
-}
-
-pub struct Membership {
     pub peers: Peers,
     placement: Placement,
-    holders: Holders,
+    manifest: Arc<Manifest>,
 }
 
-impl Membership {
-    fn new(collectors: Vec<(Arc<dyn Node>, Readable)>, manifest: &Manifest) -> Arc<Self> {
-        let (nodes, readable): (_, Vec<_>) = collectors.into_iter().unzip();
-        let placement = Placement::new(manifest.streams.len(), &readable);
-        let peers = Peers::new("collector", nodes, PATIENCE_MIN);
-        Arc::new(Self { peers, placement, holders: Holders::default() })
-    }
+/// What decides the order in which collectors are asked.
+#[derive(Clone, Copy, Debug)]
+pub enum Route<'a> {
+    /// For the ends of some streams of this one's group, in the query of this number. Four collectors
+    /// from all over the list take turns, so that a copy of a file that has stopped growing cannot make
+    /// its stream look silent.
+    Ends(StreamId, u64),
+    /// For a new block of this stream, in the turn of this number.
+    Index(StreamId, u64),
+    /// For a block that this collector has indexed. If that one has since restarted it has nothing, and
+    /// its blocks are left with those that stood in for it.
+    Block(&'a Block, NodeIncarnation),
+}
 
-    /// The order in which collectors are asked about a turn's blocks: first the one that has them.
-    fn askable(&self, stream: StreamId, turn: u64) -> impl Iterator<Item = usize> + Clone {
-        let stand_in = self.holders.stand_in(stream, turn);
-        let others = self.placement.preference(stream, turn);
-        stand_in.into_iter().chain(others.filter(move |&other| Some(other) != stand_in))
+impl Route<'_> {
+    fn stream(&self) -> StreamId {
+        match *self {
+            Self::Ends(stream, _) | Self::Index(stream, _) => stream,
+            Self::Block(block, _) => block.stream,
+        }
     }
 }
 
 impl Collectors {
-    pub fn new(nodes: Vec<Arc<dyn Node>>, manifest: Manifest) -> Self {
-        let members =
-            Membership::new(nodes.into_iter().map(|node| (node, None)).collect(), &manifest);
-        let stagger = Stagger::new(manifest.streams.len());
-        Self {
-            members: members.into(),
-            stagger,
-            manifest,
-            notices: Throttle::new(16, Duration::from_secs(1)),
-        }
+    pub fn new(collectors: Vec<(Arc<dyn Node>, Readable)>, manifest: Arc<Manifest>) -> Self {
+        let (nodes, readable): (_, Vec<_>) = collectors.into_iter().unzip();
+        let placement = Placement::new(manifest.streams.len(), &readable);
+        Self { peers: Peers::new("collector", nodes, SILENCE_MIN), placement, manifest }
     }
 
-    pub fn replace(&self, collectors: Vec<(Arc<dyn Node>, Readable)>) {
-        *self.members.lock().unwrap() = Membership::new(collectors, &self.manifest);
-    }
-
-    pub fn members(&self) -> Arc<Membership> {
-        self.members.lock().unwrap().clone()
-    }
-
-    /// Splits `slice` by the collectors that hold its blocks, or are to, so that each is called once.
-    pub fn split(&self, slice: Slice) -> Vec<Slice> {
-        let members = self.members();
-        let holder = |block: &Block| {
-            let mut order = members.askable(slice.stream, block.turn);
-            order.clone().find(|&node| !members.peers.is_down(node)).or(order.next())
-        };
-        let mut shares = BTreeMap::<_, Vec<Block>>::new();
-        for (block, _) in slice.pieces() {
-            shares.entry(holder(block)).or_default().push(*block);
-        }
-        let shares = shares.values();
-        let calls = shares.flat_map(|share| share.chunks(CALL_BLOCKS_MAX));
-        let (stream, positions) = (slice.stream, slice.positions);
-        calls
-            .map(|call| Slice { stream, blocks: call.into(), positions: positions.clone() })
-            .collect()
-    }
-
-    pub async fn count_streams(&self) -> Result<usize, CallError> {
-        let call = Call::CountStreams(wire::CountStreams {});
-        match self.ask_in_turn(StreamId(0), 0, 0, call).await? {
-            Answer::StreamCount(count) if count.streams <= STREAMS_MAX => {
-                Ok(count.streams as usize)
+    /// The collector that is preferred above all for `route`, if there is one, and the key for the
+    /// rendezvous order of the others.
+    fn preferred(&self, route: Route) -> (Option<usize>, u64) {
+        let readers = self.placement.readers(route.stream());
+        match route {
+            Route::Ends(_, query) => {
+                let quarter = [0, 2, 1, 3][query as usize % 4];
+                (readers.get(readers.len() * quarter / 4).copied(), quarter as u64)
             }
-            _ => Err(WRONG_ANSWER.into()),
-        }
-    }
-
-    /// So many of the stream's collectors are `passed_over`, and asked last instead of first.
-    pub async fn measure(
-        &self,
-        stream: StreamId,
-        passed_over: usize,
-    ) -> Result<wire::Measured, CallError> {
-        let call = Call::Measure(wire::Measure { stream: stream.0 });
-        match self.ask_in_turn(stream, 0, passed_over, call).await? {
-            Answer::Measured(measured) => Ok(measured),
-            _ => Err(WRONG_ANSWER.into()),
-        }
-    }
-
-    /// A stream's extent. It asks one collector once, so that it has no bearing on who does the work.
-    pub async fn glance_at(&self, stream: StreamId) -> Option<u64> {
-        let members = self.members();
-        let mut order = members.placement.preference(stream, 0);
-        let node = order.find(|&node| !members.peers.is_suspect(node))?;
-        match members.peers.tell(node, Call::Measure(wire::Measure { stream: stream.0 })).await? {
-            Answer::Measured(measured) => Some(measured.extent),
-            _ => None,
-        }
-    }
-
-    pub async fn scan(&self, order: &ScanOrder<'_>) -> Result<wire::Scanned, CallError> {
-        let ScanOrder { stream, block, bytes_max, until, needed_from, passed_over } = *order;
-        let scan = wire::Scan {
-            stream: stream.0,
-            block: Some((&block).into()),
-            bytes_max: bytes_max as u32,
-            until,
-            needed_from: needed_from.iter().map(|position| position.0).collect(),
-        };
-        self.stagger.wait(stream).await;
-        let Answer::Scanned(scanned) =
-            self.ask_in_turn(stream, block.turn, passed_over, Call::Scan(scan)).await?
-        else {
-            return Err(WRONG_ANSWER.into());
-        };
-        let new_bytes = scanned.end.map_or(0, |end| end.offset.saturating_sub(block.end.offset));
-        self.stagger.note(stream, new_bytes, scanned.caught_up && until.is_none());
-        Ok(scanned)
-    }
-
-    pub async fn list_errors(
-        &self,
-        slice: &Slice,
-        shard: Shard,
-        own_from: Position,
-    ) -> Result<wire::ErrorIds, CallError> {
-        let (shard, own_from) = (Some(shard.into()), own_from.0);
-        let call =
-            Call::ListErrors(wire::ListErrors { slice: Some(slice.into()), shard, own_from });
-        match self.ask_holder(slice, call).await? {
-            Answer::ErrorIds(ids) => Ok(ids),
-            _ => Err(WRONG_ANSWER.into()),
-        }
-    }
-
-    pub async fn list_spans(
-        &self,
-        slice: &Slice,
-        shard: Shard,
-        bits: u32,
-    ) -> Result<wire::Fingerprints, CallError> {
-        let list = wire::ListSpans { slice: Some(slice.into()), shard: Some(shard.into()), bits };
-        match self.ask_holder(slice, Call::ListSpans(list)).await? {
-            Answer::Fingerprints(fingerprints) => Ok(fingerprints),
-            _ => Err(WRONG_ANSWER.into()),
-        }
-    }
-
-    pub async fn pull(
-        &self,
-        slice: &Slice,
-        filter: Bytes,
-        skip_bytes: u64,
-        is_brief: bool,
-    ) -> Result<wire::Spans, CallError> {
-        let call =
-            Call::Pull(wire::Pull { slice: Some(slice.into()), filter, skip_bytes, is_brief });
-        match self.ask_holder(slice, call).await? {
-            Answer::Spans(spans) => Ok(spans),
-            _ => Err(WRONG_ANSWER.into()),
-        }
-    }
-
-    /// Asks the collector whose turn it is, or the one that is so many places after it.
-    async fn ask_in_turn(
-        &self,
-        stream: StreamId,
-        turn: u64,
-        passed_over: usize,
-        call: Call,
-    ) -> Result<Answer, CallError> {
-        let members = self.members();
-        let order = rotated(members.placement.preference(stream, turn), passed_over);
-        let asking = members.peers.ask(order, call, Handover::After(Duration::ZERO));
-        Ok(self.await_answer(stream, asking).await?.1)
-    }
-
-    /// Asks the collector that holds the start of `slice`, and remembers who answered for what.
-    async fn ask_holder(&self, slice: &Slice, call: Call) -> Result<Answer, CallError> {
-        let (members, stream) = (self.members(), slice.stream);
-        let turn = slice.pieces().next().map_or(0, |(block, _)| block.turn);
-        let is_dear = slice.pieces().count() > HANDOVER_BLOCKS_MAX;
-        let handover = if is_dear { Handover::LastResort } else { Handover::After(Duration::ZERO) };
-        let asking = members.peers.ask(members.askable(stream, turn), call, handover);
-        let (node, answer) = self.await_answer(stream, asking).await?;
-        let resume_at = match &answer {
-            Answer::ErrorIds(wire::ErrorIds { resume_at, .. })
-            | Answer::Fingerprints(wire::Fingerprints { resume_at, .. })
-            | Answer::Spans(wire::Spans { resume_at, .. }) => resume_at.unwrap_or(u64::MAX),
-            _ => 0,
-        };
-        for (block, _) in slice.pieces().take_while(|(_, piece)| piece.start.0 < resume_at) {
-            let is_owner = members.placement.preference(stream, block.turn).next() == Some(node);
-            members.holders.note(stream, block.turn, (!is_owner).then_some(node));
-        }
-        Ok(answer)
-    }
-
-    /// Names the stream if `answer` is long in coming, or fails.
-    async fn await_answer<T>(
-        &self,
-        stream: StreamId,
-        answer: impl Future<Output = Result<T, CallError>>,
-    ) -> Result<T, CallError> {
-        let name = self.manifest.stream_name(stream);
-        let mut answer = std::pin::pin!(answer);
-        let answer = match timeout(SILENCE_NOTICE, &mut answer).await {
-            Ok(answer) => answer,
-            Err(_) => {
-                if self.notices.allows() {
-                    warn!(
-                        stream = name,
-                        "traces are waiting: no collector answers for stream {name}"
-                    );
-                }
-                answer.await
+            Route::Block(block, NodeIncarnation { node, incarnation }) => {
+                let has_it = |&node: &usize| {
+                    readers.binary_search(&node).is_ok() && self.peers.is_current(node, incarnation)
+                };
+                (Some(node as usize).filter(has_it), block.digest ^ block.start.offset)
             }
-        };
-        answer.map_err(|error| match error {
-            CallError::StreamChanged(how) => {
-                CallError::StreamChanged(format!("stream {name} {how}"))
+            Route::Index(..) => (None, 0),
+        }
+    }
+
+    fn order(&self, route: Route) -> Box<dyn Iterator<Item = usize> + Send + '_> {
+        if let Route::Index(stream, turn) = route {
+            return Box::new(self.placement.for_indexing(stream, turn));
+        }
+        let (preferred, key) = self.preferred(route);
+        let others = self.placement.by_rendezvous(route.stream(), key);
+        Box::new(preferred.into_iter().chain(others.filter(move |&node| Some(node) != preferred)))
+    }
+
+    /// Streams of one group can be read by the same collectors.
+    pub fn group(&self, stream: StreamId) -> usize {
+        self.placement.group(stream)
+    }
+
+    /// Requests with the same destination can share a call. It is the collector that would be asked
+    /// first, and the group of streams whose collectors would stand in for it.
+    pub fn destination(&self, route: Route) -> (Option<usize>, usize) {
+        let is_healthy = |&node: &usize| !self.peers.is_suspect(node);
+        let first = self
+            .preferred(route)
+            .0
+            .filter(is_healthy)
+            .or_else(|| self.order(route).find(is_healthy));
+        (first, self.placement.group(route.stream()))
+    }
+
+    /// Makes a hedged call, and returns who answered what. Meanwhile it keeps `step` alive for as long
+    /// as any collector answers, and tells `on_delay` what the call is waiting for.
+    ///
+    /// It fails with [`CallError::StreamChanged`], with [`SourceError::BeyondEnd`], or else with
+    /// [`CallError::Blocked`].
+    pub async fn ask(
+        &self,
+        route: Route<'_>,
+        call: &Call,
+        step: &Step<'_>,
+        on_delay: impl Fn(Failure) + Send + Sync,
+    ) -> Result<(usize, Answer), CallError> {
+        let name = || self.manifest.stream_name(route.stream());
+        let on_sign = |sign: Sign| {
+            let failure = match sign {
+                Sign::Working => Failure {
+                    cause: Cause::Source,
+                    reason: format!("stream {} is slow to be read", name()),
+                },
+                Sign::Silent => Failure {
+                    cause: Cause::Collectors,
+                    reason: format!("no collector answers for stream {}", name()),
+                },
+                Sign::Failed(error) => self.explain(route, error),
+            };
+            if failure.cause == Cause::Source {
+                step.refresh();
             }
-            _ => CallError::Unable(format!("no collector can read stream {name} ({error})")),
+            on_delay(failure);
+        };
+        self.peers.ask(self.order(route), call, on_sign).await.map_err(|error| match error {
+            CallError::Source(stream, SourceError::Changed(change)) => CallError::StreamChanged(
+                format!("stream {} {}", self.manifest.stream_name(stream), change.with_remedy()),
+            ),
+            CallError::Source(_, SourceError::BeyondEnd) => error,
+            _ => CallError::Blocked(self.explain(route, &error)),
         })
+    }
+
+    fn explain(&self, route: Route, error: &CallError) -> Failure {
+        let (cause, stream) = match *error {
+            CallError::Source(stream, _) => (Cause::Source, stream),
+            _ => (Cause::Collectors, route.stream()),
+        };
+        let name = self.manifest.stream_name(stream);
+        Failure { cause, reason: format!("no collector can read stream {name} ({error})") }
     }
 }

@@ -1,88 +1,110 @@
-//! Takeover: asking the next node when the preferred one fails or is late.
+//! Node health and hedged requests.
 //!
-//! All of this decides only who does the work. A wrong guess costs CPU, never an answer.
+//! There are no heartbeats. When a call takes longer than usual, the caller probes that node, and so
+//! learns which of two things is the matter:
+//!
+//! - **The node is silent.** It is dead, paused or cut off. The same call goes to the next node, while
+//!   the first keeps its chance. If the second answers first, the silent node becomes a *suspect*, and
+//!   is asked last until it has answered a probe.
+//! - **The node answers the probe.** It is busy, or is waiting for its source or the store, and is not
+//!   to blame. A part may rightly take minutes, so an assembler is simply awaited. A collector's call
+//!   is hedged after a longer time, in case that collector alone has lost its source.
+//!
+//! Both delays grow with the latency that is usual at the time, and hedges have a budget. So when all
+//! nodes are overloaded, little is done twice. A wrong guess costs CPU, and never an answer.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, BoxStream, SelectAll};
+use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
-use crate::protocol::{Answer, Call, CallError, Node, wire};
+use crate::protocol::{Answer, Call, CallError, Health, Node};
 use crate::throttle::Throttle;
 
-/// A call is late at this multiple of the usual latency, so overload alone makes none late.
-const LATE_FACTOR: u32 = 4;
-/// A node is not too slow while its usual latency is within this share of the least patience.
-const STRAGGLER_DIVISOR: u32 = 3;
-/// Each answered call earns this much of a hedge, which bounds the extra work that hedges cause.
+/// A node is silent after this multiple of the usual latency, so overload alone makes none seem so.
+const SILENT_FACTOR: u32 = 4;
+/// A call to a collector that answers probes is hedged after this many times as long.
+const SLOW_FACTOR: u32 = 3;
+/// When so many nodes are all slow at one call, asking more will not help.
+const SLOW_ATTEMPTS_MAX: usize = 3;
+/// Each answered call earns this much of a hedge, and time earns one every `HEDGE_INTERVAL`.
 const HEDGES_PER_ANSWER: f64 = 0.05;
 const HEDGE_INTERVAL: Duration = Duration::from_millis(250);
-/// A suspect is avoided for at least this long. It doubles while the node keeps relapsing.
-const AVOID_MIN: Duration = Duration::from_secs(1);
-const AVOID_MAX: Duration = Duration::from_secs(8);
-const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-const GREETINGS_AT_ONCE: usize = 16;
-const GREETING_PATIENCE: Duration = Duration::from_secs(3);
-
-/// How readily a call goes to another node than the preferred one.
-#[derive(Clone, Copy)]
-pub enum Handover {
-    /// If that is suspect, or once it is late and this much more time has passed.
-    After(Duration),
-    /// Only if it is down, or very late, as any other would have much to read again.
-    LastResort,
-}
+/// A suspect is avoided for at least this long. That backoff doubles if it soon fails again.
+const BACKOFF_MIN: Duration = Duration::from_secs(1);
+const BACKOFF_MAX: Duration = Duration::from_secs(8);
+const BACKOFF_RESET_AFTER: Duration = Duration::from_secs(10);
+const SUSPECT_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const CONNECTS_AT_ONCE: usize = 16;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE: Call = Call::Probe { is_leaving: false };
 
 /// The nodes of one role, as one caller sees them.
 pub struct Peers {
     role: &'static str,
     nodes: Vec<Arc<dyn Node>>,
-    patience_min: Duration,
+    silence_min: Duration,
     hedges: Throttle,
+    /// A moving average of how long nodes take to give a first sign of life.
     latency: Mutex<Duration>,
-    standings: Mutex<Vec<Standing>>,
+    states: Mutex<Vec<NodeState>>,
 }
 
 #[derive(Clone, Copy)]
-struct Standing {
+struct NodeState {
     is_suspect: bool,
-    /// It is suspect, and has not answered since it failed or let a call of last resort wait.
-    is_down: bool,
+    /// When it last became a suspect, or ceased to be one.
     since: Instant,
-    avoid_for: Duration,
-    /// This node's own usual latency; zero until it has answered since it was last suspected.
-    latency: Duration,
+    backoff: Duration,
+    /// The latest that it is known to have.
+    incarnation: u64,
 }
 
-impl Standing {
-    fn has_served(&self) -> bool {
-        self.is_suspect && self.since.elapsed() >= self.avoid_for
-    }
+/// What a caller is told while its call is not answered yet.
+pub enum Sign<'a> {
+    /// A node that has the call is alive and well.
+    Working,
+    /// No node that has the call gives a sign of life.
+    Silent,
+    /// A node has failed, and another is being tried.
+    Failed(&'a CallError),
+}
+
+/// What happens to one node's attempt at a call.
+enum Update {
+    Working,
+    Silent,
+    Done(Result<Answer, CallError>),
+}
+
+struct Attempt {
+    node: usize,
+    started: Instant,
+    is_silent: bool,
+    has_answered_probe: bool,
 }
 
 impl Peers {
-    /// No call counts as late before `patience_min`.
-    pub fn new(role: &'static str, nodes: Vec<Arc<dyn Node>>, patience_min: Duration) -> Self {
+    /// No node counts as silent before `silence_min`.
+    pub fn new(role: &'static str, nodes: Vec<Arc<dyn Node>>, silence_min: Duration) -> Self {
         assert!(!nodes.is_empty(), "a cluster needs a {role}");
-        let standing = Standing {
+        let state = NodeState {
             is_suspect: false,
-            is_down: false,
             since: Instant::now(),
-            avoid_for: Duration::ZERO,
-            latency: Duration::ZERO,
+            backoff: Duration::ZERO,
+            incarnation: 0,
         };
         Self {
             role,
-            patience_min,
+            silence_min,
             hedges: Throttle::new(8 + nodes.len() / 2, HEDGE_INTERVAL),
             latency: Mutex::default(),
-            standings: Mutex::new(vec![standing; nodes.len()]),
+            states: Mutex::new(vec![state; nodes.len()]),
             nodes,
         }
     }
@@ -91,130 +113,183 @@ impl Peers {
         self.nodes.len()
     }
 
-    /// How long a call may take before it counts as late.
-    pub fn patience(&self) -> Duration {
-        self.patience_min.max(*self.latency.lock().unwrap() * LATE_FACTOR)
+    /// How long a node may give no sign of life before it counts as silent.
+    pub fn silence(&self) -> Duration {
+        self.silence_min.max(*self.latency.lock().unwrap() * SILENT_FACTOR)
     }
 
-    /// The first answer of any node, and whose it is. They are tried in the order of `preference`,
-    /// those that `handover` avoids last, and a late one keeps its chance while the next is asked.
+    fn record_latency(&self, started: Instant) {
+        // Capped, so that one outage does not slow down takeovers long after it.
+        let sample = started.elapsed().min(2 * self.silence());
+        let mut latency = self.latency.lock().unwrap();
+        *latency = (*latency * 7 + sample) / 8;
+    }
+
+    /// The first answer of any of `nodes`, and whose it is. They are tried in order, suspects last.
     ///
-    /// Fails with [`CallError::StreamChanged`] only if no node answers, and most of those that might
-    /// have the stream say so. One node's copy may merely be behind.
+    /// If all fail, so does this, with the most telling error. That says that a stream has changed only
+    /// if most of the nodes that might have the stream say so, since one copy may merely be behind.
     pub async fn ask(
         &self,
-        preference: impl Iterator<Item = usize> + Clone,
-        call: Call,
-        handover: Handover,
+        nodes: impl Iterator<Item = usize> + Send,
+        call: &Call,
+        on_sign: impl Fn(Sign) + Send,
     ) -> Result<(usize, Answer), CallError> {
-        let mut race = Race::new(self.count(), preference.clone().count(), handover);
-        let mut attempts = FuturesUnordered::new();
-        loop {
-            if race.needs_attempt(self) {
-                match race.start_next(self, preference.clone()) {
-                    Some(node) => attempts.push(self.attempt(node, call.clone(), handover)),
-                    None if attempts.is_empty() => return Err(race.verdict()),
-                    None => {}
+        let (mut nodes, mut suspects) = (nodes.fuse(), std::collections::VecDeque::new());
+        let mut next_node = || {
+            let healthy = nodes.find(|&node| {
+                !self.is_suspect(node) || {
+                    suspects.push_back(node);
+                    false
                 }
+            });
+            healthy.or_else(|| suspects.pop_front())
+        };
+        let (mut attempts, mut updates) = (Vec::<Attempt>::new(), SelectAll::new());
+        let (mut errors, mut needs_attempt) = (Vec::new(), true);
+        loop {
+            if needs_attempt && let Some(node) = next_node() {
+                updates.push(self.attempt(node, call.clone(), !attempts.is_empty()));
+                attempts.push(Attempt {
+                    node,
+                    started: Instant::now(),
+                    is_silent: false,
+                    has_answered_probe: false,
+                });
             }
-            let Ok(Some((node, result))) = timeout(self.patience() / 4, attempts.next()).await
-            else {
-                continue;
-            };
-            match result {
-                Ok(answer) => {
-                    // Losing to a node that started later, with a cold cache, is no bad luck.
-                    for &(slow, _) in race.running.iter().take_while(|&&(other, _)| other != node) {
-                        self.suspect(slow, "it is slow or silent");
-                        if let Handover::LastResort = handover {
-                            self.set_down(slow, true);
-                        }
-                    }
+            if attempts.is_empty() {
+                return Err(most_telling(errors));
+            }
+            let (node, update) = updates.next().await.expect("each attempt has updates");
+            let place = attempts.iter().position(|attempt| attempt.node == node);
+            let place = place.expect("an attempt's updates end with its result");
+            match update {
+                Update::Done(Ok(answer)) => {
+                    self.on_answer(&attempts[..=place]);
                     return Ok((node, answer));
                 }
-                Err(error) => race.fail(node, error),
-            }
-        }
-    }
-
-    async fn attempt(
-        &self,
-        node: usize,
-        call: Call,
-        handover: Handover,
-    ) -> (usize, Result<Answer, CallError>) {
-        let started = Instant::now();
-        let result = self.nodes[node].call(call).await;
-        match &result {
-            Ok(_) => {
-                self.set_down(node, false);
-                // Capped, so that one outage does not leave us patient long after it.
-                let sample = started.elapsed().min(2 * self.patience());
-                let mut latency = self.latency.lock().unwrap();
-                *latency = (*latency * 7 + sample) / 8;
-                self.hedges.credit(HEDGES_PER_ANSWER);
-                // Reading again is slow on any node.
-                if matches!(handover, Handover::After(_)) && self.is_straggler(node, sample) {
-                    self.suspect(node, "it is far slower than the others");
+                Update::Done(Err(error)) => {
+                    attempts.remove(place);
+                    if let CallError::Unreachable(reason) = &error {
+                        self.suspect(node, reason);
+                    }
+                    on_sign(Sign::Failed(&error));
+                    errors.push(error);
+                    needs_attempt = true;
+                    continue;
                 }
+                Update::Working => {
+                    (attempts[place].is_silent, attempts[place].has_answered_probe) = (false, true);
+                    on_sign(Sign::Working);
+                }
+                Update::Silent => attempts[place].is_silent = true,
             }
-            Err(CallError::Unreachable(reason)) => {
-                self.suspect(node, reason);
-                self.set_down(node, true);
+            if attempts.iter().all(|attempt| attempt.is_silent) {
+                on_sign(Sign::Silent);
             }
-            Err(_) => {}
-        }
-        (node, result)
-    }
-
-    /// Takes note of an answer's latency. A slow node can hold everything up without ever being
-    /// late, as its own answers raise the patience. Only one is avoided for that at a time.
-    fn is_straggler(&self, node: usize, sample: Duration) -> bool {
-        let mut standings = self.standings.lock().unwrap();
-        let own = (standings[node].latency * 7 + sample) / 8;
-        standings[node].latency = own;
-        if own < self.patience_min / STRAGGLER_DIVISOR || standings.iter().any(|s| s.is_suspect) {
-            return false;
-        }
-        let known = standings.iter().map(|other| other.latency).filter(|usual| !usual.is_zero());
-        let faster = known.clone().filter(|&usual| usual * LATE_FACTOR < own).count();
-        2 * faster >= known.count()
-    }
-
-    /// The node's health, unless it fails to tell in time.
-    pub async fn probe(&self, node: usize) -> Option<wire::Health> {
-        match self.tell(node, Call::Probe(wire::Probe::default())).await {
-            Some(Answer::Health(health)) => Some(health),
-            _ => None,
+            needs_attempt = self.should_hedge(&attempts, call);
         }
     }
 
-    /// Calls this node and no other, and does not wait long.
-    pub async fn tell(&self, node: usize, call: Call) -> Option<Answer> {
-        timeout(self.patience(), self.nodes[node].call(call)).await.ok()?.ok()
+    /// The last of `attempts` has answered.
+    fn on_answer(&self, attempts: &[Attempt]) {
+        let (winner, earlier) = attempts.split_last().expect("one has answered");
+        if !winner.has_answered_probe {
+            self.record_latency(winner.started);
+        }
+        self.hedges.credit(HEDGES_PER_ANSWER);
+        for silent in earlier.iter().filter(|attempt| attempt.is_silent) {
+            self.suspect(silent.node, "it is silent or stuck");
+        }
     }
 
-    /// Returns once each node has answered a probe. Those that do not are tried ever more seldom.
-    pub async fn greet(&self, id: usize) {
-        let mut unmet = Vec::from_iter(0..self.count());
-        unmet.rotate_left(id * GREETINGS_AT_ONCE % self.count());
-        let mut rest = PROBE_INTERVAL;
-        while !unmet.is_empty() {
-            let greetings = futures::stream::iter(unmet).map(|node| async move {
-                let probe = self.nodes[node].call(Call::Probe(wire::Probe::default()));
-                (!matches!(timeout(GREETING_PATIENCE, probe).await, Ok(Ok(_)))).then_some(node)
+    fn should_hedge(&self, attempts: &[Attempt], call: &Call) -> bool {
+        let newest = attempts.last().expect("one has just been updated");
+        let working = attempts.iter().filter(|attempt| !attempt.is_silent).count();
+        if working == 0 {
+            // Many silent nodes in a row suggest that it is the caller that is cut off.
+            let backoff = self.silence() * ((1 << (attempts.len() / 4).min(8)) - 1);
+            return newest.started.elapsed() >= backoff
+                && (self.is_suspect(newest.node) || self.hedges.allows());
+        }
+        !matches!(call, Call::Assemble { .. })
+            && working < SLOW_ATTEMPTS_MAX
+            && newest.started.elapsed() >= self.silence() * SLOW_FACTOR
+            && self.hedges.allows()
+    }
+
+    /// Makes `call` to `node`, and probes the node for as long as that takes. A hedge is probed at once.
+    fn attempt(&self, node: usize, call: Call, is_hedge: bool) -> BoxStream<'_, (usize, Update)> {
+        let probes = stream::unfold(is_hedge, move |is_due| async move {
+            if !is_due {
+                sleep(self.silence() / 3).await;
+            }
+            let health = self.probe_within(node, self.silence() * 2 / 3).await;
+            let is_working = health.is_some_and(|health| !health.is_stuck);
+            Some((if is_working { Update::Working } else { Update::Silent }, false))
+        });
+        let result = self.nodes[node].call(call).map(Update::Done).into_stream();
+        // The probes go on for ever, so the updates are made to end with the result.
+        let updates = stream::unfold(
+            Some(stream::select(result, probes).boxed()),
+            move |updates| async move {
+                let mut updates = updates?;
+                let update = updates.next().await?;
+                let is_done = matches!(update, Update::Done(_));
+                Some(((node, update), Some(updates).filter(|_| !is_done)))
+            },
+        );
+        updates.boxed()
+    }
+
+    /// The node's health, unless it is silent.
+    pub async fn probe(&self, node: usize) -> Option<Health> {
+        self.probe_within(node, self.silence()).await
+    }
+
+    async fn probe_within(&self, node: usize, limit: Duration) -> Option<Health> {
+        let started = Instant::now();
+        let Ok(Ok(Answer::Health(health))) = timeout(limit, self.nodes[node].call(PROBE)).await
+        else {
+            return None;
+        };
+        self.record_latency(started);
+        self.states.lock().unwrap()[node].incarnation = health.incarnation;
+        Some(health)
+    }
+
+    /// Tells every node that this assembler is shutting down.
+    pub async fn announce_leaving(&self) {
+        let tell =
+            |node| timeout(self.silence(), Node::call(node, Call::Probe { is_leaving: true }));
+        join_all(self.nodes.iter().map(|node| tell(&**node))).await;
+    }
+
+    /// Returns once each node has answered a probe, which leaves a connection to it. Callers start at
+    /// different places in the list, by their `id`. Nodes that do not answer are tried ever more seldom.
+    pub async fn connect(&self, id: usize) {
+        let mut unconnected = Vec::from_iter(0..self.count());
+        unconnected.rotate_left(id * CONNECTS_AT_ONCE % self.count());
+        let mut backoff = SUSPECT_PROBE_INTERVAL;
+        while !unconnected.is_empty() {
+            let tries = stream::iter(unconnected).map(|node| async move {
+                let answer = timeout(CONNECT_TIMEOUT, self.nodes[node].call(PROBE)).await;
+                (!matches!(answer, Ok(Ok(_)))).then_some(node)
             });
-            let greetings = greetings.buffer_unordered(GREETINGS_AT_ONCE);
-            unmet = greetings.filter_map(std::future::ready).collect().await;
-            sleep(rest).await;
-            rest = (rest * 2).min(AVOID_MAX);
+            unconnected = tries
+                .buffer_unordered(CONNECTS_AT_ONCE)
+                .filter_map(std::future::ready)
+                .collect()
+                .await;
+            sleep(backoff).await;
+            backoff = (backoff * 2).min(BACKOFF_MAX);
         }
     }
 
-    /// Avoids `node` until it has served its time and answers a probe.
+    /// Has `node` asked last, until its backoff is over and it answers a probe.
     pub fn suspect(&self, node: usize, reason: &str) {
-        let standing = &mut self.standings.lock().unwrap()[node];
-        if !standing.is_suspect {
+        let state = &mut self.states.lock().unwrap()[node];
+        if !state.is_suspect {
             warn!(
                 role = self.role,
                 peer = node,
@@ -222,16 +297,10 @@ impl Peers {
                 "others take over from {} {node}: {reason}",
                 self.role
             );
-            let is_relapse = standing.since.elapsed() < RELAPSE_WITHIN;
-            let avoid_for = if is_relapse { standing.avoid_for * 2 } else { AVOID_MIN };
-            let avoid_for = avoid_for.clamp(AVOID_MIN, AVOID_MAX);
-            *standing = Standing {
-                is_suspect: true,
-                is_down: false,
-                since: Instant::now(),
-                avoid_for,
-                latency: Duration::ZERO,
-            };
+            let is_repeated = state.since.elapsed() < BACKOFF_RESET_AFTER;
+            let backoff = if is_repeated { state.backoff * 2 } else { BACKOFF_MIN };
+            (state.is_suspect, state.since) = (true, Instant::now());
+            state.backoff = backoff.clamp(BACKOFF_MIN, BACKOFF_MAX);
         }
     }
 
@@ -240,133 +309,53 @@ impl Peers {
     }
 
     pub fn is_suspect(&self, node: usize) -> bool {
-        self.standings.lock().unwrap()[node].is_suspect
+        self.states.lock().unwrap()[node].is_suspect
     }
 
-    pub fn is_down(&self, node: usize) -> bool {
-        self.standings.lock().unwrap()[node].is_down
+    /// Records that `node` has had `incarnation`, and returns whether no later one is known.
+    pub fn is_current(&self, node: usize, incarnation: u64) -> bool {
+        let known = &mut self.states.lock().unwrap()[node].incarnation;
+        *known = incarnation.max(*known);
+        *known == incarnation
     }
 
-    fn set_down(&self, node: usize, is_down: bool) {
-        self.standings.lock().unwrap()[node].is_down = is_down;
-    }
-
-    /// Gives suspects their share back when they answer again. Healthy nodes are never polled.
+    /// Gives suspects their work back when they answer again. Healthy nodes are never polled.
     pub async fn watch_suspects(&self) -> Infallible {
         loop {
-            sleep(PROBE_INTERVAL).await;
-            let standings = self.standings.lock().unwrap().clone();
-            let due = standings.iter().enumerate().filter(|(_, it)| it.is_down || it.has_served());
-            join_all(due.map(|(node, _)| self.pardon_if_well(node))).await;
+            sleep(SUSPECT_PROBE_INTERVAL).await;
+            let states = self.states.lock().unwrap().clone();
+            let due = states
+                .iter()
+                .enumerate()
+                .filter(|(_, it)| it.is_suspect && it.since.elapsed() >= it.backoff);
+            join_all(due.map(|(node, _)| self.recover_if_healthy(node))).await;
         }
     }
 
-    async fn pardon_if_well(&self, node: usize) {
-        let is_well = self.probe(node).await.is_some_and(|health| !health.is_stuck);
-        let standing = &mut self.standings.lock().unwrap()[node];
-        standing.is_down &= !is_well;
-        if is_well && standing.has_served() {
+    async fn recover_if_healthy(&self, node: usize) {
+        if self.probe(node).await.is_some_and(|health| !health.is_stuck) {
             info!(role = self.role, peer = node, "{} {node} is back", self.role);
-            (standing.is_suspect, standing.since) = (false, Instant::now());
+            let state = &mut self.states.lock().unwrap()[node];
+            (state.is_suspect, state.since) = (false, Instant::now());
         }
     }
 }
 
-/// The attempts at one call.
-struct Race {
-    handover: Handover,
-    tried: Vec<bool>,
-    /// How many nodes may be asked at all, and how many of them were not yet.
-    candidates: usize,
-    untried: usize,
-    /// Each node that may still answer and when it was asked, oldest first.
-    running: Vec<(usize, Instant)>,
-    /// An attempt has failed, and none was started in its place yet.
-    has_vacancy: bool,
-    unable: usize,
-    changed: usize,
-    error: Option<CallError>,
-}
-
-impl Race {
-    fn new(nodes: usize, candidates: usize, handover: Handover) -> Self {
-        let tried = vec![false; nodes];
-        Self {
-            handover,
-            tried,
-            candidates,
-            untried: candidates,
-            running: Vec::new(),
-            has_vacancy: true,
-            unable: 0,
-            changed: 0,
-            error: None,
+/// The error to report when every node has failed.
+fn most_telling(errors: Vec<CallError>) -> CallError {
+    let changed = errors.iter().filter(|error| error.is_change()).count();
+    let silent = errors.iter().filter(|error| matches!(error, CallError::Unreachable(_))).count();
+    let rank = |error: &CallError| match error {
+        _ if error.is_change() => 3,
+        CallError::Source(..) | CallError::Blocked(_) => 2,
+        CallError::Declined(_) => 1,
+        _ => 0,
+    };
+    match errors.into_iter().max_by_key(rank) {
+        Some(error) if error.is_change() && changed <= silent => {
+            CallError::Declined(error.to_string())
         }
-    }
-
-    fn needs_attempt(&mut self, peers: &Peers) -> bool {
-        let Some(&(newest, since)) = self.running.last() else { return true };
-        if std::mem::take(&mut self.has_vacancy) {
-            return true;
-        }
-        let patience = match self.running.len() {
-            1 => peers.patience(),
-            // Two silent nodes suggest a dead machine, which a few more in quick succession get past.
-            2..=4 => peers.patience() / 2,
-            // Beyond that it is not the nodes.
-            silent => peers.patience() * (1 << (silent / 4).min(8)),
-        };
-        let grace = match self.handover {
-            Handover::After(grace) => grace,
-            Handover::LastResort if peers.is_suspect(newest) => Duration::ZERO,
-            // It may be reading again for other callers, of which our patience knows nothing yet.
-            Handover::LastResort => patience,
-        };
-        since.elapsed() >= patience + grace
-            && self.untried > 0
-            && (peers.is_suspect(newest) || peers.hedges.allows())
-    }
-
-    fn start_next(
-        &mut self,
-        peers: &Peers,
-        preference: impl Iterator<Item = usize> + Clone,
-    ) -> Option<usize> {
-        let mut untried = preference.filter(|&node| !self.tried[node]);
-        let is_avoided = |node| match self.handover {
-            Handover::After(_) => peers.is_suspect(node),
-            Handover::LastResort => peers.is_down(node),
-        };
-        let node = untried.clone().find(|&node| !is_avoided(node)).or(untried.next())?;
-        self.tried[node] = true;
-        self.untried -= 1;
-        self.has_vacancy = false;
-        self.running.push((node, Instant::now()));
-        Some(node)
-    }
-
-    fn fail(&mut self, node: usize, error: CallError) {
-        self.running.retain(|&(other, _)| other != node);
-        self.has_vacancy = true;
-        match error {
-            CallError::StreamChanged(_) => self.changed += 1,
-            CallError::Unable(_) => self.unable += 1,
-            CallError::Unreachable(_) => {}
-        }
-        // The most telling error is kept.
-        match (&self.error, &error) {
-            (None, _) | (Some(CallError::Unreachable(_)), _) | (_, CallError::StreamChanged(_)) => {
-                self.error = Some(error);
-            }
-            _ => {}
-        }
-    }
-
-    fn verdict(self) -> CallError {
-        let error = self.error.unwrap_or_else(|| CallError::Unable("none is listed for it".into()));
-        if 2 * self.changed > self.candidates - self.unable {
-            return error;
-        }
-        CallError::Unable(error.to_string())
+        Some(error) => error,
+        None => CallError::Declined("none is listed for it".into()),
     }
 }

@@ -79,6 +79,7 @@ pub struct Capacity {
 
 /// Something that has happened.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "events are handled at once, and never stored")]
 pub enum Event {
     /// The answer to [`Action::QueryEnds`]. Each end was read after that action was issued.
     Ends(Vec<(StreamId, StreamEnd)>),

@@ -1,10 +1,10 @@
-//! A node that is cut off from others, without a word to either side.
+//! Network partitions. Packets are dropped silently, so neither side sees a connection close.
 
 use anyhow::{Context, Result};
+use etg_harness::{ASSEMBLER, COLLECTOR, Node};
 
 use super::{LEAD, checks};
-use crate::bench::cluster::{ASSEMBLER, COLLECTOR, Node};
-use crate::bench::trial::Running;
+use crate::bench::running::Running;
 
 /// Which of the victim's packets are lost.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,7 +26,7 @@ pub fn outgoing(running: &mut Running) -> Result<()> {
     cut(running, Lost::Outgoing, |_| true)
 }
 
-/// From every other assembler. Those include the planner, or else its first standby.
+/// Cuts the victim off from every second assembler. Among those is the planner or its first standby.
 pub fn from_some_assemblers(running: &mut Running) -> Result<()> {
     let victim = running.victim()?;
     cut(running, Lost::Both, |other| other.role == ASSEMBLER && other.id % 2 != victim.id % 2)
@@ -53,6 +53,6 @@ fn cut(running: &mut Running, lost: Lost, from: impl Fn(&Node) -> bool) -> Resul
 }
 
 fn drop_only(running: &Running, pairs: &[(&Node, &Node)]) -> Result<()> {
-    let lan = running.cluster.lan.as_ref().context("the nodes share an address")?;
+    let lan = running.lan.as_ref().context("the nodes share an address")?;
     lan.drop_only(&running.cluster.network, pairs)
 }

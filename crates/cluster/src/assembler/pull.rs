@@ -1,0 +1,325 @@
+//! Pulls the spans of a set of traces from the collectors, with one call after another to each.
+//!
+//! The smaller side's fingerprints travel. Usually the wanted traces are few, and each collector is
+//! sent a filter of them. In a burst on a large cluster, or in a backlog, there are more wanted traces
+//! than one collector has spans. That collector is then first asked for its own fingerprints, and is
+//! sent a filter of just those among them that are wanted.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use etg_core::{
+    DecodeError, Evidence, Filter, FingerprintSet, Format, Gaps, NodeIncarnation, Plan, Position,
+    Positions, Shard, StreamPlan, TraceId,
+};
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::{Mutex, MutexGuard};
+
+use super::sorter::{SortKey, Sorter};
+use crate::dispatch::{Collectors, Route};
+use crate::limits::AssemblerLimits;
+use crate::plan_log::PlanLog;
+use crate::protocol::{
+    Answer, Call, CallError, ListSpans, Place, Pull, REPLY_BYTES_MAX, Slice, Spans,
+};
+
+/// A call names no more slices than this, nor many more spans, so that it stays small and short.
+const CALL_SLICES_MAX: usize = 2048;
+const CALL_SPANS_MAX: u64 = 8 << 20;
+/// With less memory for each reply than this, fewer collectors are called at once instead.
+const REPLY_BYTES_MIN: usize = 256 << 10;
+const MALFORMED: DecodeError = DecodeError("answer");
+
+/// What the work on one shard of one window needs.
+pub struct Puller<'a> {
+    pub collectors: &'a Collectors,
+    pub plans: &'a PlanLog,
+    pub plan: &'a Plan,
+    pub shard: Shard,
+    pub gaps: &'a Gaps,
+    pub format: Format,
+    pub limits: &'a AssemblerLimits,
+}
+
+/// A slice, with what only the assembler needs to know of it.
+struct Target {
+    slice: Slice,
+    /// The position of its block's first line.
+    first: Position,
+    indexed_by: NodeIncarnation,
+}
+
+impl Target {
+    fn route(&self) -> Route<'_> {
+        Route::Block(&self.slice.block, self.indexed_by)
+    }
+
+    /// About how much of `total`, which its whole block has, lies in the slice.
+    fn share_of(&self, total: u64) -> u64 {
+        total * self.slice.lines.len() as u64 / self.slice.block.counts.positions
+    }
+}
+
+/// The slices that one collector is expected to answer for.
+struct Job {
+    node: Option<usize>,
+    targets: VecDeque<Target>,
+}
+
+/// What the jobs of one batch share.
+struct Batch<'a, 'b, F> {
+    wanted: &'a FingerprintSet,
+    /// An encoded filter of all that is wanted, if that is small enough to send.
+    filter: Option<Bytes>,
+    reply_bytes: usize,
+    sink: &'a Mutex<(&'b mut Sorter, F)>,
+    /// Held while an item that is larger than a reply is pieced together, so that there is only one.
+    giant: Mutex<Vec<u8>>,
+}
+
+impl Puller<'_> {
+    /// Gives `sorter` every span in the `range` of each stream that may be of a `wanted` trace, and
+    /// whatever evidence `on_span` sees in each.
+    pub async fn pull<F: FnMut(TraceId, Position) -> Evidence + Send>(
+        &self,
+        wanted: &FingerprintSet,
+        range: fn(&StreamPlan) -> Positions,
+        sorter: &mut Sorter,
+        on_span: F,
+    ) -> Result<(), CallError> {
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        let (sink, mut blocks, mut targets) =
+            (Mutex::new((sorter, on_span)), self.plans.blocks(self.plan), Vec::new());
+        while let Some((listed_in, entries)) = blocks.next().await? {
+            for entry in entries.iter().filter(|entry| !self.gaps.has_lost(&entry.indexed.block)) {
+                let (block, indexed_by) = (entry.indexed.block, entry.indexed.indexed_by);
+                let ranges = &self.plan.streams[block.stream.index()];
+                let is_lookback = entry.positions().end <= ranges.owned.start;
+                let slice = entry.lines_at(&range(ranges)).map(|lines| Slice {
+                    block,
+                    lines,
+                    listed_in,
+                    is_lookback,
+                });
+                targets.extend(slice.map(|slice| Target { slice, first: entry.first, indexed_by }));
+            }
+            if size_of_val(&targets[..]) > self.limits.set_bytes {
+                drop(entries);
+                self.pull_batch(std::mem::take(&mut targets), wanted, &sink).await?;
+            }
+        }
+        self.pull_batch(targets, wanted, &sink).await
+    }
+
+    /// One job for each collector that is to be asked about `targets`.
+    fn jobs(&self, targets: impl DoubleEndedIterator<Item = Target>) -> impl Iterator<Item = Job> {
+        let mut jobs = BTreeMap::<_, VecDeque<Target>>::new();
+        // Newest first, so that a collector's restart is known by the time its older blocks are routed.
+        for target in targets.rev() {
+            jobs.entry(self.collectors.destination(target.route())).or_default().push_front(target);
+        }
+        jobs.into_iter().map(|((node, _), targets)| Job { node, targets })
+    }
+
+    async fn pull_batch<F: FnMut(TraceId, Position) -> Evidence + Send>(
+        &self,
+        targets: Vec<Target>,
+        wanted: &FingerprintSet,
+        sink: &Mutex<(&mut Sorter, F)>,
+    ) -> Result<(), CallError> {
+        let bytes: u64 =
+            targets.iter().map(|target| target.share_of(target.slice.block.counts.bytes)).sum();
+        let mut waiting = VecDeque::from_iter(self.jobs(targets.into_iter()));
+        let jobs = waiting.len().max(1);
+        let bits = Filter::bits_for(bytes / jobs as u64);
+        let filter =
+            wanted.listed().map(|listed| Filter::encode(bits, listed.iter().copied()).into());
+        let replies_bytes = self.limits.replies_bytes.max(1);
+        let reply_bytes =
+            (replies_bytes / jobs).clamp(REPLY_BYTES_MIN, REPLY_BYTES_MAX).min(replies_bytes);
+        let batch = Batch { wanted, filter, reply_bytes, sink, giant: Mutex::default() };
+        let mut running = FuturesUnordered::new();
+        loop {
+            while running.len() < replies_bytes / reply_bytes
+                && let Some(job) = waiting.pop_front()
+            {
+                running.push(self.run(job, &batch));
+            }
+            let Some(rest) = running.try_next().await? else { return Ok(()) };
+            waiting.extend(self.jobs(rest.into_iter()));
+        }
+    }
+
+    /// Works through a job. If another collector answers than the one expected, it returns the slices
+    /// that are left, so that they can be spread over those who stand in.
+    async fn run<F: FnMut(TraceId, Position) -> Evidence + Send>(
+        &self,
+        job: Job,
+        batch: &Batch<'_, '_, F>,
+    ) -> Result<VecDeque<Target>, CallError> {
+        let Job { node: expected, mut targets } = job;
+        let spans: u64 =
+            targets.iter().map(|target| target.share_of(target.slice.block.counts.spans)).sum();
+        let is_smaller = batch
+            .wanted
+            .listed()
+            .is_some_and(|listed| listed.len() as u64 <= spans / u64::from(self.plan.shards));
+        while !targets.is_empty() {
+            let (node, count, filter) = match batch.filter.clone().filter(|_| is_smaller) {
+                Some(filter) => (expected, call_length(&targets), Some(filter)),
+                None => self.narrow(&targets, batch.wanted).await?,
+            };
+            let rest = targets.split_off(count);
+            let node = match filter {
+                Some(filter) => self.pull_slices(&mut targets, filter, expected, batch).await?,
+                None => {
+                    targets.clear();
+                    node
+                }
+            };
+            targets.extend(rest);
+            if node != expected {
+                break;
+            }
+        }
+        Ok(targets)
+    }
+
+    /// Asks for the fingerprints in the first few of `targets`. Returns who answered, for how many of
+    /// them, and a filter of those fingerprints that are wanted, if any are.
+    async fn narrow(
+        &self,
+        targets: &VecDeque<Target>,
+        wanted: &FingerprintSet,
+    ) -> Result<(Option<usize>, usize, Option<Bytes>), CallError> {
+        let (count, Plan { shards, shard_key, .. }) = (call_length(targets), self.plan);
+        let slices = targets.iter().take(count).map(|target| target.slice.clone()).collect();
+        let list = ListSpans {
+            slices,
+            shard: self.shard.index(),
+            shards: *shards,
+            shard_key: *shard_key,
+            bits: wanted.bits(),
+        };
+        match self.ask(&targets[0], Call::ListSpans(list)).await? {
+            (node, Answer::Fingerprints(held, listed)) if (1..=count).contains(&listed) => {
+                Ok((Some(node), listed, wanted.intersect(&held)?.map(Bytes::from)))
+            }
+            _ => Err(MALFORMED.into()),
+        }
+    }
+
+    /// Pulls from `targets` until none is left, or until another collector than `expected` has answered
+    /// and the last line or record is complete. Returns who answered last.
+    async fn pull_slices<F: FnMut(TraceId, Position) -> Evidence + Send>(
+        &self,
+        targets: &mut VecDeque<Target>,
+        filter: Bytes,
+        expected: Option<usize>,
+        batch: &Batch<'_, '_, F>,
+    ) -> Result<Option<usize>, CallError> {
+        let (mut skip_bytes, mut giant) = (0, None::<MutexGuard<Vec<u8>>>);
+        loop {
+            let slices = targets.iter().map(|target| target.slice.clone()).collect();
+            let bytes_max = if giant.is_some() {
+                self.limits.replies_bytes.clamp(1, REPLY_BYTES_MAX)
+            } else {
+                batch.reply_bytes
+            };
+            let pull = Pull { slices, skip_bytes, filter: filter.clone(), bytes_max };
+            let (node, Answer::Spans(spans)) = self.ask(&targets[0], Call::Pull(pull)).await?
+            else {
+                return Err(MALFORMED.into());
+            };
+            let Spans { mut items, places, resume } = spans;
+            if giant.is_none() && places.is_empty() && !items.is_empty() {
+                giant.insert(batch.giant.lock().await).clear();
+            }
+            if let Some(fragments) = &mut giant {
+                fragments.extend_from_slice(&items);
+                if fragments.len() > self.format.record_bytes_max() + size_of::<u32>() {
+                    return Err(MALFORMED.into());
+                }
+                items = if places.is_empty() {
+                    Bytes::new()
+                } else {
+                    std::mem::take(&mut **fragments).into()
+                };
+            }
+            self.sort(targets, items, &places, batch).await?;
+            giant.take_if(|_| !places.is_empty());
+            skip_bytes = advance(targets, skip_bytes, resume)?;
+            match skip_bytes {
+                0 if giant.is_some() => return Err(MALFORMED.into()),
+                0 if targets.is_empty() || Some(node) != expected => return Ok(Some(node)),
+                _ => {}
+            }
+        }
+    }
+
+    /// Gives the sorter the `items` of a reply, which lie at `places` among `targets`.
+    async fn sort<F: FnMut(TraceId, Position) -> Evidence + Send>(
+        &self,
+        targets: &VecDeque<Target>,
+        items: Bytes,
+        places: &[Place],
+        batch: &Batch<'_, '_, F>,
+    ) -> Result<(), CallError> {
+        let (sorter, on_span) = &mut *batch.sink.lock().await;
+        let mut items = self.format.items(&items);
+        for place in places {
+            let (target, item) =
+                targets.get(place.slice as usize).zip(items.next()).ok_or(MALFORMED)?;
+            let (id, start_time) = self.format.sort_key(item).ok_or(DecodeError("span"))?;
+            let position = target.first + place.line.into();
+            let evidence = on_span(id, position);
+            if evidence != Evidence::NONE {
+                sorter.push(SortKey::of_evidence(id, evidence), &[]).await?;
+            }
+            sorter
+                .push(SortKey::of_span(id, start_time, target.slice.block.stream, position), item)
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn ask(&self, first: &Target, call: Call) -> Result<(usize, Answer), CallError> {
+        self.collectors.ask(first.route(), &call, &self.plans.watchdog.step(), drop).await
+    }
+}
+
+/// How many of the first `targets` go into one call.
+fn call_length(targets: &VecDeque<Target>) -> usize {
+    let mut spans = 0;
+    let fits = |target: &&Target| {
+        let fits = spans < CALL_SPANS_MAX;
+        spans += target.slice.block.counts.spans;
+        fits
+    };
+    targets.iter().take(CALL_SLICES_MAX).take_while(fits).count()
+}
+
+/// Drops from `targets` all that a reply has answered for, which must be something. Returns how many
+/// bytes of the next line's items were received.
+fn advance(
+    targets: &mut VecDeque<Target>,
+    skip_bytes: u64,
+    resume: Option<(Place, u64)>,
+) -> Result<u64, DecodeError> {
+    let Some((place, received_bytes)) = resume else {
+        targets.clear();
+        return Ok(0);
+    };
+    let asked_from = (Place { slice: 0, line: targets[0].slice.lines.start }, skip_bytes);
+    let is_within =
+        targets.get(place.slice as usize).is_some_and(|it| it.slice.lines.contains(&place.line));
+    if !is_within || (place, received_bytes) <= asked_from {
+        return Err(MALFORMED);
+    }
+    targets.drain(..place.slice as usize);
+    targets[0].slice.lines.start = place.line;
+    Ok(received_bytes)
+}

@@ -1,0 +1,274 @@
+//! The calls that a collector answers.
+//!
+//! A call covers many streams or blocks, and is answered for as many of them as go quickly and well.
+//! It fails only if it gets nowhere. The caller asks again for the rest, of this or another collector,
+//! so one slow or missing stream does not hold up the others.
+
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use etg_core::planner::{Capacity, IndexOutcome};
+use etg_core::{
+    Counts, DecodeError, Filter, Format, IndexedBlock, NodeIncarnation, Rules, Shard, StreamId,
+    WindowId,
+};
+use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError, Stop};
+use tokio::time::{Instant, sleep};
+
+use super::cache::Cache;
+use super::reply::Reply;
+use crate::limits::CollectorLimits;
+use crate::protocol::{
+    Answer, Call, CallError, Health, Index, ListSpans, Node, Place, Pull, Slice,
+};
+
+/// A call that makes the collector read again is answered in part after this long. If the collector is
+/// only standing in, the caller can then spread the rest over others.
+const REREAD_TIME_MAX: Duration = Duration::from_millis(50);
+/// A leaving collector is no longer needed after this long without a question. That is longer than the
+/// time between two windows.
+const UNASKED_FOR: Duration = Duration::from_millis(1500);
+/// A block that was just indexed is listed in one of so many plans, unless planning is far behind.
+const PLANS_UNTIL_LISTED: u64 = 2;
+
+/// A cache of some blocks of the streams. Losing it costs only the time to read them again.
+pub struct Collector {
+    reader: BlockReader,
+    incarnation: u64,
+    limits: CollectorLimits,
+    cache: Mutex<Cache>,
+    /// Held while a block is read again. Several parts may want the same block, and then wait for
+    /// one reading instead of making one each.
+    rereading: tokio::sync::Mutex<()>,
+    /// All that it has indexed, and the memory that this took, for estimating its capacity.
+    indexed: Mutex<(Counts, u64)>,
+    /// It reads nothing more, and only answers from its cache.
+    is_leaving: AtomicBool,
+    /// Counts the blocks that it has answered for.
+    blocks_served: AtomicU64,
+}
+
+impl Collector {
+    /// A collector that has read nothing yet. `incarnation` should be greater than that of any earlier
+    /// run of this collector, as the time of its start is.
+    pub fn new(
+        source: Box<dyn Source>,
+        format: Format,
+        limits: CollectorLimits,
+        incarnation: u64,
+    ) -> Self {
+        let reader = BlockReader::new(source, format, limits.reading);
+        let (rereading, indexed, is_leaving, blocks_served) = Default::default();
+        let cache = Mutex::new(Cache::new(limits.index_bytes));
+        Self { reader, incarnation, limits, cache, rereading, indexed, is_leaving, blocks_served }
+    }
+
+    /// Leaves new blocks to others, and returns once its own are no longer asked about. No one then
+    /// has to read them again.
+    pub async fn leave(&self) {
+        self.is_leaving.store(true, Relaxed);
+        let mut served = None;
+        while served.replace(self.blocks_served.load(Relaxed)) != served {
+            sleep(UNASKED_FOR).await;
+        }
+    }
+
+    fn check_not_leaving(&self) -> Result<(), CallError> {
+        match self.is_leaving.load(Relaxed) {
+            true => Err(CallError::Declined("it is leaving".into())),
+            false => Ok(()),
+        }
+    }
+
+    async fn ends(&self, streams: &[StreamId]) -> Result<Answer, CallError> {
+        self.check_not_leaving()?;
+        let first = *streams.first().ok_or(DecodeError("request"))?;
+        let ends = self
+            .reader
+            .source()
+            .ends(streams)
+            .await
+            .map_err(|error| CallError::Source(first, error))?;
+        match &ends.ends[..] {
+            [Err(error), others @ ..] if others.iter().all(Result::is_err) => {
+                Err(CallError::Source(first, error.clone()))
+            }
+            _ => Ok(Answer::Ends(ends)),
+        }
+    }
+
+    async fn index(&self, index: Index) -> Result<Answer, CallError> {
+        self.check_not_leaving()?;
+        let Index { requests, error_rules, window, first_plan_needed } = index;
+        self.cache.lock().unwrap().forget_before(first_plan_needed);
+        let listed_in = WindowId(window.0.saturating_add(PLANS_UNTIL_LISTED));
+        let (mut outcomes, mut error_bytes) = (vec![IndexOutcome::Deferred; requests.len()], 0);
+        let mut failure = CallError::from(DecodeError("request"));
+        let take = |place: usize, block: Result<NewBlock, SourceError>| {
+            match block {
+                Ok(block) if block.errors.bytes() > requests[place].error_bytes_max => {
+                    outcomes[place] = IndexOutcome::TooManyErrors(block.errors.bytes());
+                }
+                Ok(block) => {
+                    error_bytes += block.errors.bytes();
+                    outcomes[place] = self.keep(block, listed_in);
+                }
+                Err(_) if failure.is_change() => {}
+                Err(error) => failure = CallError::Source(requests[place].interval.stream, error),
+            }
+            if error_bytes < self.limits.reply_bytes / 4 + 1 {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        };
+        self.reader.index(&requests, &Rules::new(&error_rules), take).await;
+        if outcomes.iter().all(|outcome| *outcome == IndexOutcome::Deferred) {
+            return Err(failure);
+        }
+        Ok(Answer::Indexed(outcomes, self.capacity()))
+    }
+
+    fn keep(&self, block: NewBlock, listed_in: WindowId) -> IndexOutcome {
+        let NewBlock { cached, stop, errors, malformed } = block;
+        // Only the planner knows this collector's place in its list.
+        let indexed_by = NodeIncarnation { node: 0, incarnation: self.incarnation };
+        let indexed = IndexedBlock { block: cached.block, errors, malformed, indexed_by };
+        if cached.block.counts.positions > 0 {
+            let (totals, index_bytes) = &mut *self.indexed.lock().unwrap();
+            *totals += cached.block.counts;
+            *index_bytes += Cache::bytes_of(&cached) as u64;
+            self.cache.lock().unwrap().insert(listed_in, Arc::new(cached));
+        }
+        match stop {
+            Stop::Full => IndexOutcome::Full(indexed),
+            Stop::IntervalEnd => IndexOutcome::Complete(indexed),
+            Stop::OpenTransaction => IndexOutcome::OpenTransaction(indexed),
+        }
+    }
+
+    /// How many spans like those so far it can keep.
+    fn capacity(&self) -> Capacity {
+        // A few tiny blocks would say little, so the averages start from a megabyte of usual spans.
+        const PRIOR: (u64, u64, u64) = (2_000, 1 << 20, 32 << 10);
+        let (totals, index_bytes) = *self.indexed.lock().unwrap();
+        let spans = totals.spans.max(totals.positions) + PRIOR.0;
+        let fitting = |limit: usize, bytes: u64| limit as u64 / bytes.div_ceil(spans);
+        let searchable_spans = fitting(self.limits.index_bytes, index_bytes + PRIOR.2);
+        let cached_spans =
+            self.reader.cached_bytes().map(|limit| fitting(limit, totals.bytes + PRIOR.1));
+        Capacity {
+            searchable_spans,
+            pullable_spans: cached_spans.map_or(searchable_spans, |it| it.min(searchable_spans)),
+        }
+    }
+
+    /// The index of a slice's block, which is read again if it is not held. `None` if it would have to
+    /// be, but the call has got somewhere and should be answered first.
+    async fn block(
+        &self,
+        slice: &Slice,
+        is_first: bool,
+        started: Instant,
+    ) -> Result<Option<Arc<CachedBlock>>, CallError> {
+        let held = || self.cache.lock().unwrap().get(&slice.block, slice.listed_in);
+        let cached = match held() {
+            Some(cached) => cached,
+            None if !is_first && started.elapsed() > REREAD_TIME_MAX => return Ok(None),
+            None => {
+                self.check_not_leaving()?;
+                if !slice.block.is_plausible() {
+                    return Err(DecodeError("block").into());
+                }
+                // Probes, and calls for blocks that are held, go first.
+                tokio::task::yield_now().await;
+                let _one_at_a_time = self.rereading.lock().await;
+                if let Some(cached) = held() {
+                    return Ok(Some(cached));
+                }
+                self.cache.lock().unwrap().forget_before(WindowId(0));
+                let cached = self.reader.index_again(slice.block, !slice.is_lookback).await;
+                let cached =
+                    Arc::new(cached.map_err(|error| CallError::Source(slice.block.stream, error))?);
+                self.cache.lock().unwrap().insert(slice.listed_in, cached.clone());
+                cached
+            }
+        };
+        self.blocks_served.fetch_add(1, Relaxed);
+        Ok(Some(cached))
+    }
+
+    async fn list_spans(&self, list: ListSpans) -> Result<Answer, CallError> {
+        let ListSpans { slices, shard, shards, shard_key, bits } = list;
+        let (started, shard) = (Instant::now(), Shard::new(shard, shards));
+        let (mut held, mut listed, mut bytes) = (Vec::new(), 0, 0);
+        // A filter of all of them must fit a request, and the pull that follows should still find the
+        // bytes of any block that had to be read again.
+        let bytes_max = self.reader.cached_bytes().map_or(u64::MAX, |bytes| bytes as u64 / 4);
+        while listed < slices.len()
+            && held.len() <= self.limits.reply_bytes / 32
+            && bytes <= bytes_max
+        {
+            let cached = match self.block(&slices[listed], listed == 0, started).await {
+                Ok(Some(cached)) => cached,
+                Err(error) if listed == 0 => return Err(error),
+                Ok(None) | Err(_) => break,
+            };
+            let fingerprints = cached.index.fingerprints(&slices[listed].lines);
+            held.extend(fingerprints.filter(|&it| Shard::of(it, shard_key, shards) == shard));
+            (listed, bytes) = (listed + 1, bytes + cached.block.counts.bytes);
+        }
+        Ok(Answer::Fingerprints(
+            Filter::encode(bits.clamp(1, u32::BITS), held.into_iter()).into(),
+            listed,
+        ))
+    }
+
+    async fn pull(&self, pull: Pull) -> Result<Answer, CallError> {
+        let mut reply = Reply::new(&pull, Filter::decode(&pull.filter)?, self.limits.reply_bytes);
+        let (started, mut has_fetched) = (Instant::now(), false);
+        for (number, slice) in pull.slices.iter().enumerate() {
+            let added = async {
+                let is_overdue = has_fetched && started.elapsed() > REREAD_TIME_MAX;
+                let cached =
+                    if is_overdue { None } else { self.block(slice, number == 0, started).await? };
+                let Some(cached) = cached else { return Ok(None) };
+                let added = reply.add(number, &cached, &self.reader).await;
+                added.map(Some).map_err(|error| CallError::Source(slice.block.stream, error))
+            };
+            match added.await {
+                Ok(Some(is_fetched)) => has_fetched |= is_fetched,
+                Err(error) if number == 0 => return Err(error),
+                Ok(None) | Err(_) => {
+                    reply.resume =
+                        Some((Place { slice: number as u32, line: slice.lines.start }, 0))
+                }
+            }
+            if reply.resume.is_some() {
+                break;
+            }
+        }
+        Ok(Answer::Spans(reply.finish()))
+    }
+}
+
+#[async_trait]
+impl Node for Collector {
+    async fn call(&self, call: Call) -> Result<Answer, CallError> {
+        match call {
+            Call::Probe { .. } => {
+                Ok(Answer::Health(Health { incarnation: self.incarnation, ..Health::default() }))
+            }
+            Call::Ends(streams) => self.ends(&streams).await,
+            Call::Index(index) => self.index(index).await,
+            Call::ListSpans(list) => self.list_spans(list).await,
+            Call::Pull(pull) => self.pull(pull).await,
+            Call::Assemble { .. } | Call::Report { .. } => {
+                Err(CallError::Declined("this node is a collector".into()))
+            }
+        }
+    }
+}

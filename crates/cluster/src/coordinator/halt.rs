@@ -1,0 +1,64 @@
+//! The ways in which a step of the coordinator can fail.
+
+use std::time::Duration;
+
+use etg_core::planner::{Cause, Failure};
+use etg_store::StoreError;
+use tokio::time::sleep;
+
+use crate::protocol::CallError;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Work cannot go on until an operator has acted. Restarting will not help.
+#[derive(Debug, thiserror::Error)]
+pub enum Halt {
+    /// A stream is not the one that earlier windows were read from.
+    #[error("{0}")]
+    StreamChanged(String),
+    /// A plan that is still needed is damaged.
+    #[error(transparent)]
+    Store(StoreError),
+}
+
+/// Why one attempt at a step has failed.
+pub enum StepError {
+    Retryable(Failure),
+    Fatal(Halt),
+}
+
+impl From<StoreError> for StepError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Unavailable(_) => {
+                Self::Retryable(Failure { cause: Cause::Store, reason: error.to_string() })
+            }
+            _ => Self::Fatal(Halt::Store(error)),
+        }
+    }
+}
+
+impl From<CallError> for StepError {
+    fn from(error: CallError) -> Self {
+        match error {
+            CallError::StreamChanged(how) => Self::Fatal(Halt::StreamChanged(how)),
+            CallError::Blocked(failure) => Self::Retryable(failure),
+            _ => Self::Retryable(Failure { cause: Cause::Assemblers, reason: error.to_string() }),
+        }
+    }
+}
+
+/// Makes attempts at `step` until one succeeds or none can, and tells `on_failure` of the others.
+pub async fn retry<T, E: Into<StepError>, F: Future<Output = Result<T, E>>>(
+    on_failure: impl Fn(Failure),
+    step: impl Fn() -> F,
+) -> Result<T, Halt> {
+    loop {
+        match step().await.map_err(E::into) {
+            Ok(value) => return Ok(value),
+            Err(StepError::Fatal(halt)) => return Err(halt),
+            Err(StepError::Retryable(failure)) => on_failure(failure),
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}

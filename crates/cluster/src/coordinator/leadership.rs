@@ -1,0 +1,225 @@
+//! Which assembler plans.
+//!
+//! There is no election, because two leaders do no harm: the store accepts one plan for each window,
+//! and the leader whose plan is refused steps down. The rules here only avoid wasted work.
+//!
+//! - A standby probes the leader four times a second. When that is silent or stuck, the first healthy
+//!   assembler in the list takes over.
+//! - Leadership is not handed back, since every change costs traces a second of waiting. An assembler
+//!   that returns finds a healthy leader, and stands by.
+//! - Two leaders that make no plans, as on idle streams, would never notice each other through the
+//!   store. So a leader also probes the others, and yields to one that has got further or comes first.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use etg_core::WindowId;
+use etg_core::planner::Pace;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{info, warn};
+
+use super::driver::{Driver, Outcome};
+use super::halt::{Halt, retry};
+use super::retention::{Retainer, Retention};
+use super::wait_log::WaitLog;
+use crate::assembler::Assembler;
+use crate::dispatch::Peers;
+use crate::protocol::{Health, Node};
+use crate::throttle::Throttle;
+
+/// An assembler's thread may be busy with a part for some tens of milliseconds at a time.
+const SILENCE_MIN: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// How soon a standby looks again, after finding that another is about to take over.
+const TAKEOVER_INTERVAL: Duration = Duration::from_millis(100);
+const RIVAL_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// When a cluster starts, the first assembler is given this long to begin listening.
+const START_GRACE: Duration = Duration::from_secs(1);
+/// A leader that can reach the store makes a plan within this time, if it has anything to plan.
+const YIELD_INTERVAL: Duration = Duration::from_millis(700);
+
+/// One assembler's part in planning, whether it is the leader or a standby.
+pub struct Coordinator {
+    assembler: Arc<Assembler>,
+    /// This assembler's place among `assemblers`.
+    id: usize,
+    assemblers: Peers,
+    pace: Pace,
+    retainer: Retainer,
+    warnings: Throttle,
+}
+
+/// Marks the assembler as the leader until it is dropped.
+struct Leading<'a>(&'a Assembler);
+
+impl Drop for Leading<'_> {
+    fn drop(&mut self) {
+        *self.0.leadership.lock().unwrap() = None;
+    }
+}
+
+impl Coordinator {
+    /// The coordinator of `assembler`, which is number `id` of `assemblers`.
+    pub fn new(
+        assembler: Arc<Assembler>,
+        id: usize,
+        assemblers: Vec<Arc<dyn Node>>,
+        pace: Pace,
+        retention: Retention,
+    ) -> Self {
+        assert!(id < assemblers.len(), "an assembler is one of the assemblers");
+        Self {
+            assembler,
+            id,
+            assemblers: Peers::new("assembler", assemblers, SILENCE_MIN),
+            pace,
+            retainer: Retainer::new(retention),
+            warnings: Throttle::new(2, Duration::from_secs(10)),
+        }
+    }
+
+    /// The assemblers that it asks last, because it has found them silent or stuck.
+    pub fn suspected_assemblers(&self) -> Vec<usize> {
+        self.assemblers.suspects()
+    }
+
+    /// Runs for as long as the assembler does and its collectors are the same. Returns once all work
+    /// is done, if this node was the leader then or has become it since.
+    pub async fn run(&self) -> Result<(), Halt> {
+        let collectors = self.assembler.collectors();
+        tokio::select! {
+            biased;
+            never = collectors.peers.watch_suspects() => match never {},
+            never = self.assemblers.watch_suspects() => match never {},
+            result = self.lead_when_needed() => result,
+        }
+    }
+
+    /// Has another assembler take over, and finishes the parts that this one is writing. Call it once
+    /// [`Self::run`] was dropped.
+    pub async fn leave(&self) {
+        self.assembler.is_leaving.store(true, Relaxed);
+        self.assemblers.announce_leaving().await;
+        self.assembler.finish_parts().await;
+    }
+
+    async fn lead_when_needed(&self) -> Result<(), Halt> {
+        let grace_until = Instant::now() + START_GRACE * u32::from(self.id > 0);
+        // The newest plan that was found to be the work of a leader whom we cannot hear.
+        let mut rival_plan = None;
+        loop {
+            let healthy = self.healthy_others().await;
+            if let Some(&(leader, _)) = healthy.iter().find(|(_, health)| health.planning.is_some())
+            {
+                self.follow(leader).await;
+                rival_plan = None;
+                continue;
+            }
+            if healthy.iter().any(|&(other, _)| other < self.id) || Instant::now() < grace_until {
+                sleep(TAKEOVER_INTERVAL).await;
+                continue;
+            }
+            let asked = Instant::now();
+            let latest = self.latest_window().await?;
+            // If the store was away, the leader was probably stuck for that reason. It should go on, as
+            // it alone knows when the backlog entered the streams.
+            if asked.elapsed() > YIELD_INTERVAL && self.assemblers.count() > 1 {
+                sleep(YIELD_INTERVAL).await;
+                if self.healthy_others().await.iter().any(|(_, health)| health.planning.is_some()) {
+                    continue;
+                }
+            }
+            if rival_plan.is_some_and(|seen| latest > seen) {
+                rival_plan = Some(latest);
+                sleep(YIELD_INTERVAL).await;
+                continue;
+            }
+            match self.lead().await? {
+                Outcome::AllDone => return Ok(()),
+                Outcome::Overtaken => rival_plan = Some(None),
+            }
+            info!("this assembler stands by, as another one plans");
+        }
+    }
+
+    /// The other assemblers that answer a probe and are not stuck. Suspects are not waited for.
+    async fn healthy_others(&self) -> Vec<(usize, Health)> {
+        let others = (0..self.assemblers.count())
+            .filter(|&it| it != self.id && !self.assemblers.is_suspect(it));
+        let probe = |other| async move { Some((other, self.assemblers.probe(other).await?)) };
+        join_all(others.map(probe))
+            .await
+            .into_iter()
+            .flatten()
+            .filter(|(_, health)| !health.is_stuck)
+            .collect()
+    }
+
+    /// Returns when `leader` no longer plans, or cannot.
+    async fn follow(&self, leader: usize) {
+        loop {
+            _ = timeout(PROBE_INTERVAL, self.assembler.peer_leaves.notified()).await;
+            match self.assemblers.probe(leader).await.filter(|health| !health.is_stuck) {
+                Some(Health { planning: Some(_), .. }) => {}
+                Some(_) => return,
+                None => return self.assemblers.suspect(leader, "it is silent, stuck or leaving"),
+            }
+        }
+    }
+
+    /// Returns once another healthy leader has the better claim.
+    async fn await_rival(&self) {
+        loop {
+            sleep(RIVAL_PROBE_INTERVAL).await;
+            let claim = |id: usize, health: Health| {
+                health.planning.map(|windows| (windows, std::cmp::Reverse(id)))
+            };
+            let others = self.healthy_others().await;
+            if others
+                .into_iter()
+                .any(|(id, health)| claim(id, health) > claim(self.id, self.assembler.health()))
+            {
+                return;
+            }
+        }
+    }
+
+    async fn latest_window(&self) -> Result<Option<WindowId>, Halt> {
+        let Assembler { store, watchdog, .. } = &*self.assembler;
+        let latest =
+            watchdog.during(retry(|failure| self.warn(&failure.reason), || store.latest_plan()));
+        Ok(latest.await?.map(|plan| plan.window))
+    }
+
+    fn warn(&self, reason: &str) {
+        if self.warnings.allows() {
+            warn!(reason, "traces are waiting: {reason}");
+        }
+    }
+
+    /// Plans until all work is done, or until another leader has taken over.
+    async fn lead(&self) -> Result<Outcome, Halt> {
+        if self.id > 0 {
+            info!("this assembler plans now, as no other does");
+        }
+        *self.assembler.leadership.lock().unwrap() = Some(None);
+        let _leading = Leading(&self.assembler);
+        let driver = Driver::new(&self.assembler, self.id, &self.assemblers, &self.retainer);
+        let mut known = None;
+        let result = tokio::select! {
+            biased;
+            result = driver.run(self.pace, &mut known, |failure| self.warn(&failure.reason)) => result,
+            () = self.await_rival() => Ok(Outcome::Overtaken),
+            never = self.retainer.run(&self.assembler.store) => match never {},
+            never = WaitLog::default().run(&self.assembler) => match never {},
+        };
+        // A leader that has fallen behind another may find its windows deleted, or the records that they
+        // read. That is no damage, so only a leader that is up to date may halt the cluster.
+        match result {
+            Err(_) if self.latest_window().await? > known => Ok(Outcome::Overtaken),
+            result => result,
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Answers calls to a node, within bounds on what any caller can make it hold.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::TryStreamExt;
+use tokio::net::TcpListener;
+use tonic::service::{InterceptorLayer, LayerExt};
+use tonic::transport::server::TcpIncoming;
+use tonic::transport::{Error as TransportError, Server};
+use tonic::{Request, Response, Status};
+use tower::limit::GlobalConcurrencyLimitLayer;
+
+use super::unauthenticated::Unauthenticated;
+use super::wire::control_server::{Control, ControlServer};
+use super::wire::work_server::{Work, WorkServer};
+use super::wire::{
+    CONTROL_CALLS_PER_CALLER, CallLimits, Credentials, Frame, PROTOCOL, PROTOCOL_HEADER,
+    STORE_HEADER,
+};
+use crate::protocol::{Answer, Call, Node, decode, encode};
+
+const IDLE_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
+const CONTROL_REQUEST_BYTES_MAX: usize = 64;
+const CONTROL_CALLS_MAX: usize = 1024;
+
+/// A node's answer to a caller that is of another cluster.
+pub const OTHER_STORE: &str = "it works for another store; give all the same --store";
+
+/// Refuses a caller by the headers alone. A message can take many times its size once it is decoded,
+/// and one that never ends would hold one of the few places for calls.
+fn check_headers(request: Request<()>, store_id: u64) -> Result<Request<()>, Status> {
+    let number = |name| request.metadata().get(name)?.to_str().ok()?.parse::<u64>().ok();
+    if number(PROTOCOL_HEADER) != Some(PROTOCOL) {
+        return Err(Status::permission_denied(format!(
+            "it speaks only protocol {PROTOCOL}; run the same version of etg"
+        )));
+    }
+    if number(STORE_HEADER) != Some(store_id) {
+        return Err(Status::permission_denied(OTHER_STORE));
+    }
+    Ok(request)
+}
+
+#[derive(Clone)]
+struct Service {
+    node: Arc<dyn Node>,
+    unauthenticated: Arc<Unauthenticated>,
+}
+
+impl Service {
+    async fn answer(
+        &self,
+        request: Request<Frame>,
+        is_control: bool,
+    ) -> Result<Response<Frame>, Status> {
+        if let Some(caller) = request.remote_addr() {
+            self.unauthenticated.authenticate(caller);
+        }
+        let call = decode(&request.into_inner().message)
+            .ok()
+            .filter(|call: &Call| call.is_control() == is_control);
+        let mut result =
+            self.node.call(call.ok_or_else(|| Status::invalid_argument("malformed call"))?).await;
+        let items = match &mut result {
+            Ok(Answer::Spans(spans)) => std::mem::take(&mut spans.items),
+            _ => Default::default(),
+        };
+        Ok(Response::new(Frame { message: encode(&result).into(), items }))
+    }
+}
+
+#[async_trait]
+impl Work for Service {
+    async fn call(&self, request: Request<Frame>) -> Result<Response<Frame>, Status> {
+        self.answer(request, false).await
+    }
+}
+
+#[async_trait]
+impl Control for Service {
+    async fn call(&self, request: Request<Frame>) -> Result<Response<Frame>, Status> {
+        self.answer(request, true).await
+    }
+}
+
+/// Answers calls to `node` for ever.
+pub async fn serve(
+    listener: TcpListener,
+    node: Arc<dyn Node>,
+    credentials: &Credentials,
+    limits: CallLimits,
+) -> Result<(), TransportError> {
+    let (store_id, unauthenticated) = (credentials.store_id, Arc::new(Unauthenticated::default()));
+    let service = Service { node, unauthenticated: unauthenticated.clone() };
+    let work = WorkServer::new(service.clone()).max_decoding_message_size(limits.request_bytes);
+    let control = ControlServer::new(service).max_decoding_message_size(CONTROL_REQUEST_BYTES_MAX);
+    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+    let incoming =
+        incoming.try_filter(|socket| std::future::ready(unauthenticated.register(socket).is_ok()));
+    let mut server = Server::builder()
+        .http2_keepalive_interval(Some(IDLE_KEEPALIVE_INTERVAL))
+        // Twice, as abandoned calls linger for a moment.
+        .max_concurrent_streams((2 * limits.calls_per_caller + CONTROL_CALLS_PER_CALLER) as u32)
+        .initial_connection_window_size(128 << 10);
+    if let Some(tls) = &credentials.tls {
+        server = server.tls_config(tls.server())?;
+    }
+    if let Some(call_time) = limits.call_time {
+        server = server.timeout(call_time);
+    }
+    server
+        .layer(InterceptorLayer::new(move |call| check_headers(call, store_id)))
+        .add_service(GlobalConcurrencyLimitLayer::new(limits.calls).named_layer(work))
+        .add_service(GlobalConcurrencyLimitLayer::new(CONTROL_CALLS_MAX).named_layer(control))
+        .serve_with_incoming(incoming)
+        .await
+}

@@ -1,0 +1,55 @@
+//! What both ends of a connection agree on.
+
+use std::time::Duration;
+
+pub use self::generated::*;
+use super::tls::Tls;
+
+#[allow(missing_docs, clippy::too_many_lines, reason = "generated")]
+mod generated {
+    tonic::include_proto!("etg.v1");
+}
+
+/// Raised when a change would make an old and a new node misunderstand each other.
+pub const PROTOCOL: u64 = 4;
+pub const PROTOCOL_HEADER: &str = "etg-protocol";
+pub const STORE_HEADER: &str = "etg-store";
+/// How many probes and reports one caller has under way at a node.
+pub const CONTROL_CALLS_PER_CALLER: usize = 4;
+
+/// What makes a node one of this cluster.
+#[derive(Clone)]
+pub struct Credentials {
+    /// From the store's manifest, which holds all the settings that nodes must agree on.
+    pub store_id: u64,
+    /// With this, both ends of every connection prove who they are.
+    pub tls: Option<Tls>,
+}
+
+/// The headers of a call to a node of the store with this ID.
+pub fn headers(store_id: u64) -> [(&'static str, u64); 2] {
+    [(PROTOCOL_HEADER, PROTOCOL), (STORE_HEADER, store_id)]
+}
+
+/// What a node of one role takes on. Both ends keep to it, which bounds the memory of messages.
+#[derive(Clone, Copy, Debug)]
+pub struct CallLimits {
+    pub(super) request_bytes: usize,
+    pub(super) calls_per_caller: usize,
+    pub(super) calls: usize,
+    /// Frees the place of a request that never arrives whole.
+    pub(super) call_time: Option<Duration>,
+}
+
+impl CallLimits {
+    /// A collector takes few requests at a time, which may be large.
+    pub const COLLECTOR: Self = Self {
+        request_bytes: 1 << 20,
+        calls_per_caller: 4,
+        calls: 8,
+        call_time: Some(Duration::from_secs(10)),
+    };
+    /// An assembler takes tiny requests, which may wait and work for long.
+    pub const ASSEMBLER: Self =
+        Self { request_bytes: 1 << 10, calls_per_caller: 64, calls: 1024, call_time: None };
+}
