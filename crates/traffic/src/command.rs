@@ -88,7 +88,7 @@ pub fn run(args: Args) -> Result<()> {
 
 fn topic(address: &str, config_file: Option<&Path>) -> Result<Topic> {
     let address: Address = address.parse().map_err(anyhow::Error::msg)?;
-    let config = Properties::load(config_file)?.with_brokers(&address).collect();
+    let config = Properties::load(config_file)?.for_librdkafka()?.with_brokers(&address).collect();
     Ok(Topic { config, name: address.topic })
 }
 
