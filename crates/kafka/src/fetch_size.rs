@@ -63,19 +63,21 @@ impl FetchSizer {
         }
         let wire_bytes = |offsets: f64| (offsets * self.fetched.bytes_per_offset()) as usize;
         let wanted = wire_bytes(wanted_bytes as f64 / self.read.bytes_per_offset());
+        // A fetch that is a few bytes short of its last batch would waste all of that batch.
+        let room = self.batch_bytes + self.batch_bytes / 32;
         let rest = match wire_bytes(offsets_left as f64).min(bytes_max) {
             // The interval may end within a batch, which is of use only if it comes whole.
-            rest if rest > self.batch_bytes => rest.next_multiple_of(self.batch_bytes),
+            rest if rest > self.batch_bytes => rest.div_ceil(self.batch_bytes) * room,
             rest => rest + rest / 16,
         } + MARGIN_BYTES;
-        if rest <= bytes_max.min(wanted.saturating_add(self.batch_bytes + MARGIN_BYTES)) {
+        if rest <= bytes_max.min(wanted.saturating_add(wanted / 32 + room + MARGIN_BYTES)) {
             return rest;
         }
         let batches_min =
             if self.even_batches >= EVEN_BATCHES_MIN { 2 } else { UNEVEN_BATCHES_MIN };
-        match wanted.div_ceil(self.batch_bytes).min(bytes_max / self.batch_bytes) {
+        match wanted.div_ceil(self.batch_bytes).min(bytes_max / room) {
             batches if batches < batches_min && self.batch_bytes > SMALL_BYTES => 1,
-            batches => batches.max(1) * self.batch_bytes,
+            batches => batches.max(1) * room,
         }
     }
 
@@ -118,9 +120,9 @@ mod tests {
             read: density(),
         };
         assert_eq!(sizer.size(1 << 20, 8 << 20, 2 << 20), 1);
-        assert_eq!(sizer.size(1 << 20, 8 << 20, 8 << 20), 9 * 900_000);
+        assert_eq!(sizer.size(1 << 20, 8 << 20, 8 << 20), 9 * 928_125);
         sizer.even_batches = EVEN_BATCHES_MIN;
-        assert_eq!(sizer.size(1 << 20, 8 << 20, 2 << 20), 2 * 900_000);
+        assert_eq!(sizer.size(1 << 20, 8 << 20, 2 << 20), 2 * 928_125);
         assert!((10_000..13_000).contains(&sizer.size(10, 8 << 20, 2 << 20)), "only what is left");
     }
 }

@@ -113,7 +113,8 @@ pub async fn run(command: Command) -> Result<()> {
 async fn to_kafka(args: KafkaArgs) -> Result<()> {
     let Address { brokers, topic } = args.to;
     let mut client = kafka::ClientConfig::new();
-    args.config.properties()?.iter().for_each(|(name, value)| _ = client.set(name, value));
+    let properties = args.config.properties()?.for_librdkafka()?;
+    properties.iter().for_each(|(name, value)| _ = client.set(name, value));
     client.set("bootstrap.servers", brokers.join(","));
     let (store, manifest) = args.store.wait().await?;
     ensure!(

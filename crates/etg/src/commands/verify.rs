@@ -50,9 +50,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let mut expected = match &args.streams.source {
         Source::Folder(folder) => Expected::from_streams_of(input, folder, &rules)?,
         Source::Topic(address) => {
+            let properties = args.streams.config.properties()?.for_librdkafka()?;
+            let config = properties.with_brokers(address).collect();
             let client = args.streams.config.client(address)?;
             let offsets = offsets(&store, &manifest, is_finished, client).await?;
-            let config = args.streams.config.properties()?.with_brokers(address).collect();
             Expected::from_topic(input, &config, &address.topic, &offsets, &rules)?
         }
     };

@@ -12,15 +12,13 @@ mod security;
 use std::fs;
 use std::time::Duration;
 
-use etg_core::TopicOutset;
 use etg_harness::{Kafka, KafkaOptions};
-use etg_kafka::{Client, Delimiter, Ending, Properties, Topic};
 use rdkafka::ClientConfig;
 use rdkafka::error::KafkaError;
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use rdkafka::types::RDKafkaErrorCode;
 
-use crate::harness::{Process, World, wait_for};
+use crate::harness::{Process, World};
 
 const TOPIC: &str = "spans";
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -97,15 +95,6 @@ impl Site {
         let mut up = self.up(flags);
         up.runs_until("nodes.json", || self.world.path("run/nodes.json").exists());
         up
-    }
-
-    /// The topic as a collector has it.
-    fn open(&self, ending: Ending) -> Topic {
-        let address = self.address().parse().unwrap();
-        let mut client = Client::new(address, &Properties::default()).unwrap();
-        wait_for("the topic", || client.count_partitions().ok());
-        let outset = TopicOutset { id: client.topic_id(), starts: Vec::new() };
-        Topic::new(client, outset, Delimiter::Newline, ending, 1 << 20)
     }
 
     /// Lets the cluster run to the topic's end, and checks its output against the files.

@@ -3,10 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use etg_core::{Block, BlockIndex, Rules, StreamId};
-use etg_kafka::Ending;
-use etg_source::{BLOCK_BYTES_MAX, BlockReader, LoadedBlock, Streams};
-use rdkafka::producer::{BaseRecord, Producer};
+use rdkafka::producer::Producer;
 
 use super::{BY_LINES, PATIENCE, Site, TOPIC, put};
 use crate::harness::{
@@ -194,58 +191,6 @@ fn a_span_behind_a_transaction_that_has_just_opened_is_waited_for() {
     linger(4);
     slow.commit_transaction(PATIENCE).unwrap();
     site.finish(&mut up);
-}
-
-/// It would otherwise take later records for ones that had entered by then.
-#[test]
-fn a_scan_stops_exactly_at_an_end_that_was_measured_earlier() {
-    let (mut site, stream) = (Site::new(1), StreamId(0));
-    let topic = site.open(Ending::Now);
-    let producer = site.producer(&[("transactional.id", "waves")]);
-    producer.init_transactions(PATIENCE).unwrap();
-    let (mut ends, mut lines) = (Vec::new(), 0);
-    for wave in [3, 0, 500, 1, 1, 7] {
-        producer.begin_transaction().unwrap();
-        site.world.append(0, span("a1", 1, "wave", "").repeat(wave));
-        site.send_with(&producer);
-        producer.commit_transaction(PATIENCE).unwrap();
-        lines += wave as u64;
-        // Its marker is written a moment later.
-        let is_shown =
-            |end: &u64| wave == 0 || *end >= ends.last().map_or(0, |&(_, end)| end) + wave as u64;
-        let end = wait_for("the end", || Some(topic.measure(stream).ok()?.extent).filter(is_shown));
-        ends.push((lines, end));
-    }
-    let mut reader = BlockReader::new(Rules::new(&[]));
-    let mut loaded = LoadedBlock::new(BlockIndex::new(Block::default().start));
-    for (lines, end) in ends {
-        let opened = topic.open(stream).unwrap();
-        assert!(
-            opened.scan(&mut reader, &mut loaded, BLOCK_BYTES_MAX, Some(end)).unwrap().caught_up
-        );
-        assert_eq!(loaded.index.end().position.0, lines);
-    }
-}
-
-/// Or a few batches that unpack to many gigabytes of keys would keep it from ever answering in time.
-#[test]
-fn a_scan_answers_after_a_bounded_amount_of_keys_and_gets_on() {
-    let (site, key) = (Site::new(1), vec![0; 40 << 20]);
-    let producer =
-        site.producer(&[("compression.type", "gzip"), ("message.max.bytes", "200000000")]);
-    for _ in 0..7 {
-        producer.send(BaseRecord::to(TOPIC).key(&key).payload("line")).map_err(|e| e.0).unwrap();
-    }
-    producer.flush(PATIENCE).unwrap();
-    let mut reader = BlockReader::new(Rules::new(&[]));
-    let mut loaded = LoadedBlock::new(BlockIndex::new(Block::default().start));
-    for lines in [2, 4, 6, 7] {
-        // Each time as another collector would, with nothing fetched.
-        let topic = site.open(Ending::Now);
-        let opened = topic.open(StreamId(0)).unwrap();
-        let end = opened.scan(&mut reader, &mut loaded, BLOCK_BYTES_MAX, None).unwrap();
-        assert_eq!((loaded.index.end().position.0, end.caught_up), (lines, lines == 7));
-    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use etg_harness::KafkaOptions;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
 use super::{BY_LINES, Site, TOPIC};
-use crate::harness::{Process, Traffic};
+use crate::harness::{Process, Traffic, World};
 
 const PASSWORD: &str = "s3cret-of-ours";
 
@@ -96,4 +96,15 @@ fn sasl_over_tls_and_no_secret_is_written_anywhere() {
     let to = format!("kafka://{}/errors", site.kafka.secure_bootstrap());
     let export = format!("export kafka --store store --to {to} --kafka-config kafka.properties");
     assert!(!site.world.etg(&export).succeeds().stderr().contains(PASSWORD));
+}
+
+#[test]
+fn commands_that_use_librdkafka_refuse_oauth() {
+    let world = World::new(1);
+    let settings = "security.protocol=sasl_ssl\nsasl.mechanism=OAUTHBEARER";
+    fs::write(world.path("kafka.properties"), settings).unwrap();
+    for command in ["generate", "export kafka --store store --to"] {
+        let command = format!("{command} kafka://127.0.0.1:1/t --kafka-config kafka.properties");
+        assert!(world.etg(&command).fails().contains("cannot log in with OAUTHBEARER"));
+    }
 }
