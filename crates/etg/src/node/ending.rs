@@ -61,7 +61,7 @@ impl Watched {
 impl Node for Watched {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
         // A status request is no evidence of work.
-        if !matches!(call, Call::Report(_)) {
+        if !matches!(call, Call::Report { .. }) {
             *self.called.lock().unwrap() = Instant::now();
         }
         self.node.call(call).await
