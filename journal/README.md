@@ -48,6 +48,7 @@ was doing other work too. Every answer was right.
 ## Checking and measuring
 
 - [Simulation and fuzzing](simulation.md): the real nodes from a seed, on tokio's paused clock.
+- [Realistic traffic](realistic-traffic.md): generated OTLP comes from simulated SDKs, and matches real captures in size and batching.
 - [A span's CPU](cpu-a-span.md): where it goes, what made it less, and what did not.
 - [Four trade-offs](trade-offs.md), built both ways: an index beats keeping bytes, and the smaller side's fingerprints travel.
 - [Against the Collector](against-the-collector.md): CPU, memory and lost traces beside OpenTelemetry's tail sampler.

@@ -5,10 +5,20 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use clap::parser::ValueSource;
+use clap::{ArgMatches, Command, FromArgMatches};
 use etg_kafka::{Address, Properties};
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressStyle};
 
-use crate::{Encoding, Feed, Settings, Streams, Topic};
+use crate::encoding::Encoding;
+use crate::feed::Feed;
+use crate::settings::Settings;
+use crate::streams::Streams;
+use crate::topic::Topic;
+
+/// The reach of OTLP in Kafka, where positions in different partitions usually have nothing to do
+/// with each other.
+const KAFKA_REACH_TIME: Duration = Duration::from_secs(5);
 
 /// Write span streams like those of a ticket sale, as a backlog or live
 #[derive(clap::Args, Debug)]
@@ -34,17 +44,60 @@ pub struct Args {
     /// Save when each stream reached each position, for measuring waits on another machine
     #[arg(long, requires = "live", value_name = "FILE")]
     timeline: Option<PathBuf>,
+    // It must come before the settings, whose parser removes the flag from the matches.
+    #[command(flatten)]
+    reach_was_given: ReachWasGiven,
     #[command(flatten, next_help_heading = "Traffic")]
     settings: Settings,
 }
 
+/// Whether `--reach` was on the command line, which its value cannot tell because it has a default.
+/// This adds no flag of its own.
+#[derive(Debug)]
+struct ReachWasGiven(bool);
+
+impl FromArgMatches for ReachWasGiven {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        Ok(Self(matches.value_source("reach") != Some(ValueSource::DefaultValue)))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|updated| *self = updated)
+    }
+}
+
+impl clap::Args for ReachWasGiven {
+    fn augment_args(command: Command) -> Command {
+        command
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        command
+    }
+}
+
+impl Args {
+    fn topic_address(&self) -> Option<&str> {
+        self.dir.to_str().filter(|text| text.contains("://"))
+    }
+
+    /// The settings, with what the other arguments imply for them.
+    fn resolved_settings(&self) -> Settings {
+        let mut settings = self.settings.clone();
+        if let Some(seconds) = self.seconds {
+            settings.spans = seconds.saturating_mul(settings.rate);
+        }
+        let is_otlp_in_kafka = self.topic_address().is_some() && settings.format != Encoding::Lines;
+        if is_otlp_in_kafka && !self.reach_was_given.0 {
+            settings.reach_time.get_or_insert(KAFKA_REACH_TIME);
+        }
+        settings
+    }
+}
+
 /// Writes the streams, and says on standard error what it wrote.
 pub fn run(args: Args) -> Result<()> {
-    let mut settings = args.settings;
-    if let Some(seconds) = args.seconds {
-        settings.spans = seconds.saturating_mul(settings.rate);
-    }
-    let address = args.dir.to_str().filter(|text| text.contains("://"));
+    let (settings, address) = (args.resolved_settings(), args.topic_address());
     let topic = address.map(|address| topic(address, args.kafka_config.as_deref())).transpose()?;
     let streams = match (topic, args.only.as_slice()) {
         (Some(topic), only) => Streams::in_topic(&topic, &settings, only)?,
@@ -78,10 +131,16 @@ pub fn run(args: Args) -> Result<()> {
     };
     bar.finish_and_clear();
     let (spans, bytes, dir) = (HumanCount(spans), DecimalBytes(bytes), args.dir.display());
-    eprintln!("Wrote {spans} spans ({bytes}) to {count} streams in {dir}{remark}.");
+    // In OTLP, streams differ in load, so the share of some of them is only known on average.
+    let is_exact = settings.format == Encoding::Lines || count == settings.streams as u64;
+    let about = if is_exact { "" } else { "about " };
+    eprintln!("Wrote {about}{spans} spans ({bytes}) to {count} streams in {dir}{remark}.");
     if settings.format != Encoding::Lines {
-        let (input, reach) = (settings.format, settings.reach_in_positions());
-        eprintln!("Read them with --input {input} --reach {reach}.");
+        let reach = match settings.reach_time {
+            Some(time) => format!("--reach-time {}ms", time.as_millis()),
+            None => format!("--reach {}", settings.reach_in_positions()),
+        };
+        eprintln!("Read them with --input {} {reach}.", settings.format);
     }
     Ok(())
 }
@@ -100,4 +159,24 @@ fn instant_at(unix_seconds: f64) -> Result<Instant> {
         }
     });
     instant.context("--start-at is out of range: give a Unix time as `date +%s` prints it")
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Args as _;
+
+    use super::*;
+
+    #[test]
+    fn only_otlp_in_kafka_defaults_to_a_reach_in_time() {
+        let reach_time = |arguments: &str| {
+            let command = Args::augment_args(Command::new("generate").no_binary_name(true));
+            let mut matches = command.get_matches_from(arguments.split(' '));
+            Args::from_arg_matches_mut(&mut matches).unwrap().resolved_settings().reach_time
+        };
+        assert_eq!(reach_time("kafka://a:1/spans --format otlp-proto"), Some(KAFKA_REACH_TIME));
+        assert_eq!(reach_time("kafka://a:1/spans --format otlp-proto --reach 20000"), None);
+        assert_eq!(reach_time("kafka://a:1/spans"), None);
+        assert_eq!(reach_time("streams --format otlp-proto"), None);
+    }
 }

@@ -9,17 +9,21 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 
-use crate::Encoding;
-use crate::streams::{ROUND_LINES_MAX, Step, Streams};
+use crate::encoding::Encoding;
+use crate::streams::{ROUND_PROGRESS_MAX, Streams};
 use crate::timeline::Timeline;
+use crate::writer::{Destination, Step};
 
+/// The time between rounds, while the feed is on schedule.
 const TICK: Duration = Duration::from_millis(10);
-/// A fraction of what a thread can write, so that a round takes a fraction of a tick.
+/// Well below the lines that one thread can write, so that a round takes only part of a tick.
 const SPANS_PER_SECOND_PER_THREAD: u64 = 500_000;
 /// A span takes about this many times as long to write as OTLP.
 const OTLP_COST: u64 = 4;
-/// Fewer than the shortest line has.
-const HELD_BYTES_MAX: usize = 120;
+/// What Kafka's producer adds to that, in the same unit.
+const KAFKA_COST: u64 = 2;
+/// The most bytes by which a write stops short of the end of its last line or record.
+const WITHHELD_BYTES_MAX: usize = 120;
 
 /// A live feed in the background. Dropping it stops it, and leaves the streams without an end.
 pub struct Feed {
@@ -38,16 +42,17 @@ impl Feed {
     /// Feeds `streams` with position 0 due at `start`. If that has passed, the feed catches up.
     pub fn start(streams: Streams, start: Instant) -> Result<Self> {
         ensure!(!streams.writers.is_empty(), "there is no stream to feed");
-        let settings = &streams.world.settings;
+        let settings = &streams.settings;
         let cost = if settings.format == Encoding::Lines { 1 } else { OTLP_COST };
-        let cost = cost + 2 * u64::from(streams.writers[0].partition.is_some());
+        let is_on_kafka = matches!(streams.writers[0].destination, Destination::Partition(_));
+        let cost = cost + if is_on_kafka { KAFKA_COST } else { 0 };
         let wanted =
             settings.rate.saturating_mul(cost).div_ceil(SPANS_PER_SECOND_PER_THREAD) as usize;
         let threads = wanted.min(thread::available_parallelism()?.get());
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
         let controls = Arc::<Controls>::default();
         let feeder = Feeder {
-            rng: Rng::with_seed(streams.world.settings.seed),
+            rng: Rng::with_seed(streams.settings.seed),
             behind_by_stall: vec![false; streams.writers.len()],
             lag_max: Duration::ZERO,
             controls: Arc::clone(&controls),
@@ -63,7 +68,8 @@ impl Feed {
         self.controls.stalled_until.lock().unwrap().insert(stream, Instant::now() + length);
     }
 
-    /// The spans written so far, in all streams.
+    /// The spans written so far, in all streams. In OTLP it includes those that wait for their
+    /// export.
     pub fn spans_written(&self) -> u64 {
         self.controls.spans_written.load(Relaxed)
     }
@@ -94,16 +100,17 @@ struct Feeder {
     streams: Streams,
     controls: Arc<Controls>,
     start: Instant,
-    /// Decides where writes end, never what the bytes are.
+    /// Decides which writes are partial. It has no influence on the bytes of the streams.
     rng: Rng,
-    /// For each writer: it was told to stall and has not caught up since.
+    /// For each writer, whether it was told to stall and has not caught up since. Such a writer
+    /// does not count towards `lag_max`.
     behind_by_stall: Vec<bool>,
     lag_max: Duration,
 }
 
 impl Feeder {
     fn run(mut self) -> Result<Timeline> {
-        while !self.streams.writers.iter().all(|writer| writer.ended) {
+        while !self.streams.writers.iter().all(|writer| writer.has_ended) {
             ensure!(!self.controls.stopped.load(Relaxed), "the feed was stopped");
             let now = Instant::now();
             let caught_up = now < self.start || self.round(now)?;
@@ -114,44 +121,48 @@ impl Feeder {
         let writers = self.streams.writers;
         Ok(Timeline {
             bytes: writers.iter().map(|writer| writer.written_bytes).sum(),
-            marks: writers.into_iter().map(|writer| (writer.stream, writer.marks)).collect(),
+            history: writers.into_iter().map(|writer| (writer.stream, writer.history)).collect(),
             lag_max: self.lag_max,
         })
     }
 
-    /// Writes what is due, and says whether one round was enough for that.
+    /// Writes what is due by `now`, up to the limit of a round. Returns whether that was all of it.
     fn round(&mut self, now: Instant) -> Result<bool> {
-        let settings = &self.streams.world.settings;
-        let lines = settings.lines_per_stream();
-        let due = lines.min(settings.position_at(now - self.start));
+        let settings = &self.streams.settings;
+        let (lines, final_progress) = (settings.lines_per_stream(), self.streams.final_progress());
+        let due = final_progress.min(settings.position_at(now - self.start));
         let stalled_until = self.controls.stalled_until.lock().unwrap().clone();
         let is_stalled = |stream| stalled_until.get(&stream).is_some_and(|&until| now < until);
 
         let mut steps = Vec::new();
         let mut oldest_due = None;
         let mut caught_up = true;
-        for (writer, excused) in self.streams.writers.iter().zip(&mut self.behind_by_stall) {
-            let (start, stalled) = (writer.position, is_stalled(writer.stream));
-            let end = if stalled { start } else { due.min(start + ROUND_LINES_MAX) };
-            if start < end && !*excused {
+        for (writer, is_behind_by_stall) in
+            self.streams.writers.iter().zip(&mut self.behind_by_stall)
+        {
+            let (start, stalled) = (writer.progress, is_stalled(writer.stream));
+            let end = if stalled { start } else { due.min(start + ROUND_PROGRESS_MAX) };
+            if start < end && !*is_behind_by_stall {
                 oldest_due = Some(start.min(oldest_due.unwrap_or(start)));
             }
-            *excused = stalled || (*excused && end < due);
+            *is_behind_by_stall = stalled || (*is_behind_by_stall && end < due);
             caught_up &= stalled || end == due;
-            let torn = self.rng.u32(..4) == 0;
-            let held_bytes = if torn { self.rng.usize(1..=HELD_BYTES_MAX) } else { 0 };
-            steps.push(Step { positions: start..end, held_bytes });
+            let is_partial = self.rng.u32(..4) == 0;
+            let withheld_bytes =
+                if is_partial { self.rng.usize(1..=WITHHELD_BYTES_MAX) } else { 0 };
+            steps.push(Step { progress: start..end, withheld_bytes });
         }
         let oldest_due = oldest_due.map(|position| self.start + settings.time_at(position + 1));
 
         self.streams.round(&steps)?;
         self.lag_max = self.lag_max.max(oldest_due.map_or(Duration::ZERO, |due| due.elapsed()));
         for writer in &mut self.streams.writers {
-            if writer.position == lines && !writer.ended && !is_stalled(writer.stream) {
+            if writer.progress == final_progress && !writer.has_ended && !is_stalled(writer.stream)
+            {
                 writer.end()?;
             }
         }
-        let spans = self.streams.writers.iter().map(|writer| writer.position).sum();
+        let spans = self.streams.writers.iter().map(|writer| writer.progress.min(lines)).sum();
         self.controls.spans_written.store(spans, Relaxed);
         Ok(caught_up)
     }

@@ -1,8 +1,9 @@
-//! A seeded generator of the span streams of Lanternfare, a ticket seller with 400 services.
+//! A deterministic generator of spans, for tests, benchmarks and demonstrations. It simulates
+//! Lanternfare, a fictional ticket seller with 400 services, during a sale.
 //!
-//! [`Settings`] decide every byte. [`Streams`] creates the files, and then either writes them as a
-//! backlog or starts a live [`Feed`], which ends with a [`Timeline`] of what was written when.
-//! [`Rounds`] makes the same in memory. Either can batch the spans as OTLP records.
+//! [`Settings`] decide every byte. [`Streams`] creates files or connects to a Kafka [`Topic`], and
+//! then either writes everything at once or starts a live [`Feed`], which ends with a [`Timeline`]
+//! of what was written when. [`Rounds`] makes the same bytes in memory.
 //!
 //! ```
 //! use etg_traffic::{Settings, Streams};
@@ -13,16 +14,22 @@
 //! # anyhow::Ok(())
 //! ```
 //!
-//! Inside, `services` invents the company and `calls` its call trees. `lanes` cuts the grid of
-//! streams and positions into tiles that are no taller than the reach, `tile` fills one with whole
-//! traces, and `line` writes one span. A tile depends on nothing but the settings, so streams can
-//! be written in any order, at any pace and on separate machines.
+//! Unless it is asked not to, the traffic keeps its reach: the bound on how far apart the spans of
+//! one trace lie in the streams. So there is exactly one right output, against which a run can be
+//! checked.
+//!
+//! There are two sources of spans. They share the company (`services`), the sizes and IDs of traces
+//! (`traces`), and the code that writes to a stream (`writer`).
+//!
+//! - `lines` makes text lines, and scatters each trace's spans at random over streams of equal
+//!   length.
+//! - `otlp` simulates services that are instrumented with OpenTelemetry's SDKs: their spans and
+//!   resources, their failures, and the batches in which each instance exports.
 
-mod calls;
 mod command;
+mod encoding;
 mod feed;
-mod lanes;
-mod line;
+mod lines;
 mod otlp;
 mod random;
 mod rounds;
@@ -30,15 +37,16 @@ mod services;
 mod settings;
 mod streams;
 mod tags;
-mod tile;
 mod timeline;
 mod topic;
-mod world;
+mod traces;
+mod writer;
 
 pub use command::{Args, run};
+pub use encoding::Encoding;
 pub use feed::Feed;
 pub use rounds::{Round, Rounds};
-pub use settings::{Burst, Encoding, Ids, Settings};
+pub use settings::{Burst, Ids, Settings};
 pub use streams::Streams;
 pub use timeline::Timeline;
 pub use topic::Topic;

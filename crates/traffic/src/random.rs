@@ -1,15 +1,18 @@
-//! Randomness that can be drawn again from anywhere, given the same keys.
+//! Random values that are computed from a seed and a key. Unlike the values of one shared
+//! generator, they do not depend on the order in which they are asked for, or on the thread or
+//! machine that asks.
 
 use fastrand::Rng;
 
-/// Scatters the bits of `value`. It is a bijection (SplitMix64's), so unique values stay unique.
+/// Hashes `value` with SplitMix64's finalizer. That is a bijection, so unique values stay unique.
 pub fn scatter(value: u64) -> u64 {
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)
 }
 
-/// A seed for the thing called `key` within the thing whose seed is `seed`.
+/// Derives a new seed from `seed` and `key`: a trace's from the run's, or a span's from its
+/// trace's.
 pub fn derive(seed: u64, key: u64) -> u64 {
     scatter(seed.wrapping_add(key.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15)))
 }

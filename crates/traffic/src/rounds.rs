@@ -2,8 +2,10 @@
 
 use anyhow::Result;
 
-use crate::streams::{ROUND_LINES_MAX, Step, Streams};
-use crate::{Encoding, Settings};
+use crate::encoding::Encoding;
+use crate::settings::Settings;
+use crate::streams::{ROUND_PROGRESS_MAX, Streams};
+use crate::writer::Writer;
 
 /// Makes the lines or records of all streams, a round at a time and on all cores.
 ///
@@ -13,8 +15,8 @@ use crate::{Encoding, Settings};
 /// let settings = Settings { format: Encoding::OtlpProto, spans: 50_000, ..Settings::default() };
 /// let mut rounds = Rounds::new(&settings)?;
 /// while let Some(round) = rounds.advance_to(u64::MAX) {
-///     for (stream, record) in round.iter() {
-///         assert!(stream < settings.streams && !record.is_empty());
+///     for (stream, _record) in round.iter() {
+///         assert!(stream < settings.streams);
 ///     }
 /// }
 /// # anyhow::Ok(())
@@ -23,7 +25,7 @@ pub struct Rounds {
     streams: Streams,
 }
 
-/// What each stream has gained.
+/// What each stream gained in one round.
 pub struct Round {
     format: Encoding,
     /// For each stream, whole lines or records, framed as in its file.
@@ -31,31 +33,29 @@ pub struct Round {
 }
 
 impl Rounds {
-    /// At the start of the streams.
+    /// Starts at the beginning of the streams.
     pub fn new(settings: &Settings) -> Result<Self> {
         Ok(Self { streams: Streams::in_memory(settings)? })
     }
 
-    /// How many spans each stream has had so far. Some may still wait for their batch to fill.
+    /// How far the streams have advanced, as the number of spans that an average stream has had. In
+    /// OTLP the newest of those spans are still waiting in their instances' queues.
     pub fn spans_per_stream(&self) -> u64 {
-        self.streams.writers[0].position
+        self.streams.writers[0].progress
     }
 
-    /// Goes on towards so many spans in each stream, though by no more than 16,384. For the rate of
-    /// the settings, ask for [`Settings::position_at`] the time. `None` once the streams have ended.
+    /// Advances towards `spans_per_stream`, though by no more than 16,384 at a time. To keep the
+    /// rate of the settings, pass [`Settings::position_at`] the elapsed time. Returns `None` after
+    /// the end.
     pub fn advance_to(&mut self, spans_per_stream: u64) -> Option<Round> {
-        let settings = &self.streams.world.settings;
-        let (format, start, last) =
-            (settings.format, self.spans_per_stream(), settings.lines_per_stream());
+        let (start, last) = (self.spans_per_stream(), self.streams.final_progress());
         if start == last {
             return None;
         }
-        let end = spans_per_stream.clamp(start, last.min(start + ROUND_LINES_MAX));
-        let steps = vec![Step { positions: start..end, held_bytes: 0 }; settings.streams];
-        self.streams.round(&steps).expect("only files can fail");
-        let framed =
-            self.streams.writers.iter_mut().map(|writer| std::mem::take(&mut writer.buffer));
-        Some(Round { format, framed: framed.collect() })
+        let end = spans_per_stream.clamp(start, last.min(start + ROUND_PROGRESS_MAX));
+        self.streams.write_positions(start..end).expect("writing to memory cannot fail");
+        let framed = self.streams.writers.iter_mut().map(Writer::take_buffer).collect();
+        Some(Round { format: self.streams.settings.format, framed })
     }
 }
 
@@ -66,21 +66,8 @@ impl Round {
             .flat_map(|stream| self.of(stream).map(move |record| (stream, record)))
     }
 
-    /// Those of one stream.
+    /// The lines or records of one stream, without their framing.
     pub fn of(&self, stream: usize) -> impl Iterator<Item = &[u8]> {
         self.format.records(&self.framed[stream])
-    }
-}
-
-impl Encoding {
-    /// The whole lines or records in `framed`, without their framing.
-    pub(crate) fn records(self, mut framed: &[u8]) -> impl Iterator<Item = &[u8]> {
-        std::iter::from_fn(move || {
-            if self == Self::OtlpProto {
-                let length = u32::from_be_bytes(framed.split_off(..4)?.try_into().ok()?);
-                return framed.split_off(..length as usize);
-            }
-            framed.split_off(..=memchr::memchr(b'\n', framed)?)?.strip_suffix(b"\n")
-        })
     }
 }

@@ -50,7 +50,8 @@ const DOMAINS: [&str; 40] = [
     "audit",
 ];
 
-/// Each domain has one service of each role. Calls go only down this list, so they cannot loop.
+/// Each domain has one service of each role. A service only calls roles that come later in this
+/// list, so there are no cycles of calls.
 const ROLES: [(&str, Protocol); 10] = [
     ("gateway", Protocol::Http),
     ("web", Protocol::Http),
@@ -64,7 +65,7 @@ const ROLES: [(&str, Protocol); 10] = [
     ("db", Protocol::Sql),
 ];
 
-/// The roles from here on hold data, and call nobody.
+/// The roles from this index on are data stores, which call nobody.
 const FIRST_DATA_ROLE: usize = 8;
 const OPERATIONS_PER_SERVICE: usize = 4;
 const NOUNS: [&str; 12] = [
@@ -73,10 +74,27 @@ const NOUNS: [&str; 12] = [
 ];
 
 /// An index into the operations of [`Services`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct OperationId(u16);
 
-/// A machine that runs one service.
+/// An index into [`Services::all`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ServiceId(u16);
+
+impl ServiceId {
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// One role in one business domain, such as `checkout-api`.
+pub struct Service {
+    pub name: String,
+    pub domain: &'static str,
+    pub role: &'static str,
+}
+
+/// A machine that runs one service, in text lines. OTLP has instances instead, whose number varies.
 pub struct Host {
     pub address: String,
     pub clock_skew_us: i64,
@@ -84,11 +102,17 @@ pub struct Host {
 
 /// Something that a service can be asked to do. A span is one run of it.
 pub struct Operation {
-    /// The two fields `serviceName|spanName`.
+    pub service: ServiceId,
+    pub protocol: Protocol,
+    /// Such as `GET /cart/hold`, `ListQuote` or `SELECT entry`.
+    pub name: String,
+    /// What it acts on, such as `Hold`.
+    pub noun: &'static str,
+    /// The two fields `serviceName|spanName` of a text line.
     pub names: String,
     pub tags: Tags,
     hosts: Range<usize>,
-    /// The operations of other services that it calls. There are none if it holds data.
+    /// The operations of other services that it calls. A data store has none.
     pub callees: Vec<OperationId>,
     /// The cache and the database of its own domain.
     pub data: [OperationId; 2],
@@ -96,13 +120,14 @@ pub struct Operation {
 
 /// All 400 services.
 pub struct Services {
+    services: Vec<Service>,
     operations: Vec<Operation>,
     hosts: Vec<Host>,
 }
 
 impl Services {
     pub fn invent(rng: &mut Rng) -> Self {
-        let mut services = Self { operations: Vec::new(), hosts: Vec::new() };
+        let mut services = Self { services: Vec::new(), operations: Vec::new(), hosts: Vec::new() };
         for role in 0..ROLES.len() {
             for domain in 0..DOMAINS.len() {
                 services.add_service(rng, role, domain);
@@ -124,13 +149,26 @@ impl Services {
             let noun = pick(rng, &NOUNS);
             let (name, tags) = protocol.invent(rng, DOMAINS[domain], &service, noun);
             self.operations.push(Operation {
+                service: ServiceId(self.services.len() as u16),
+                protocol,
+                noun,
                 names: format!("{service}|{name}"),
+                name,
                 tags,
                 hosts: hosts.clone(),
                 callees: callees(rng, role, domain),
                 data: [FIRST_DATA_ROLE, FIRST_DATA_ROLE + 1].map(|role| any_of(rng, role, domain)),
             });
         }
+        self.services.push(Service { name: service, domain: DOMAINS[domain], role: role_name });
+    }
+
+    pub fn all(&self) -> &[Service] {
+        &self.services
+    }
+
+    pub fn service(&self, id: ServiceId) -> &Service {
+        &self.services[id.index()]
     }
 
     pub fn operation(&self, id: OperationId) -> &Operation {
@@ -141,7 +179,7 @@ impl Services {
         &self.hosts[operation.hosts.clone()]
     }
 
-    /// Where a request comes in.
+    /// Draws the gateway operation at which a request comes in.
     pub fn entry(rng: &mut Rng) -> OperationId {
         let domain = popular(rng, DOMAINS.len());
         any_of(rng, 0, domain)
@@ -175,8 +213,8 @@ fn callees(rng: &mut Rng, role: usize, domain: usize) -> Vec<OperationId> {
         .collect()
 }
 
-/// Most clocks are a few milliseconds off, and one in fifty has lost its time server.
-fn clock_skew_us(rng: &mut Rng) -> i64 {
+/// Most clocks are up to 2 ms off. One in fifty has lost its time server, and is up to 2 s off.
+pub fn clock_skew_us(rng: &mut Rng) -> i64 {
     let bound_us = if rng.u32(..50) == 0 { 2_000_000 } else { 2_000 };
     rng.i64(-bound_us..=bound_us)
 }

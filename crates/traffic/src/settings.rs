@@ -1,27 +1,32 @@
-//! All that decides the bytes of the streams.
+//! The settings of the traffic. They decide every byte of the streams.
 
-use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Command, FromArgMatches, ValueEnum};
 
-use crate::line::{FAT_LINE_BYTES, LINE_BYTES, LONG_LINE_BYTES};
+use crate::encoding::Encoding;
 
-/// A tile is laid out in memory, and may have a quarter of this many spans.
+/// A tile of text lines is laid out in memory, and can have a quarter of this many spans.
 const REACH_TIMES_STREAMS_MAX: u64 = 200_000_000;
+/// The limit of `--reach-time` and `--resent-after`. Spans wait in memory for that long.
+const DELAY_MAX: Duration = Duration::from_secs(3600);
+/// The size of a span that `--fat-spans` chooses.
+pub const FAT_SPAN_BYTES: usize = 8_000;
+/// How many times longer than usual `--long-lines-in` makes a span.
+pub const LONG_SPAN_FACTOR: usize = 10;
 
-/// The traffic to generate. Equal settings give equal bytes. The default is a sale.
+/// The traffic to generate. Equal settings give equal bytes. The defaults describe a ticket sale.
 #[derive(Args, Clone, Debug)]
 pub struct Settings {
-    /// Seed of all that is random
+    /// Seed of all random choices
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// Number of streams
     #[arg(long, default_value_t = 16, value_name = "N")]
     pub streams: usize,
-    /// Spans in all streams together, rounded up so that the streams are equally long
+    /// Spans in all streams together, rounded up to a multiple of the number of streams
     #[arg(long, default_value_t = 1_000_000, value_name = "N")]
     pub spans: u64,
     /// Spans a second in all streams together: the pace of start times, and of a live feed
@@ -30,7 +35,8 @@ pub struct Settings {
     /// The Unix time of the first spans, in seconds. Start times never come from a real clock
     #[arg(long, default_value_t = 1_780_308_000, value_name = "TIME")]
     pub opening: u32,
-    /// Greatest difference between the positions of a trace's spans
+    /// Greatest difference between the positions of a trace's spans. For OTLP, divide it by --batch
+    /// and round up to get the reach in records
     #[arg(long, default_value_t = 20_000, value_name = "LINES")]
     pub reach: u64,
     /// Share of traces that fail, from 0 to 1
@@ -48,7 +54,7 @@ pub struct Settings {
     /// Share of spans that are 8 KB long, from 0 to 1
     #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
     pub fat_spans: f64,
-    /// Make this stream's lines ten times as long
+    /// Make this stream's spans ten times as long
     #[arg(long, value_name = "STREAM")]
     pub long_lines_in: Option<usize>,
     /// Put every error span in this stream
@@ -57,32 +63,33 @@ pub struct Settings {
     /// How trace IDs are chosen
     #[arg(long, value_enum, default_value_t = Ids::Random)]
     pub ids: Ids,
-    /// Give trace IDs 32 digits instead of 16
+    /// Give trace IDs in text lines 32 digits instead of 16. In OTLP they always have 32
     #[arg(long)]
     pub long_ids: bool,
     /// How to write the spans. Give `etg up` the same as --input
     #[arg(long, value_enum, default_value_t = Encoding::Lines)]
     pub format: Encoding,
-    /// Spans in an OTLP record. Their reach in records is the reach divided by this, rounded up
-    #[arg(long, default_value_t = 500, value_name = "N")]
+    /// OTLP: the most spans that an instance of a service exports at once
+    #[arg(long, default_value_t = 512, value_name = "N")]
     pub batch: u64,
-}
-
-/// How spans are written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Encoding {
-    /// A span a line
-    Lines,
-    /// Batches in OTLP protobuf, each after its length
-    OtlpProto,
-    /// Batches in OTLP JSON, one a line
-    OtlpJson,
-}
-
-impl fmt::Display for Encoding {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.to_possible_value().expect("none is hidden").get_name())
-    }
+    /// OTLP: keep a reach in time, such as 5s, in place of --reach, and make each export a record
+    /// of its own. It is the default for Kafka, with 5s
+    #[arg(long, value_parser = humantime::parse_duration, conflicts_with = "reach", value_name = "DURATION")]
+    pub reach_time: Option<Duration>,
+    /// OTLP: how many times more spans the busiest stream gets than the quietest
+    #[arg(long, default_value_t = 3.0, value_name = "RATIO")]
+    pub stream_skew: f64,
+    /// OTLP: share of failing traces that break the reach, from 0 to 1. Each is a timeout whose
+    /// callee runs on for 2.5 to 4 times the reach
+    #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
+    pub overrunning: f64,
+    /// OTLP: share of exports that are sent twice, as after a lost acknowledgement, from 0 to 1
+    #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
+    pub resent: f64,
+    /// OTLP: send the second copy this much later, even if that breaks the reach [default: within
+    /// it]
+    #[arg(long, value_parser = humantime::parse_duration, requires = "resent", value_name = "DURATION")]
+    pub resent_after: Option<Duration>,
 }
 
 /// How trace IDs are chosen. No two traces share one.
@@ -108,32 +115,34 @@ pub struct Burst {
 }
 
 impl Settings {
-    /// The number of lines that each stream ends with.
+    /// The number of lines that each stream ends with. For OTLP, the spans of an average stream.
     pub fn lines_per_stream(&self) -> u64 {
         self.spans.div_ceil(self.streams as u64)
     }
 
-    /// How many spans share a position.
+    /// How many spans share a position. For OTLP it is an average, and assumes a reach in records.
     pub fn spans_per_position(&self) -> u64 {
         if self.format == Encoding::Lines { 1 } else { self.batch }
     }
 
-    /// The `--reach` of a cluster that reads these streams, which counts lines or records.
+    /// The `--reach` of a cluster that reads these streams, which counts lines or records. It does
+    /// not hold if the settings have a reach in time.
     pub fn reach_in_positions(&self) -> u64 {
         self.reach.div_ceil(self.spans_per_position())
     }
 
     /// The size of all streams together: to within a few percent for lines, roughly for OTLP.
     pub fn bytes_estimate(&self) -> u64 {
-        let usual = LINE_BYTES + if self.long_ids { 16 } else { 0 };
-        let long = self.long_lines_in.map_or(0, |_| (LONG_LINE_BYTES - usual) / self.streams);
-        let thin = (usual + long) as f64 * (1.0 - self.fat_spans);
-        let otlp = match self.format {
+        let usual = self.format.usual_span_bytes() + if self.long_ids { 16 } else { 0 };
+        let long_stream = self.long_lines_in.map_or(0, |_| (LONG_SPAN_FACTOR - 1) * usual);
+        let thin = (usual + long_stream / self.streams) as f64 * (1.0 - self.fat_spans);
+        let span = thin + FAT_SPAN_BYTES as f64 * self.fat_spans;
+        // A resource is about as large as two spans, and an export is on average half full.
+        let resource = match self.format {
             Encoding::Lines => 0.0,
-            Encoding::OtlpProto => 130.0 + 200.0 / self.batch as f64,
-            Encoding::OtlpJson => 700.0 + 400.0 / self.batch as f64,
+            _ => 4.0 * usual as f64 / self.batch as f64,
         };
-        (self.spans as f64 * (thin + otlp + FAT_LINE_BYTES as f64 * self.fat_spans)) as u64
+        (self.spans as f64 * (span + resource) * (1.0 + self.resent)) as u64
     }
 
     /// How long after the start the streams are due to reach `position`.
@@ -159,7 +168,18 @@ impl Settings {
             self.reach.saturating_mul(self.streams as u64) <= REACH_TIMES_STREAMS_MAX,
             "the reach times the number of streams may be {REACH_TIMES_STREAMS_MAX} at most"
         );
-        for share in [self.failing, self.fat_spans, self.burst.map_or(0.0, |burst| burst.share)] {
+        ensure!((1.0..=1000.0).contains(&self.stream_skew), "--stream-skew must be 1 to 1000");
+        ensure!(
+            self.reach_time.max(self.resent_after) <= Some(DELAY_MAX),
+            "--reach-time and --resent-after may be an hour at most"
+        );
+        let needs_otlp = self.reach_time.is_some() || self.overrunning > 0.0 || self.resent > 0.0;
+        ensure!(
+            !needs_otlp || self.format != Encoding::Lines,
+            "--reach-time, --overrunning and --resent need --format otlp-proto or otlp-json"
+        );
+        let in_burst = self.burst.map_or(0.0, |burst| burst.share);
+        for share in [self.failing, self.fat_spans, in_burst, self.overrunning, self.resent] {
             ensure!((0.0..=1.0).contains(&share), "a share must be from 0 to 1, not {share}");
         }
         [self.long_lines_in, self.errors_in]

@@ -1,13 +1,13 @@
-//! What spans of each protocol are called, and the tags that they carry.
+//! The protocols that services speak, the names of their operations, and their tags in text lines.
 //!
-//! Tags are mostly text that an operation repeats, around a few numbers. That decides how well the
-//! streams compress, so it is kept close to real data.
+//! An operation's tags are mostly constant text, with a few numbers that vary. That proportion
+//! decides how well the streams compress, so it is kept close to that of real data.
 
 use fastrand::Rng;
 
 use crate::random::pick;
 
-/// Tags that look like an error to a careless search, and are none.
+/// Tags that look like an error to a careless search, but do not mark one.
 pub const NEAR_MISSES: [&str; 8] = [
     "&error=0",
     "&error=false",
@@ -28,10 +28,10 @@ pub const CAUSES: [&str; 5] = [
     "&error.message=unexpected null in response",
 ];
 pub const BURST_CAUSE: &str = "&error.message=connection pool exhausted";
-pub const PASSED_ON: &str = "&error.message=a call failed";
+pub const PROPAGATED: &str = "&error.message=a call failed";
 
 /// How an operation is called.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Protocol {
     Http,
     Grpc,
@@ -42,7 +42,7 @@ pub enum Protocol {
 
 /// A value that changes from span to span, or from trace to trace.
 #[derive(Clone, Copy)]
-pub enum Blank {
+pub enum Variable {
     /// The buyer, the same in a whole trace.
     User,
     /// The event on sale, the same in a whole trace. A few are very popular.
@@ -51,12 +51,14 @@ pub enum Blank {
     Below(u32),
 }
 
-/// The tags of an operation: `opening`, the status, any error tags, and then the `rest`.
+/// The tags of an operation. A line has `opening`, then one of the two statuses, and then the
+/// `rest`, in which each text is followed by a variable's value. Error tags come before or after
+/// the `rest`.
 pub struct Tags {
     pub opening: String,
     pub status_healthy: &'static str,
     pub status_failed: &'static str,
-    pub rest: Vec<(String, Blank)>,
+    pub rest: Vec<(String, Variable)>,
 }
 
 impl Protocol {
@@ -79,9 +81,12 @@ fn http(rng: &mut Rng, domain: &str, noun: &str) -> (String, Tags) {
         status_healthy: "&http.status_code=200",
         status_failed: "&http.status_code=500",
         rest: vec![
-            (format!("&http.url=http://{domain}.lanternfare.example/{noun}?event="), Blank::Event),
-            ("&user.id=".into(), Blank::User),
-            ("&bytes=".into(), Blank::Below(20_000)),
+            (
+                format!("&http.url=http://{domain}.lanternfare.example/{noun}?event="),
+                Variable::Event,
+            ),
+            ("&user.id=".into(), Variable::User),
+            ("&bytes=".into(), Variable::Below(20_000)),
         ],
     };
     (format!("{method} /{domain}/{noun}"), tags)
@@ -94,9 +99,9 @@ fn grpc(rng: &mut Rng, domain: &str, noun: &str) -> (String, Tags) {
         status_healthy: "&rpc.grpc.status_code=0",
         status_failed: "&rpc.grpc.status_code=14",
         rest: vec![
-            ("&event.id=".into(), Blank::Event),
-            ("&user.id=".into(), Blank::User),
-            ("&thread.name=grpc-".into(), Blank::Below(64)),
+            ("&event.id=".into(), Variable::Event),
+            ("&user.id=".into(), Variable::User),
+            ("&thread.name=grpc-".into(), Variable::Below(64)),
         ],
     };
     (format!("{verb}{noun}"), tags)
@@ -108,9 +113,9 @@ fn queue(service: &str, topic: &str) -> (String, Tags) {
         status_healthy: "&outcome=ack",
         status_failed: "&outcome=nack",
         rest: vec![
-            ("&messaging.partition=".into(), Blank::Below(48)),
-            ("&messaging.offset=".into(), Blank::Below(900_000_000)),
-            ("&user.id=".into(), Blank::User),
+            ("&messaging.partition=".into(), Variable::Below(48)),
+            ("&messaging.offset=".into(), Variable::Below(900_000_000)),
+            ("&user.id=".into(), Variable::User),
         ],
     };
     (format!("process {topic}"), tags)
@@ -123,9 +128,9 @@ fn redis(rng: &mut Rng, service: &str, noun: &str) -> (String, Tags) {
         status_healthy: "&db.status=OK",
         status_failed: "&db.status=ERR",
         rest: vec![
-            (format!("&db.statement={command} {noun}:"), Blank::Event),
-            (":".into(), Blank::User),
-            ("&db.connection=".into(), Blank::Below(200)),
+            (format!("&db.statement={command} {noun}:"), Variable::Event),
+            (":".into(), Variable::User),
+            ("&db.connection=".into(), Variable::Below(200)),
         ],
     };
     (format!("{command} {noun}"), tags)
@@ -138,14 +143,14 @@ fn sql(domain: &str, noun: &str) -> (String, Tags) {
         status_healthy: "&db.status=00000",
         status_failed: "&db.status=53300",
         rest: vec![
-            (format!("&db.statement={query}"), Blank::Below(90_000_000)),
-            ("&db.rows=".into(), Blank::Below(40)),
+            (format!("&db.statement={query}"), Variable::Below(90_000_000)),
+            ("&db.rows=".into(), Variable::Below(40)),
         ],
     };
     (format!("SELECT {noun}"), tags)
 }
 
-/// At least `bytes` of stack frames, from which long lines take their bulk.
+/// At least `bytes` of stack frames, with which long spans are padded.
 pub fn stack_frames(rng: &mut Rng, bytes: usize) -> String {
     const CLASSES: [&str; 6] = ["Router", "SeatMap", "HoldLedger", "Retry", "PriceBook", "Codec"];
     const METHODS: [&str; 6] = ["apply", "handle", "lookup", "commit", "decode", "await"];

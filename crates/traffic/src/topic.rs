@@ -10,12 +10,13 @@ use rdkafka::producer::{BaseRecord, DeliveryResult, Producer, ProducerContext, T
 use rdkafka::types::RDKafkaErrorCode;
 use rdkafka::{ClientConfig, ClientContext};
 
-use crate::Encoding;
+use crate::encoding::Encoding;
 
-/// Each has one thread for a broker, which the sale would be too much for.
+/// A producer has only one thread for each broker, which cannot send 2M spans a second. So the
+/// partitions are divided among several producers.
 const PRODUCERS_MAX: usize = 8;
-const PATIENCE: Duration = Duration::from_secs(10);
-/// For those that the user has not set.
+const METADATA_TIMEOUT: Duration = Duration::from_secs(10);
+/// librdkafka's settings, where the user has not set them.
 const DEFAULTS: [(&str, &str); 5] = [
     ("enable.idempotence", "true"),
     ("linger.ms", "10"),
@@ -29,7 +30,7 @@ const DEFAULTS: [(&str, &str); 5] = [
 pub struct Topic {
     /// librdkafka's settings, with the brokers among them.
     pub config: ClientConfig,
-    /// Its name.
+    /// The topic's name.
     pub name: String,
 }
 
@@ -41,7 +42,7 @@ pub(crate) struct Partition {
     format: Encoding,
 }
 
-/// Keeps the first failure.
+/// Receives the producer's delivery reports, and keeps the first failure.
 #[derive(Default)]
 struct Deliveries(Mutex<Option<KafkaError>>);
 
@@ -58,7 +59,7 @@ impl ProducerContext for Deliveries {
 }
 
 impl Topic {
-    /// The first `streams` partitions.
+    /// Connects, and returns a sender for each of the first `streams` partitions.
     pub(crate) fn partitions(&self, streams: usize, format: Encoding) -> Result<Vec<Partition>> {
         let mut config = self.config.clone();
         for (name, value) in
@@ -76,7 +77,7 @@ impl Topic {
         let producers: Vec<_> =
             (0..streams.min(PRODUCERS_MAX)).map(create).collect::<Result<_>>()?;
         for producer in &producers {
-            let metadata = producer.client().fetch_metadata(Some(&self.name), PATIENCE);
+            let metadata = producer.client().fetch_metadata(Some(&self.name), METADATA_TIMEOUT);
             let metadata = metadata.context("cannot reach Kafka")?;
             let found = metadata.topics().first().map_or(0, |topic| topic.partitions().len());
             ensure!(found >= streams, "create topic {} with {streams} partitions first", self.name);

@@ -131,6 +131,8 @@ impl Args {
         let chosen = self.store.clone().map(Choice::Given).or(self.local_bucket.map(Choice::Local));
         setup.bucket = chosen.or(setup.bucket);
         setup.reach_time = self.reach_time.or(setup.reach_time);
+        // Traffic with a reach in time must keep the cluster's, if that is the shorter.
+        setup.traffic.reach_time = setup.traffic.reach_time.min(setup.reach_time);
         setup.allow_for_reach_time();
         setup.up_args.extend_from_slice(&self.up_args);
         Setup {

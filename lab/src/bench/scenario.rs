@@ -104,7 +104,7 @@ pub const SCENARIOS: &[Scenario] = &[
     .with_script(delay_stream),
     Scenario::new(
         "otlp",
-        "The sale as files of OTLP protobuf, 500 spans a record, for 20 s",
+        "The sale as files of OTLP protobuf, about 500 spans a record, for 20 s",
         |setup| (setup.traffic.format, setup.seconds) = (Encoding::OtlpProto, 20),
     ),
     Scenario::new("otlp-json", "The same in OTLP JSON, for 5 s", |setup| {
@@ -117,7 +117,7 @@ pub const SCENARIOS: &[Scenario] = &[
     ),
     Scenario::new("kafka-otlp", "The sale from Kafka as OTLP protobuf, for 30 s", |setup| {
         (setup.is_on_kafka, setup.seconds) = (true, 30);
-        setup.traffic.format = Encoding::OtlpProto;
+        otlp_from_sdks(setup);
     }),
     Scenario::new(
         "kafka-long-reach",
@@ -125,9 +125,8 @@ pub const SCENARIOS: &[Scenario] = &[
         |setup| {
             (setup.is_on_kafka, setup.seconds, setup.collectors) = (true, 330, 4);
             (setup.traffic.streams, setup.traffic.rate) = (1, 125_000);
-            setup.traffic.format = Encoding::OtlpProto;
-            setup.up_args.extend(["--reach-time", "5m"].map(Into::into));
-            setup.wait_limit += Duration::from_secs(300);
+            otlp_from_sdks(setup);
+            setup.reach_time = Some(Duration::from_secs(300));
         },
     ),
 ];
@@ -135,6 +134,14 @@ pub const SCENARIOS: &[Scenario] = &[
 fn by_time(setup: &mut Setup) {
     (setup.reach_time, setup.seconds) = (Some(Duration::from_secs(5)), 30);
     setup.wait_limit = Duration::from_secs(2);
+}
+
+/// Each SDK's batch is a record of its own. Partitions then differ in length, so only a reach in
+/// time can hold, and a trace's wait is measured from when its last span entered the topic.
+fn otlp_from_sdks(setup: &mut Setup) {
+    let reach = Some(Duration::from_secs(5));
+    (setup.traffic.format, setup.traffic.reach_time) = (Encoding::OtlpProto, reach);
+    setup.reach_time = reach;
 }
 
 fn delay_stream(running: &mut Running) -> Result<()> {

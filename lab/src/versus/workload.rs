@@ -80,9 +80,8 @@ impl Workload {
             streams: args.partitions,
             rate: args.rate,
             spans: args.rate * args.seconds,
-            reach: args.rate / args.partitions as u64,
+            reach_time: Some(Duration::from_secs(1)),
             trace_spans: args.trace_spans,
-            long_ids: true,
             ..Settings::default()
         };
         let (mut source, mut records) = (Rounds::new(&settings)?, Vec::new());

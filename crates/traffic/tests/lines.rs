@@ -1,4 +1,4 @@
-//! Holds generated streams against what the settings promise.
+//! Checks generated text lines against what the settings promise.
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
@@ -182,4 +182,26 @@ fn streams_that_were_written_before_are_refused() {
         (tempfile::tempdir().unwrap(), Settings { spans: 99, ..Settings::default() });
     Streams::create(dir.path(), &settings).unwrap().write_backlog().unwrap();
     assert!(Streams::create(dir.path(), &settings).is_err());
+}
+
+/// Benchmarks compare old and new commits on generated lines, so these hashes must never be
+/// updated.
+#[test]
+fn the_lines_of_a_seed_never_change() {
+    let plain = Settings { spans: 50_000, ..Settings::default() };
+    let unusual = Settings {
+        seed: 5,
+        streams: 3,
+        reach: 77,
+        burst: Some("0s,10ms,0.3".parse().unwrap()),
+        giant_traces: 2,
+        fat_spans: 0.01,
+        long_lines_in: Some(1),
+        errors_in: Some(2),
+        ids: Ids::Similar,
+        long_ids: true,
+        ..plain.clone()
+    };
+    let hash = |settings| xxhash_rust::xxh3::xxh3_64(backlog(settings).concat().as_bytes());
+    assert_eq!([hash(&plain), hash(&unusual)], [0x163d1c516984f6cb, 0xa7c0616b446232bb,]);
 }

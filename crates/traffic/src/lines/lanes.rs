@@ -1,16 +1,22 @@
-//! The geometry that keeps the reach.
+//! Cuts the grid of streams and positions into tiles, so that no trace can exceed the reach.
 //!
-//! A *row* is one position in all streams. Rows are dealt out to a few *lanes*, in a pattern that
-//! repeats every `reach` positions, and each lane is cut into *tiles* of consecutive rows. A trace
-//! lies within one tile. If a lane has `n` rows in each period, any `n + 1` consecutive ones span
-//! exactly the reach, so tiles of at most that height keep it.
+//! A *row* is one position in all streams, and a *tile* is a set of rows. All spans of a trace lie
+//! in one tile, so it is enough that a tile's first and last rows are at most the reach apart.
 //!
-//! The lanes interleave and their tiles differ in height, so traces overlap everywhere: a cut
-//! through the streams nearly always goes through some.
+//! If tiles were simply consecutive blocks of rows, no trace would cross the boundary between two
+//! blocks, and a reader whose windows happened to end there would never be tested. So the rows are
+//! first interleaved among four *lanes*, in turn, and each lane is cut into tiles of a different
+//! height. Wherever one lane's tile ends, the other lanes are in the middle of theirs.
+//!
+//! The assignment to lanes starts over every `reach` positions. If a lane has `n` rows in each such
+//! period, then any `n + 1` consecutive rows of it span exactly the reach. The tallest tiles have
+//! that height. With a reach of 8, lane 0 has the positions 0, 4, 8, 12, 16, 20 and so on, and its
+//! tiles are {0, 4, 8} and {12, 16, 20}.
 
 use std::ops::Range;
 
-/// The tiles of each lane span this fraction of the reach. Primes keep their edges apart.
+/// The tiles of each lane span the reach divided by this. The numbers have no common factors, so
+/// that the boundaries of tiles in different lanes rarely coincide.
 const REACH_DIVISORS: [u64; 4] = [1, 3, 7, 19];
 
 /// One tile: a range of one lane's rows.
@@ -78,7 +84,8 @@ impl Lanes {
         self.rows_before(lane, self.lines).div_ceil(self.tile_rows(lane))
     }
 
-    /// A lane's tiles at `positions`, each with its rows there, counted from the tile's first.
+    /// The tiles of a lane that overlap `positions`, each with the rows that do. Those are counted
+    /// from the tile's first row.
     pub fn tiles(
         self,
         lane: u64,

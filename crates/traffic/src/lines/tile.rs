@@ -5,25 +5,26 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::calls::{CallTrees, TreeId};
-use crate::lanes::TileId;
+use super::calls::{CallTrees, TreeId};
+use super::lanes::TileId;
+use super::model::Model;
 use crate::random::derive;
-use crate::world::World;
 
 /// One request.
 pub struct Trace {
-    /// No other trace has the same. Its ID and all its randomness follow from it.
+    /// No other trace has the same number. The trace's ID and all its random values follow from it.
     pub number: u64,
     pub start_us: u64,
     pub tree: TreeId,
     pub failure: Option<Failure>,
 }
 
-/// An error in one span, which some of its callers pass on.
+/// An error that begins in one span, and propagates to some of that span's ancestors.
 #[derive(Clone, Copy)]
 pub struct Failure {
-    pub culprit: u32,
-    /// Callers above this depth coped with it.
+    /// The index of the span in which it begins.
+    pub origin: u32,
+    /// Ancestors that are nearer to the root than this depth handled the error, and are healthy.
     pub depth_min: u8,
     pub in_burst: bool,
 }
@@ -38,16 +39,16 @@ struct Cell {
 /// Some rows of all streams, and the traces that fill them.
 pub struct Tile {
     traces: Vec<Trace>,
-    /// One stream's cells after another's.
+    /// All cells of the first stream, then all of the second, and so on.
     cells: Vec<Cell>,
     height: usize,
 }
 
 impl Tile {
-    pub fn fill(world: &World, id: TileId) -> Self {
-        let mut filler = Filler::new(world, id);
-        filler.add_traces();
-        filler.into_tile()
+    pub fn fill(model: &Model, id: TileId) -> Self {
+        let mut builder = TileBuilder::new(model, id);
+        builder.add_traces();
+        builder.into_tile()
     }
 
     /// The spans of one stream in `rows`: each one's trace, and its index there.
@@ -57,10 +58,15 @@ impl Tile {
     }
 }
 
-/// A tile in the making. Its first traces are *stretched*: they have one span in the top row and
-/// their root in the bottom row, so in the tallest tiles they use exactly the whole reach.
-struct Filler<'a> {
-    world: &'a World,
+/// A tile that is being filled.
+///
+/// Spans are collected in three groups, for the top row, the bottom row and all rows between, and
+/// each group is shuffled at the end. The first traces, one for each stream, are *stretched*: their
+/// last span goes in the top row and their root in the bottom row. In the tallest tiles such a
+/// trace spans exactly the reach, which exposes off-by-one errors in a reader. The last trace is
+/// cut short to fit.
+struct TileBuilder<'a> {
+    model: &'a Model,
     id: TileId,
     rng: Rng,
     height: usize,
@@ -72,14 +78,14 @@ struct Filler<'a> {
     bottom: Vec<Cell>,
 }
 
-impl<'a> Filler<'a> {
-    fn new(world: &'a World, id: TileId) -> Self {
-        let (settings, rows) = (&world.settings, world.lanes.rows(id));
-        let time_at = |row| settings.time_at(world.lanes.position(id.lane, row));
-        // A tile has no more traces than cells, so the numbers of two tiles cannot meet.
+impl<'a> TileBuilder<'a> {
+    fn new(model: &'a Model, id: TileId) -> Self {
+        let (settings, rows) = (&model.settings, model.lanes.rows(id));
+        let time_at = |row| settings.time_at(model.lanes.position(id.lane, row));
+        // A tile has no more traces than cells, so the trace numbers of two tiles cannot collide.
         let first_number = (id.lane << 56) + rows.start * settings.streams as u64;
         Self {
-            world,
+            model,
             id,
             rng: Rng::with_seed(derive(!settings.seed, first_number)),
             height: (rows.end - rows.start) as usize,
@@ -97,7 +103,7 @@ impl<'a> Filler<'a> {
     }
 
     fn add_traces(&mut self) {
-        let streams = self.world.settings.streams;
+        let streams = self.model.settings.streams;
         let middle_cells = self.middle_height() * streams;
         self.middle.reserve(middle_cells);
         let mut giants = self.giants();
@@ -110,7 +116,7 @@ impl<'a> Filler<'a> {
             let giant = giants > 0;
             giants -= u64::from(giant);
             let tree = if giant { CallTrees::GIANT } else { self.draw_tree(edge_cells) };
-            let spans = self.world.trees.calls(tree).len().min(room) as u32;
+            let spans = self.model.trees.calls(tree).len().min(room) as u32;
             self.add_trace(tree, spans, giant);
             self.place_last_trace(spans, edge_cells > 0);
         }
@@ -119,7 +125,7 @@ impl<'a> Filler<'a> {
     fn draw_tree(&mut self, spans_min: usize) -> TreeId {
         loop {
             let tree = CallTrees::draw(&mut self.rng);
-            if self.world.trees.calls(tree).len() >= spans_min {
+            if self.model.trees.calls(tree).len() >= spans_min {
                 return tree;
             }
         }
@@ -130,22 +136,22 @@ impl<'a> Filler<'a> {
         if self.id.lane != 0 {
             return 0;
         }
-        let (total, tiles) = (self.world.settings.giant_traces, self.world.lanes.tile_count(0));
+        let (total, tiles) = (self.model.settings.giant_traces, self.model.lanes.tile_count(0));
         let before = |index: u64| total.saturating_mul(index).div_ceil(tiles);
         before(self.id.index + 1) - before(self.id.index)
     }
 
     fn add_trace(&mut self, tree: TreeId, spans: u32, giant: bool) {
-        let settings = &self.world.settings;
+        let settings = &self.model.settings;
         let (first_us, last_us) = (self.times.start.as_micros(), self.times.end.as_micros());
         let start_us = self.rng.u64(first_us as u64..=last_us as u64);
         let burst = settings.burst.filter(|burst| burst.covers(Duration::from_micros(start_us)));
         let share = burst.map_or(settings.failing, |burst| burst.share);
 
-        let failure = if self.traces.is_empty() && !giant && self.is_hard_case(share) {
+        let failure = if self.traces.is_empty() && !giant && self.fails_at_the_limit(share) {
             // The only error lies at one end of the reach, and a span at the other.
-            let culprit = if self.rng.bool() { 0 } else { spans - 1 };
-            Some(Failure { culprit, depth_min: u8::MAX, in_burst: false })
+            let origin = if self.rng.bool() { 0 } else { spans - 1 };
+            Some(Failure { origin, depth_min: u8::MAX, in_burst: false })
         } else if giant || self.rng.f64() < share {
             Some(self.draw_failure(tree, spans, burst.is_some()))
         } else {
@@ -155,25 +161,26 @@ impl<'a> Filler<'a> {
         self.traces.push(Trace { number, start_us, tree, failure });
     }
 
-    /// Left to chance, hardly any trace would both fail and use the whole reach. So the first trace
-    /// of a tall tile fails more often: as often as one in a thousand of the tile's spans would.
-    fn is_hard_case(&mut self, share: f64) -> bool {
-        let cells = self.height * self.world.settings.streams;
+    /// Left to chance, hardly any trace would both fail and span the whole reach. So the first
+    /// trace of each tile in the tallest lane gets one extra chance to fail for every thousand
+    /// spans in the tile.
+    fn fails_at_the_limit(&mut self, share: f64) -> bool {
+        let cells = self.height * self.model.settings.streams;
         self.id.lane == 0 && self.rng.f64() < share * cells as f64 / 1000.0
     }
 
     fn draw_failure(&mut self, tree: TreeId, spans: u32, in_burst: bool) -> Failure {
-        let calls = &self.world.trees.calls(tree)[..spans as usize];
-        let mut culprit = self.rng.u32(..spans);
-        // The cause of a burst is a database, which calls nobody.
-        while in_burst && calls[culprit as usize].subtree_end.min(spans) > culprit + 1 {
-            culprit += 1;
+        let calls = &self.model.trees.calls(tree)[..spans as usize];
+        let mut origin = self.rng.u32(..spans);
+        // The cause of a burst is a database query, so it must be a leaf of the tree.
+        while in_burst && calls[origin as usize].subtree_end.min(spans) > origin + 1 {
+            origin += 1;
         }
-        let depth_min = match self.world.settings.errors_in {
+        let depth_min = match self.model.settings.errors_in {
             Some(_) => u8::MAX,
-            None => self.rng.u8(..=calls[culprit as usize].depth),
+            None => self.rng.u8(..=calls[origin as usize].depth),
         };
-        Failure { culprit, depth_min, in_burst: in_burst && culprit > 0 }
+        Failure { origin, depth_min, in_burst: in_burst && origin > 0 }
     }
 
     fn place_last_trace(&mut self, spans: u32, stretched: bool) {
@@ -192,12 +199,12 @@ impl<'a> Filler<'a> {
             [(&mut self.top, 1), (&mut self.middle, height), (&mut self.bottom, 1)]
         {
             self.rng.shuffle(cells);
-            if let Some(stream) = self.world.settings.errors_in {
-                confine_errors(&mut self.traces, cells, stream * height..(stream + 1) * height);
+            if let Some(stream) = self.model.settings.errors_in {
+                move_errors_into(&mut self.traces, cells, stream * height..(stream + 1) * height);
             }
         }
-        let mut cells = Vec::with_capacity(self.height * self.world.settings.streams);
-        for stream in 0..self.world.settings.streams {
+        let mut cells = Vec::with_capacity(self.height * self.model.settings.streams);
+        for stream in 0..self.model.settings.streams {
             cells.extend(self.top.get(stream));
             cells.extend(&self.middle[stream * height..][..height]);
             cells.extend(self.bottom.get(stream));
@@ -206,15 +213,16 @@ impl<'a> Filler<'a> {
     }
 }
 
-/// Moves every culprit among `cells` into `home`. A trace is spared if there is no room left.
-fn confine_errors(traces: &mut [Trace], cells: &mut [Cell], home: Range<usize>) {
-    let is_culprit = |traces: &[Trace], cell: Cell| {
-        traces[cell.trace as usize].failure.is_some_and(|failure| failure.culprit == cell.span)
+/// Moves every error span among `cells` to an index in `target`, for `--errors-in`. If there is no
+/// room left there, the span's trace becomes healthy.
+fn move_errors_into(traces: &mut [Trace], cells: &mut [Cell], target: Range<usize>) {
+    let is_origin = |traces: &[Trace], cell: Cell| {
+        traces[cell.trace as usize].failure.is_some_and(|failure| failure.origin == cell.span)
     };
-    let mut unvisited = home.clone();
-    for index in (0..cells.len()).filter(|index| !home.contains(index)) {
-        if is_culprit(traces, cells[index]) {
-            match unvisited.find(|&place| !is_culprit(traces, cells[place])) {
+    let mut unvisited = target.clone();
+    for index in (0..cells.len()).filter(|index| !target.contains(index)) {
+        if is_origin(traces, cells[index]) {
+            match unvisited.find(|&place| !is_origin(traces, cells[place])) {
                 Some(place) => cells.swap(index, place),
                 None => traces[cells[index].trace as usize].failure = None,
             }

@@ -2,40 +2,38 @@
 
 use fastrand::Rng;
 
-use crate::calls::Call;
-use crate::random::{derive, pick, popular, scatter};
+use super::calls::Call;
+use super::model::Model;
+use super::tile::Trace;
+use crate::random::{derive, pick, popular};
 use crate::services::Services;
-use crate::settings::Ids;
-use crate::tags::{BURST_CAUSE, Blank, CAUSES, NEAR_MISSES, PASSED_ON, Tags};
-use crate::tile::Trace;
-use crate::world::World;
+use crate::settings::{FAT_SPAN_BYTES, LONG_SPAN_FACTOR};
+use crate::tags::{BURST_CAUSE, CAUSES, NEAR_MISSES, PROPAGATED, Tags, Variable};
+use crate::traces::trace_id;
 
+/// One healthy span in so many has a tag that a careless search would take for an error.
 const NEAR_MISS_ONE_IN: u32 = 100;
-/// The mean, as the tags happen to make it.
-pub const LINE_BYTES: usize = 270;
-pub const LONG_LINE_BYTES: usize = 10 * LINE_BYTES;
-pub const FAT_LINE_BYTES: usize = 8_000;
 
-/// Appends span number `span` of `trace`, which stands in `stream`, and a newline.
-pub fn write(out: &mut Vec<u8>, world: &World, stream: usize, trace: &Trace, span: u32) {
+/// Appends the span with index `span` in `trace`, and a newline. The line is for `stream`.
+pub fn write(out: &mut Vec<u8>, model: &Model, stream: usize, trace: &Trace, span: u32) {
     let line_start = out.len();
-    let trace_seed = derive(world.settings.seed, trace.number);
+    let trace_seed = derive(model.settings.seed, trace.number);
     let span_id = |span: u32| derive(trace_seed, span.into());
     let mut line = Line { out, trace_seed, rng: Rng::with_seed(span_id(span)) };
 
-    let call = &world.trees.calls(trace.tree)[span as usize];
+    let call = &model.trees.calls(trace.tree)[span as usize];
     let outcome = Outcome::of(trace, span, call);
-    let operation = world.services.operation(match outcome {
+    let operation = model.services.operation(match outcome {
         Outcome::BurstCause => Services::burst_cause(),
         _ => call.operation,
     });
-    let host = pick(&mut line.rng, world.services.hosts(operation));
+    let host = pick(&mut line.rng, model.services.hosts(operation));
     // The whole trace runs at a half to one and a half times the speed of its tree.
     let scaled = |time_us: u32| u64::from(time_us) * (512 + trace_seed % 1024) / 1024;
     let start_us =
-        u64::from(world.settings.opening) * 1_000_000 + trace.start_us + scaled(call.start_us);
+        u64::from(model.settings.opening) * 1_000_000 + trace.start_us + scaled(call.start_us);
 
-    line.trace_id(world, trace.number).text("|");
+    line.trace_id(model, trace.number).text("|");
     line.number(start_us.saturating_add_signed(host.clock_skew_us)).text("|");
     line.hex(span_id(span)).text("|");
     match span {
@@ -46,10 +44,11 @@ pub fn write(out: &mut Vec<u8>, world: &World, stream: usize, trace: &Trace, spa
     line.text(&operation.names).text("|").text(&host.address).text("|");
     line.tags(&operation.tags, outcome);
 
-    if line.rng.f64() < world.settings.fat_spans {
-        line.fill_to(line_start + FAT_LINE_BYTES, &world.frames);
-    } else if world.settings.long_lines_in == Some(stream) {
-        line.fill_to(line_start + LONG_LINE_BYTES, &world.frames);
+    if line.rng.f64() < model.settings.fat_spans {
+        line.fill_to(line_start + FAT_SPAN_BYTES, &model.padding);
+    } else if model.settings.long_lines_in == Some(stream) {
+        let bytes = LONG_SPAN_FACTOR * model.settings.format.usual_span_bytes();
+        line.fill_to(line_start + bytes, &model.padding);
     }
     line.text("\n");
 }
@@ -57,20 +56,23 @@ pub fn write(out: &mut Vec<u8>, world: &World, stream: usize, trace: &Trace, spa
 #[derive(Clone, Copy, PartialEq)]
 enum Outcome {
     Healthy,
+    /// The failure began in this span.
     Cause,
+    /// The same in a burst, where the span is replaced by the query that fails for everyone.
     BurstCause,
-    PassedOn,
+    /// It failed because a span below it did.
+    Propagated,
 }
 
 impl Outcome {
     fn of(trace: &Trace, span: u32, call: &Call) -> Self {
         let Some(failure) = trace.failure else { return Self::Healthy };
-        if span == failure.culprit {
+        if span == failure.origin {
             return if failure.in_burst { Self::BurstCause } else { Self::Cause };
         }
-        let calls_culprit = (span..call.subtree_end).contains(&failure.culprit);
-        if calls_culprit && call.depth >= failure.depth_min {
-            Self::PassedOn
+        let is_ancestor = (span..call.subtree_end).contains(&failure.origin);
+        if is_ancestor && call.depth >= failure.depth_min {
+            Self::Propagated
         } else {
             Self::Healthy
         }
@@ -99,14 +101,9 @@ impl Line<'_> {
         self
     }
 
-    fn trace_id(&mut self, world: &World, number: u64) -> &mut Self {
-        let common = derive(world.settings.seed, u64::MAX - 1);
-        let (high, low) = match world.settings.ids {
-            Ids::Random => (scatter(!self.trace_seed), scatter(number ^ common)),
-            Ids::Sequential => (0, number + 1),
-            Ids::Similar => (scatter(common), common ^ number.rotate_left(20)),
-        };
-        if world.settings.long_ids {
+    fn trace_id(&mut self, model: &Model, number: u64) -> &mut Self {
+        let (high, low) = trace_id(&model.settings, number);
+        if model.settings.long_ids {
             self.hex(high);
         }
         self.hex(low)
@@ -117,24 +114,26 @@ impl Line<'_> {
         self.text(&tags.opening).text("&env=prod");
         self.text(if healthy { tags.status_healthy } else { tags.status_failed });
         // Libraries differ in where they put the error tag.
-        let verdict_last = self.rng.bool();
-        if !verdict_last {
-            self.verdict(outcome);
+        let error_tags_last = self.rng.bool();
+        if !error_tags_last {
+            self.error_tags(outcome);
         }
-        for (text, blank) in &tags.rest {
-            let value = match *blank {
-                Blank::User => 10_000_000 + self.trace_seed % 90_000_000,
-                Blank::Event => 40_000 + popular(&mut Rng::with_seed(self.trace_seed), 900) as u64,
-                Blank::Below(bound) => self.rng.u32(..bound).into(),
+        for (text, variable) in &tags.rest {
+            let value = match *variable {
+                Variable::User => 10_000_000 + self.trace_seed % 90_000_000,
+                Variable::Event => {
+                    40_000 + popular(&mut Rng::with_seed(self.trace_seed), 900) as u64
+                }
+                Variable::Below(bound) => self.rng.u32(..bound).into(),
             };
             self.text(text).number(value);
         }
-        if verdict_last {
-            self.verdict(outcome);
+        if error_tags_last {
+            self.error_tags(outcome);
         }
     }
 
-    fn verdict(&mut self, outcome: Outcome) {
+    fn error_tags(&mut self, outcome: Outcome) {
         let message = match outcome {
             Outcome::Healthy => {
                 if self.rng.u32(..NEAR_MISS_ONE_IN) == 0 {
@@ -145,17 +144,17 @@ impl Line<'_> {
             }
             Outcome::Cause => pick(&mut self.rng, &CAUSES),
             Outcome::BurstCause => BURST_CAUSE,
-            Outcome::PassedOn => PASSED_ON,
+            Outcome::Propagated => PROPAGATED,
         };
         let tag = pick(&mut self.rng, &["&error=1", "&error=1", "&error=true"]);
         self.text(message).text(tag);
     }
 
     /// Adds a tag that makes the output `end` bytes long.
-    fn fill_to(&mut self, end: usize, frames: &str) {
+    fn fill_to(&mut self, end: usize, padding: &str) {
         self.text("&code.stacktrace=");
         let bytes = end - self.out.len();
-        let start = self.rng.u32(..(frames.len() - bytes) as u32) as usize;
-        self.text(&frames[start..start + bytes]);
+        let start = self.rng.u32(..(padding.len() - bytes) as u32) as usize;
+        self.text(&padding[start..start + bytes]);
     }
 }

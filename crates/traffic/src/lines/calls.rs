@@ -1,13 +1,12 @@
-//! Call trees. Every trace follows one of a few thousand, with IDs, hosts and a speed of its own.
+//! Call trees, with one span for each call. A few thousand are generated in advance, and every
+//! trace follows one of them, with IDs, hosts and a speed of its own.
 
 use fastrand::Rng;
 
 use crate::random::{pick, popular};
 use crate::services::{OperationId, Services};
 use crate::settings::Settings;
-
-const TREE_COUNT: u32 = 4096;
-const GIANT_SPANS: u32 = 50_000;
+use crate::traces::{GIANT_SPANS, TREE_COUNT, tree_sizes};
 
 /// One span of a call tree.
 #[derive(Clone, Copy)]
@@ -30,16 +29,15 @@ pub struct TreeId(u32);
 pub struct CallTrees(Vec<Vec<Call>>);
 
 impl CallTrees {
-    /// The one tree that is never drawn by chance.
+    /// The tree of giant traces. [`CallTrees::draw`] never returns it.
     pub const GIANT: TreeId = TreeId(TREE_COUNT);
 
     pub fn grow(rng: &mut Rng, services: &Services, settings: &Settings) -> Self {
-        let sizes = (0..TREE_COUNT).map(|rank| settings.trace_spans.unwrap_or(spans_at(rank)));
-        let trees = sizes.chain([GIANT_SPANS]).map(|spans| {
+        let trees = tree_sizes(settings).chain([GIANT_SPANS.into()]).map(|spans| {
             let root = Services::entry(rng);
-            let mut grower = Grower { rng, services, calls: Vec::new() };
-            grower.call(root, None, 0, spans);
-            grower.calls
+            let mut builder = TreeBuilder { rng, services, calls: Vec::new() };
+            builder.call(root, None, 0, spans);
+            builder.calls
         });
         Self(trees.collect())
     }
@@ -53,20 +51,15 @@ impl CallTrees {
     }
 }
 
-/// The quantiles of a Pareto distribution with a median of 9, a mean of 20 and a top of 1,700.
-fn spans_at(rank: u32) -> u32 {
-    let share_above = (f64::from(rank) + 0.5) / f64::from(TREE_COUNT);
-    1 + (19.3 * (1.0 / share_above.sqrt() - 1.0)).round() as u32
-}
-
-struct Grower<'a> {
+struct TreeBuilder<'a> {
     rng: &'a mut Rng,
     services: &'a Services,
     calls: Vec<Call>,
 }
 
-impl Grower<'_> {
-    /// Adds a call that leads to `spans` spans, its own among them, and returns when it ends.
+impl TreeBuilder<'_> {
+    /// Adds a call whose subtree has `spans` spans, its own included, and returns the time of its
+    /// end.
     fn call(&mut self, id: OperationId, parent: Option<u32>, start_us: u32, spans: u32) -> u32 {
         let index = self.calls.len() as u32;
         self.calls.push(Call {
@@ -84,7 +77,7 @@ impl Grower<'_> {
             let (callee, callee_spans) = self.next_callee(id, spans_left);
             next_start_us += self.rng.u32(20..300);
             end_us = end_us.max(self.call(callee, Some(index), next_start_us, callee_spans));
-            // Otherwise the next call runs alongside this one.
+            // Otherwise the next call runs concurrently with this one.
             if self.rng.bool() {
                 next_start_us = end_us;
             }

@@ -1,0 +1,31 @@
+//! What traces have in common in every format: their sizes and their IDs.
+
+use crate::random::{derive, scatter};
+use crate::settings::{Ids, Settings};
+
+/// The number of call trees that are generated in advance, and that requests choose from.
+pub const TREE_COUNT: u32 = 4096;
+/// The spans in a trace that `--giant-traces` asks for, if there is room for them.
+pub const GIANT_SPANS: u16 = 50_000;
+
+/// The number of spans in each call tree, largest first. Unless the settings fix it, these are the
+/// quantiles of a Pareto distribution with a median of 9, a mean of 20 and a maximum of about
+/// 1,700.
+pub fn tree_sizes(settings: &Settings) -> impl Iterator<Item = u32> + use<> {
+    let fixed = settings.trace_spans;
+    (0..TREE_COUNT).map(move |rank| {
+        let share_above = (f64::from(rank) + 0.5) / f64::from(TREE_COUNT);
+        fixed.unwrap_or(1 + (19.3 * (1.0 / share_above.sqrt() - 1.0)).round() as u32)
+    })
+}
+
+/// The high and low 64 bits of a trace's ID. Different numbers give different low halves, so the ID
+/// stays unique where only that half is written.
+pub fn trace_id(settings: &Settings, number: u64) -> (u64, u64) {
+    let common = derive(settings.seed, u64::MAX - 1);
+    match settings.ids {
+        Ids::Random => (scatter(!derive(settings.seed, number)), scatter(number ^ common)),
+        Ids::Sequential => (0, number + 1),
+        Ids::Similar => (scatter(common), common ^ number.rotate_left(20)),
+    }
+}
