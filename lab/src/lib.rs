@@ -12,6 +12,8 @@
 //!   its own idea of the right answer, and injects faults at random.
 //! - `versus` measures `etg` beside the OpenTelemetry Collector's tail sampler.
 //! - `fleet` checks and measures a run that is spread over many machines.
+//! - `shop`, `replay` and `hold-model` measure how whole the traces of real OpenTelemetry SDKs come
+//!   out. They are in the crate `etg-shop`.
 //!
 //! The modules do not use each other. What they have in common, such as starting processes,
 //! following the output and fetching Kafka, is in the crate `etg-harness`.
@@ -44,17 +46,23 @@ enum Command {
     Versus(versus::Args),
     #[command(subcommand)]
     Fleet(fleet::Command),
+    Shop(etg_shop::run::Args),
+    Replay(etg_shop::replay::Args),
+    HoldModel(etg_shop::model::Args),
 }
 
 impl Cli {
-    /// Runs the subcommand. `bench` writes its figures to `figures`, so that a test can read them;
-    /// the other subcommands print to the standard output.
+    /// Runs the subcommand. `bench` and the shop's commands write their figures to `figures`, so that
+    /// a test can read them; the other subcommands print to the standard output.
     pub fn run(self, figures: &mut dyn Write) -> Result<()> {
         match self.command {
             Command::Bench(args) => bench::run(&args, &find_etg(self.etg)?, figures),
             Command::Promises(args) => promises::run(&args, &find_etg(self.etg)?),
             Command::Versus(args) => versus::run(&args, &find_etg(self.etg)?),
             Command::Fleet(command) => fleet::run(command),
+            Command::Shop(args) => etg_shop::run::run(&args, &find_etg(self.etg)?, figures),
+            Command::Replay(args) => etg_shop::replay::run(&args, &find_etg(self.etg)?, figures),
+            Command::HoldModel(args) => etg_shop::model::run(&args, figures),
         }
     }
 }

@@ -28,6 +28,10 @@ def name_trace(kind):
 class _Recorder(SpanProcessor):
     def on_start(self, span, parent_context=None):
         _append("started", span)
+        if span.kind is trace.SpanKind.PRODUCER:
+            _append("job-queued", span)
+        elif span.kind is trace.SpanKind.CONSUMER:
+            _append("job-taken", span)
 
     def on_end(self, span):
         _append("ended", span, error=span.status.status_code is trace.StatusCode.ERROR)

@@ -1,0 +1,127 @@
+//! Finds the evidence that a trace has spans still to come.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Settings;
+use super::span::{SpanFacts, SpanId, SpanKind};
+
+/// A span that is awaited, described by the span that gives it away.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum OpenEnd {
+    /// A span that others name as their parent. It is still running, or its export is delayed.
+    Parent {
+        /// The missing span.
+        parent: SpanId,
+    },
+    /// The server span of a call whose caller stopped waiting.
+    Callee {
+        /// The client span.
+        call: SpanId,
+        /// The callee, by a name that [`Settings::silent_peers`] accepts.
+        peer: Option<String>,
+    },
+    /// The consumer of a message.
+    Consumer {
+        /// The producer span.
+        producer: SpanId,
+        /// The queue, by a name that [`Settings::silent_peers`] accepts.
+        peer: Option<String>,
+    },
+}
+
+/// Lists what a trace is still waiting for, in an order that does not depend on that of `spans`.
+///
+/// `linked` holds those of the trace's spans that a consumer ([`SpanFacts::is_consumer`]) links to.
+/// That consumer often starts a trace of its own. If the caller can only look within the trace, a
+/// message for such a consumer is awaited until the hold expires, unless its queue is named as silent.
+pub fn open_ends(
+    spans: &[SpanFacts],
+    linked: &BTreeSet<SpanId>,
+    settings: &Settings,
+) -> Vec<OpenEnd> {
+    let by_id: BTreeMap<SpanId, &SpanFacts> = spans.iter().map(|span| (span.id, span)).collect();
+    let (served, consumed) = (served_calls(spans), consumed_messages(spans, &by_id, linked));
+    let mut open_ends: BTreeSet<_> =
+        missing_parents(spans, &by_id).map(|parent| OpenEnd::Parent { parent }).collect();
+    for span in spans {
+        let lacks_callee = span.is_abandoned_call(settings.abandoned_call_duration_min)
+            && !served.contains(&span.id);
+        let lacks_consumer = span.is_sent_message() && !consumed.contains(&span.id);
+        if !lacks_callee && !lacks_consumer {
+            continue;
+        }
+        let names = span.conventions.peer_names();
+        if names.iter().any(|name| is_silent(name, settings)) {
+            continue;
+        }
+        let peer = names.into_iter().next();
+        open_ends.insert(if lacks_callee {
+            OpenEnd::Callee { call: span.id, peer }
+        } else {
+            OpenEnd::Consumer { producer: span.id, peer }
+        });
+    }
+    open_ends.into_iter().collect()
+}
+
+/// The parents that have not arrived, unless the only one is a caller from outside.
+///
+/// A browser, a partner or a load balancer may send a `traceparent` and never export its span. That
+/// explains exactly one missing parent, in a trace that has no root, and only if all of its children
+/// are entry spans. With two missing parents it is unknown which is outside, so both are listed.
+fn missing_parents(
+    spans: &[SpanFacts],
+    by_id: &BTreeMap<SpanId, &SpanFacts>,
+) -> impl Iterator<Item = SpanId> + use<> {
+    let is_orphan = |span: &&SpanFacts| span.parent.is_some_and(|id| !by_id.contains_key(&id));
+    let orphans = || spans.iter().filter(is_orphan);
+    let mut missing: BTreeSet<_> = orphans().filter_map(|span| span.parent).collect();
+    let has_root = spans.iter().any(|span| span.parent.is_none());
+    if missing.len() == 1 && !has_root && orphans().all(SpanFacts::is_entry) {
+        missing.clear();
+    }
+    missing.into_iter()
+}
+
+/// The calls that need no more waiting: those with a server span, and those that were carried out by
+/// a nested call, which is judged in their place. A client library's span is often the parent of the
+/// HTTP request that it makes, and an application's request of that of its sidecar proxy.
+///
+/// Other children, such as a span for the TCP handshake, say nothing about the callee.
+fn served_calls(spans: &[SpanFacts]) -> BTreeSet<SpanId> {
+    let is_nested_call =
+        |span: &SpanFacts| span.kind == SpanKind::Client && span.conventions.is_request();
+    let servers = spans.iter().filter(|span| span.is_entry() || is_nested_call(span));
+    servers.filter_map(|span| span.parent).collect()
+}
+
+/// The spans whose message has been consumed.
+///
+/// A message carries the context of the innermost span that sent it, which may lie below the
+/// producer span: a framework's producer wraps its driver's, or the HTTP request to the broker. So
+/// each consumer also settles the ancestors of the span that it names, as far as the process's entry.
+fn consumed_messages(
+    spans: &[SpanFacts],
+    by_id: &BTreeMap<SpanId, &SpanFacts>,
+    linked: &BTreeSet<SpanId>,
+) -> BTreeSet<SpanId> {
+    let consumers = spans.iter().filter(|span| span.is_entry());
+    let mut consumed = BTreeSet::new();
+    for sender in consumers.filter_map(|span| span.parent).chain(linked.iter().copied()) {
+        let mut next = Some(sender);
+        // Stopping at a span that is settled already keeps this linear, and ends a cycle of parents.
+        while let Some(id) = next
+            && consumed.insert(id)
+        {
+            next = by_id.get(&id).filter(|span| !span.is_entry()).and_then(|span| span.parent);
+        }
+    }
+    consumed
+}
+
+fn is_silent(name: &str, settings: &Settings) -> bool {
+    settings.silent_peers.iter().any(|pattern| match pattern.strip_prefix('*') {
+        Some(ending) => name.to_ascii_lowercase().ends_with(&ending.to_ascii_lowercase()),
+        None => name.eq_ignore_ascii_case(pattern),
+    })
+}

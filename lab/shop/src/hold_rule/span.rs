@@ -1,0 +1,80 @@
+//! What the rule needs to know about one span.
+
+use std::time::Duration;
+
+use super::conventions::{Conventions, Outcome};
+
+/// A span's ID, which is unique within its trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SpanId(pub [u8; 8]);
+
+/// OpenTelemetry's kinds of span. An unspecified kind counts as internal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpanKind {
+    /// Work within a process.
+    Internal,
+    /// The handling of a remote call.
+    Server,
+    /// A remote call.
+    Client,
+    /// The sending of a message or the queuing of a job.
+    Producer,
+    /// The handling of a message or a job.
+    Consumer,
+}
+
+/// What the rule needs to know about one span.
+#[derive(Clone, Debug)]
+pub struct SpanFacts<'a> {
+    /// The span's ID.
+    pub id: SpanId,
+    /// Its parent's ID. A root has none, which OTLP writes as empty and some SDKs as zeros.
+    pub parent: Option<SpanId>,
+    /// Its kind.
+    pub kind: SpanKind,
+    /// OTLP's field `flags`, which older SDKs leave at zero.
+    pub flags: u32,
+    /// Whether its status is `ERROR`, or its attribute `error` is true.
+    pub is_error: bool,
+    /// From its start to its end, or zero if its host's clock was set back in between.
+    pub duration: Duration,
+    /// What its attributes say.
+    pub conventions: Conventions<'a>,
+}
+
+impl SpanFacts<'_> {
+    /// Whether the span receives or processes messages. Only the links of such a span show that a
+    /// message was consumed: a batch's `send` span links to its messages too.
+    pub fn is_consumer(&self) -> bool {
+        self.kind == SpanKind::Consumer || self.conventions.takes_messages()
+    }
+
+    /// Whether the trace entered a process with this span, as far as the span tells.
+    pub(super) fn is_entry(&self) -> bool {
+        // OTLP's SPAN_FLAGS_CONTEXT_HAS_IS_REMOTE_MASK and SPAN_FLAGS_CONTEXT_IS_REMOTE_MASK.
+        const PARENT_IS_REMOTE: u32 = 0x100 | 0x200;
+        // The flags can only add entries. SDKs also report a local parent for a context that the
+        // application has rebuilt from a message by hand.
+        self.kind == SpanKind::Server
+            || self.is_consumer()
+            || self.flags & PARENT_IS_REMOTE == PARENT_IS_REMOTE
+    }
+
+    /// Whether this is a call whose caller stopped waiting, so that its callee may still be at work.
+    pub(super) fn is_abandoned_call(&self, duration_min: Duration) -> bool {
+        let may_have_been_sent = self.duration >= duration_min;
+        self.kind == SpanKind::Client
+            && match self.conventions.outcome() {
+                Outcome::Settled => false,
+                Outcome::Abandoned => true,
+                // The conventions do not count a cancellation by the caller as an error.
+                Outcome::Unanswered => may_have_been_sent,
+                Outcome::Unknown => may_have_been_sent && self.is_error,
+            }
+    }
+
+    /// Whether this span handed a message to a queue.
+    pub(super) fn is_sent_message(&self) -> bool {
+        self.kind == SpanKind::Producer && !self.is_error
+    }
+}

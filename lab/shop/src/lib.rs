@@ -1,0 +1,34 @@
+//! A test shop on real OpenTelemetry SDKs, and the tools that measure `etg` against it.
+//!
+//! Generated traffic is tidy: all spans of a trace enter the streams together. Real SDKs export in
+//! batches every 5 s, and real work goes on after an error. This crate has three commands of
+//! `etg-lab` that show what `etg` makes of that:
+//!
+//! - [`run`] (`etg-lab shop`) starts the shop's Node.js and Python services from `services/`, places
+//!   orders that fail in many ways, and sends the spans through an OpenTelemetry Collector and Kafka
+//!   into `etg`. The services keep a record of their own, and a [`Report`] holds the output against
+//!   it. The run can be saved as a timed capture.
+//! - [`replay`] (`etg-lab replay`) plays a timed capture into `etg` in real time, and reports the same.
+//! - [`model`] (`etg-lab hold-model`) plays candidate rules for "this trace is over" against
+//!   captures, in a second and without `etg`.
+//!
+//! [`hold_rule`] is the rule that the model chose. It depends on nothing else here.
+
+mod capture;
+pub mod hold_rule;
+mod install;
+mod judge;
+pub mod model;
+mod orders;
+mod record;
+pub mod replay;
+pub mod run;
+mod sampler;
+mod services;
+mod streams;
+mod table;
+mod traces;
+
+pub use judge::{Report, Tally};
+pub use orders::Load;
+pub use services::SILENT_PEER;

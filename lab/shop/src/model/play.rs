@@ -1,0 +1,127 @@
+//! Plays one candidate rule against one trace, at the engine's granularity.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::facts::FailingTrace;
+use crate::hold_rule::{self, Arrivals, OpenEnd, Release, Settings};
+use crate::traces::ArrivedSpan;
+
+/// The time between two cuts. The engine learns of spans, and releases traces, only at a cut.
+pub const CUT_INTERVAL: Duration = Duration::from_millis(400);
+
+/// From when the reach is counted.
+#[derive(Clone, Copy, Debug)]
+pub enum ReachFrom {
+    /// The arrival of the first error.
+    FirstError,
+    /// The latest end of a span. The hosts' clocks say how much later that was than the end of the
+    /// first error, and the result is kept between that error's arrival and the last arrival.
+    LastEnd {
+        /// How far the clocks of services are set ahead or behind, to see what that does.
+        skew: Duration,
+    },
+    /// The last arrival of a span, as in [`hold_rule`].
+    LastArrival,
+}
+
+/// A variant of [`hold_rule`]. Each field can take away or replace one part of it.
+#[derive(Clone)]
+pub struct Candidate {
+    pub settings: Settings,
+    pub reach_from: ReachFrom,
+    /// Which open ends hold a trace.
+    pub heeds: fn(&OpenEnd) -> bool,
+    /// Whether the engine would find the links that point into a trace from other traces.
+    pub sees_links_from_other_traces: bool,
+    /// How long after the last arrival a consumer is still awaited, if not until the hold expires.
+    pub consumer_wait_max: Option<Duration>,
+}
+
+impl Candidate {
+    /// The rule as it is.
+    pub fn chosen(settings: Settings) -> Self {
+        Self {
+            settings,
+            reach_from: ReachFrom::LastArrival,
+            heeds: |_| true,
+            sees_links_from_other_traces: true,
+            consumer_wait_max: None,
+        }
+    }
+
+    /// Steps from cut to cut, beginning with the first that has an error, until the trace is released.
+    pub fn play(&self, failing: &FailingTrace) -> Fate {
+        let spans = &failing.trace.spans;
+        let first_error = failing.trace.first_error().expect("the trace is a failing one");
+        let mut cut = next_cut(first_error.arrival);
+        loop {
+            let seen = spans.partition_point(|span| span.arrival <= cut);
+            let arrivals = Arrivals {
+                first_error: next_cut(first_error.arrival),
+                last_span: self.start_of_reach(first_error, &spans[..seen]),
+            };
+            let open_ends = self.open_ends(failing, seen, cut);
+            let release = hold_rule::release(arrivals, &open_ends, &self.settings);
+            if release.time() <= cut {
+                return Fate {
+                    wait: cut.checked_sub(failing.trace.last_arrival()),
+                    hold_expired: matches!(release, Release::HoldExpired(_)),
+                    open_ends,
+                };
+            }
+            cut += CUT_INTERVAL;
+        }
+    }
+
+    fn open_ends(&self, failing: &FailingTrace, seen: usize, cut: Duration) -> Vec<OpenEnd> {
+        let links = failing.links.iter().filter(|link| {
+            link.arrival <= cut && (link.is_from_same_trace || self.sees_links_from_other_traces)
+        });
+        let linked: BTreeSet<_> = links.map(|link| link.target).collect();
+        let quiet = cut - next_cut(failing.trace.spans[seen - 1].arrival);
+        let awaits_consumers = self.consumer_wait_max.is_none_or(|wait_max| quiet < wait_max);
+        let mut open_ends = hold_rule::open_ends(&failing.facts[..seen], &linked, &self.settings);
+        open_ends.retain(|open_end| {
+            (self.heeds)(open_end)
+                && (awaits_consumers || !matches!(open_end, OpenEnd::Consumer { .. }))
+        });
+        open_ends
+    }
+
+    fn start_of_reach(&self, first_error: &ArrivedSpan, seen: &[ArrivedSpan]) -> Duration {
+        let last_arrival = next_cut(seen.last().expect("the error has been seen").arrival);
+        match self.reach_from {
+            ReachFrom::FirstError => next_cut(first_error.arrival),
+            ReachFrom::LastArrival => last_arrival,
+            ReachFrom::LastEnd { skew } => {
+                let last_end = seen.iter().map(|span| skewed_end(span, skew)).max();
+                let after_error = last_end.unwrap_or_default() - skewed_end(first_error, skew);
+                last_arrival.min(next_cut(first_error.arrival) + after_error)
+            }
+        }
+    }
+}
+
+/// What a rule made of one trace.
+pub struct Fate {
+    /// From the arrival of the last span to the release. There is none if the release came first,
+    /// which means that the trace was partial.
+    pub wait: Option<Duration>,
+    pub hold_expired: bool,
+    /// What was still awaited at the release.
+    pub open_ends: Vec<OpenEnd>,
+}
+
+/// The first cut that includes what arrived at `arrival`.
+fn next_cut(arrival: Duration) -> Duration {
+    let nanoseconds = arrival.as_nanos().next_multiple_of(CUT_INTERVAL.as_nanos());
+    Duration::from_nanos(nanoseconds as u64)
+}
+
+/// A span's end by a clock that is up to `skew` ahead or behind, by an amount fixed for each service.
+/// All clocks are also ahead by `skew`, which changes no difference between them.
+fn skewed_end(arrived: &ArrivedSpan, skew: Duration) -> Duration {
+    let fraction = xxhash_rust::xxh3::xxh3_64(arrived.service.as_bytes()) as f64 / u64::MAX as f64;
+    Duration::from_nanos(arrived.span.end_time_unix_nano) + skew.mul_f64(2.0 * fraction)
+}
