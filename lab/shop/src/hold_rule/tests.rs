@@ -1,1 +1,237 @@
+use std::collections::BTreeSet;
 
+use super::SpanKind::{Client, Consumer, Internal, Producer, Server};
+use super::Value::{Integer, Text};
+use super::*;
+
+type Attributes<'a> = &'a [(&'static str, Value<'static>)];
+
+const OLD_GET: (&str, Value) = ("http.method", Text("GET"));
+const NEW_GET: (&str, Value) = ("http.request.method", Text("GET"));
+
+fn id(number: u64) -> SpanId {
+    SpanId(number.to_be_bytes())
+}
+
+/// A healthy span of one second. The parent 0 makes it a root.
+fn span(number: u64, parent: u64, kind: SpanKind) -> SpanFacts<'static> {
+    SpanFacts {
+        id: id(number),
+        parent: (parent != 0).then(|| id(parent)),
+        kind,
+        flags: 0,
+        is_error: false,
+        duration: Duration::from_secs(1),
+        conventions: Conventions::default(),
+    }
+}
+
+fn with(attributes: Attributes, span: SpanFacts<'static>) -> SpanFacts<'static> {
+    SpanFacts { conventions: attributes.iter().copied().collect(), ..span }
+}
+
+/// The root, span 1, as a call that failed after one second.
+fn failed_call(attributes: Attributes) -> SpanFacts<'static> {
+    SpanFacts { is_error: true, ..with(attributes, span(1, 0, Client)) }
+}
+
+fn awaited(spans: &[SpanFacts]) -> Vec<OpenEnd> {
+    open_ends(spans, &BTreeSet::new(), &Settings::default())
+}
+
+fn parents(numbers: &[u64]) -> Vec<OpenEnd> {
+    numbers.iter().map(|&number| OpenEnd::Parent { parent: id(number) }).collect()
+}
+
+fn callee(number: u64) -> [OpenEnd; 1] {
+    [OpenEnd::Callee { call: id(number), peer: None }]
+}
+
+fn consumer(number: u64) -> [OpenEnd; 1] {
+    [OpenEnd::Consumer { producer: id(number), peer: None }]
+}
+
+#[test]
+fn a_parent_in_the_same_process_is_awaited() {
+    assert_eq!(awaited(&[span(2, 1, Internal)]), parents(&[1]));
+    assert_eq!(awaited(&[span(2, 1, Server), span(3, 1, Client)]), parents(&[1]));
+    assert_eq!(awaited(&[span(2, 1, Internal), span(1, 0, Server)]), []);
+}
+
+#[test]
+fn one_caller_from_outside_is_not_awaited() {
+    assert_eq!(awaited(&[span(2, 1, Server)]), []);
+    assert_eq!(awaited(&[span(2, 1, Consumer)]), []);
+    // The outside caller tried twice with the same `traceparent`.
+    assert_eq!(awaited(&[span(2, 1, Server), span(3, 1, Server)]), []);
+    // A script that was given a context, and whose SDK flags the parent as remote.
+    assert_eq!(awaited(&[SpanFacts { flags: 0x301, ..span(2, 1, Internal) }]), []);
+    assert_eq!(awaited(&[SpanFacts { flags: 0x101, ..span(2, 1, Internal) }]), parents(&[1]));
+}
+
+#[test]
+fn an_entry_span_awaits_its_parent_if_the_trace_began_elsewhere() {
+    assert_eq!(awaited(&[span(1, 0, Server), span(3, 2, Server)]), parents(&[2]));
+    assert_eq!(awaited(&[span(2, 1, Server), span(4, 3, Server)]), parents(&[1, 3]));
+}
+
+#[test]
+fn an_abandoned_call_awaits_its_server_span_under_every_convention() {
+    let calls: [Attributes; 11] = [
+        &[OLD_GET],
+        &[NEW_GET, ("error.type", Text("java.net.SocketTimeoutException"))],
+        &[OLD_GET, ("http.status_code", Text("0"))],
+        &[OLD_GET, ("http.status_code", Text("504"))],
+        &[NEW_GET, ("http.response.status_code", Integer(499))],
+        &[("rpc.grpc.status_code", Integer(4))],
+        &[("rpc.grpc.status_code", Integer(1))],
+        &[("rpc.response.status_code", Text("DEADLINE_EXCEEDED"))],
+        &[("rpc.connect_rpc.error_code", Text("canceled"))],
+        // gRPC's headers had come, with their 200, when the deadline passed.
+        &[("http.status_code", Integer(200)), ("rpc.grpc.status_code", Text("4"))],
+        &[],
+    ];
+    for attributes in calls {
+        assert_eq!(awaited(&[failed_call(attributes)]), callee(1), "{attributes:?}");
+        assert_eq!(awaited(&[failed_call(attributes), span(2, 1, Server)]), [], "{attributes:?}");
+    }
+}
+
+#[test]
+fn a_call_that_was_answered_or_went_to_a_database_or_broker_awaits_nothing() {
+    let calls: [Attributes; 7] = [
+        &[OLD_GET, ("http.status_code", Integer(503))],
+        &[NEW_GET, ("http.response.status_code", Integer(500))],
+        &[("rpc.grpc.status_code", Integer(14))],
+        &[("rpc.response.status_code", Text("INTERNAL"))],
+        &[("db.system", Text("redis"))],
+        &[("db.system.name", Text("postgresql")), ("error.type", Text("timeout"))],
+        &[("messaging.system", Text("aws_sqs"))],
+    ];
+    for attributes in calls {
+        assert_eq!(awaited(&[failed_call(attributes)]), [], "{attributes:?}");
+    }
+}
+
+#[test]
+fn a_call_that_failed_at_once_is_awaited_only_if_it_says_that_it_timed_out() {
+    let quick =
+        |attributes| SpanFacts { duration: Duration::from_millis(5), ..failed_call(attributes) };
+    assert_eq!(awaited(&[quick(&[NEW_GET])]), []);
+    assert_eq!(awaited(&[quick(&[])]), []);
+    assert_eq!(awaited(&[quick(&[NEW_GET, ("error.type", Text("timeout"))])]), callee(1));
+    assert_eq!(awaited(&[quick(&[("rpc.grpc.status_code", Integer(4))])]), callee(1));
+}
+
+#[test]
+fn a_cancelled_http_request_is_awaited_though_it_is_no_error() {
+    assert_eq!(awaited(&[with(&[NEW_GET], span(1, 0, Client))]), callee(1));
+    assert_eq!(awaited(&[span(1, 0, Client)]), []);
+}
+
+#[test]
+fn a_nested_request_is_judged_in_place_of_its_parent_but_a_handshake_is_not() {
+    let nested = |attributes| [failed_call(&[]), with(attributes, span(2, 1, Client))];
+    assert_eq!(awaited(&nested(&[NEW_GET])), callee(2));
+    assert_eq!(awaited(&nested(&[NEW_GET, ("http.response.status_code", Integer(500))])), []);
+    assert_eq!(awaited(&nested(&[])), callee(1));
+    assert_eq!(awaited(&[failed_call(&[NEW_GET]), span(2, 1, Internal)]), callee(1));
+}
+
+#[test]
+fn a_message_awaits_its_consumer_unless_sending_it_failed() {
+    assert_eq!(awaited(&[span(1, 0, Producer)]), consumer(1));
+    assert_eq!(awaited(&[span(1, 0, Producer), span(2, 1, Consumer)]), []);
+    assert_eq!(awaited(&[SpanFacts { is_error: true, ..span(1, 0, Producer) }]), []);
+}
+
+#[test]
+fn the_request_to_the_broker_is_no_consumer_but_may_be_the_consumers_parent() {
+    let mut spans = vec![span(1, 0, Producer), span(2, 1, Client)];
+    assert_eq!(awaited(&spans), consumer(1));
+    spans.push(span(3, 2, Consumer));
+    assert_eq!(awaited(&spans), []);
+}
+
+#[test]
+fn a_link_settles_only_the_message_that_it_names() {
+    let spans = [span(1, 0, Server), span(2, 1, Producer), span(3, 1, Producer)];
+    assert_eq!(open_ends(&spans, &BTreeSet::from([id(2)]), &Settings::default()), consumer(3));
+}
+
+#[test]
+fn a_receive_span_is_a_consumer_and_a_send_span_is_not() {
+    let client = |key, operation| with(&[(key, Text(operation))], span(1, 0, Client));
+    assert!(client("messaging.operation.type", "receive").is_consumer());
+    assert!(client("messaging.operation", "process").is_consumer());
+    assert!(!client("messaging.operation.type", "send").is_consumer());
+}
+
+#[test]
+fn a_silent_peer_is_recognized_by_any_of_its_names() {
+    let cases: [(&str, Attributes); 10] = [
+        ("pay.example", &[("server.address", Text("Pay.Example")), ("server.port", Integer(443))]),
+        (
+            "pay.example:443",
+            &[("net.peer.name", Text("pay.example")), ("net.peer.port", Integer(443))],
+        ),
+        ("pay.example", &[("http.host", Text("pay.example:8443"))]),
+        ("pay.example", &[("http.url", Text("https://user:secret@pay.example/a@b?c=d"))]),
+        ("*.example", &[("url.full", Text("https://eu.pay.example:8443?c=d"))]),
+        ("::1", &[("url.full", Text("http://[::1]:80/"))]),
+        ("10.0.0.7", &[("net.peer.ip", Text("10.0.0.7"))]),
+        ("bank", &[("peer.service", Text("bank"))]),
+        ("bank", &[("service.peer.name", Text("bank"))]),
+        ("bank.Transfers", &[("rpc.service", Text("bank.Transfers"))]),
+    ];
+    let is_awaited = |span: SpanFacts, name: &str| {
+        let settings = Settings { silent_peers: vec![name.into()], ..Settings::default() };
+        !open_ends(&[span], &BTreeSet::new(), &settings).is_empty()
+    };
+    for (name, attributes) in cases {
+        assert!(!is_awaited(failed_call(attributes), name), "{attributes:?}");
+        assert!(is_awaited(failed_call(attributes), "pay.example:80"), "{attributes:?}");
+        // The name that the rule reports is one that silences the peer.
+        let [OpenEnd::Callee { peer: Some(reported), .. }] =
+            &awaited(&[failed_call(attributes)])[..]
+        else {
+            panic!("no peer is reported for {attributes:?}");
+        };
+        assert!(!is_awaited(failed_call(attributes), reported), "{attributes:?}");
+    }
+    for key in ["messaging.destination.name", "messaging.destination"] {
+        assert!(!is_awaited(with(&[(key, Text("audits"))], span(1, 0, Producer)), "audits"));
+    }
+}
+
+#[test]
+fn order_and_copies_of_spans_make_no_difference() {
+    let mut spans = vec![failed_call(&[OLD_GET]), span(3, 2, Producer), span(5, 4, Server)];
+    let expected = [parents(&[2, 4]), callee(1).into(), consumer(3).into()].concat();
+    assert_eq!(awaited(&spans), expected);
+    spans.extend(spans.clone());
+    spans.reverse();
+    assert_eq!(awaited(&spans), expected);
+}
+
+#[test]
+fn a_cycle_of_parents_ends() {
+    assert_eq!(awaited(&[span(1, 2, Producer), span(2, 1, Internal), span(3, 1, Consumer)]), []);
+}
+
+#[test]
+fn a_trace_is_released_the_reach_after_its_last_span_and_within_the_hold() {
+    let seconds = Duration::from_secs;
+    let after = |last_span, open_ends: &[OpenEnd], hold| {
+        let arrivals = Arrivals { first_error: seconds(100), last_span: seconds(last_span) };
+        let settings = Settings { reach: seconds(6), hold: seconds(hold), ..Settings::default() };
+        release(arrivals, open_ends, &settings)
+    };
+    assert_eq!(after(100, &[], 60), Release::Complete(seconds(106)));
+    assert_eq!(after(154, &[], 60), Release::Complete(seconds(160)));
+    assert_eq!(after(155, &[], 60), Release::HoldExpired(seconds(160)));
+    assert_eq!(after(100, &callee(1), 60), Release::HoldExpired(seconds(160)));
+    // Without a hold, the reach after the first error is all that counts.
+    assert_eq!(after(100, &[], 0), Release::Complete(seconds(106)));
+    assert_eq!(after(103, &callee(1), 0), Release::HoldExpired(seconds(106)));
+}
