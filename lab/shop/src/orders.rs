@@ -56,8 +56,9 @@ const MIX: [(&str, usize, Delay); 17] = [
     ("failing-job", 6, Delay::Seconds(0.5..8.0)),
     ("linked-job", 4, Delay::Seconds(0.5..8.0)),
     ("failing-linked-job", 2, Delay::Seconds(0.5..8.0)),
-    // After an error that checkout has handled, a thread outlives the request by the delay.
-    ("background", 6, Delay::Seconds(0.1..4.0)),
+    // After an error that checkout has handled, a thread outlives the request by the delay. No
+    // span announces it, so the longest of these are late whatever the rule.
+    ("background", 6, Delay::Seconds(0.1..6.0)),
     // The error comes at the very end of a slow request, or at its very beginning.
     ("slow-then-error", 1, Delay::SlowRequest),
     ("error-then-slow", 1, Delay::SlowRequest),

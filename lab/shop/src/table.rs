@@ -39,7 +39,7 @@ impl fmt::Display for Table {
 
 /// `part` as a percentage of `whole`.
 pub fn share(part: usize, whole: usize) -> String {
-    format!("{:.1}%", 100.0 * part as f64 / whole.max(1) as f64)
+    format!("{:.2}%", 100.0 * part as f64 / whole.max(1) as f64)
 }
 
 /// The shortest of `waits` that at least `percent` of them do not exceed.

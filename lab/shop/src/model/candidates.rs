@@ -38,7 +38,7 @@ pub fn candidates(settings: &Settings) -> Vec<(String, Candidate)> {
 
     add("no peer named as silent", &|it| it.settings.silent_peers.clear());
     add("links seen only within a trace", &|it| it.sees_links_from_other_traces = false);
-    for seconds in [10, 15] {
+    for seconds in [10, 30] {
         add(&format!("the same, consumers awaited for {seconds} s"), &|it| {
             it.sees_links_from_other_traces = false;
             it.consumer_wait_max = Some(Duration::from_secs(seconds));
@@ -53,6 +53,10 @@ pub fn candidates(settings: &Settings) -> Vec<(String, Candidate)> {
     for milliseconds in [0, 4_000, 5_000, 5_500, 6_000, 6_500, 7_000, 7_500] {
         let reach = Duration::from_millis(milliseconds);
         add(&format!("reach of {} s", reach.as_secs_f64()), &|it| it.settings.reach = reach);
+    }
+    for milliseconds in [200, 1_000] {
+        let interval = Duration::from_millis(milliseconds);
+        add(&format!("a cut every {} s", interval.as_secs_f64()), &|it| it.cut_interval = interval);
     }
     candidates
 }

@@ -7,9 +7,6 @@ use super::facts::FailingTrace;
 use crate::hold_rule::{self, Arrivals, OpenEnd, Release, Settings};
 use crate::traces::ArrivedSpan;
 
-/// The time between two cuts. The engine learns of spans, and releases traces, only at a cut.
-pub const CUT_INTERVAL: Duration = Duration::from_millis(400);
-
 /// From when the reach is counted.
 #[derive(Clone, Copy, Debug)]
 pub enum ReachFrom {
@@ -29,6 +26,8 @@ pub enum ReachFrom {
 #[derive(Clone)]
 pub struct Candidate {
     pub settings: Settings,
+    /// The time between two cuts. The engine learns of spans, and releases traces, only at a cut.
+    pub cut_interval: Duration,
     pub reach_from: ReachFrom,
     /// Which open ends hold a trace.
     pub heeds: fn(&OpenEnd) -> bool,
@@ -43,6 +42,7 @@ impl Candidate {
     pub fn chosen(settings: Settings) -> Self {
         Self {
             settings,
+            cut_interval: Duration::from_millis(400),
             reach_from: ReachFrom::LastArrival,
             heeds: |_| true,
             sees_links_from_other_traces: true,
@@ -54,11 +54,11 @@ impl Candidate {
     pub fn play(&self, failing: &FailingTrace) -> Fate {
         let spans = &failing.trace.spans;
         let first_error = failing.trace.first_error().expect("the trace is a failing one");
-        let mut cut = next_cut(first_error.arrival);
+        let mut cut = self.next_cut(first_error.arrival);
         loop {
             let seen = spans.partition_point(|span| span.arrival <= cut);
             let arrivals = Arrivals {
-                first_error: next_cut(first_error.arrival),
+                first_error: self.next_cut(first_error.arrival),
                 last_span: self.start_of_reach(first_error, &spans[..seen]),
             };
             let open_ends = self.open_ends(failing, seen, cut);
@@ -70,7 +70,7 @@ impl Candidate {
                     open_ends,
                 };
             }
-            cut += CUT_INTERVAL;
+            cut += self.cut_interval;
         }
     }
 
@@ -79,7 +79,7 @@ impl Candidate {
             link.arrival <= cut && (link.is_from_same_trace || self.sees_links_from_other_traces)
         });
         let linked: BTreeSet<_> = links.map(|link| link.target).collect();
-        let quiet = cut - next_cut(failing.trace.spans[seen - 1].arrival);
+        let quiet = cut - self.next_cut(failing.trace.spans[seen - 1].arrival);
         let awaits_consumers = self.consumer_wait_max.is_none_or(|wait_max| quiet < wait_max);
         let mut open_ends = hold_rule::open_ends(&failing.facts[..seen], &linked, &self.settings);
         open_ends.retain(|open_end| {
@@ -89,15 +89,21 @@ impl Candidate {
         open_ends
     }
 
+    /// The first cut that includes what arrived at `arrival`.
+    fn next_cut(&self, arrival: Duration) -> Duration {
+        let nanoseconds = arrival.as_nanos().next_multiple_of(self.cut_interval.as_nanos());
+        Duration::from_nanos(nanoseconds as u64)
+    }
+
     fn start_of_reach(&self, first_error: &ArrivedSpan, seen: &[ArrivedSpan]) -> Duration {
-        let last_arrival = next_cut(seen.last().expect("the error has been seen").arrival);
+        let last_arrival = self.next_cut(seen.last().expect("the error has been seen").arrival);
         match self.reach_from {
-            ReachFrom::FirstError => next_cut(first_error.arrival),
+            ReachFrom::FirstError => self.next_cut(first_error.arrival),
             ReachFrom::LastArrival => last_arrival,
             ReachFrom::LastEnd { skew } => {
                 let last_end = seen.iter().map(|span| skewed_end(span, skew)).max();
                 let after_error = last_end.unwrap_or_default() - skewed_end(first_error, skew);
-                last_arrival.min(next_cut(first_error.arrival) + after_error)
+                last_arrival.min(self.next_cut(first_error.arrival) + after_error)
             }
         }
     }
@@ -113,15 +119,51 @@ pub struct Fate {
     pub open_ends: Vec<OpenEnd>,
 }
 
-/// The first cut that includes what arrived at `arrival`.
-fn next_cut(arrival: Duration) -> Duration {
-    let nanoseconds = arrival.as_nanos().next_multiple_of(CUT_INTERVAL.as_nanos());
-    Duration::from_nanos(nanoseconds as u64)
-}
-
 /// A span's end by a clock that is up to `skew` ahead or behind, by an amount fixed for each service.
 /// All clocks are also ahead by `skew`, which changes no difference between them.
 fn skewed_end(arrived: &ArrivedSpan, skew: Duration) -> Duration {
     let fraction = xxhash_rust::xxh3::xxh3_64(arrived.service.as_bytes()) as f64 / u64::MAX as f64;
     Duration::from_nanos(arrived.span.end_time_unix_nano) + skew.mul_f64(2.0 * fraction)
+}
+
+#[cfg(test)]
+mod tests {
+    use opentelemetry_proto::tonic::trace::v1::span::SpanKind;
+    use opentelemetry_proto::tonic::trace::v1::status::StatusCode;
+    use opentelemetry_proto::tonic::trace::v1::{Span, Status};
+
+    use super::*;
+    use crate::model::facts::failing_traces;
+    use crate::traces::Trace;
+
+    #[test]
+    fn a_timeout_is_held_until_the_reach_after_the_cut_that_has_its_callee() {
+        let call = Span {
+            span_id: vec![1; 8],
+            kind: SpanKind::Client.into(),
+            end_time_unix_nano: 1_000_000_000,
+            status: Some(Status { code: StatusCode::Error.into(), ..Status::default() }),
+            ..Span::default()
+        };
+        let callee = Span {
+            span_id: vec![2; 8],
+            parent_span_id: vec![1; 8],
+            kind: SpanKind::Server.into(),
+            ..Span::default()
+        };
+        let play = |rule: &Candidate, callee_arrival_milliseconds| {
+            let spans =
+                [(4_000, &call), (callee_arrival_milliseconds, &callee)].map(|(at, span)| {
+                    ArrivedSpan { arrival: Duration::from_millis(at), service: "shop", span }
+                });
+            let traces = [("aa".into(), Trace { spans: spans.into() })].into();
+            let fate = rule.play(&failing_traces(&traces, None)[0]);
+            (fate.wait.map(|wait| wait.as_millis()), fate.hold_expired)
+        };
+        let rule = Candidate::chosen(Settings::default());
+        // The cut at 15.2 s has the callee, and the reach is 6 s.
+        assert_eq!(play(&rule, 14_900), (Some(6_300), false));
+        assert_eq!(play(&rule, 64_001), (None, true));
+        assert_eq!(play(&Candidate { heeds: |_| false, ..rule }, 14_900), (None, false));
+    }
 }
