@@ -27,6 +27,7 @@ use std::io::Write;
 use std::path::{self, PathBuf};
 
 use anyhow::{Result, ensure};
+use etg_harness::interrupt;
 
 /// Benchmarks, fault runs and checkers that see etg only from the outside
 #[derive(clap::Parser)]
@@ -60,8 +61,12 @@ impl Cli {
             Command::Promises(args) => promises::run(&args, &find_etg(self.etg)?),
             Command::Versus(args) => versus::run(&args, &find_etg(self.etg)?),
             Command::Fleet(command) => fleet::run(command),
-            Command::Shop(args) => etg_shop::run::run(&args, &find_etg(self.etg)?, figures),
-            Command::Replay(args) => etg_shop::replay::run(&args, &find_etg(self.etg)?, figures),
+            Command::Shop(args) => {
+                interrupt::guard(|| etg_shop::run::run(&args, &find_etg(self.etg)?, figures))
+            }
+            Command::Replay(args) => {
+                interrupt::guard(|| etg_shop::replay::run(&args, &find_etg(self.etg)?, figures))
+            }
             Command::HoldModel(args) => etg_shop::model::run(&args, figures),
         }
     }

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use etg_harness::interrupt;
 
 use crate::judge::Report;
 use crate::record::Record;
@@ -53,6 +54,7 @@ pub fn run(args: &Args, etg: &Path, output: &mut dyn Write) -> Result<()> {
     let (started, first_arrival) = (Instant::now(), batches[0].arrival);
     for batch in &mut batches {
         thread::sleep((batch.arrival - first_arrival).saturating_sub(started.elapsed()));
+        interrupt::check()?;
         streams.append(&batch.request)?;
         batch.arrival = capture::now();
     }

@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use etg_harness::interrupt;
 
 use crate::capture::{self, Batch, spans_of};
 use crate::judge::Report;
@@ -26,7 +27,7 @@ const ARRIVAL_PATIENCE: Duration = Duration::from_secs(90);
 /// Run a shop on real OpenTelemetry SDKs into etg, and judge the output against the shop's own record
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// The orders that are placed.
+    /// The orders that are placed
     #[command(flatten)]
     pub load: Load,
     /// Save what reached Kafka as a timed capture, and the shop's record beside it
@@ -89,6 +90,7 @@ fn await_arrivals(topic: &Topic, record: &Record) -> Result<Vec<Batch>> {
     }
     let (mut batches, started) = (Vec::new(), Instant::now());
     while !awaited.is_empty() && started.elapsed() < ARRIVAL_PATIENCE {
+        interrupt::check()?;
         let new = topic.read_new()?;
         for span in new.iter().flat_map(|batch| spans_of(&batch.request)) {
             awaited.remove(&(hex(&span.trace_id), hex(&span.span_id)));

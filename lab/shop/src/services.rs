@@ -14,7 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use etg_harness::{Daemon, free_port};
+use etg_harness::{Daemon, free_port, interrupt};
 
 use crate::install::Programs;
 use crate::orders::{CRASH, Order};
@@ -70,6 +70,7 @@ impl Shop {
         thread::scope(|scope| {
             let mut customers = Vec::new();
             for order in orders {
+                interrupt::check()?;
                 thread::sleep(order.due.saturating_sub(started.elapsed()));
                 customers.push(scope.spawn(|| self.place(order)));
                 // A thread keeps its stack until it is joined.
@@ -83,6 +84,7 @@ impl Shop {
         })?;
         let answered = Instant::now();
         loop {
+            interrupt::check()?;
             thread::sleep(Duration::from_millis(500));
             let record = Record::read(&self.record_path())?;
             if record.is_idle {

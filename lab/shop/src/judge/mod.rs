@@ -50,7 +50,7 @@ pub struct Report {
     pub spans_lost: usize,
     /// Spans that ended in a process which crashed before it exported them. `etg` cannot have them.
     pub spans_lost_in_crashes: usize,
-    /// What must never happen, whatever the settings: a failing trace that is missing or repeated, a
+    /// What must never happen, whatever the settings: a failing trace that is missing, overdue or repeated, a
     /// span that is repeated or invented, a healthy trace in the output, or streams that contradict
     /// the record.
     pub violations: Vec<String>,
@@ -87,6 +87,9 @@ impl Report {
             report
                 .violations
                 .push(format!("trace {id} was output, but has no error in the streams"));
+        }
+        for id in &output.overdue {
+            report.violations.push(format!("trace {id} did not come out before the streams ended"));
         }
         report
     }

@@ -25,7 +25,7 @@ fn judge(record: Option<&Record>, traces: Vec<Printed>, late_records: Vec<Printe
         span,
     });
     let arrived = BTreeMap::from([(TRACE.into(), Trace { spans: spans.collect() })]);
-    Report::new(&arrived, record, &Output { traces, late_records })
+    Report::new(&arrived, record, &Output { traces, late_records, ..Output::default() })
 }
 
 #[test]
