@@ -21,6 +21,7 @@ was doing other work too. Every answer was right.
 - [The window rule](window-rule.md): a trace belongs to the first window that owns one of its error spans.
 - [Windows by time](windows-by-time.md): time is what the planner saw, by a clock that can only run slow.
 - [Late spans](late-spans.md): lateness follows from the plan like all else, and the horizon is 30 s by default.
+- [When a real trace is over](when-a-real-trace-is-over.md): when nothing has arrived for 6 s and no span is awaited. Modelled on real SDKs.
 
 ## Reading
 
