@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Settings;
+use super::settings::Settings;
 use super::span::{SpanFacts, SpanId, SpanKind};
 
 /// A span that is awaited, described by the span that gives it away.
