@@ -2,7 +2,7 @@
 rule_files: [alerts.yml]
 evaluation_interval: 10s
 tests:
-  - name: a wait pages, and goes on doing so when the planner dies
+  - name: a wait pages, and goes on doing so when the leader dies
     interval: 10s
     input_series:
       - {series: 'etg_oldest_error_age_seconds{job="etg", instance="a0"}', values: 0+10x9 stale}
@@ -44,9 +44,9 @@ tests:
           - exp_labels: {job: etg, severity: page}
             exp_annotations:
               summary: No assembler is planning
-              runbook: docs/monitoring.md#etgnoplanner
+              runbook: docs/monitoring.md#etgnoleader
 
-  - name: the planner says what it is waiting for
+  - name: the leader says what it is waiting for
     interval: 10s
     input_series:
       - {series: 'etg_planning{job="etg", instance="a0"}', values: 1x30}
@@ -60,12 +60,26 @@ tests:
         exp_alerts:
           - exp_labels: {job: etg, severity: page}
             exp_annotations:
-              summary: The store is away, full or not answering
+              summary: The store is unreachable, full or not answering
               runbook: docs/monitoring.md#etgstoreunavailable
       - {alertname: EtgStreamUnreadable, eval_time: 1m, exp_alerts: []}
       - {alertname: EtgStoreUnavailable, eval_time: 3m, exp_alerts: []}
       - alertname: EtgStreamUnreadable
         eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: etg, severity: page}
+            exp_annotations:
+              summary: No collector can read some stream
+              runbook: docs/monitoring.md#etgstreamunreadable
+
+  - name: brokers or files that cannot be read page like dead collectors
+    interval: 10s
+    input_series:
+      - {series: 'etg_planning{job="etg", instance="a0"}', values: 1x30}
+      - {series: 'etg_condition{job="etg", instance="a0", condition="source_unavailable"}', values: 1x30}
+    alert_rule_test:
+      - alertname: EtgStreamUnreadable
+        eval_time: 1m
         exp_alerts:
           - exp_labels: {job: etg, severity: page}
             exp_annotations:
@@ -122,7 +136,7 @@ tests:
               summary: Node c2 uses over 95% of its memory budget
               runbook: docs/monitoring.md#etgmemorynearbudget
 
-  - name: old totals under a new planner are no news, but new ones are
+  - name: old totals under a new leader are no news, but new ones are
     interval: 10s
     input_series:
       - {series: 'etg_late_spans_total{job="etg", instance="a0"}', values: 7x10 stale}
@@ -144,5 +158,5 @@ tests:
         exp_alerts:
           - exp_labels: {job: etg, severity: ticket}
             exp_annotations:
-              summary: Producers write lines or records that are no span
+              summary: Producers write lines or records that are malformed
               runbook: docs/monitoring.md#etgmalformedinput

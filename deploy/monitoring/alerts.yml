@@ -2,13 +2,14 @@
 groups:
   - name: etg
     rules:
-      # Totals run on from planner to planner, so these series are whole across a takeover.
+      # Each leader continues its predecessor's totals, so these series are unbroken across a failover.
       - record: job:etg_late_spans:max
         expr: max by (job) (etg_late_spans_total)
       - record: job:etg_malformed:sum
         expr: sum by (job) (max by (job, stream) (etg_malformed_total))
 
-      # Each assembler gives an upper bound, so the least is the best. One that is cut off pages no one.
+      # Each assembler reports an upper bound on the age, so the smallest is the most accurate. Taking
+      # the minimum also keeps an assembler that is cut off from the leader from paging anyone.
       - alert: EtgErrorsWaiting
         expr: min by (job) (etg_oldest_error_age_seconds - etg_reach_seconds) > 30
         for: 30s
@@ -17,7 +18,7 @@ groups:
           summary: "An error has waited {{ $value | humanizeDuration }} beyond the reach to be output"
           runbook: docs/monitoring.md#etgerrorswaiting
 
-      # Also when all assemblers are gone, and the headline with them.
+      # This also fires when all assemblers are down, which EtgErrorsWaiting cannot detect.
       - alert: EtgNoPlanner
         expr: count by (job) (up{job=~"etg.*"}) unless sum by (job) (etg_planning) > 0
         for: 30s
@@ -31,11 +32,11 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "The store is away, full or not answering"
+          summary: "The store is unreachable, full or not answering"
           runbook: docs/monitoring.md#etgstoreunavailable
 
       - alert: EtgStreamUnreadable
-        expr: max by (job) (etg_condition{condition="no_collector"} and on (job, instance) etg_planning == 1) == 1
+        expr: max by (job) (etg_condition{condition=~"no_collector|source_unavailable"} and on (job, instance) etg_planning == 1) == 1
         for: 30s
         labels: {severity: page}
         annotations:
@@ -84,5 +85,5 @@ groups:
         expr: delta(job:etg_malformed:sum[10m]) > 100
         labels: {severity: ticket}
         annotations:
-          summary: "Producers write lines or records that are no span"
+          summary: "Producers write lines or records that are malformed"
           runbook: docs/monitoring.md#etgmalformedinput

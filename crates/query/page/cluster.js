@@ -112,9 +112,9 @@ export function createCluster() {
   );
   let history = [];
   const measures = [
-    ['The wait: age of the oldest error', 'oldest_error_seconds', seconds, ' s'],
-    ['Spans read a second', 'spans_per_second', compact],
-    ['Traces output a second', 'traces_per_second', compact],
+    ['Age of the oldest error not yet output', 'oldest_error_seconds', seconds, ' s'],
+    ['Spans read per second', 'spans_per_second', compact],
+    ['Traces output per second', 'traces_per_second', compact],
   ].map(([title, field, word, unit]) => ({
     title,
     field,

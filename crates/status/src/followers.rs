@@ -1,4 +1,5 @@
-//! Whether a store's streams are being followed, by the word of the collectors that its note names.
+//! Finds out whether a running cluster is following a store's streams, by asking the collectors that
+//! the cluster info lists. A node that was started without `--follow` must not end such a store.
 
 use etg_cluster::grpc::{CallLimits, Credentials, OTHER_STORE, Remote};
 use etg_store::{Store, StoreError};
@@ -8,10 +9,11 @@ use tokio::time::timeout;
 
 use crate::report::{self, ClusterInfo, REPORT_TIMEOUT};
 
-/// Spread over the list. A thousand that start together must not each ask all.
+/// At most this many collectors are asked, evenly spread over the list. Otherwise a thousand nodes
+/// that start together would make a million calls.
 const ASKED_MAX: usize = 16;
 
-/// What the collectors of a store's last planner say.
+/// What the collectors of the store's most recent cluster have answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Followers {
     /// One of them follows the streams.
@@ -23,12 +25,12 @@ pub enum Followers {
 }
 
 impl Followers {
-    /// Asks some of them.
+    /// Asks a sample of the collectors that the cluster info of `store` lists.
     pub async fn ask(store: &Store, credentials: &Credentials) -> Result<Self, StoreError> {
         let collectors =
             store.cluster_info::<ClusterInfo>().await?.unwrap_or_default().addresses.collectors;
         let asked = collectors.iter().step_by(collectors.len() / ASKED_MAX + 1);
-        let answers = join_all(asked.map(|address| Self::at(address, credentials))).await;
+        let answers = join_all(asked.map(|address| Self::ask_one(address, credentials))).await;
         Ok(match answers[..] {
             _ if answers.contains(&Self::Found) => Self::Found,
             [_, ..] if !answers.contains(&Self::NotFound) => Self::Silent,
@@ -36,7 +38,7 @@ impl Followers {
         })
     }
 
-    async fn at(address: &str, credentials: &Credentials) -> Self {
+    async fn ask_one(address: &str, credentials: &Credentials) -> Self {
         let listens = async || {
             matches!(timeout(REPORT_TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_)))
         };

@@ -1,7 +1,8 @@
 //! `/metrics`, `/healthz` and `/readyz`.
 //!
-//! They are served on the thread that does the work, so that health means that it turns. Whatever
-//! clients do, they get a few small buffers and a small share of its time.
+//! They are served on the thread that does the node's work, so a liveness probe fails if that thread
+//! hangs. The port has no authentication, so the accept loop bounds the connections, their buffers
+//! and their rate: no client can take more than a little of the node's memory and time.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -22,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use crate::metrics;
 use crate::monitor::Monitor;
 
-/// One more closes the oldest, so that those who hold connections open keep no one out.
+/// A connection beyond this many closes the oldest, so idle connections cannot lock others out.
 const CONNECTIONS_MAX: usize = 16;
 const REQUEST_BYTES_MAX: usize = 16 << 10;
 const CONNECTION_TIME: Duration = Duration::from_secs(10);
@@ -30,7 +31,7 @@ const CONNECTION_TIME: Duration = Duration::from_secs(10);
 const ACCEPT_INTERVAL: Duration = Duration::from_millis(10);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// Answers for `monitor` for ever.
+/// Serves the metrics and probes of `monitor` until it is dropped.
 pub async fn serve_http(listener: TcpListener, monitor: Arc<Monitor>) -> Infallible {
     let mut connections = VecDeque::<JoinHandle<()>>::new();
     loop {

@@ -1,4 +1,4 @@
-//! The metrics. But for the count of calls, they are worked out when someone asks.
+//! The Prometheus metrics. Apart from the counts of calls, they are computed for each scrape.
 
 use std::sync::atomic::AtomicU64;
 
@@ -45,7 +45,7 @@ impl Scrape {
     }
 }
 
-/// The library writes values as they are, and a file may have any name.
+/// Escapes the value, because the library does not, and a stream's file may have any name.
 fn label(key: &'static str, value: &str) -> Labels {
     vec![(key, defuse(value, 256).replace('\\', r"\\").replace('"', "\\\""))]
 }
@@ -74,37 +74,37 @@ fn add_node(scrape: &mut Scrape, monitor: &Monitor) {
     scrape.gauges("etg_node_info", "Always 1", [(labels.concat(), 1.0)]);
     scrape.gauge(
         "etg_ready",
-        "Whether it takes work",
+        "1 if the node takes work",
         f64::from(monitor.reason_not_ready().is_none()),
     );
     let budget = usage.memory_budget_bytes as f64;
-    scrape.gauge("etg_memory_budget_bytes", "The most memory that it may use", budget);
+    scrape.gauge("etg_memory_budget_bytes", "The node's memory budget", budget);
     let peak = usage.memory_peak_bytes as f64;
-    scrape.gauge("etg_memory_peak_bytes", "The most memory that it has used", peak);
-    scrape.gauge("process_resident_memory_bytes", "Its memory now", usage.memory_bytes as f64);
-    scrape.counter("process_cpu_seconds", "Its processor time", usage.cpu_seconds);
+    scrape.gauge("etg_memory_peak_bytes", "Peak resident memory", peak);
+    scrape.gauge("process_resident_memory_bytes", "Resident memory", usage.memory_bytes as f64);
+    scrape.counter("process_cpu_seconds", "Processor time used", usage.cpu_seconds);
     static STARTED: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
     let started = *STARTED.get_or_init(|| now_millis() as f64 / 1e3 - usage.uptime_seconds);
-    scrape.gauge("process_start_time_seconds", "When it was started", started);
+    scrape.gauge("process_start_time_seconds", "Unix time of the start", started);
 
     let each = |of: fn(&CallCounts) -> f64| {
         CALL_NAMES.iter().zip(&monitor.calls).map(move |(name, t)| (label("call", name), of(t)))
     };
-    scrape.counters("etg_calls", "Calls that it answered", each(|t| t.answered.get() as f64));
-    scrape.counters("etg_calls_failed", "Calls that it could not", each(|t| t.failed.get() as f64));
+    scrape.counters("etg_calls", "Calls that were answered", each(|t| t.answered.get() as f64));
+    scrape.counters("etg_calls_failed", "Calls that failed", each(|t| t.failed.get() as f64));
     scrape.counters("etg_call_seconds", "The time that calls took", each(|t| t.seconds.get()));
 }
 
-/// From every assembler, so that they stay when the planner goes.
+/// Every assembler serves these, so that they do not vanish with the leader.
 fn add_cluster(scrape: &mut Scrape, overview: &Overview) {
     scrape.gauge(
         "etg_oldest_error_age_seconds",
-        "No error that is still to be output, read or not, entered its stream longer ago",
+        "Upper bound on the age of the oldest error span not yet output, read or unread",
         overview.oldest_error_seconds,
     );
     let reach_seconds = overview.reach.millis.unwrap_or(0) as f64 / 1e3;
     scrape.gauge("etg_reach_seconds", "The reach in time, which every error waits", reach_seconds);
-    scrape.gauge("etg_planning", "Whether this assembler plans", f64::from(overview.is_planning));
+    scrape.gauge("etg_planning", "1 on the leader", f64::from(overview.is_planning));
     let conditions = Condition::ALL.map(|(condition, name)| {
         (label("condition", name), f64::from(condition == overview.verdict.condition))
     });
@@ -121,7 +121,7 @@ fn add_leader(scrape: &mut Scrape, overview: &Overview) {
     scrape.gauge("etg_windows_open", "Windows not yet output", counts.windows_open as f64);
     let avoided = [("collector", suspected_collectors), ("assembler", suspected_assemblers)];
     let avoided = avoided.map(|(role, nodes)| (label("kind", role), nodes.len() as f64));
-    scrape.gauges("etg_nodes_avoided", "Nodes that the planner has found slow or silent", avoided);
+    scrape.gauges("etg_nodes_avoided", "Nodes that the leader has found slow or silent", avoided);
 }
 
 fn add_streams(scrape: &mut Scrape, streams: &[StreamStatus], unit: &str) {
@@ -131,13 +131,13 @@ fn add_streams(scrape: &mut Scrape, streams: &[StreamStatus], unit: &str) {
     let unread = streams.iter().filter_map(|s| Some((label("stream", &s.name), s.unread? as f64)));
     scrape.gauges(&format!("etg_stream_unread_{unit}"), "What is not yet read", unread);
     let lag = each(|stream| stream.lag_seconds);
-    scrape.gauges("etg_stream_lag_seconds", "Nothing unread entered it longer ago", lag);
+    scrape.gauges("etg_stream_lag_seconds", "Upper bound on the age of unread data", lag);
     let silence = each(|stream| stream.silent_seconds);
-    scrape.gauges("etg_stream_silent_seconds", "Since something new was read from it", silence);
+    scrape.gauges("etg_stream_silent_seconds", "Time since the stream last grew", silence);
     let ahead = each(|stream| stream.ahead_of_slowest as f64);
     scrape.gauges("etg_stream_ahead_positions", "How far it is read beyond the slowest", ahead);
     scrape.counters("etg_spans", "Spans read", each(|stream| stream.spans as f64));
     scrape.counters("etg_error_spans", "Error spans read", each(|stream| stream.errors as f64));
     let malformed = each(|stream| stream.malformed as f64);
-    scrape.counters("etg_malformed", "Lines or records that are no span", malformed);
+    scrape.counters("etg_malformed", "Malformed lines or records", malformed);
 }

@@ -1,4 +1,4 @@
-//! What every node tells about itself.
+//! What every node reports about itself: its readiness, its resource usage and the calls it has served.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -25,7 +25,8 @@ pub(crate) struct CallCounts {
     pub seconds: Counter<f64>,
 }
 
-/// One node's account of itself. It exists before the node does, which may wait long for its store.
+/// Collects one node's figures. It is created before the node, so that liveness and metrics are
+/// served while the node is still waiting for its store.
 pub struct Monitor {
     pub(crate) role: Role,
     memory_budget_bytes: u64,
@@ -62,7 +63,7 @@ impl Monitor {
         })
     }
 
-    /// The folder that this collector reads, where `etg show` may look too.
+    /// The folder that this collector reads, where `etg show` may search too.
     pub fn set_folder(&self, folder: String) {
         _ = self.folder.set(folder);
     }
@@ -77,18 +78,18 @@ impl Monitor {
         _ = self.watch.set(watch);
     }
 
-    /// What to serve in place of `node`. From now on the node is ready.
+    /// Wraps `node` so that its calls are counted, and marks it as ready. Serve the result.
     pub fn serve(self: &Arc<Self>, node: Arc<dyn Node>) -> Arc<dyn Node> {
         self.is_serving.store(true, Relaxed);
         Arc::new(Monitored { node, monitor: self.clone() })
     }
 
-    /// From now on the node is not ready.
+    /// Marks the node as shutting down, and so as not ready.
     pub fn leave(&self) {
         self.is_leaving.store(true, Relaxed);
     }
 
-    /// Why it should get no work, if it should not.
+    /// Why the node should get no work, or `None` if it is ready.
     pub(crate) fn reason_not_ready(&self) -> Option<&'static str> {
         let waiting = (!self.is_serving.load(Relaxed)).then_some("waiting for the store");
         self.is_leaving.load(Relaxed).then_some("leaving").or(waiting)

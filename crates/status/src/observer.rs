@@ -21,16 +21,16 @@ use crate::words::defuse;
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 /// However many people are looking, the assemblers are asked no more often than this.
-const FRESH_FOR: Duration = Duration::from_millis(500);
-/// And the collectors, which may be a thousand, no more often than this.
-const COLLECTORS_FRESH_FOR: Duration = Duration::from_secs(2);
-/// Without a planner a snapshot takes some dozen requests, which a bucket charges for.
-const BILLED_FRESH_FOR: Duration = Duration::from_secs(5);
+const STATUS_TTL: Duration = Duration::from_millis(500);
+/// The collectors, of which there may be a thousand, are asked no more often than this.
+const COLLECTORS_TTL: Duration = Duration::from_secs(2);
+/// Without a leader, a snapshot takes about a dozen store requests, and a bucket charges for each.
+const BILLED_TTL: Duration = Duration::from_secs(5);
 const TEXT_CHARS_MAX: usize = 600;
 
 type Answers = Vec<Result<NodeReport, String>>;
 
-/// Looks at the cluster of one store. Keep it between snapshots: it holds the connections.
+/// Takes snapshots of one store's cluster. Keep it between snapshots, as it holds the connections.
 pub struct Observer {
     store: Store,
     manifest: Manifest,
@@ -43,7 +43,7 @@ struct State {
     remotes: BTreeMap<String, Arc<dyn Node>>,
     addresses: Addresses,
     collectors: Option<(Instant, Answers)>,
-    /// With the time until which it will do.
+    /// The latest snapshot, and when it expires.
     last: Option<(Instant, ClusterStatus)>,
 }
 
@@ -56,7 +56,7 @@ impl Observer {
         Self { store, manifest, asks_collectors: true, state }
     }
 
-    /// Leaves the collectors alone, and out of its snapshots.
+    /// An observer that makes no calls to collectors, and omits them from its snapshots.
     pub fn without_collectors(self) -> Self {
         Self { asks_collectors: false, ..self }
     }
@@ -70,8 +70,8 @@ impl Observer {
         let status = sanitized(self.take(state).await);
         let has_planner = status.nodes.iter().any(|node| node.state == NodeState::Planning);
         let is_costly = self.store.is_billed() && !has_planner;
-        let fresh_for = if is_costly { BILLED_FRESH_FOR } else { FRESH_FOR };
-        state.last.insert((Instant::now() + fresh_for, status)).1.clone()
+        let ttl = if is_costly { BILLED_TTL } else { STATUS_TTL };
+        state.last.insert((Instant::now() + ttl, status)).1.clone()
     }
 
     /// The folders that the collectors read on their own machines, as of the last [`Self::status`].
@@ -83,19 +83,21 @@ impl Observer {
         folders
     }
 
+    /// Asks the assemblers at the addresses that are known. If none of them leads, the cluster may
+    /// have moved, so the addresses are read from the store and those assemblers are asked instead.
     async fn take(&self, state: &mut State) -> ClusterStatus {
         let mut assemblers = state.ask_assemblers().await;
         let mut info = None;
         if !best_overview(&assemblers).is_some_and(|overview| overview.is_planning) {
             let read = timeout(STORE_TIMEOUT, self.store.cluster_info::<ClusterInfo>()).await;
             info = read.ok().and_then(Result::ok).flatten();
-            if info.as_ref().is_some_and(|info| state.move_to(&info.addresses)) {
+            if info.as_ref().is_some_and(|info| state.set_addresses(&info.addresses)) {
                 assemblers = state.ask_assemblers().await;
             }
         }
         let overview = best_overview(&assemblers).cloned();
         let planner = overview.as_ref().filter(|overview| overview.is_planning);
-        if planner.is_some_and(|planner| state.move_to(&planner.detail.addresses)) {
+        if planner.is_some_and(|planner| state.set_addresses(&planner.detail.addresses)) {
             assemblers = state.ask_assemblers().await;
         }
         if self.asks_collectors {
@@ -123,7 +125,7 @@ impl Observer {
         status
     }
 
-    /// Says what can be said without a planner.
+    /// Completes a snapshot from the store, when no leader has answered.
     async fn fill_from_store(
         &self,
         status: &mut ClusterStatus,
@@ -174,7 +176,7 @@ fn without_planner(
             Done.because("The streams have ended, and every error trace is output.")
         }
         (_, Some(halt)) => Halted.because(format!("The cluster has halted: {halt}.")),
-        (Err(error), _) => StoreUnavailable.because(format!("No planner answers, and {error}.")),
+        (Err(error), _) => StoreUnavailable.because(format!("No leader answers, and {error}.")),
         _ if is_running => NoPlanner.because("No assembler is planning, so nothing is being read."),
         _ if !has_info => {
             Stopped.because("No cluster has worked on this store yet; start `etg up`.")
@@ -186,7 +188,7 @@ fn without_planner(
     }
 }
 
-/// That of a planner, if there is one, and of those the one that has got furthest.
+/// The overview of a leader if there is one. Among equals, the one with the youngest oldest error.
 fn best_overview(assemblers: &Answers) -> Option<&Overview> {
     let overviews = assemblers.iter().flatten().filter_map(|report| report.overview.as_ref());
     overviews.min_by(|a, b| {
@@ -206,8 +208,8 @@ fn sanitized(mut status: ClusterStatus) -> ClusterStatus {
 }
 
 impl State {
-    /// Returns whether these are other addresses than before.
-    fn move_to(&mut self, addresses: &Addresses) -> bool {
+    /// Returns whether the addresses have changed.
+    fn set_addresses(&mut self, addresses: &Addresses) -> bool {
         let has_moved = self.addresses != *addresses;
         if has_moved {
             (self.addresses, self.collectors) = (addresses.clone(), None);
@@ -221,7 +223,7 @@ impl State {
     }
 
     async fn refresh_collectors(&mut self) {
-        if self.collectors.as_ref().is_none_or(|(at, _)| at.elapsed() >= COLLECTORS_FRESH_FOR) {
+        if self.collectors.as_ref().is_none_or(|(at, _)| at.elapsed() >= COLLECTORS_TTL) {
             let addresses = self.addresses.collectors.clone();
             let answers = self.ask(addresses).await;
             self.collectors = Some((Instant::now(), answers));

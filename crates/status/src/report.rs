@@ -1,5 +1,6 @@
-//! What nodes tell each other and observers, as JSON inside a call, and what the planner notes in
-//! the store. Unknown fields are passed over and missing ones have defaults, so versions can mix.
+//! What nodes tell each other and observers, as JSON inside a call, and the cluster info that the
+//! leader keeps in the store. Unknown fields are ignored and missing ones have defaults, so that
+//! nodes of different versions understand each other.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -14,17 +15,17 @@ use crate::snapshot::{Counts, Sample, StreamStatus, Verdict};
 /// How long a node is given to answer. Only a paused node or a vanished machine takes this long.
 pub const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// One node's account of itself.
+/// What a node reports about itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct NodeReport {
     pub is_leaving: bool,
-    /// A collector that waits to be told of its streams' end.
+    /// Whether it is a collector that keeps reading as its streams grow.
     pub is_following: bool,
     pub usage: Usage,
     /// A collector's `--streams`, if that is a folder.
     pub folder: Option<String>,
-    /// From an assembler that has looked at the store.
+    /// Present on an assembler, once it has read the cluster info.
     pub overview: Option<Overview>,
 }
 
@@ -38,7 +39,7 @@ pub struct Usage {
     pub uptime_seconds: f64,
 }
 
-/// What an assembler knows of the whole.
+/// What an assembler knows about the whole cluster.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Overview {
@@ -70,12 +71,12 @@ pub struct Addresses {
     pub uses_tls: bool,
 }
 
-/// The planner's note in the store: how to find the nodes, and what must outlive them all.
+/// What the leader records in the store: the nodes' addresses, and the progress of the output.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ClusterInfo {
     pub addresses: Addresses,
-    /// Every error that entered a stream before this is output.
+    /// Every error that entered a stream before this Unix time is output.
     pub output_until_millis: u64,
 }
 

@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 /// A cluster at one moment. No text in it has a control character, but it is not escaped for HTML.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
-    /// When it was taken, since 1970.
+    /// When it was taken, as Unix time.
     pub time_millis: u64,
     /// What is holding output up, if anything is.
     pub verdict: Verdict,
-    /// The headline: no error that is still to be output, read or not, entered its stream longer ago
-    /// than this. Unknown if no cluster has run yet.
+    /// An upper bound on the age of the oldest error span that is not yet output, whether or not it
+    /// has been read. Unknown if no cluster has run yet.
     pub oldest_error_seconds: Option<f64>,
-    /// Since the store was made.
+    /// The totals since the store was created.
     pub counts: Counts,
     /// The store's reach, in words.
     pub reach: String,
@@ -53,7 +53,7 @@ pub enum Condition {
     LaggingStream,
     /// A producer's open transaction hides a stream's newer records.
     OpenTransaction,
-    /// No collector can read some stream.
+    /// No collector answers for some stream.
     NoCollector,
     /// Collectors answer, but cannot read from the Kafka brokers or the files.
     SourceUnavailable,
@@ -63,7 +63,7 @@ pub enum Condition {
     Overdue,
     /// A window has its plan, but not yet its parts.
     Assembling,
-    /// The store is away, full or not answering.
+    /// The store is unreachable, full or not answering.
     StoreUnavailable,
     /// Nodes are running, but none is planning.
     NoPlanner,
@@ -162,11 +162,11 @@ pub struct StreamStatus {
     pub ahead_of_slowest: u64,
     /// What was read of it, in [`ClusterStatus::unread_unit`].
     pub read: u64,
-    /// What it has beyond that, if a collector could tell.
+    /// How much it has beyond that, if known.
     pub unread: Option<u64>,
-    /// Nothing that is unread entered it longer ago than this.
+    /// An upper bound on the age of its oldest unread data.
     pub lag_seconds: f64,
-    /// For how long nothing new was found in it.
+    /// The time since it last grew.
     pub silent_seconds: f64,
     /// The spans read from it.
     pub spans: u64,
@@ -223,11 +223,11 @@ pub enum StreamState {
     Behind,
     /// An open transaction hides its newer records.
     HeldBack,
-    /// No collector answers for it.
+    /// No collector answers for it, or none can reach its file or partition.
     Unreadable,
     /// It was read to its end.
     Ended,
-    /// No planner is there to say.
+    /// No leader is running that could tell.
     #[default]
     Unknown,
 }
@@ -247,9 +247,9 @@ pub struct NodeStatus {
     pub problem: Option<String>,
     /// Its resident memory now.
     pub memory_bytes: u64,
-    /// The most that has been.
+    /// Its peak resident memory.
     pub memory_peak_bytes: u64,
-    /// The most that it may be.
+    /// Its memory budget.
     pub memory_budget_bytes: u64,
     /// The processor time that it has used.
     pub cpu_seconds: f64,
@@ -280,9 +280,9 @@ impl Role {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
-    /// An assembler that plans, besides writing parts.
+    /// The leader: the assembler that plans, besides writing parts.
     Planning,
-    /// An assembler that writes parts, and would plan if those before it failed.
+    /// An assembler that writes parts, and may take over if the leader fails.
     StandingBy,
     /// A collector that answers calls.
     Serving,
@@ -294,15 +294,15 @@ pub enum NodeState {
     Unreachable,
 }
 
-/// One second.
+/// One second of the history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sample {
-    /// Its end, since 1970.
+    /// The end of the second, as Unix time.
     pub time_millis: u64,
-    /// The wait: the greatest age that the oldest error had in it.
+    /// The greatest age that the oldest error had during the second.
     pub oldest_error_seconds: f64,
-    /// Read in it.
+    /// The rate at which spans were read.
     pub spans_per_second: f64,
-    /// Output in it.
+    /// The rate at which traces were output.
     pub traces_per_second: f64,
 }

@@ -210,3 +210,89 @@ impl Situation<'_> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use etg_core::planner::{Failure, StreamProgress};
+    use etg_core::{Bounds, Distance, Position, Settings, WindowId};
+
+    use super::*;
+
+    fn ago(seconds: u64) -> std::time::Instant {
+        Instant::now().into_std() - Duration::from_secs(seconds)
+    }
+
+    /// A stream at `position` that last grew `silent` seconds ago, and is read `lag` seconds late.
+    fn stream(position: u64, silent: u64, lag: u64) -> StreamProgress {
+        StreamProgress {
+            totals: etg_core::Counts { positions: position, ..Default::default() },
+            has_ended: false,
+            indexed_offset: 0,
+            unindexed_offsets: Some(lag),
+            indexed_until: Some(ago(lag)),
+            grown_at: ago(silent),
+            output_position: Position(0),
+            output_offset: 0,
+            needed_offset: 0,
+        }
+    }
+
+    /// The reason names every culprit, so that a verdict taken from its wording would be wrong.
+    fn wait(task: Task, cause: Cause, seconds: u64) -> Wait {
+        let reason = "no collector says that the store is unavailable".into();
+        Wait { task, since: ago(seconds), failure: Some(Failure { cause, reason }) }
+    }
+
+    fn judge(reach: Distance, streams: &[StreamProgress], waits: &[Wait], age: f64) -> Condition {
+        let settings = Settings::new(Bounds { reach, lookback: None }, vec![]);
+        let manifest = &Manifest::new(0, vec!["a".into(), "b".into()], settings.clone());
+        let progress = &Progress {
+            settings,
+            streams: streams.into(),
+            output_until: None,
+            waits: waits.into(),
+            is_window_growing: false,
+            windows: 0,
+            windows_open: 0,
+            output: Default::default(),
+        };
+        let (streams, counts) = (&stream_statuses(manifest, progress, age), Counts::default());
+        Situation { manifest, progress, streams, counts, oldest_error_seconds: age }
+            .verdict()
+            .condition
+    }
+
+    #[test]
+    fn a_lasting_fault_is_named_by_its_cause_and_not_by_its_effects() {
+        let (time, behind) = (Distance::millis(30_000), [stream(1, 0, 60); 2]);
+        let assemble = Task::Assemble(WindowId(0));
+        let slow_window = wait(assemble, Cause::Assemblers, 9);
+        for (task, cause, condition) in [
+            (Task::CreatePlan, Cause::Store, Condition::StoreUnavailable),
+            (assemble, Cause::Store, Condition::StoreUnavailable),
+            (Task::QueryEnds, Cause::Collectors, Condition::NoCollector),
+            (Task::QueryEnds, Cause::Source, Condition::SourceUnavailable),
+            (Task::Index(StreamId(1)), Cause::OpenTransaction, Condition::OpenTransaction),
+            (assemble, Cause::Assemblers, Condition::Assembling),
+        ] {
+            let waits = [slow_window.clone(), wait(task, cause, 9)];
+            assert_eq!(judge(time, &behind, &waits, 60.0), condition);
+            let brief = [wait(task, cause, 0)];
+            assert_eq!(judge(time, &[stream(1, 0, 0); 2], &brief, 1.0), Condition::Flowing);
+        }
+    }
+
+    #[test]
+    fn output_that_is_overdue_is_never_flowing() {
+        use Condition::*;
+        let (lines, time) = (Distance::lines(10), Distance::millis(30_000));
+        let (live, silent, behind) =
+            (|at| stream(at, 0, 0), |at| stream(at, 9, 0), |at| stream(at, 0, 9));
+        assert_eq!(judge(lines, &[silent(1), behind(2)], &[], 60.0), SilentStream);
+        assert_eq!(judge(lines, &[live(1), behind(2)], &[], 60.0), LaggingStream);
+        assert_eq!(judge(lines, &[behind(1), silent(2)], &[], 60.0), Backlog);
+        assert_eq!(judge(lines, &[silent(1), silent(2)], &[], 0.2), Flowing);
+        assert_eq!(judge(time, &[silent(1), live(2)], &[], 32.0), Flowing);
+        assert_eq!(judge(time, &[silent(1), live(2)], &[], 36.0), Overdue);
+    }
+}

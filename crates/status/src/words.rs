@@ -1,8 +1,9 @@
-//! Figures and strangers' text, as people should see them.
+//! Formats numbers and untrusted text for people to read.
 
 use std::fmt::Write;
 
-/// `text` with nothing in it that a terminal would obey, and cut to about `chars_max` characters.
+/// Escapes the control characters in `text`, so that a terminal does not act on them, and truncates
+/// it to about `chars_max` characters.
 pub fn defuse(text: &str, chars_max: usize) -> String {
     let mut safe = String::with_capacity(text.len().min(chars_max));
     for (number, character) in text.chars().enumerate() {

@@ -23,6 +23,23 @@ fn states(status: &Value) -> Vec<&str> {
     status["nodes"].as_array().unwrap().iter().flat_map(|node| node["state"].as_str()).collect()
 }
 
+/// The assembler that is the leader. `check` is run on every assembler until there is one.
+fn await_leader(world: &World, check: impl Fn(&Node) -> Option<()>) -> Node {
+    wait_for("a leader", || {
+        let answering: Vec<_> =
+            world.assemblers().into_iter().filter(|node| check(node).is_some()).collect();
+        answering.into_iter().find(|node| node.metric("etg_planning") == Some(1.0))
+    })
+}
+
+/// Kills `victim`, and waits until `etg up` has started it again.
+fn kill_and_await_restart(world: &World, victim: &Node) {
+    victim.kill();
+    wait_for("its restart", || {
+        world.assemblers().iter().all(|node| node.pid != victim.pid).then_some(())
+    });
+}
+
 #[test]
 fn counts_are_exact_through_kills_and_with_nothing_running() {
     let world = World::new(2);
@@ -34,9 +51,7 @@ fn counts_are_exact_through_kills_and_with_nothing_running() {
         let before = count_traces(&world.cat());
         Traffic::SMALL.append(&world, round * 5000..(round + 1) * 5000);
         world.await_traces(&mut up, before + 1);
-        let planner = world.assemblers().remove(0);
-        planner.kill();
-        up.runs_until("its restart", || world.assemblers()[0].pid != planner.pid);
+        kill_and_await_restart(&world, &await_leader(&world, |_| Some(())));
     }
     world.append(0, "malformed\n");
     world.pad_streams(200);
@@ -84,7 +99,7 @@ fn a_silent_stream_is_named_and_errors_that_were_not_even_read_grow_old() {
 #[test]
 fn silence_is_no_wait_once_every_error_is_output() {
     let world = World::new(2);
-    // The error shares its scan, and its block, with lines that no window can own yet.
+    // The error shares its block with lines that no window can own yet.
     world.append(0, span("a", 1, "pay", "error=1"));
     world.pad_streams(150);
     let mut up = world.up_live(FLAGS);
@@ -108,28 +123,20 @@ fn the_age_outlives_each_planner_and_then_the_whole_cluster() {
         assert!(age >= least, "{} {} says {age} after {least} s", node.role, node.id);
         Some(())
     };
-    let check_until_planning = |id: usize| {
-        wait_for("a planner", || {
-            let assemblers = world.assemblers();
-            assemblers.iter().for_each(|node| _ = check(node));
-            check(&assemblers[id])?;
-            (assemblers[id].metric("etg_planning") == Some(1.0)).then_some(())
-        });
-    };
     world.await_condition("silent_stream");
-    for victim in [0, 1, 0] {
-        world.assemblers()[victim].kill();
-        check_until_planning(0);
+    for _ in 0..3 {
+        await_leader(&world, check).kill();
     }
+    await_leader(&world, check);
     world.kill_everything();
     assert!(age(&world.await_condition("stopped")) >= 5.0);
 
     let _up = world.up_live(&format!("{FLAGS} --no-restart"));
-    check_until_planning(0);
-    world.assemblers()[0].kill();
-    check_until_planning(1);
+    let first = await_leader(&world, check);
+    first.kill();
+    assert_ne!(await_leader(&world, check).id, first.id);
     linger(2);
-    check_until_planning(1);
+    await_leader(&world, check);
 }
 
 #[test]
@@ -155,6 +162,35 @@ fn dead_and_paused_nodes_show_and_so_does_what_they_hold_up() {
 }
 
 #[test]
+fn streams_that_cannot_be_read_are_not_blamed_on_the_collectors() {
+    let world = World::new(2);
+    let mut up = world.up_live(FLAGS);
+    world.await_condition("flowing");
+    fs::rename(world.path("streams"), world.path("away")).unwrap();
+    let status = world.await_condition("source_unavailable");
+    assert_eq!(status["streams"][0]["state"], "unreadable");
+    assert!(!states(&status).contains(&"unreachable"), "{status}");
+    fs::rename(world.path("away"), world.path("streams")).unwrap();
+    world.await_condition("flowing");
+    world.finish(&mut up);
+}
+
+#[test]
+fn the_log_suggests_the_input_flag_once_if_all_input_is_malformed() {
+    let world = World::new(1);
+    world.append(0, "{}\n".repeat(300));
+    let mut up = world.up_live(FLAGS);
+    world.await_condition("malformed_input");
+    let hints = |log: String| log.matches("The input is malformed").count();
+    wait_for("the hint", || (hints(up.stderr()) > 0).then_some(()));
+    world.append(0, "{}\n".repeat(300));
+    world.await_status("more lines", |status| status["counts"]["malformed"] == 600);
+    linger(2);
+    assert_eq!(hints(up.stderr()), 1);
+    world.finish(&mut up);
+}
+
+#[test]
 fn a_store_that_is_away_shows_in_the_metrics_and_a_halt_is_remembered() {
     let world = World::new(2);
     let mut up = world.up_live(FLAGS);
@@ -164,7 +200,7 @@ fn a_store_that_is_away_shows_in_the_metrics_and_a_halt_is_remembered() {
     let (planner, series) =
         (&world.assemblers()[0], r#"etg_condition{condition="store_unavailable"}"#);
     up.runs_until("the condition", || planner.metric(series) == Some(1.0));
-    assert!(!world.path("store").exists(), "the note has made a new store");
+    assert!(!world.path("store").exists(), "the cluster info has made a new store");
     fs::rename(world.path("away"), world.path("store")).unwrap();
     world.await_traces(&mut up, 1);
 
@@ -175,7 +211,7 @@ fn a_store_that_is_away_shows_in_the_metrics_and_a_halt_is_remembered() {
 }
 
 #[test]
-fn a_halt_outlasts_a_stand_in_but_not_its_remedy() {
+fn a_halt_outlasts_a_successor_but_not_its_remedy() {
     let world = World::new(2);
     Traffic::SMALL.append(&world, 0..1000);
     world.await_traces(&mut world.up_live("--collectors 1 --assemblers 2 --reach 100"), 1);
@@ -187,11 +223,12 @@ fn a_halt_outlasts_a_stand_in_but_not_its_remedy() {
     drop(collector);
 
     // Without a collector it does not get as far as the halt.
-    let note = || fs::metadata(world.path("store/note")).and_then(|note| note.modified()).ok();
-    let (before, mut stand_in) = (note(), world.start_by_hand(&nodes[2]));
-    stand_in.runs_until("its note", || note() != before);
+    let written_at =
+        || fs::metadata(world.path("store/cluster-info")).and_then(|info| info.modified()).ok();
+    let (before, mut successor) = (written_at(), world.start_by_hand(&nodes[2]));
+    successor.runs_until("its cluster info", || written_at() != before);
     crate::harness::linger(5);
-    drop(stand_in);
+    drop(successor);
     let status = world.json("status");
     assert!(sentence(&status).contains("s01.log"), "{status}");
 

@@ -38,11 +38,17 @@ fn show_draws_a_trace_or_says_why_it_is_not_there() {
     let searched = ["healthy", "waiting", "healthy_so_far", "not_in_streams"];
     world.await_condition("silent_stream");
     assert_eq!(states(""), searched);
-    assert!(world.json("show d4")["sentence"].as_str().unwrap().contains("s01.log. All streams"));
+    assert!(
+        world.json("show d4")["sentence"]
+            .as_str()
+            .unwrap()
+            .contains("s01.log at position 200. All streams")
+    );
     assert_eq!(world.etg("show d4 --store store").exits().code(), Some(4));
     world.kill_everything();
     assert_eq!(states("--streams streams"), searched);
-    assert_eq!(states(""), ["no_error_seen"; 4]);
+    // The plans list the error span that is waiting, so that takes neither a cluster nor the streams.
+    assert_eq!(states(""), ["no_error_seen", "waiting", "no_error_seen", "no_error_seen"]);
     assert_eq!(world.json("show c3")["output_positions"][1]["position"], 102);
 }
 

@@ -43,7 +43,7 @@ enum State {
     Waiting,
     /// All its spans are in the streams, and none is an error.
     Healthy,
-    /// So are those that have come, but more may.
+    /// None of its spans so far is an error, but more may arrive.
     HealthySoFar,
     /// It was output, and retention has deleted it.
     Deleted,
@@ -171,7 +171,7 @@ fn unsearched(low_watermark: u64, progress: &StoredProgress) -> (State, String) 
     let mut sentence = match low_watermark {
         0 => "No error span of it".to_owned(),
         _ => format!(
-            "Retention has deleted the first {}, and it may have been in one. Else no error span of it",
+            "Retention has deleted the first {}, and it may have been in one. Otherwise no error span of it",
             several(low_watermark, "window")
         ),
     };

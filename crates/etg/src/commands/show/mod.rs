@@ -26,18 +26,19 @@ use self::in_store::Stored;
 use self::waterfall::Waterfall;
 use crate::terminal::{self, DIM, GREEN, YELLOW, wrap};
 
-/// As `etg verify` has it: nothing is wrong, but not all is there.
+/// The exit code for a trace that is not in the store. `etg verify` uses it for incomplete output.
 const EXIT_NOT_THERE: u8 = 4;
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     let (store, manifest) = args.cluster.store.open().await?;
     let ids = spellings(args.id, manifest.input);
-    // In this order: what the store is then said to lack, it lacked at these positions.
+    // The progress is read before the search, so that a trace which the search does not find was
+    // certainly not output up to these positions.
     let progress = StoredProgress::read(&store, &manifest).await?;
     let mut stored = in_store::find(&store, &manifest, &ids, 0).await?;
     if stored.is_none() {
         let absence = absence::explain(&args, &store, &manifest, &ids, &progress).await?;
-        // It may have come out while we looked.
+        // The trace may have been output in the meantime.
         stored = in_store::find(&store, &manifest, &ids, progress.windows - progress.windows_open)
             .await?;
         if stored.is_none() {
@@ -65,7 +66,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Lines' IDs are text. OTLP and Jaeger add and drop zeros in front, so there any spelling counts.
+/// The spellings of `id` to search for. In the line format an ID is text, and must match exactly.
+/// OTLP and Jaeger add and drop leading zeros, so there every padding matches.
 fn spellings(id: TraceId, input: Format) -> BTreeSet<TraceId> {
     let text = id.to_string();
     if input == Format::Lines && text.len() < 32 {

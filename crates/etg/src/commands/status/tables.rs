@@ -74,7 +74,7 @@ impl Table {
     }
 }
 
-/// The headline and the totals, each with its name.
+/// The age of the oldest error and the totals, each with its label.
 pub fn figures(status: &ClusterStatus) -> Vec<(&'static str, String)> {
     let counts = status.counts;
     let recent = &status.history[status.history.len().saturating_sub(RATE_SAMPLES)..];
@@ -123,7 +123,7 @@ pub fn streams(status: &ClusterStatus) -> Table {
             StreamState::HeldBack => ("held back".into(), Tone::Bad),
             StreamState::Unreadable => ("unreadable".into(), Tone::Bad),
             StreamState::Ended => ("ended".into(), Tone::Faint),
-            StreamState::Unknown => ("saved".into(), Tone::Plain),
+            StreamState::Unknown => ("unknown".into(), Tone::Plain),
         };
         let cells = vec![
             stream.name.clone(),
