@@ -27,6 +27,7 @@ was doing other work too. Every answer was right.
 - [Who drives the reading](who-drives-the-reading.md): the planner asks, and collectors do nothing unasked.
 - [OTLP in place](otlp-in-place.md): records are walked, never decoded, and wanted spans are copied out as items.
 - [Kafka](kafka.md): our own fetch requests, as a consumer library reads ahead by itself.
+- [An async Kafka client](async-kafka-client.md): one request to each broker, requests that can be dropped, and OAuth.
 
 ## Faults
 

@@ -1,5 +1,7 @@
 # Reading Kafka
 
+The client was later [made async and batched](async-kafka-client.md), and given OAuth. This entry describes the first one.
+
 **Problem.** A partition's collectors take turns by blocks, within 64 MiB each, and may fetch 1.3 times its bytes in all.
 A scan must also prove that it reached an end which the broker had after the scan was asked for.
 
