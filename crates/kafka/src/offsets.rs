@@ -67,3 +67,54 @@ impl Answers {
         Ok(offset.filter(|_| !awaits_in_sync && confirmations >= listed.confirmations_min))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::Answer::{Confirmed, Deposed, Offset};
+    use super::*;
+    use crate::metadata::Partition;
+
+    /// The verdict on a partition with three replicas, of which the first leads and so many followers
+    /// are in sync. `None` as an answer is a broker that has not answered yet.
+    fn verdict(in_sync: usize, answers: [Option<Answer>; 3]) -> Result<Option<u64>, ()> {
+        let brokers = Vec::from(["a", "b", "c"].map(BrokerAddress::from));
+        let partition = Partition {
+            leader: Some(brokers[0].clone()),
+            leader_epoch: 0,
+            in_sync: brokers[1..=in_sync].into(),
+            lagging: brokers[in_sync + 1..].into(),
+            confirmations_min: 1,
+        };
+        let answers = brokers.iter().zip(answers).filter_map(|(broker, answer)| {
+            Some((broker.clone(), Ok(HashMap::from([(0, answer?)]))))
+        });
+        let answers = Answers(answers.collect());
+        let (received_at, topic_id) = (std::time::Instant::now(), Default::default());
+        let metadata = Metadata {
+            received_at,
+            topic_id,
+            brokers,
+            partitions: vec![partition],
+            has_quorum: true,
+        };
+        answers.verdict(&metadata, 0).map_err(drop)
+    }
+
+    #[test]
+    fn an_offset_needs_every_follower_in_sync_and_half_of_all_replicas() {
+        let down = || Some(Answer::Failed("down".into()));
+        for (in_sync, first, second, expected) in [
+            (2, Some(Confirmed), Some(Confirmed), Ok(Some(7))),
+            (2, Some(Confirmed), None, Ok(None)),
+            (2, Some(Confirmed), down(), Err(())),
+            (2, None, Some(Deposed), Err(())),
+            (1, Some(Confirmed), None, Ok(Some(7))),
+            (0, down(), None, Ok(None)),
+            (0, None, Some(Confirmed), Ok(Some(7))),
+            (0, down(), down(), Err(())),
+        ] {
+            assert_eq!(verdict(in_sync, [Some(Offset(7)), first, second]), expected);
+        }
+        assert_eq!(verdict(2, [None, Some(Confirmed), Some(Confirmed)]), Ok(None));
+    }
+}
