@@ -1,0 +1,148 @@
+//! Runs `etg up` on the streams, and notes what `etg cat` prints and when.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use etg_harness::{Cluster, Etg, Network, Process, interrupt, run};
+use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
+
+use crate::capture::{now, spans_of};
+use crate::streams::Streams;
+use crate::traces::hex;
+
+/// Longer than the default hold, with time to spare for a busy machine.
+const PATIENCE: Duration = Duration::from_secs(180);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A trace or a late record, as `etg cat` printed it.
+#[derive(Debug)]
+pub struct Printed {
+    pub at: Duration,
+    pub trace_id: String,
+    pub span_ids: Vec<String>,
+}
+
+impl Printed {
+    fn parse(at: Duration, line: &str) -> Result<Self> {
+        let request: ExportTraceServiceRequest =
+            serde_json::from_str(line).context("`etg cat` printed a line that is not OTLP JSON")?;
+        let first = spans_of(&request).next().context("`etg cat` printed an empty trace")?;
+        let span_ids = spans_of(&request).map(|span| hex(&span.span_id)).collect();
+        Ok(Self { at, trace_id: hex(&first.trace_id), span_ids })
+    }
+}
+
+/// All that came out of a run.
+#[derive(Debug, Default)]
+pub struct Output {
+    pub traces: Vec<Printed>,
+    pub late_records: Vec<Printed>,
+    /// The IDs of the failing traces that did not come out while the streams were open.
+    pub overdue: BTreeSet<String>,
+}
+
+/// A running `etg up`, and an `etg cat --follow` on its store.
+pub struct Sampler {
+    etg: Etg,
+    cluster: Cluster,
+    _cat: Process,
+    /// Each line of `etg cat`, with the time at which it was read.
+    lines: Receiver<(Duration, String)>,
+}
+
+impl Sampler {
+    /// Starts both, and waits until the nodes listen. `flags` are added to those of `etg up`.
+    pub fn start(
+        program: &Path,
+        streams: &dyn Streams,
+        flags: &[String],
+        folder: &Path,
+    ) -> Result<Self> {
+        let log = Some(folder.join("etg.log"));
+        let etg = Etg { log, ..Etg::on_folder(program, folder.join("store")) };
+        let mut cluster = Cluster::new(etg.clone(), folder.join("run"), Network::Shared);
+        cluster.start_supervisor(|up| {
+            up.args(streams.flags()).args(flags);
+            if !has_flag(flags, "--collectors") {
+                up.arg("--collectors=4");
+            }
+        })?;
+
+        let mut cat =
+            Process::spawn("etg cat", &mut etg.cat(&["--format=otlp-json", "--follow"])?)?;
+        let (output, (sender, lines)) = (BufReader::new(cat.take_stdout()), mpsc::channel());
+        thread::spawn(move || {
+            output.lines().map_while(Result::ok).try_for_each(|line| sender.send((now(), line)))
+        });
+
+        let mut sampler = Self { etg, cluster, _cat: cat, lines };
+        let started = Instant::now();
+        while !sampler.cluster.is_up() {
+            sampler.check()?;
+            ensure!(started.elapsed() < PATIENCE, "`etg up` did not start in {PATIENCE:?}");
+            thread::sleep(POLL_INTERVAL);
+        }
+        Ok(sampler)
+    }
+
+    /// Waits for the traces with the IDs in `awaited`, then ends the streams and collects the rest.
+    ///
+    /// The order matters: the end of the streams releases every trace at once, which would hide how
+    /// long each would have waited. A trace that comes only then, or never, is a violation that the
+    /// judge reports.
+    pub fn finish(
+        mut self,
+        mut awaited: BTreeSet<String>,
+        streams: &dyn Streams,
+    ) -> Result<Output> {
+        let (mut traces, deadline) = (Vec::new(), Instant::now() + PATIENCE);
+        while !awaited.is_empty()
+            && let Some(trace) = self.next_trace(deadline)?
+        {
+            awaited.remove(&trace.trace_id);
+            traces.push(trace);
+        }
+        streams.end()?;
+        self.cluster.wait_for_success(PATIENCE).with_context(|| self.log())?;
+        let deadline = Instant::now() + PATIENCE;
+        while let Some(trace) = self.next_trace(deadline)? {
+            traces.push(trace);
+        }
+        let late = run(&mut self.etg.cat(&["--format=otlp-json", "--late"])?)?;
+        let late_records = late.lines().map(|line| Printed::parse(now(), line));
+        Ok(Output { traces, late_records: late_records.collect::<Result<_>>()?, overdue: awaited })
+    }
+
+    /// The next trace that `etg cat` prints, unless it exits or `deadline` passes first.
+    fn next_trace(&mut self, deadline: Instant) -> Result<Option<Printed>> {
+        loop {
+            self.check()?;
+            match self.lines.recv_timeout(POLL_INTERVAL) {
+                Ok((at, line)) => return Printed::parse(at, &line).map(Some),
+                Err(RecvTimeoutError::Timeout) if Instant::now() < deadline => {}
+                Err(_) => return Ok(None),
+            }
+        }
+    }
+
+    fn check(&mut self) -> Result<()> {
+        interrupt::check()?;
+        self.cluster.check().with_context(|| self.log())
+    }
+
+    fn log(&self) -> String {
+        let log = self.etg.log.as_ref().and_then(|path| fs::read_to_string(path).ok());
+        format!("the log of etg:\n{}", log.unwrap_or_default())
+    }
+}
+
+/// Whether `flags` give `name` a value, in either of the two spellings.
+pub fn has_flag(flags: &[String], name: &str) -> bool {
+    flags.iter().any(|flag| flag.split('=').next() == Some(name))
+}
