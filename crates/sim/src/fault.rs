@@ -4,16 +4,13 @@
 use std::time::Duration;
 
 use etg_cluster::protocol::{Answer, Call};
-use fastrand::Rng;
-
-use crate::{Layout, chance, millis, pick};
 
 /// A machine with one process on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Host {
     /// The collector of this number.
     Collector(usize),
-    /// The assembler of this number, with its planner.
+    /// The assembler of this number, with its coordinator.
     Assembler(usize),
     /// Reads the output all along.
     Follower,
@@ -26,6 +23,8 @@ pub enum Fault {
     Crash(Host),
     /// The same, but its machine is silent too.
     Vanish(Host),
+    /// The process is asked to shut down, hands its work over, and exits. It restarts with no state.
+    Shutdown(Host),
     /// The process is frozen while its clock runs on.
     Pause(Host),
     /// These hosts take this many times as long for their work and their messages.
@@ -42,8 +41,19 @@ pub enum Fault {
     Duplication(u32),
     /// The host's copy of this stream stops growing.
     CopyLags(Host, usize),
-    /// The host has no copy of this stream.
+    /// The host has no copy of this stream, or cannot reach this partition.
     CopyMissing(Host, usize),
+    /// This broker refuses connections. Partition `p` is on broker `p % 3`.
+    BrokerDown(usize),
+    /// This broker accepts requests and never answers.
+    BrokerHung(usize),
+    /// Each request to this broker takes this much longer.
+    BrokerSlow(usize, Duration),
+    /// This partition changes its leader. It has none for the first 300 ms. After that, the new leader
+    /// does not know yet which transactions have ended, and reports an old last stable offset.
+    LeaderChange(usize),
+    /// Kafka deletes all that this partition holds when the fault starts, needed or not.
+    RecordsDeleted(usize),
     /// Each operation of these hosts on the store takes up to this much longer.
     StoreSlow(Vec<Host>, Duration),
     /// All their operations fail.
@@ -109,72 +119,7 @@ pub enum Operation {
     Write,
 }
 
-impl Episode {
-    /// One of the faults of a single node that may cost no trace more than 3 s.
-    pub(crate) fn draw_single(rng: &mut Rng, layout: &Layout, during: Duration) -> Self {
-        let (host, all) = (layout.any_host(rng), layout.hosts());
-        let fault = match rng.u8(..12) {
-            0 => Fault::Crash(host),
-            1 => Fault::Vanish(host),
-            2 => Fault::Pause(host),
-            3 => Fault::Slow(vec![host], 10),
-            4 => Fault::Cut(vec![host], all),
-            5 => Fault::CutOneWay(vec![host], all),
-            6 => Fault::CutOneWay(all, vec![host]),
-            7 => Fault::CopyMissing(layout.any_collector(rng), rng.usize(..layout.streams)),
-            8 => Fault::StoreAway(vec![host]),
-            9 => Fault::StoreFull(vec![host]),
-            10 => Fault::CopyLags(layout.any_collector(rng), rng.usize(..layout.streams)),
-            _ => Fault::Cut(vec![host], some(rng, &all)),
-        };
-        let lasts = rng.bool().then(|| millis(rng.u64(..8_000)));
-        Self { fault, at: during.mul_f64(rng.f64() / 2.0), lasts }
-    }
-
-    /// Any faults at all, which leave a node of each role in the end.
-    pub(crate) fn draw_storm(rng: &mut Rng, layout: &Layout, during: Duration) -> Vec<Self> {
-        let survivors = [layout.any_collector(rng), layout.any_assembler(rng)];
-        let laggard = layout.any_collector(rng);
-        let count = pick(rng, &[1, 3, 8, 20]);
-        let draw = |_| {
-            let fault = Fault::draw(rng, layout, laggard);
-            let may_stay = matches!(fault, Fault::Crash(host) | Fault::Vanish(host)
-                if !survivors.contains(&host));
-            let lasts_max = pick(rng, &[50, 1_000, 1_000, 5_000, 5_000, 15_000, 90_000]);
-            let lasts = (!may_stay || chance(rng, 70)).then(|| millis(rng.u64(..lasts_max)));
-            Self { fault, at: during.mul_f64(rng.f64()), lasts }
-        };
-        (0..count).map(draw).collect()
-    }
-}
-
 impl Fault {
-    /// Only the copies of `laggard` lag. If most did, planners would rightly halt.
-    fn draw(rng: &mut Rng, layout: &Layout, laggard: Host) -> Self {
-        let (host, all) = (layout.any_host(rng), layout.hosts());
-        let (few, others) = (some(rng, &all), some(rng, &all));
-        let clients = some(rng, &[&all[layout.collectors.len()..], &[Host::Follower]].concat());
-        let stream = rng.usize(..layout.streams);
-        match rng.u8(..20) {
-            0..=2 => Self::Crash(host),
-            3 => Self::Vanish(host),
-            4..=6 => Self::Pause(host),
-            7 => Self::Slow(few, rng.u32(2..50)),
-            8 => Self::CutOneWay(few, others),
-            9 => Self::Cut(few, others),
-            10 => Self::Cut(vec![host], all),
-            11 => Self::Jitter(millis(rng.u64(..1_500))),
-            12 => Self::Loss(rng.u32(1..30)),
-            13 => Self::Duplication(rng.u32(1..60)),
-            14 => Self::CopyLags(laggard, stream),
-            15 => Self::CopyMissing(layout.any_collector(rng), stream),
-            16 => Self::StoreSlow(clients, millis(rng.u64(..3_000))),
-            17 => Self::StoreAway(clients),
-            18 => Self::StoreFull(clients),
-            _ => Self::StoreUnsure(clients),
-        }
-    }
-
     /// Whether it keeps messages from getting from one host to another.
     pub(crate) fn blocks(&self, from: Host, to: Host) -> bool {
         let joins = |a: &[Host], b: &[Host]| from != to && a.contains(&from) && b.contains(&to);
@@ -190,8 +135,4 @@ impl Fault {
     pub(crate) fn kills(&self, host: Host) -> bool {
         matches!(self, Self::Crash(victim) | Self::Vanish(victim) if *victim == host)
     }
-}
-
-fn some(rng: &mut Rng, hosts: &[Host]) -> Vec<Host> {
-    hosts.iter().copied().filter(|_| chance(rng, 60)).collect()
 }

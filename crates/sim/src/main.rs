@@ -20,8 +20,8 @@ struct Args {
     /// With --seed: also show every message and store operation
     #[arg(long, requires = "seed")]
     verbose: bool,
-    /// The first seed. From 1000000000 on, there is a reach in time or a lookback, and from
-    /// 2000000000 on retention
+    /// The first seed. Each billion is another kind of scenario: 0 has a reach in lines, 1000000000 a
+    /// reach in time or a lookback, 2000000000 retention, 3000000000 Kafka, and 4000000000 OTLP
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// How many seeds to try
@@ -83,7 +83,7 @@ fn try_seeds(args: &Args, next: &AtomicU64, totals: &Mutex<Totals>) {
             Ok((scenario, record)) => {
                 totals.passed += 1;
                 totals.simulated += record.took;
-                totals.calls += record.calls;
+                totals.calls += record.calls.len() as u64;
                 totals.lost_races += record.lost_races.len();
                 totals.deleted += record.deletions.objects;
                 totals.recreated += record.deletions.plans_recreated;

@@ -9,4 +9,4 @@ mod wire;
 pub use self::client::Remote;
 pub use self::server::{OTHER_STORE, serve};
 pub use self::tls::Tls;
-pub use self::wire::{CallLimits, Credentials, headers};
+pub use self::wire::{CONTROL_CALLS_PER_CALLER, CallLimits, Credentials, headers};

@@ -34,11 +34,14 @@ pub fn headers(store_id: u64) -> [(&'static str, u64); 2] {
 /// What a node of one role takes on. Both ends keep to it, which bounds the memory of messages.
 #[derive(Clone, Copy, Debug)]
 pub struct CallLimits {
-    pub(super) request_bytes: usize,
-    pub(super) calls_per_caller: usize,
-    pub(super) calls: usize,
+    /// The size of the largest request.
+    pub request_bytes: usize,
+    /// How many calls one caller has under way, control calls aside.
+    pub calls_per_caller: usize,
+    /// How many such calls the node works on at once.
+    pub calls: usize,
     /// Frees the place of a request that never arrives whole.
-    pub(super) call_time: Option<Duration>,
+    pub call_time: Option<Duration>,
 }
 
 impl CallLimits {

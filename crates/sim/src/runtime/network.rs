@@ -1,5 +1,6 @@
-//! Calls between hosts, which fail as they do with gRPC on TCP: a short cut only delays them, a long
-//! silence ends them, and giving one up cancels its work if word of that gets through.
+//! Calls between hosts, which fail as they do with gRPC on TCP. A short cut of the network only delays
+//! a call, and a long silence ends it. A caller that gives a call up cancels its work, if word of that
+//! gets through. Both ends keep to the real transport's limits on calls, which probes bypass.
 
 use std::future::pending;
 use std::sync::Arc;
@@ -7,15 +8,17 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_cluster::protocol::{Answer, Call, wire};
+use etg_cluster::grpc::{CONTROL_CALLS_PER_CALLER, CallLimits};
+use etg_cluster::protocol::{Answer, Call, decode, encode};
 use etg_cluster::{CallError, Node};
-use prost::Message;
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::process::Process;
-use crate::sim::Sim;
-use crate::{Fault, Host, Step, chance, millis};
+use super::process::Process;
+use super::sim::Sim;
+use crate::fault::{Fault, Host, Step};
+use crate::random::{chance, millis};
+use crate::record::{CallKind, CallRecord};
 
 /// The keepalive's interval and timeout together.
 const SILENCE_MAX: Duration = Duration::from_secs(7);
@@ -28,7 +31,8 @@ type Reply = Result<Vec<u8>, CallError>;
 /// One host's connection to another.
 pub struct Link {
     route: Route,
-    calls: Semaphore,
+    work_calls: Semaphore,
+    control_calls: Semaphore,
 }
 
 #[derive(Clone)]
@@ -40,19 +44,30 @@ struct Route {
 
 impl Link {
     pub fn new(sim: &Arc<Sim>, from: Host, to: Host) -> Self {
-        let calls = Semaphore::new(if matches!(to, Host::Collector(_)) { 4 } else { 64 });
-        Self { route: Route { sim: sim.clone(), from, to }, calls }
+        Self {
+            route: Route { sim: sim.clone(), from, to },
+            work_calls: Semaphore::new(limits_of(to).calls_per_caller),
+            control_calls: Semaphore::new(CONTROL_CALLS_PER_CALLER),
+        }
     }
+}
+
+/// What the server on `host` takes on.
+pub fn limits_of(host: Host) -> CallLimits {
+    if matches!(host, Host::Collector(_)) { CallLimits::COLLECTOR } else { CallLimits::ASSEMBLER }
 }
 
 #[async_trait]
 impl Node for Link {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
-        let _permit = self.calls.acquire().await.expect("the semaphore is never closed");
+        let calls = if call.is_control() { &self.control_calls } else { &self.work_calls };
+        let _permit = calls.acquire().await.expect("the semaphore is never closed");
         let Route { sim, from, to } = &self.route;
-        let request = wire::Request { call: Some(call) }.encode_to_vec();
+        let request = encode(&call);
+        assert!(request.len() <= limits_of(*to).request_bytes, "the server would refuse this call");
         sim.note((from, to, &request));
-        sim.state().record.calls += 1;
+        let record = CallRecord { at: sim.now(), from: *from, to: *to, kind: CallKind::of(&call) };
+        sim.state().record.calls.push(record);
         self.route.maybe_duplicate(&request);
         let (sender, receiver) = oneshot::channel();
         tokio::spawn(self.route.clone().exchange(request, sender));
@@ -62,8 +77,7 @@ impl Node for Link {
             () = self.route.long_silence() => Err(unreachable("keepalive timed out")),
         };
         sim.note((from, to, reply.as_ref().ok()));
-        let reply = wire::Reply::decode(&reply?[..]).expect("it was encoded");
-        let answer = reply.answer.expect("it was given one");
+        let answer = decode::<Result<Answer, CallError>>(&reply?).expect("it was encoded")?;
         sim.reach(*from, Step::Hears(*to, &answer)).await;
         Ok(answer)
     }
@@ -89,7 +103,7 @@ impl Route {
         let process = self.sim.state().processes.get(&self.to).cloned();
         let mut reply = None;
         if let Some(process) = process {
-            let mut work = process.spawn(&self.sim, self.clone().serve(process.clone(), request));
+            let mut work = self.sim.spawn(&process, self.clone().serve(process.clone(), request));
             let cancellation = async {
                 caller.closed().await;
                 if self.travel(self.from, self.to).await.is_none() {
@@ -107,18 +121,33 @@ impl Route {
     }
 
     async fn serve(self, process: Arc<Process>, request: Vec<u8>) -> Reply {
-        let request = wire::Request::decode(&request[..]).expect("it was encoded");
-        let call = request.call.expect("it was given one");
-        let is_collector = matches!(self.to, Host::Collector(_));
-        let _turn = if is_collector { Some(process.processor.lock().await) } else { None };
-        self.sim.reach(self.to, Step::Serves(&call)).await;
-        let answer = process.node.call(call).await;
-        if is_collector {
-            let speed = BYTES_PER_MILLI_MIN.max(self.sim.scenario.layout.pace.block_bytes as u64);
-            let reading = process.unpaid_bytes.swap(0, Ordering::Relaxed) / speed;
-            sleep(millis(1 + reading) * self.sim.slowness(self.to)).await;
+        let call: Call = decode(&request).expect("it was encoded");
+        let work = async {
+            let _permit = match call.is_control() {
+                true => None,
+                false => process.work_calls.acquire().await.ok(),
+            };
+            self.sim.reach(self.to, Step::Serves(&call)).await;
+            let result = process.node().call(call).await;
+            if matches!(self.to, Host::Collector(_)) {
+                self.compute(&process).await;
+            }
+            encode(&result)
+        };
+        match limits_of(self.to).call_time {
+            Some(limit) => {
+                timeout(limit, work).await.map_err(|_| unreachable("the call timed out"))
+            }
+            None => Ok(work.await),
         }
-        Ok(wire::Reply { answer: Some(answer?) }.encode_to_vec())
+    }
+
+    /// Takes the time that a collector needs for a call, and for the bytes that it has read.
+    async fn compute(&self, process: &Process) {
+        let speed = BYTES_PER_MILLI_MIN.max(self.sim.scenario.layout.pace.block_bytes as u64);
+        let reading = process.unpaid_bytes.swap(0, Ordering::Relaxed) / speed;
+        let _cpu = process.cpu.lock().await;
+        sleep(millis(1 + reading) * self.sim.slowness(self.to)).await;
     }
 
     /// Carries one message, or takes as long to lose it as the caller takes to give up.

@@ -1,4 +1,5 @@
-//! The store's objects as one host sees them: slow, failing, and deaf to the death of a writer.
+//! The store's objects as one host sees them. Operations can be slow or fail, and a write that is on
+//! its way takes effect even if its writer dies.
 
 use std::fmt;
 use std::sync::Arc;
@@ -17,8 +18,10 @@ use object_store::{
 };
 use tokio::time::sleep;
 
-use crate::sim::Sim;
-use crate::{Fault, Host, Operation, Step, millis, pick, retention};
+use super::retention;
+use super::sim::Sim;
+use crate::fault::{Fault, Host, Operation, Step};
+use crate::random::{millis, pick};
 
 /// The store, for the use of `host`.
 pub fn store(sim: &Arc<Sim>, host: Host) -> Store {
@@ -81,7 +84,7 @@ impl Bucket {
         let result = self.sim.objects.put_opts(&name, payload.clone(), how).await;
         let now = self.sim.now();
         let is_again = !existed && self.sim.state().record.deletions.note_creation(&name, now);
-        if self.sim.scenario.layout.retains() && !name.as_ref().starts_with("floors") {
+        if self.sim.scenario.layout.retains() && !name.as_ref().starts_with("low-watermarks") {
             _ = self.sim.archive.put_opts(&name, payload, PutMode::Create.into()).await;
         }
         let mut state = self.sim.state();
@@ -93,6 +96,7 @@ impl Bucket {
                 if matches!(name.extension(), Some("part" | "page")) {
                     state.excused_until = state.excused_until.max(now);
                 }
+                state.has_ended |= name.as_ref() == "end";
                 self.sim.object_created.notify_one();
             }
         }

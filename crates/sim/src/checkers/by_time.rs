@@ -3,33 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use etg_core::Distance;
 use etg_reference::{Expected, Rules};
 
-use super::Timing;
-use super::promise::{FailingTrace, Time};
-use crate::checkers::ensure;
-use crate::{Record, Scenario, Violation, Weather, millis};
+use super::violation::{Checker, Violation, ensure, first_violation};
+use crate::random::millis;
+use crate::record::Record;
+use crate::scenario::Scenario;
+use crate::world::{FailingTrace, Time, Timing};
 
-type Checker = fn(&Evidence) -> Result<(), String>;
-
-const CHECKERS: [(&str, Checker); 11] = [
-    ("only_sorted_error_traces", only_sorted_error_traces),
-    ("no_second_trace", no_second_trace),
-    ("never_cut_short", never_cut_short),
-    ("each_span_once_within_the_lookback", each_span_once_within_the_lookback),
-    ("late_records_follow_their_trace", late_records_follow_their_trace),
-    ("never_before_the_reach", never_before_the_reach),
-    ("reference_agrees", reference_agrees),
-    ("strays_are_counted", strays_are_counted),
-    ("named_reach_covers", named_reach_covers),
-    ("out_within_the_reach_and_two_seconds", out_within_the_reach_and_two_seconds),
-    ("one_fault_stays_under_ten_seconds", one_fault_stays_under_ten_seconds),
-];
 const ENTERED: Time = |span| span.entered;
 const DUE: Time = |span| span.due;
-/// The times of a trace's first and last span are each known to within a cut and a round.
-const VAGUENESS_MILLIS: u64 = 3_000;
 
 /// A trace or a late record.
 struct Entry<'a> {
@@ -56,10 +39,26 @@ struct Evidence<'a> {
 
 pub fn check(scenario: &Scenario, timing: &Timing, record: &Record) -> Result<(), Violation> {
     let evidence = Evidence::new(scenario, timing, record);
-    CHECKERS.iter().try_for_each(|&(checker, check)| {
-        let Timing { bounds, outage, .. } = timing;
-        let tell = |detail| format!("{detail}, with {bounds:?} and {outage:?}");
-        check(&evidence).map_err(|detail| Violation { checker, detail: tell(detail) })
+    let usual: &[Checker<_>] = &[
+        ("only_sorted_error_traces", only_sorted_error_traces),
+        ("no_second_trace", no_second_trace),
+        ("never_cut_short", never_cut_short),
+        ("each_span_once_within_the_lookback", each_span_once_within_the_lookback),
+        ("late_records_follow_their_trace", late_records_follow_their_trace),
+        ("never_before_the_reach", never_before_the_reach),
+        ("reference_agrees", reference_agrees),
+        ("late_records_are_counted", late_records_are_counted),
+        ("wait_is_bounded", wait_is_bounded),
+    ];
+    let around_gaps: &[Checker<_>] = &[
+        ("never_partial_without_the_mark", never_partial_without_the_mark),
+        ("nothing_is_lost_after_a_gap", nothing_is_lost_after_a_gap),
+        ("late_records_are_counted", late_records_are_counted),
+    ];
+    let checkers = if record.gaps_accepted.is_empty() { usual } else { around_gaps };
+    first_violation(checkers, &evidence).map_err(|Violation { checker, detail }| {
+        let detail = format!("{detail}, with {:?} and {:?}", scenario.world.bounds, timing.outages);
+        Violation { checker, detail }
     })
 }
 
@@ -105,12 +104,12 @@ impl<'a> Evidence<'a> {
     }
 
     fn keeps_reach(&self, trace: &FailingTrace) -> bool {
-        self.times().any(|time| trace.keeps(self.timing.bounds.reach, time))
+        self.times().any(|time| trace.keeps(self.scenario.world.bounds.reach, time))
     }
 
     /// Whether all its spans are owed, be it late.
     fn is_owed(&self, trace: &FailingTrace) -> bool {
-        let lookback = self.timing.bounds.lookback;
+        let lookback = self.scenario.world.bounds.lookback;
         self.keeps_reach(trace)
             || lookback.is_some_and(|far| trace.is_within_lookback(far, ENTERED))
     }
@@ -121,22 +120,27 @@ impl<'a> Evidence<'a> {
     }
 
     fn longest_wait(&self) -> Duration {
-        let is_timed = self.timing.bounds.reach.millis.is_some();
-        let kept = self.traces.iter().filter(|(trace, _)| is_timed && self.keeps_reach(trace));
+        let Some(reach) = self.scenario.world.bounds.reach.millis.map(millis) else {
+            return Duration::ZERO;
+        };
+        let kept = self.traces.iter().filter(|(trace, _)| self.keeps_reach(trace));
         let waits = kept.filter_map(|(trace, shown)| {
             let read_at = self.read_at(shown.traces.first()?);
-            let outage = self.timing.outage.iter().filter(|outage| outage.during.start < read_at);
-            let from = trace.spans.iter().map(ENTERED).chain(outage.map(|it| it.during.end)).max();
-            Some(read_at.saturating_sub(from?))
+            let outage = self.timing.outages.iter().filter(|outage| outage.during.start < read_at);
+            let from =
+                trace.spans.iter().map(ENTERED).chain(outage.map(|it| it.during.end)).max()?;
+            // A transaction that opens before the trace is due may hide some of its spans. One that
+            // opens later is no excuse, or a producer could hold the trace up for ever.
+            let due = from + self.scenario.limits.wait_max.unwrap_or(reach);
+            let open = self.scenario.world.transactions().filter(|it| it.during.start <= due);
+            let from = open.map(|it| it.during.end.saturating_sub(reach)).fold(from, Duration::max);
+            Some(read_at.saturating_sub(from))
         });
         waits.max().unwrap_or_default()
     }
 
-    fn waits_at_most(&self, weather: Weather, wait_max: Duration) -> Result<(), String> {
-        let wait = self.longest_wait();
-        ensure(self.timing.weather != weather || wait <= wait_max, || {
-            format!("a trace waited {wait:?} with {:?}", self.scenario.episodes)
-        })
+    fn is_marked(&self, trace: &Entry) -> bool {
+        self.record.marked.iter().any(|marked| marked.contains(&(trace.end - 1)))
     }
 }
 
@@ -181,7 +185,7 @@ fn late_records_follow_their_trace(evidence: &Evidence) -> Result<(), String> {
 
 /// Output that happens to be whole is not enough: the producers could still have added to it.
 fn never_before_the_reach(evidence: &Evidence) -> Result<(), String> {
-    let (world, reach) = (&evidence.scenario.world, evidence.timing.bounds.reach);
+    let (world, reach) = (&evidence.scenario.world, evidence.scenario.world.bounds.reach);
     evidence.each(|trace, shown| {
         let proofs = trace.errors().flat_map(|error| {
             let by_lines = reach.lines.map(|lines| world.passes(error.position + lines));
@@ -193,8 +197,7 @@ fn never_before_the_reach(evidence: &Evidence) -> Result<(), String> {
 
 fn reference_agrees(evidence: &Evidence) -> Result<(), String> {
     let Evidence { scenario, record, traces, .. } = evidence;
-    let streams: Vec<_> = scenario.world.streams.iter().map(|stream| &stream.bytes).collect();
-    let report = Expected::from_memory(&streams, &Rules::default())
+    let report = Expected::from_memory(&scenario.world.texts(), &Rules::default())
         .with_late_records(&record.late[..])
         .and_then(|expected| expected.check(&record.output[..]))
         .expect("memory can always be read");
@@ -202,45 +205,39 @@ fn reference_agrees(evidence: &Evidence) -> Result<(), String> {
     ensure(report.is_right() || !is_all_owed, || report.to_string())
 }
 
-/// Every late record is counted, and no producer is blamed that kept the reach.
-fn strays_are_counted(evidence: &Evidence) -> Result<(), String> {
-    let (strays, traces) = (evidence.record.strays, &evidence.traces);
+fn late_records_are_counted(evidence: &Evidence) -> Result<(), String> {
+    let (counts, traces) = (evidence.record.counts, &evidence.traces);
     let late = || traces.iter().flat_map(|(_, shown)| &shown.late);
-    let broken = traces.iter().filter(|(trace, _)| !evidence.keeps_reach(trace));
-    let holds = strays.late_traces == late().count() as u64
-        && strays.late_spans == late().map(|entry| entry.lines.len() as u64).sum::<u64>()
-        && strays.early_traces <= broken.map(|(_, shown)| shown.traces.len() as u64).sum();
-    ensure(holds, || format!("{strays:?}, for {} late records", late().count()))
+    let holds = counts.late_records == late().count() as u64
+        && counts.late_spans == late().map(|entry| entry.lines.len() as u64).sum::<u64>()
+        && counts.traces == traces.iter().map(|(_, shown)| shown.traces.len() as u64).sum::<u64>();
+    ensure(holds, || format!("{counts:?}, for {} late records", late().count()))
 }
 
-/// Of each trace that is no longer than the lookback, and is late or clearly breaks the reach.
-fn named_reach_covers(evidence: &Evidence) -> Result<(), String> {
-    let Evidence { scenario, timing, record, .. } = evidence;
-    let (reach, Some(lookback)) = (timing.bounds.reach, timing.bounds.lookback) else {
-        return Ok(());
-    };
-    // The store's clock loses the time of a fault.
-    let is_clock_true = scenario.episodes.is_empty() && timing.outage.is_none();
-    let millis = reach.millis.filter(|_| is_clock_true);
-    let clearly = Distance { millis: millis.map(|millis| millis + VAGUENESS_MILLIS), ..reach };
-    let named = record.strays.covering;
-    let named = Distance {
-        lines: reach.lines.map(|_| named.lines.unwrap_or(0)),
-        millis: millis.map(|_| named.millis.unwrap_or(0)),
-    };
-    let covers = evidence.each(|trace, shown| {
-        let is_stray = !shown.late.is_empty() || !trace.keeps(clearly, ENTERED);
-        !is_stray || !trace.keeps(lookback, ENTERED) || trace.keeps(named, ENTERED)
-    });
-    covers.map_err(|detail| format!("{named} was named, but {detail}"))
+/// This covers the last error before all streams fall silent, which every such world has.
+fn wait_is_bounded(evidence: &Evidence) -> Result<(), String> {
+    let (wait, scenario) = (evidence.longest_wait(), evidence.scenario);
+    ensure(scenario.limits.wait_max.is_none_or(|wait_max| wait <= wait_max), || {
+        format!("a trace waited {wait:?} with {:?}", scenario.episodes)
+    })
 }
 
-/// Also the last error before all streams fall silent, which every such world has.
-fn out_within_the_reach_and_two_seconds(evidence: &Evidence) -> Result<(), String> {
-    let reach_millis = evidence.timing.bounds.reach.millis.unwrap_or(0);
-    evidence.waits_at_most(Weather::Calm, millis(reach_millis + 2_000))
+/// Whatever was deleted, a trace without the mark "possibly incomplete" is whole and the only such.
+fn never_partial_without_the_mark(evidence: &Evidence) -> Result<(), String> {
+    ensure(evidence.strangers.is_empty(), || format!("{:?} are healthy", evidence.strangers))?;
+    evidence.each(|trace, shown| {
+        let is_whole = |it: &Entry| it.lines.iter().eq(trace.spans.iter().map(|span| &span.line));
+        let unmarked = Vec::from_iter(shown.traces.iter().filter(|it| !evidence.is_marked(it)));
+        !evidence.keeps_reach(trace) || unmarked.len() <= 1 && unmarked.into_iter().all(is_whole)
+    })
 }
 
-fn one_fault_stays_under_ten_seconds(evidence: &Evidence) -> Result<(), String> {
-    evidence.waits_at_most(Weather::OneFault, millis(10_000))
+/// A trace that began after the last gap was accepted is output once and whole, as if there were none.
+fn nothing_is_lost_after_a_gap(evidence: &Evidence) -> Result<(), String> {
+    let accepted_at = evidence.record.gaps_accepted.last().copied();
+    evidence.each(|trace, shown| {
+        let is_after = trace.spans.iter().all(|span| Some(span.entered) > accepted_at);
+        let is_whole = matches!(&shown.traces[..], [it] if it.lines.len() == trace.spans.len());
+        is_whole || !is_after || !evidence.keeps_reach(trace)
+    })
 }

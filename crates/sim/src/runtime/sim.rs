@@ -1,23 +1,29 @@
-//! What all parts of one run share: the clock, the dice, the faults in force and the record.
+//! What all parts of one run share: the clock, the random numbers, the faults in force and the record.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use etg_core::Bounds;
-use etg_store::Manifest;
+use etg_core::{Offset, Settings};
+use etg_store::{Manifest, TopicOrigin};
 use fastrand::Rng;
 use object_store::memory::InMemory;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tracing::{debug, info};
 
-use crate::process::Process;
-use crate::{Fault, Host, Moment, Record, Scenario, Step, World, millis};
+use super::process::Process;
+use crate::fault::{Fault, Host, Moment, Step};
+use crate::random::millis;
+use crate::record::Record;
+use crate::scenario::Scenario;
 
 /// How long an operator takes to start a node again that has halted.
 const OPERATOR_DELAY: Duration = Duration::from_secs(5);
+
+/// Starts a new process on a host.
+type StartProcess = fn(&Arc<Sim>, Host) -> Arc<Process>;
 
 pub struct Sim {
     pub scenario: Scenario,
@@ -26,6 +32,7 @@ pub struct Sim {
     pub archive: InMemory,
     /// Spares the follower from polling a store in which nothing is new.
     pub object_created: Notify,
+    start_process: StartProcess,
     started: Instant,
     state: Mutex<State>,
 }
@@ -39,11 +46,17 @@ pub struct State {
     pub history: DefaultHasher,
     /// Until then, a lack of progress is excused.
     pub excused_until: Duration,
+    /// For each partition, the offset below which Kafka has deleted its records.
+    pub log_starts: Vec<Offset>,
+    /// Whether the store says that all work is done.
+    pub has_ended: bool,
+    /// How many processes have been started.
+    pub incarnations: u64,
     trap_moments: usize,
 }
 
 impl Sim {
-    pub fn new(scenario: Scenario) -> Arc<Self> {
+    pub fn new(scenario: Scenario, start_process: StartProcess) -> Arc<Self> {
         let ends = scenario.episodes.iter().map(|e| e.at + e.lasts.unwrap_or_default());
         let state = Mutex::new(State {
             rng: Rng::with_seed(scenario.seed),
@@ -52,6 +65,9 @@ impl Sim {
             record: Record::default(),
             history: DefaultHasher::new(),
             excused_until: ends.fold(scenario.world.ends_at(), Duration::max),
+            log_starts: start_offsets(&scenario),
+            has_ended: false,
+            incarnations: 0,
             trap_moments: 0,
         });
         let (objects, object_created): (InMemory, _) = Default::default();
@@ -61,6 +77,7 @@ impl Sim {
             objects,
             archive,
             object_created,
+            start_process,
             started: Instant::now(),
             state,
         })
@@ -75,11 +92,20 @@ impl Sim {
     }
 
     pub fn manifest(&self) -> Manifest {
-        let names = (0..self.scenario.layout.streams).map(|stream| format!("{stream}.log"));
-        let World { reach, timing, .. } = &self.scenario.world;
-        let bounds = timing.as_ref().map_or(Bounds::lines(*reach), |timing| timing.bounds);
-        let topic = timing.as_ref().filter(|timing| timing.adds_streams()).map(|_| "spans".into());
-        Manifest { topic, ..Manifest::new(1, names.collect(), bounds, Vec::new()) }
+        let Scenario { world, layout, .. } = &self.scenario;
+        let names = (0..layout.streams).map(|stream| format!("{stream}.log"));
+        let topic = world.is_topic().then(|| TopicOrigin {
+            name: "spans".into(),
+            id: "1".into(),
+            start_offsets: start_offsets(&self.scenario)[..layout.streams].to_vec(),
+        });
+        let settings = Settings::new(world.bounds, Vec::new());
+        Manifest { topic, input: world.format, ..Manifest::new(1, names.collect(), settings) }
+    }
+
+    /// When `fault` began, if it is in force.
+    pub fn since(&self, fault: &Fault) -> Option<Duration> {
+        self.state().faults.iter().find(|(other, _)| other == fault).map(|&(_, since)| since)
     }
 
     /// What `effect` makes of the first fault in force that it cares for.
@@ -115,6 +141,11 @@ impl Sim {
         let entry = (fault, self.now());
         let mut state = self.state();
         state.excused_until = state.excused_until.max(entry.1 + lasts.unwrap_or_default());
+        if let Fault::RecordsDeleted(stream) = entry.0 {
+            let partition = self.scenario.world.streams[stream].partition.as_ref();
+            let stable = partition.expect("only a topic deletes").last_stable_offset(entry.1);
+            state.log_starts[stream] = state.log_starts[stream].max(stable);
+        }
         state.faults.push(entry.clone());
         drop(state);
         self.settle_processes();
@@ -138,10 +169,28 @@ impl Sim {
                 process.inspect(|process| process.kill());
                 continue;
             }
-            let process = process.unwrap_or_else(|| Process::start(self, host));
+            let is_shutting_down = self.has(|fault| *fault == Fault::Shutdown(host));
+            let process = match process.filter(|process| !process.is_dead()) {
+                Some(process) => process,
+                None if is_shutting_down => continue,
+                None => (self.start_process)(self, host),
+            };
+            if is_shutting_down {
+                process.shutdown.notify_one();
+            }
             process.set_paused(self.has(|fault| *fault == Fault::Pause(host)));
             self.state().processes.insert(host, process);
         }
+    }
+
+    /// Runs `work` as a task of `process`, and records it if that task panics.
+    pub fn spawn<T: Send + 'static>(
+        self: &Arc<Self>,
+        process: &Process,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> tokio::task::JoinHandle<Option<T>> {
+        let sim = self.clone();
+        process.spawn(work, move || sim.state().record.panics += 1)
     }
 
     pub fn halt(self: &Arc<Self>, host: Host, reason: String) {
@@ -161,4 +210,10 @@ impl Sim {
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// The first offset of each partition. A file has 0.
+fn start_offsets(scenario: &Scenario) -> Vec<Offset> {
+    let partitions = scenario.world.streams.iter().map(|stream| stream.partition.as_ref());
+    partitions.map(|partition| partition.map_or(0, |partition| partition.start_offset)).collect()
 }

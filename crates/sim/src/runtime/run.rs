@@ -4,12 +4,16 @@ use std::hash::Hasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_core::Strays;
+use etg_core::WindowId;
 use etg_store::{Next, Output, Sections, Store, StoreError};
 use tokio::time::sleep;
 
-use crate::sim::Sim;
-use crate::{Deletions, Scenario, bucket, retention};
+use super::sim::Sim;
+use super::{bucket, nodes, operator, retention};
+use crate::fault::Host;
+use crate::record::Record;
+use crate::scenario::Scenario;
+use crate::world::to_lines;
 
 /// With no fault left and the streams ended, the store must gain output, or a plan that gets further
 /// in some stream, this often.
@@ -17,51 +21,6 @@ pub const STANDSTILL_MAX: Duration = Duration::from_secs(30);
 /// Each halt excuses a standstill, so one that keeps coming back would never end the run.
 pub const HALTS_MAX: usize = 100;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
-
-/// What happened in a run.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Record {
-    /// All that the follower read.
-    pub output: Vec<u8>,
-    /// When it had read how many bytes.
-    pub progress: Vec<(Duration, usize)>,
-    /// How many bytes it had read whenever it was told that there is no more for now.
-    pub rests: Vec<usize>,
-    /// The late records that it read.
-    pub late: Vec<u8>,
-    /// After each page of them: how many bytes of late records it had read, and how many of traces.
-    pub late_progress: Vec<(usize, usize)>,
-    /// What it was told of broken reaches in the end.
-    pub strays: Strays,
-    /// Whether it was told that there will never be more.
-    pub saw_end: bool,
-    /// What a new reader got after the run.
-    pub second_reading: Vec<u8>,
-    /// Whether the store said in the end that all work is done.
-    pub store_has_ended: bool,
-    /// What readers took for damaged or lost.
-    pub damage: Vec<String>,
-    /// The objects that were overwritten or deleted.
-    pub changed_objects: Vec<String>,
-    /// The objects that someone tried to create when they existed.
-    pub lost_races: Vec<String>,
-    /// What retention did.
-    pub deletions: Deletions,
-    /// Why planners gave up.
-    pub halts: Vec<String>,
-    /// How many tasks of nodes panicked.
-    pub panics: usize,
-    /// How many calls nodes made.
-    pub calls: u64,
-    /// How much of the streams collectors read.
-    pub bytes_read: u64,
-    /// Whether the trap's moment came.
-    pub trap_has_sprung: bool,
-    /// The simulated time that the run took.
-    pub took: Duration,
-    /// A hash of every message and store operation, with its time.
-    pub history: u64,
-}
 
 /// Plays `scenario` until all work is done, or has come to a standstill.
 pub fn run(scenario: &Scenario) -> Record {
@@ -76,8 +35,9 @@ pub fn on_simulated_time<T>(work: impl Future<Output = T>) -> T {
 }
 
 async fn play(scenario: Scenario) -> Record {
-    let sim = Sim::new(scenario);
-    tracing::info!("{:?}, {:?}", sim.manifest().bounds, sim.scenario.layout);
+    let sim = Sim::new(scenario, nodes::start);
+    let format = sim.scenario.world.format;
+    tracing::info!("{:?}, {:?}", sim.scenario.world.bounds, sim.scenario.layout);
     let [real, faultless] = [&sim.objects, &sim.archive].map(|it| Store::new(Arc::new(it.clone())));
     for store in [real, faultless.clone()] {
         store.initialise(&sim.manifest()).await.expect("memory does not fail");
@@ -91,8 +51,9 @@ async fn play(scenario: Scenario) -> Record {
         });
     }
     let follower = tokio::spawn(follow(sim.clone()));
-    let slow =
-        sim.scenario.layout.retains().then(|| tokio::spawn(retention::read_slowly(sim.clone())));
+    let read_slowly = || retention::read_slowly(sim.clone(), bucket::store(&sim, Host::Follower));
+    let slow = sim.scenario.layout.retains().then(|| tokio::spawn(read_slowly()));
+    tokio::spawn(operator::watch(sim.clone()));
     let mut planned = 0;
     let store_has_ended = loop {
         sleep(Duration::from_secs(1)).await;
@@ -107,21 +68,25 @@ async fn play(scenario: Scenario) -> Record {
             break has_ended;
         }
     };
-    let (mut output, mut second_reading) = (Output::new(faultless), Vec::new());
+    let (mut output, mut second_reading) = (Output::new(faultless.clone()), Vec::new());
     while let Ok(Next::Page(page)) = output.next().await {
-        second_reading.extend(page.0);
+        second_reading.extend(to_lines(format, &page.0));
+    }
+    let mut plans = Vec::new();
+    while let Ok(Some(plan)) = faultless.plan(WindowId(plans.len() as u64)).await {
+        plans.push(plan.shared());
     }
     let mut state = sim.state();
     // Processes and the simulation refer to each other.
     state.processes.clear();
     let (took, history) = (sim.now(), state.history.finish());
-    Record { second_reading, store_has_ended, took, history, ..state.record.clone() }
+    Record { second_reading, store_has_ended, took, history, plans, ..state.record.clone() }
 }
 
-/// A plan is progress only if more positions are scanned or owned than the `planned` ones so far.
+/// A plan is progress only if more positions are indexed or owned than the `planned` ones so far.
 async fn note_planning(sim: &Sim, store: &Store, planned: &mut u64) {
     let Ok(Some(plan)) = store.latest_plan().await else { return };
-    let positions = plan.streams.iter().map(|it| it.own.end.0 + it.scanned().position.0).sum();
+    let positions = plan.streams.iter().map(|it| it.owned.end.0 + it.totals.positions).sum();
     if positions > *planned {
         *planned = positions;
         let (now, mut state) = (sim.now(), sim.state());
@@ -133,22 +98,30 @@ async fn note_planning(sim: &Sim, store: &Store, planned: &mut u64) {
 /// Reads the output as `etg cat --follow` does.
 async fn follow(sim: Arc<Sim>) {
     let mut output = Output::new(bucket::archive(&sim)).with_sections(Sections::All);
+    let format = sim.scenario.world.format;
     loop {
         let step = match output.next().await {
             Ok(Next::Page(page)) if output.is_late() => {
                 let record = &mut sim.state().record;
-                record.late.extend(page.0);
+                record.late.extend(to_lines(format, &page.0));
                 record.late_progress.push((record.late.len(), record.output.len()));
                 continue;
             }
             Ok(Next::Page(page)) => {
                 let (now, record) = (sim.now(), &mut sim.state().record);
-                record.output.extend(page.0);
+                let start = record.output.len();
+                record.output.extend(to_lines(format, &page.0));
+                if format != etg_core::Format::Lines {
+                    record.otlp_output.extend(page.0);
+                }
+                if output.is_possibly_incomplete() {
+                    record.marked.push(start..record.output.len());
+                }
                 record.progress.push((now, record.output.len()));
                 continue;
             }
             Ok(Next::End) => {
-                sim.state().record.strays = *output.strays();
+                sim.state().record.counts = output.counts();
                 return sim.state().record.saw_end = true;
             }
             Ok(Next::Pending) => {

@@ -4,13 +4,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use etg_core::{Bounds, Distance};
+use etg_core::{Bounds, Distance, Format};
 use fastrand::Rng;
 
-use super::promise::{FailingTrace, Span};
-use super::{Outage, Timing};
-use crate::world::Script;
-use crate::{Weather, World, chance, millis, pick};
+use super::weather::Weather;
+use crate::random::{chance, millis, pick};
+use crate::world::{FailingTrace, Lines, Outage, Span, Stream, Timing, World};
 
 /// The default of the command line, for which the wait under one fault is promised.
 const REACH_MILLIS: u64 = 5_000;
@@ -25,7 +24,7 @@ struct Habits {
     straying_percent: u32,
 }
 
-pub fn draw(rng: &mut Rng, weather: Weather, streams: usize) -> World {
+pub fn draw(rng: &mut Rng, weather: Weather, streams: usize, format: Format) -> World {
     let reach_millis = match weather {
         Weather::OneFault => REACH_MILLIS,
         _ => pick(rng, &[0, 300, 1_000, REACH_MILLIS]),
@@ -33,7 +32,11 @@ pub fn draw(rng: &mut Rng, weather: Weather, streams: usize) -> World {
     let lookback_millis = reach_millis * pick(rng, &[1, 3, 6]) + pick(rng, &[0, 4_000]);
     let habits =
         Habits { reach_millis, lookback_millis, straying_percent: pick(rng, &[0, 30, 70]) };
-    let traces = draw_traces(rng, weather, habits);
+    let mut traces = draw_traces(rng, weather, habits);
+    if format != Format::Lines {
+        // OTLP exporters send in batches. All bounds are multiples of this period, so they still hold.
+        traces.iter_mut().flatten().for_each(|(due, _)| *due -= *due % 100);
+    }
     let last_millis = traces.iter().flatten().map(|&(due, _)| due).max().unwrap_or(0);
 
     let added = if chance(rng, 25) { rng.usize(1..=3) } else { 0 };
@@ -43,14 +46,12 @@ pub fn draw(rng: &mut Rng, weather: Weather, streams: usize) -> World {
     let outage = (weather != Weather::OneFault && chance(rng, 40)).then(|| {
         let start = millis(rng.u64(..=last_millis));
         let during = start..start + millis(rng.u64(OUTAGE_MILLIS_MIN..20_000));
-        Outage { stream: rng.usize(..streams), during, is_held_back: rng.bool() }
+        Outage { stream: rng.usize(..streams), during }
     });
-    let bounds = Bounds { reach: Distance::millis(reach_millis), lookback: None };
-    let mut timing = Timing { bounds, weather, added_at, outage, traces: Vec::new() };
-    let streams = write(rng, &mut timing, &traces, habits);
-    timing.bounds = draw_bounds(rng, &timing, habits);
-    let reach = timing.bounds.reach.lines.unwrap_or(0);
-    World { reach, streams, traces: BTreeMap::new(), timing: Some(timing) }
+    let mut timing = Timing { added_at, outages: Vec::from_iter(outage), traces: Vec::new() };
+    let streams = write(rng, &mut timing, &traces, habits, format);
+    let bounds = draw_bounds(rng, weather, &timing, habits);
+    World { bounds, format, streams, traces: BTreeMap::new(), timing: Some(timing) }
 }
 
 /// For each trace, when each span is due and whether it is an error.
@@ -111,7 +112,8 @@ fn write(
     timing: &mut Timing,
     traces: &[Vec<(u64, bool)>],
     habits: Habits,
-) -> Vec<Script> {
+    format: Format,
+) -> Vec<Stream> {
     let count = timing.added_at.len();
     let shares = (0..count).flat_map(|stream| vec![stream; pick(rng, &[0, 1, 1, 10])]);
     let shares: Vec<_> = shares.chain([0]).collect();
@@ -129,14 +131,19 @@ fn write(
     spans.sort_by_key(|(.., span)| span.entered);
 
     let is_even = chance(rng, 40) && count <= 4;
-    let mut lines = vec![Vec::new(); count];
+    let mut lines = vec![Vec::<(Duration, Lines)>::new(); count];
     for (_, _, stream, span) in &mut spans {
-        span.position = lines[*stream].len() as u64;
-        lines[*stream].push((span.entered, span.line.clone()));
+        match lines[*stream].last_mut() {
+            Some((at, record)) if format != Format::Lines && *at == span.entered => {
+                record.push(span.line.clone());
+            }
+            _ => lines[*stream].push((span.entered, vec![span.line.clone()])),
+        }
+        span.position = lines[*stream].len() as u64 - 1;
         for other in (0..timing.streams_at(span.entered)).filter(|_| is_even) {
             if timing.outage_of(other, span.entered).is_none() {
                 let length = lines[other].len().max(span.position as usize);
-                lines[other].resize(length, (span.entered, String::new()));
+                lines[other].resize(length, (span.entered, vec![String::new()]));
             }
         }
     }
@@ -146,24 +153,25 @@ fn write(
         spans: spans.iter().map(|(.., span)| span.clone()).collect(),
     });
     timing.traces = traces.filter(|trace| trace.errors().next().is_some()).collect();
-    let scripts = lines.into_iter().zip(&timing.added_at);
-    scripts.map(|(lines, &added_at)| Script::of_lines(rng, lines, added_at)).collect()
+    let streams = lines.into_iter().zip(&timing.added_at);
+    streams.map(|(lines, &added_at)| Stream::scheduled(rng, format, lines, added_at)).collect()
 }
 
 /// Distances in lines are those of some trace, so that it keeps them with none to spare.
-fn draw_bounds(rng: &mut Rng, timing: &Timing, habits: Habits) -> Bounds {
+fn draw_bounds(rng: &mut Rng, weather: Weather, timing: &Timing, habits: Habits) -> Bounds {
     let mut distances: Vec<_> = timing.traces.iter().map(FailingTrace::lines).chain([0]).collect();
     distances.sort_unstable();
     let reach_at = rng.usize(..distances.len());
     let (near, far) = (distances[reach_at], distances[rng.usize(reach_at..distances.len())]);
     let mut draw = |lines, millis, lines_alone| match rng.u8(..5) {
         // A new stream starts at position 0, so no distance in lines can be promised.
-        _ if timing.adds_streams() => Distance::millis(millis),
+        // Nor can one across a gap, which shifts the positions of a stream.
+        _ if timing.adds_streams() || weather == Weather::Gap => Distance::millis(millis),
         0 if lines_alone => Distance::lines(lines),
         1 => Distance { lines: Some(lines), millis: Some(millis) },
         _ => Distance::millis(millis),
     };
-    let reach = draw(near, habits.reach_millis, timing.weather != Weather::OneFault);
+    let reach = draw(near, habits.reach_millis, weather != Weather::OneFault);
     let lookback = draw(far, habits.lookback_millis, true);
     Bounds { reach, lookback: chance(rng, 75).then_some(lookback) }
 }

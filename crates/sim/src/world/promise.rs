@@ -28,7 +28,9 @@ pub type Time = fn(&Span) -> Duration;
 /// Whether `limit` holds between two spans, in each of its measures.
 fn are_within(a: &Span, b: &Span, limit: Distance, time: Time) -> bool {
     limit.lines.is_none_or(|lines| a.position.abs_diff(b.position) <= lines)
-        && limit.millis.is_none_or(|millis| time(a).abs_diff(time(b)) <= crate::millis(millis))
+        && limit
+            .millis
+            .is_none_or(|millis| time(a).abs_diff(time(b)) <= Duration::from_millis(millis))
 }
 
 impl FailingTrace {

@@ -1,0 +1,133 @@
+//! The checkers that apply to every run, whatever its producers have promised.
+
+use etg_core::Format;
+use etg_reference::{Expected, Rules};
+
+use super::violation::{Violation, ensure, first_violation};
+use crate::fault::Fault;
+use crate::record::Record;
+use crate::runtime::{HALTS_MAX, STANDSTILL_MAX};
+use crate::scenario::Scenario;
+
+struct Evidence<'a> {
+    scenario: &'a Scenario,
+    record: &'a Record,
+}
+
+/// The checks of the nodes and the store, which come before those of the output.
+pub fn check_safety(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
+    if let Some((checker, detail)) = record.deletions.offences.first().cloned() {
+        return Err(Violation { checker, detail });
+    }
+    first_violation(
+        &[
+            ("no_panic", no_panic),
+            ("objects_never_change", objects_never_change),
+            ("nothing_looks_damaged", nothing_looks_damaged),
+            ("always_a_prefix", always_a_prefix),
+            ("no_needless_halt", no_needless_halt),
+            ("no_needless_mark", no_needless_mark),
+        ],
+        &Evidence { scenario, record },
+    )
+}
+
+/// The checks that the work got done.
+pub fn check_liveness(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
+    first_violation(
+        &[("progress_after_faults", progress_after_faults), ("slow_reader_ends", slow_reader_ends)],
+        &Evidence { scenario, record },
+    )
+}
+
+/// The remaining checks, for a run whose output has passed as lines.
+pub fn check_rest(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
+    first_violation(
+        &[
+            ("otlp_reference_agrees", otlp_reference_agrees),
+            ("no_node_is_blamed", no_node_is_blamed),
+            ("reading_is_bounded", reading_is_bounded),
+        ],
+        &Evidence { scenario, record },
+    )
+}
+
+fn no_panic(Evidence { record, .. }: &Evidence) -> Result<(), String> {
+    ensure(record.panics == 0, || format!("{} tasks panicked", record.panics))
+}
+
+fn objects_never_change(Evidence { record, .. }: &Evidence) -> Result<(), String> {
+    ensure(record.changed_objects.is_empty(), || record.changed_objects.join(", "))
+}
+
+fn nothing_looks_damaged(Evidence { record, .. }: &Evidence) -> Result<(), String> {
+    ensure(record.damage.is_empty(), || record.damage.join(", "))
+}
+
+fn always_a_prefix(Evidence { record, .. }: &Evidence) -> Result<(), String> {
+    let (first, second) = (&record.output, &record.second_reading);
+    let agrees = if record.saw_end { second == first } else { second.starts_with(first) };
+    ensure(agrees, || "a later reader got other output than the follower".into())
+}
+
+/// A copy that lags looks truncated. That may halt the work only if too few others have a copy.
+/// The deletion of records that are still needed rightly halts it, until the gap is accepted.
+fn no_needless_halt(Evidence { scenario, record, .. }: &Evidence) -> Result<(), String> {
+    let faults = || scenario.episodes.iter().map(|episode| &episode.fault);
+    let is_missing =
+        |stream| faults().any(|f| matches!(f, Fault::CopyMissing(_, s) if s == stream));
+    let is_excused =
+        faults().any(|f| matches!(f, Fault::CopyLags(_, stream) if is_missing(stream)));
+    let halts_max = if is_excused || scenario.loses_records() { HALTS_MAX } else { 0 };
+    ensure(record.halts.len() <= halts_max, || record.halts.join(", "))
+}
+
+fn progress_after_faults(Evidence { record, .. }: &Evidence) -> Result<(), String> {
+    ensure(record.saw_end && record.store_has_ended, || {
+        format!("at {:?} the work had got no further for {STANDSTILL_MAX:?}", record.took)
+    })
+}
+
+/// Only a gap, or a store that began in the middle of a topic, makes traces possibly incomplete.
+fn no_needless_mark(Evidence { scenario, record }: &Evidence) -> Result<(), String> {
+    let mut partitions = scenario.world.streams.iter().flat_map(|stream| &stream.partition);
+    let has_gap = !record.gaps_accepted.is_empty() || partitions.any(|it| it.start_offset > 0);
+    ensure(has_gap || record.marked.is_empty(), || format!("{:?} is marked", record.marked))
+}
+
+fn slow_reader_ends(Evidence { scenario, record }: &Evidence) -> Result<(), String> {
+    let has_ended = !scenario.layout.retains() || record.deletions.has_reader_ended;
+    ensure(has_ended, || "it never got to the end".into())
+}
+
+/// If the output is right as lines, then it must also be right as OTLP, resources and scopes included.
+fn otlp_reference_agrees(Evidence { scenario, record }: &Evidence) -> Result<(), String> {
+    let (world, rules) = (&scenario.world, Rules::default());
+    let check = |expected: Expected, output| expected.check(output).expect("memory can be read");
+    if world.format == Format::Lines
+        || !check(Expected::from_memory(&world.texts(), &rules), &record.output[..]).is_right()
+    {
+        return Ok(());
+    }
+    let input = world.format.to_string().parse().expect("both know the same formats");
+    let streams: Vec<_> = world.streams.iter().map(|stream| &stream.bytes).collect();
+    let report = check(Expected::from_memory_of(input, &streams, &rules), &record.otlp_output[..]);
+    ensure(report.is_right(), || report.to_string())
+}
+
+/// While all nodes are healthy, none becomes a suspect and the first leader stays, whatever the source
+/// does.
+fn no_node_is_blamed(Evidence { scenario, record }: &Evidence) -> Result<(), String> {
+    let Record { suspects, leaders, .. } = record;
+    let is_stable = suspects.is_empty() && leaders.len() <= 1;
+    ensure(is_stable || !scenario.limits.blames_no_node, || {
+        format!("suspects {suspects:?} and leaders {leaders:?}, with {:?}", scenario.episodes)
+    })
+}
+
+fn reading_is_bounded(Evidence { scenario, record }: &Evidence) -> Result<(), String> {
+    let passes = record.bytes_read as f64 / scenario.world.bytes() as f64;
+    ensure(scenario.limits.passes_max.is_none_or(|passes_max| passes <= passes_max), || {
+        format!("the streams were read {passes:.2} times")
+    })
+}

@@ -1,0 +1,10 @@
+//! One named checker for each promise. Checkers see the scenario and the record, and nothing of the nodes.
+
+mod any_world;
+mod by_lines;
+mod by_time;
+mod verdict;
+mod violation;
+
+pub use self::verdict::{check, longest_wait};
+pub use self::violation::Violation;

@@ -1,0 +1,32 @@
+//! Chooses the checkers that suit a scenario.
+
+use std::time::Duration;
+
+use super::violation::Violation;
+use super::{any_world, by_lines, by_time};
+use crate::record::Record;
+use crate::scenario::Scenario;
+
+/// The first promise that the run broke, if any. Safety is checked first, so that a failure is named
+/// for its cause and not for the standstill that follows from it.
+pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
+    any_world::check_safety(scenario, record)?;
+    if let Some(timing) = &scenario.world.timing {
+        any_world::check_liveness(scenario, record)?;
+        by_time::check(scenario, timing, record)?;
+    } else {
+        let evidence = by_lines::Evidence::new(scenario, record);
+        evidence.check_safety()?;
+        any_world::check_liveness(scenario, record)?;
+        evidence.check_liveness()?;
+    }
+    any_world::check_rest(scenario, record)
+}
+
+/// The longest that any trace waited after its last span, not counting what the producers are to blame for.
+pub fn longest_wait(scenario: &Scenario, record: &Record) -> Duration {
+    match &scenario.world.timing {
+        Some(timing) => by_time::longest_wait(scenario, timing, record),
+        None => by_lines::longest_wait(scenario, record),
+    }
+}

@@ -1,0 +1,15 @@
+//! Draws a scenario from a seed.
+//!
+//! What a seed stands for changes whenever this module does, and how it plays out changes with the
+//! engine. So seeds are for finding bugs. A bug that was found gets a scripted scenario instead.
+
+mod by_lines;
+mod by_time;
+mod faults;
+mod layouts;
+mod seeds;
+mod topics;
+mod weather;
+
+pub use self::seeds::draw;
+pub use self::weather::{Kind, Weather};

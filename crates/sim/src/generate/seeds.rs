@@ -1,0 +1,146 @@
+//! Puts a world, a layout, faults and limits together, as a seed's kind and weather demand.
+
+use std::time::Duration;
+
+use etg_core::Format;
+use fastrand::Rng;
+
+use super::weather::{Kind, Weather};
+use super::{by_lines, by_time, faults, layouts, topics};
+use crate::fault::{Episode, Fault, Host};
+use crate::random::{chance, millis, pick};
+use crate::scenario::Scenario;
+use crate::script::Script;
+use crate::world::Timing;
+
+/// Streams stay silent for this long before they end, as their end would prove every trace whole.
+const LAST_SILENCE: Duration = Duration::from_secs(17);
+
+/// Where the spans are kept, and in which encoding.
+#[derive(Clone, Copy)]
+struct Input {
+    format: Format,
+    is_topic: bool,
+}
+
+/// The scenario that a seed stands for.
+pub fn draw(seed: u64) -> Scenario {
+    let (kind, weather, rng) = (Kind::of(seed), Weather::of(seed), &mut Rng::with_seed(seed));
+    let input = match kind {
+        Kind::Otlp => Input {
+            format: pick(rng, &[Format::OtlpProto, Format::OtlpProto, Format::OtlpJson]),
+            is_topic: rng.bool(),
+        },
+        _ => Input { format: Format::Lines, is_topic: kind == Kind::Kafka },
+    };
+    let is_timed = match (kind, weather) {
+        (_, Weather::Backlog) => return backlog(rng),
+        (Kind::Lines, _) => false,
+        (Kind::Time, _) | (_, Weather::Gap) => true,
+        (Kind::Kafka, _) => chance(rng, 75),
+        (Kind::Retention | Kind::Otlp, _) => rng.bool(),
+    };
+    let draw = if is_timed { with_reach_in_time } else { with_reach_in_lines };
+    let mut scenario = draw(rng, weather, input);
+    scenario.limits.blames_no_node =
+        matches!(weather, Weather::Calm | Weather::Stall | Weather::BrokersFail);
+    scenario.deletes_released_records = input.is_topic && chance(rng, 60);
+    if kind == Kind::Retention {
+        scenario.layout.retention = layouts::short_retention(rng);
+    }
+    // A leader that wakes from a pause finds that others have deleted what it still needs.
+    if weather == Weather::Storm && (kind == Kind::Retention || scenario.deletes_released_records) {
+        let at = scenario.world.ends_at().mul_f64(rng.f64());
+        let lasts = Some(millis(rng.u64(2_000..12_000)));
+        scenario.episodes.push(Episode { fault: Fault::Pause(Host::Assembler(0)), at, lasts });
+    }
+    scenario
+}
+
+fn with_reach_in_lines(rng: &mut Rng, weather: Weather, input: Input) -> Scenario {
+    let streams = rng.usize(1..=4);
+    let draw_layout = if weather == Weather::Storm { layouts::cramped } else { layouts::roomy };
+    let (layout, shape) = draw_layout(rng, streams);
+    let world = by_lines::draw(rng, shape, input.format);
+    let during = world.ends_at();
+    let mut scenario = Scenario::new(rng.u64(..), world, layout);
+    let Scenario { world, layout, episodes, limits, .. } = &mut scenario;
+    match weather {
+        Weather::Calm => limits.wait_max = Some(millis(1_000)),
+        Weather::OneFault => {
+            episodes.push(faults::single(rng, layout, during));
+            limits.wait_max = Some(millis(3_000));
+        }
+        Weather::Stall => {
+            by_lines::stall(rng, world);
+            limits.wait_after_proof_max = Some(millis(2_000));
+        }
+        Weather::BrokersFail => *episodes = faults::of_brokers(rng, layout, during),
+        _ => *episodes = faults::storm(rng, layout, during + millis(500)),
+    }
+    if input.is_topic {
+        if weather == Weather::Storm && rng.bool() {
+            episodes.extend(faults::of_brokers(rng, layout, during));
+        }
+        faults::rule_out_lagging_copies(episodes);
+        // The limit on waits assumes that the reach passes quickly, which a transaction would prevent.
+        topics::make_topic(rng, world, limits.wait_max.is_none());
+    }
+    scenario
+}
+
+fn with_reach_in_time(rng: &mut Rng, weather: Weather, input: Input) -> Scenario {
+    let streams = rng.usize(1..=4);
+    let draw_layout = if weather == Weather::Storm { layouts::cramped } else { layouts::roomy };
+    let (layout, _) = draw_layout(rng, streams);
+    let world = by_time::draw(rng, weather, layout.streams, input.format);
+    let (during, reach_millis) = (world.ends_at(), world.bounds.reach.millis.unwrap_or(0));
+    let mut scenario = Scenario::new(rng.u64(..), world, layout);
+    let Scenario { world, layout, episodes, limits, .. } = &mut scenario;
+    match weather {
+        Weather::Calm => limits.wait_max = Some(millis(reach_millis + 1_000)),
+        Weather::OneFault => {
+            // It strikes in the first half of the time that it is given.
+            episodes.push(faults::single(rng, layout, 2 * (during + millis(6_000))));
+            limits.wait_max = Some(millis(10_000));
+        }
+        Weather::BrokersFail => *episodes = faults::of_brokers(rng, layout, during),
+        Weather::Gap => *episodes = faults::deletion(rng, layout, during),
+        _ => *episodes = faults::storm(rng, layout, during + millis(5_000)),
+    }
+    if input.is_topic && weather == Weather::Storm && rng.bool() {
+        episodes.extend(faults::of_brokers(rng, layout, during));
+    }
+    faults::rule_out_lagging_copies(episodes);
+
+    let adds_streams = world.timing.as_ref().is_some_and(Timing::adds_streams);
+    // A topic never ends. Here it must, but only when no fault can hide a new stream any more.
+    let faults = episodes.iter().filter(|_| adds_streams);
+    let fault_ends = faults.map(|episode| episode.at + episode.lasts.unwrap_or_default());
+    let ends_at = fault_ends.fold(during, Duration::max) + LAST_SILENCE;
+    for stream in &mut world.streams {
+        if adds_streams || weather != Weather::Storm || rng.bool() {
+            stream.ends_at = ends_at;
+        }
+    }
+    if input.is_topic || adds_streams {
+        topics::make_topic(rng, world, input.is_topic);
+    }
+    scenario
+}
+
+/// A topic that holds many times what its collectors can keep when the cluster starts, and goes on.
+fn backlog(rng: &mut Rng) -> Scenario {
+    let mut script = Script::topic(rng.usize(1..=4))
+        .reach_seconds(5.0)
+        .nodes(rng.usize(1..=4), rng.usize(1..=3))
+        .small_collectors()
+        .one_trace_fails_in(pick(rng, &[2, 5, 100]))
+        .backlog(pick(rng, &[2_000, 5_000, 10_000]))
+        .traffic(0.0..pick(rng, &[0.0, 3.0, 40.0]))
+        .reads_at_most(3.0);
+    if rng.bool() {
+        script = script.lookback_seconds(pick(rng, &[10.0, 30.0]));
+    }
+    Scenario { seed: rng.u64(..), ..script.scenario() }
+}

@@ -1,0 +1,68 @@
+//! What the number of a seed says about its scenario.
+
+/// How many seeds there are of each kind.
+const SEEDS_PER_KIND: u64 = 1_000_000_000;
+
+/// The feature that a range of seeds is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Files of lines, with a reach in lines and no lookback.
+    Lines,
+    /// A reach in time, a lookback, or both.
+    Time,
+    /// Either of those, in a store with very short retention.
+    Retention,
+    /// Either of those, in a Kafka topic with transactions, deletion and failing brokers.
+    Kafka,
+    /// OTLP records, in files or in a topic.
+    Otlp,
+}
+
+impl Kind {
+    /// All kinds, in the order of their seeds.
+    pub const ALL: [Self; 5] = [Self::Lines, Self::Time, Self::Retention, Self::Kafka, Self::Otlp];
+
+    /// The kind that a seed stands for.
+    pub fn of(seed: u64) -> Self {
+        Self::ALL[(seed / SEEDS_PER_KIND) as usize % Self::ALL.len()]
+    }
+
+    /// The first seed of this kind.
+    pub fn first_seed(self) -> u64 {
+        self as u64 * SEEDS_PER_KIND
+    }
+}
+
+/// What goes wrong in a scenario.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weather {
+    /// Steady streams, nodes that can keep up with them, and no fault.
+    Calm,
+    /// The same, with a spare node of each role and one fault of one node.
+    OneFault,
+    /// Healthy nodes, and one stream that falls silent for a while.
+    Stall,
+    /// Healthy nodes, and brokers that fail.
+    BrokersFail,
+    /// Kafka deletes records that are still needed, and an operator accepts the gap.
+    Gap,
+    /// The topic starts with far more than the collectors can keep in memory.
+    Backlog,
+    /// Erratic streams, absurdly small limits, and any faults.
+    Storm,
+}
+
+impl Weather {
+    /// The weather that a seed stands for.
+    pub fn of(seed: u64) -> Self {
+        match (Kind::of(seed), seed % 10, seed % 100) {
+            (_, 0, _) => Self::Calm,
+            (_, 1 | 2, _) => Self::OneFault,
+            (Kind::Lines, 3, ..50) => Self::Stall,
+            (Kind::Kafka, 3, _) => Self::BrokersFail,
+            (Kind::Kafka, 4, _) => Self::Gap,
+            (Kind::Kafka, _, 5) => Self::Backlog,
+            _ => Self::Storm,
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! What could be observed of a run from outside the nodes. The checkers see nothing else.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use etg_cluster::protocol::Call;
+use etg_core::{OutputCounts, Plan, WindowId};
+use object_store::path::Path;
+
+use crate::fault::Host;
+
+/// What happened in a run.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Record {
+    /// All that the follower read.
+    pub output: Vec<u8>,
+    /// When it had read how many bytes.
+    pub progress: Vec<(Duration, usize)>,
+    /// How many bytes it had read whenever it was told that there is no more for now.
+    pub rests: Vec<usize>,
+    /// The late records that it read.
+    pub late: Vec<u8>,
+    /// After each page of them: how many bytes of late records it had read, and how many of traces.
+    pub late_progress: Vec<(usize, usize)>,
+    /// The ranges of `output` that were marked as possibly incomplete.
+    pub marked: Vec<Range<usize>>,
+    /// The traces as they are in the store, if that is not as lines.
+    pub otlp_output: Vec<u8>,
+    /// How much it was told in the end that there had been.
+    pub counts: OutputCounts,
+    /// Whether it was told that there will never be more.
+    pub saw_end: bool,
+    /// What a new reader got after the run.
+    pub second_reading: Vec<u8>,
+    /// Whether the store said in the end that all work is done.
+    pub store_has_ended: bool,
+    /// What readers took for damaged or lost.
+    pub damage: Vec<String>,
+    /// The objects that were overwritten or deleted.
+    pub changed_objects: Vec<String>,
+    /// The objects that someone tried to create when they existed.
+    pub lost_races: Vec<String>,
+    /// What retention did.
+    pub deletions: Deletions,
+    /// Why planners gave up.
+    pub halts: Vec<String>,
+    /// How many tasks of nodes panicked.
+    pub panics: usize,
+    /// When the operator accepted each gap.
+    pub gaps_accepted: Vec<Duration>,
+    /// How many offsets of the topic were deleted because the leader had released them.
+    pub offsets_released: u64,
+    /// Each time that an assembler became the leader before all work was done, and its number.
+    pub leaders: Vec<(Duration, usize)>,
+    /// The last time at which two assemblers both acted as the leader, if there was one.
+    pub two_leaders_until: Option<Duration>,
+    /// Each time that a node became another's suspect before all work was done, and which node.
+    pub suspects: Vec<(Duration, Host)>,
+    /// The calls that nodes made.
+    pub calls: Vec<CallRecord>,
+    /// The plans that were stored.
+    pub plans: Vec<Arc<Plan>>,
+    /// How much of the streams collectors read.
+    pub bytes_read: u64,
+    /// Whether the trap's moment came.
+    pub trap_has_sprung: bool,
+    /// The simulated time that the run took.
+    pub took: Duration,
+    /// A hash of every message and store operation, with its time.
+    pub history: u64,
+}
+
+/// One call from a node to a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CallRecord {
+    /// When it was made.
+    pub at: Duration,
+    /// The caller.
+    pub from: Host,
+    /// The node that was called.
+    pub to: Host,
+    /// What it asked for.
+    pub kind: CallKind,
+}
+
+/// What a call asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallKind {
+    /// The node's health.
+    Probe,
+    /// The ends of some streams.
+    Ends,
+    /// New blocks.
+    Index,
+    /// Spans, or their fingerprints.
+    Pull,
+    /// A part.
+    Assemble,
+}
+
+impl CallKind {
+    pub(crate) fn of(call: &Call) -> Self {
+        match call {
+            Call::Probe { .. } | Call::Report { .. } => Self::Probe,
+            Call::Ends(_) => Self::Ends,
+            Call::Index(_) => Self::Index,
+            Call::ListSpans(_) | Call::Pull(_) => Self::Pull,
+            Call::Assemble { .. } => Self::Assemble,
+        }
+    }
+}
+
+/// What retention did in a run.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Deletions {
+    /// How many objects were deleted.
+    pub objects: usize,
+    /// How many plans were created a second time.
+    pub plans_recreated: usize,
+    /// How often the slow reader had to skip.
+    pub skips: usize,
+    /// When each object was first created.
+    pub(crate) created: BTreeMap<Path, Duration>,
+    /// The plan that a host was last told it had created, if that was its second creation.
+    deceived: BTreeMap<Host, WindowId>,
+    /// What a checker has to object to, with that checker's name.
+    pub(crate) offences: Vec<(&'static str, String)>,
+    pub(crate) has_reader_ended: bool,
+}
+
+pub fn window_of(name: &Path) -> Option<WindowId> {
+    let file = name.filename().filter(|_| name.as_ref().starts_with("windows"))?;
+    file.split(['.', '-']).next()?.parse().ok().map(WindowId)
+}
+
+fn plan_of(name: &Path) -> Option<WindowId> {
+    window_of(name).filter(|_| name.extension() == Some("plan"))
+}
+
+impl Deletions {
+    /// Returns whether an object of this name was created before.
+    pub(crate) fn note_creation(&mut self, name: &Path, now: Duration) -> bool {
+        let is_again = self.created.contains_key(name);
+        self.created.entry(name.clone()).or_insert(now);
+        self.plans_recreated += usize::from(is_again && plan_of(name).is_some());
+        is_again
+    }
+
+    /// `host` is about to hear that it has created `name`, which was there once before.
+    pub(crate) fn note_deceived(&mut self, host: Host, name: &Path) {
+        self.deceived.extend(plan_of(name).map(|window| (host, window)));
+    }
+
+    /// Whoever has seen the low watermark goes on above it, so not with the very next window.
+    pub(crate) fn note_write(&mut self, host: Host, name: &Path) {
+        let Some(window) = plan_of(name) else { return };
+        if self.deceived.remove(&host).is_some_and(|deleted| deleted.next() == window) {
+            self.offences.push(("history_never_forks", format!("{host:?} went on with {name}")));
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! One collector's copies of the files, as a [`Source`] that behaves like [`etg_source::Files`].
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
+use etg_source::{
+    Change, Ends, Filled, More, Reader, Readers, Source, SourceError, TAIL_CHECKSUM_BYTES,
+};
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+
+use super::sim::Sim;
+use crate::fault::{Fault, Host};
+
+/// How long a collector waits to see whether a copy that is too short is still growing.
+const CATCH_UP_TIME: Duration = Duration::from_millis(25);
+
+pub struct Files {
+    pub sim: Arc<Sim>,
+    pub host: Host,
+    pub unpaid_bytes: Arc<AtomicU64>,
+}
+
+struct FileReader<'a> {
+    files: &'a Files,
+    /// All that this copy held when it was opened.
+    bytes: &'a [u8],
+    next: Offset,
+    end: Offset,
+}
+
+impl Files {
+    fn end(&self, stream: StreamId) -> Result<StreamEnd, SourceError> {
+        let (Self { sim, host, .. }, stream) = (self, stream.index());
+        if sim.has(|fault| *fault == Fault::CopyMissing(*host, stream)) {
+            return Err(io::Error::from(io::ErrorKind::NotFound).into());
+        }
+        if sim.scenario.world.has_outage(stream, sim.now()) {
+            return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
+        }
+        let copied_at = sim.since(&Fault::CopyLags(*host, stream)).unwrap_or(sim.now());
+        Ok(sim.scenario.world.streams[stream].file_end(copied_at))
+    }
+
+    async fn reader(&self, interval: Interval) -> Result<Box<dyn Reader + '_>, SourceError> {
+        let Interval { stream, from, until } = interval;
+        let size = self.end(stream)?.offset;
+        let bytes = &self.sim.scenario.world.streams[stream.index()].bytes[..size as usize];
+        let reader = FileReader { files: self, bytes, next: from.offset, end: until.offset };
+        if reader.cursor(0)?.check != from.check {
+            return Err(Change::Replaced.into());
+        }
+        if size < until.offset {
+            sleep(CATCH_UP_TIME).await;
+            return Err(SourceError::BeyondEnd);
+        }
+        Ok(Box::new(reader))
+    }
+}
+
+#[async_trait]
+impl Source for Files {
+    fn is_remote(&self) -> bool {
+        false
+    }
+
+    async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
+        let ends = streams.iter().map(|&stream| self.end(stream)).collect();
+        Ok(Ends { stream_count: self.sim.scenario.layout.streams as u32, ends })
+    }
+
+    fn open<'a>(&'a self, intervals: &'a [Interval], _: usize) -> Readers<'a> {
+        let open = move |place: usize| async move { (place, self.reader(intervals[place]).await) };
+        stream::iter(0..intervals.len()).then(open).boxed()
+    }
+}
+
+impl FileReader<'_> {
+    fn read_at(&self, offset: Offset, length: usize) -> Result<&[u8], SourceError> {
+        self.files.unpaid_bytes.fetch_add(length as u64, Relaxed);
+        self.files.sim.state().record.bytes_read += length as u64;
+        Ok(self.bytes.get(offset as usize..offset as usize + length).ok_or(Change::Shrunk)?)
+    }
+}
+
+#[async_trait]
+impl Reader for FileReader<'_> {
+    async fn read(&mut self, buffer: &mut [u8], _: usize) -> Result<Filled, SourceError> {
+        let bytes = self.end.saturating_sub(self.next).min(buffer.len() as u64) as usize;
+        buffer[..bytes].copy_from_slice(self.read_at(self.next, bytes)?);
+        self.next += bytes as u64;
+        Ok(Filled { bytes, more: if self.next < self.end { More::Unbuffered } else { More::None } })
+    }
+
+    fn cursor(&self, unused_bytes: usize) -> Result<Cursor, SourceError> {
+        let offset = self.next - unused_bytes as u64;
+        let length = offset.min(TAIL_CHECKSUM_BYTES as u64);
+        let tail = self.read_at(offset - length, length as usize)?;
+        let check = if tail.is_empty() { 0 } else { xxhash_rust::xxh3::xxh3_64(tail) };
+        Ok(Cursor { check, ..Cursor::at(offset) })
+    }
+
+    fn seek(&mut self, from: Cursor, skip_bytes: u64) {
+        self.next = from.offset + skip_bytes;
+    }
+}

@@ -1,0 +1,14 @@
+//! Plays a scenario: the real nodes, on a simulated clock, network, bucket and source.
+
+mod bucket;
+mod files;
+mod network;
+mod nodes;
+mod operator;
+mod process;
+mod retention;
+mod run;
+mod sim;
+mod topic;
+
+pub use self::run::{HALTS_MAX, STANDSTILL_MAX, on_simulated_time, run};

@@ -1,0 +1,76 @@
+//! Puts a node together as the command line does.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use etg_cluster::{Assembler, Collector, Coordinator, Node};
+use etg_source::Source;
+
+use super::bucket;
+use super::files::Files;
+use super::network::{Link, limits_of};
+use super::process::{Process, Role};
+use super::sim::Sim;
+use super::topic::Topic;
+use crate::fault::Host;
+
+/// Starts a process with no state on `host`.
+pub fn start(sim: &Arc<Sim>, host: Host) -> Arc<Process> {
+    let (layout, manifest) = (&sim.scenario.layout, sim.manifest());
+    let unpaid_bytes = Arc::<AtomicU64>::default();
+    let links = |role: fn(usize) -> Host, count| {
+        (0..count).map(move |to| Arc::new(Link::new(sim, host, role(to))) as Arc<dyn Node>)
+    };
+    let role = match host {
+        Host::Collector(id) => {
+            let unpaid_bytes = unpaid_bytes.clone();
+            let source: Box<dyn Source> = match manifest.topic {
+                Some(_) => Box::new(Topic { sim: sim.clone(), host, unpaid_bytes }),
+                None => Box::new(Files { sim: sim.clone(), host, unpaid_bytes }),
+            };
+            sim.state().incarnations += 1;
+            let (limits, incarnation) = (layout.collectors[id], sim.state().incarnations);
+            Role::Collector(Arc::new(Collector::new(source, manifest.input, limits, incarnation)))
+        }
+        Host::Assembler(id) => {
+            let collectors = links(Host::Collector, layout.collectors.len());
+            let collectors = collectors.map(|link| (link, None)).collect();
+            let (store, limits) = (bucket::store(sim, host), layout.assemblers[id]);
+            let assembler = Arc::new(Assembler::new(store, manifest, collectors, limits));
+            let peers = links(Host::Assembler, layout.assemblers.len()).collect();
+            let coordinator =
+                Coordinator::new(assembler.clone(), id, peers, layout.pace, layout.retention);
+            Role::Assembler(assembler, Arc::new(coordinator))
+        }
+        Host::Follower => unreachable!("the follower is no node"),
+    };
+    let process = Arc::new(Process::new(role, limits_of(host).calls, unpaid_bytes));
+    sim.spawn(&process, live(sim.clone(), host, process.clone()));
+    process
+}
+
+/// The main task of a process. It goes on serving calls when all work is done.
+async fn live(sim: Arc<Sim>, host: Host, process: Arc<Process>) {
+    match &process.role {
+        Role::Collector(collector) => {
+            process.shutdown.notified().await;
+            collector.leave().await;
+        }
+        Role::Assembler(_, coordinator) => {
+            let coordinate = async {
+                if let Err(halt) = coordinator.run().await {
+                    sim.halt(host, halt.to_string());
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = process.shutdown.notified() => {}
+                () = coordinate => {}
+            }
+            coordinator.leave().await;
+        }
+    }
+    process.kill();
+    sim.settle_processes();
+}

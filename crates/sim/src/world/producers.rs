@@ -1,0 +1,98 @@
+//! All streams together, and what their producers have promised.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use etg_core::{Bounds, Format};
+
+use super::partition::Transaction;
+use super::promise::FailingTrace;
+use super::stream::Stream;
+
+/// What the producers do.
+#[derive(Clone, Debug)]
+pub struct World {
+    /// The reach and the lookback.
+    pub bounds: Bounds,
+    /// The encoding of the streams.
+    pub format: Format,
+    pub(crate) streams: Vec<Stream>,
+    /// The lowest and the highest position of each trace. Only where there is no `timing`.
+    pub(crate) traces: BTreeMap<Vec<u8>, (u64, u64)>,
+    /// Only where there is a reach in time or a lookback.
+    pub(crate) timing: Option<Timing>,
+}
+
+/// When spans and streams come to exist, for a world in which that matters.
+#[derive(Clone, Debug)]
+pub struct Timing {
+    /// When each stream is added. Only a topic has any that are added after the start.
+    pub added_at: Vec<Duration>,
+    pub outages: Vec<Outage>,
+    pub traces: Vec<FailingTrace>,
+}
+
+/// A time in which one stream can be neither written nor read. Its producers retry afterwards.
+#[derive(Clone, Debug)]
+pub struct Outage {
+    pub stream: usize,
+    pub during: Range<Duration>,
+}
+
+impl Timing {
+    pub fn streams_at(&self, now: Duration) -> usize {
+        self.added_at.partition_point(|&at| at <= now)
+    }
+
+    pub fn adds_streams(&self) -> bool {
+        self.streams_at(Duration::ZERO) < self.added_at.len()
+    }
+
+    pub fn outage_of(&self, stream: usize, now: Duration) -> Option<&Outage> {
+        self.outages.iter().find(|outage| outage.stream == stream && outage.during.contains(&now))
+    }
+}
+
+impl World {
+    /// When every stream holds a readable record at `position`, or has ended.
+    pub fn passes(&self, position: u64) -> Duration {
+        self.streams.iter().map(|stream| stream.passes(position)).max().unwrap_or_default()
+    }
+
+    /// When the last stream ends.
+    pub fn ends_at(&self) -> Duration {
+        self.passes(u64::MAX)
+    }
+
+    /// What it costs to read all streams once.
+    pub fn bytes(&self) -> u64 {
+        let bytes = self.streams.iter().map(|stream| match &stream.partition {
+            Some(partition) => partition.batches.iter().map(|batch| batch.bytes).sum(),
+            None => stream.bytes.len(),
+        });
+        bytes.sum::<usize>() as u64
+    }
+
+    pub(crate) fn is_topic(&self) -> bool {
+        self.streams[0].partition.is_some()
+    }
+
+    pub(crate) fn streams_at(&self, now: Duration) -> usize {
+        self.timing.as_ref().map_or(self.streams.len(), |timing| timing.streams_at(now))
+    }
+
+    pub(crate) fn has_outage(&self, stream: usize, now: Duration) -> bool {
+        self.timing.as_ref().is_some_and(|timing| timing.outage_of(stream, now).is_some())
+    }
+
+    pub(crate) fn transactions(&self) -> impl Iterator<Item = &Transaction> {
+        let partitions = self.streams.iter().filter_map(|stream| stream.partition.as_ref());
+        partitions.flat_map(|partition| &partition.transactions).map(|(transaction, _)| transaction)
+    }
+
+    /// Each stream's spans as lines of text, for the reference.
+    pub(crate) fn texts(&self) -> Vec<&[u8]> {
+        self.streams.iter().map(|stream| &stream.text[..]).collect()
+    }
+}
