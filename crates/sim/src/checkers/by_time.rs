@@ -191,7 +191,12 @@ fn never_before_the_reach(evidence: &Evidence) -> Result<(), String> {
             let by_lines = reach.lines.map(|lines| world.passes(error.position + lines));
             [by_lines, reach.millis.map(|time| error.entered + millis(time))]
         });
-        evidence.read_at(&shown.traces[0]) >= proofs.flatten().fold(world.ends_at(), Duration::min)
+        // With a reach in lines and no lookback, the reach may also be counted from its first span.
+        let lines = world.bounds.lines_alone().filter(|_| world.bounds.lookback.is_none());
+        let output = trace.spans.iter().filter(|it| shown.traces[0].lines.contains(&&*it.line));
+        let early = output.filter_map(|span| Some(world.passes(span.position + lines?)));
+        let proven_at = proofs.flatten().chain(early).fold(world.ends_at(), Duration::min);
+        evidence.read_at(&shown.traces[0]) >= proven_at
     })
 }
 
