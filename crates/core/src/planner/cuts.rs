@@ -68,7 +68,7 @@ pub struct Cuts {
     last_requested_at: LogicalTime,
     /// The times at which recent cuts will have aged by the reach, oldest first.
     deadlines: VecDeque<LogicalTime>,
-    /// When the newest cut was answered.
+    /// The latest time that a cut or a plan has recorded. The clock never goes back before it.
     pub time: LogicalTime,
     /// Everything that entered any stream before this is indexed.
     pub indexed_until: Timestamp,
@@ -102,6 +102,11 @@ impl Cuts {
         self.clock.0.plus(instant.saturating_duration_since(self.clock.1).as_millis() as u64)
     }
 
+    /// The logical time at `now`, rounded up.
+    pub fn time_at(&self, now: Instant) -> LogicalTime {
+        self.logical(now).plus(1)
+    }
+
     /// When the next query is due, unless one is under way.
     pub fn next_query(&self) -> Option<Instant> {
         self.query.is_none().then_some(self.next_query)
@@ -133,10 +138,10 @@ impl Cuts {
         if query.source_slow_since.is_some_and(|since| now - since >= OUTAGE_MIN) {
             // The clock stands still for the rest of the outage. It must not stand still for all of
             // it, or a source that is always slow would stop time.
-            self.clock = (requested_at.plus(OUTAGE_MIN.as_millis() as u64), now);
+            self.clock = (requested_at.plus(OUTAGE_MIN.as_millis() as u64).max(self.time), now);
             self.outages.record(self.last_requested_at..self.clock.0.plus(1));
         }
-        (self.time, self.last_requested_at) = (self.logical(now).plus(1), requested_at);
+        (self.time, self.last_requested_at) = (self.time_at(now), requested_at);
 
         match self.pending.back_mut() {
             Some(last) if last.ends == ends => last.requested = requested,

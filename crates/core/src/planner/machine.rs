@@ -469,7 +469,7 @@ impl Planner {
         if is_growing {
             (end, is_due) = (windows.start(), false);
         }
-        let plan = self.plan(&end, is_old && !is_due);
+        let plan = self.plan(&end, is_old && !is_due, now);
         self.is_window_growing = is_growing;
         if !(is_due || self.is_plan_full() || is_old && self.has_news(&plan)) {
             return None;
@@ -481,6 +481,7 @@ impl Planner {
             .outages
             .forget_before(plan.reads_from, plan.settings.bounds.reach.millis.unwrap_or(0));
         (self.stored_bytes, self.output, self.planned_at) = (plan.stored_bytes, plan.output, now);
+        self.cuts.time = plan.time;
         self.finished_parts.clear();
         let Unplanned { entries, error_bytes, .. } = std::mem::take(&mut self.unplanned);
         let plan = Arc::new(plan);
@@ -525,7 +526,7 @@ impl Planner {
     }
 
     /// The plan of the next window, if its owned range ends at `end`.
-    fn plan(&self, end: &[Position], is_watermark_slow: bool) -> Plan {
+    fn plan(&self, end: &[Position], is_watermark_slow: bool, now: Instant) -> Plan {
         let (windows, window) = (self.windows(), self.next_window());
         let start = windows.start();
         let (read_start, read_end) = (windows.read_start(&start), windows.read_end(end));
@@ -573,7 +574,7 @@ impl Planner {
             shards: self.shards_for(wanted).max(may_have_late_spans.into()),
             shard_key: self.setup.shard_key,
             errors_max: windows.estimate(&read_start, &read_end).errors,
-            time: self.cuts.time,
+            time: self.cuts.time_at(now),
             indexed_until: self.cuts.indexed_until.logical,
             reads_from: windows.earliest_entry(&read_start),
             outages: self.cuts.outages.clone(),
