@@ -437,8 +437,8 @@ impl Driver<'_> {
             parts.iter().map(|part| part.output.late_spans).fold(0, u64::saturating_add);
         if late_spans > 0 && self.late_reports.allows() {
             warn!(
-                "producers are breaking the reach of {}: window {} has {late_spans} spans that came after \
-                 their traces were output (`etg cat --late` prints them)",
+                "producers are breaking the reach of {}, as spans have come after their traces were \
+                 output (window {}, late spans: {late_spans}; `etg cat --late` prints them)",
                 plan.settings.bounds.reach, plan.window
             );
         }

@@ -94,7 +94,7 @@ fn within_the_lookback_early_spans_are_gathered_and_late_ones_recorded_once() {
     world.append(1, late_error.clone() + &span("b", 2, "healthy", ""));
     up.runs_until("a late record", || !late_records(&world).is_empty());
     up.runs_until("the log to say so", || {
-        world.etg("cat --store store").succeeds().stderr().contains("would have covered")
+        world.etg("cat --store store").succeeds().stderr().contains("1 late record with 1 span")
     });
 
     world.kill_everything();
@@ -109,7 +109,7 @@ fn within_the_lookback_early_spans_are_gathered_and_late_ones_recorded_once() {
 }
 
 #[test]
-fn a_lookback_in_lines_names_the_reach_that_would_have_done() {
+fn a_lookback_in_lines_finds_a_late_span_and_the_log_says_so() {
     let world = World::new(1);
     let mut up = world.up_live("--collectors 1 --reach 5 --lookback-lines 1000");
     let (error, late) = (span("a", 1, "pay", "error=1"), span("a", 2, "audit", "error=1"));
@@ -118,7 +118,10 @@ fn a_lookback_in_lines_names_the_reach_that_would_have_done() {
     world.append(0, &late);
     world.end_streams();
     let log = up.succeeds().stderr();
-    assert!(log.contains("a reach of 77 lines would have covered"), "{log}");
+    assert!(
+        log.contains("breaking the reach of 5 lines") && log.contains("late spans: 1;"),
+        "{log}"
+    );
     assert_eq!((world.cat(), late_records(&world)), ((error + "\n").into_bytes(), late + "\n"));
 }
 

@@ -11,6 +11,7 @@ use std::io::Write;
 use anyhow::Result;
 use etg_core::OutputCounts;
 use etg_otlp::{Encoder, JsonWriter};
+use etg_status::words::several;
 use etg_store::{Next, Output, Page, Sections, StoreError};
 use tracing::warn;
 
@@ -82,9 +83,11 @@ pub async fn run(args: Args) -> Result<()> {
     let printed = copy_with_warnings(&mut output, args.follow, &mut out, Some(input)).await;
     if let OutputCounts { late_records: late_records @ 1.., late_spans, .. } = output.counts() {
         warn!(
-            "producers broke the reach of {}: {late_records} late records hold {late_spans} spans that came \
-             after their traces were output (`etg cat --late` prints them)",
-            manifest.settings.bounds.reach
+            "producers broke the reach of {}: `etg cat --late` prints {} with {} that came after \
+             their traces were output",
+            manifest.settings.bounds.reach,
+            several(late_records, "late record"),
+            several(late_spans, "span"),
         );
     }
     terminal::ignore_closed(printed.map(drop))
