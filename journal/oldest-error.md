@@ -1,4 +1,4 @@
-# The headline: the age of the oldest error not yet output
+# The age of the oldest error not yet output
 
 An operator wants one number that is small when all is well and rises whatever is wrong. The obvious ones each have a
 blind spot, and the worst case, an error that lies unread in a stream, is one that no node knows about.
@@ -9,7 +9,7 @@ The planner keeps a time **W**: every error span that entered any stream before 
 is now minus W. It is an upper bound, and W never moves back.
 
 No span says when it entered its stream, and hosts' clocks are not to be trusted. But when a stream is seen to end at some
-place, all beyond it enters later. So for each stream (`status/src/watch/arrears.rs`):
+place, all beyond it enters later. So for each stream (in the first version; see the last section for today's):
 
 - What is **unread** may hold an error. It entered after the last time that the stream was seen to end at or before the
   cursor. Scans that catch up show that for free. For a stream that is behind, one collector is asked its size each second.
@@ -25,8 +25,7 @@ starts from the best of the note and its colleagues, and serves no headline befo
 
 ## Options
 
-These were reasoned about, not built. The cases that rule them out are tests in `etg/tests/program/status.rs` and
-`arrears.rs`.
+These were reasoned about, not built. The cases that rule them out are tests in `etg/tests/program/status.rs`.
 
 | Option | Why not |
 |---|---|
@@ -70,3 +69,26 @@ shipped interval is 15 s: 4.0% with scrapes.
 - With no cluster running, or just after all assemblers were down, the age comes from the note: too high by up to 10 s, or
   5 minutes if the cluster was idle. Only there do two machines' wall clocks meet.
 - A stream's silence is counted by each planner afresh, so for 3 s after a takeover a silent stream is called slow.
+
+## Second version: the planner keeps the time, and the verdict comes from types
+
+Three defects showed in the first version. The verdict was chosen by searching an error's text for phrases such as "no
+collector", so unreachable brokers were blamed on the collectors. `flowing` was the default when no rule matched, so
+`etg status` showed a tick while a chain of short Kafka transactions held all output back. And it showed a tick when every
+line was malformed because `--input` had been forgotten.
+
+The rewritten planner asks for the streams' ends itself and knows which blocks hold errors, so it computes W directly
+(`Progress::output_until`). The status crate's own bookkeeping for each stream, and its calls to collectors, were deleted.
+What remains is merging W and the totals across leaders (`status/src/tracker.rs`).
+
+Each task that the planner waits for carries a typed `Cause`, and `status/src/verdict.rs` decides from that and from the
+wait's length. These choices were reasoned about rather than measured:
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When is a delay a fault? | After 3 s without progress | At once: any call over 100 ms has a cause attached, so the verdict would flicker under load |
+| What if no rule explains a long wait? | `overdue`, from the age alone | More rules: the next unforeseen cause would get a tick again |
+| When is input "all malformed"? | Over 100 malformed for each span, since the store was created | No span at all: an empty line counts as a span, so one would hide the mistake |
+
+Input that turns malformed after a long healthy run therefore does not change the verdict. The alert `EtgMalformedInput`
+covers that case, from the counter's rate.

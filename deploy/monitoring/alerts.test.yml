@@ -44,7 +44,7 @@ tests:
           - exp_labels: {job: etg, severity: page}
             exp_annotations:
               summary: No assembler is planning
-              runbook: docs/monitoring.md#etgnoleader
+              runbook: docs/monitoring.md#etgnoplanner
 
   - name: the leader says what it is waiting for
     interval: 10s

@@ -38,7 +38,7 @@ pub use monitor::Monitor;
 pub use observer::Observer;
 pub use snapshot::{
     ClusterStatus, Condition, Counts, NodeState, NodeStatus, Role, Sample, StreamState,
-    StreamStatus, Verdict,
+    StreamStatus, Usage, Verdict,
 };
 pub use stored::StoredProgress;
 pub use watch::{Members, Watch};

@@ -7,6 +7,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use strum::VariantArray;
 
 use crate::monitor::{CALL_NAMES, CallCounts, Monitor};
 use crate::report::{Detail, Overview, now_millis};
@@ -105,8 +106,8 @@ fn add_cluster(scrape: &mut Scrape, overview: &Overview) {
     let reach_seconds = overview.reach.millis.unwrap_or(0) as f64 / 1e3;
     scrape.gauge("etg_reach_seconds", "The reach in time, which every error waits", reach_seconds);
     scrape.gauge("etg_planning", "1 on the leader", f64::from(overview.is_planning));
-    let conditions = Condition::ALL.map(|(condition, name)| {
-        (label("condition", name), f64::from(condition == overview.verdict.condition))
+    let conditions = Condition::VARIANTS.iter().map(|&condition| {
+        (label("condition", condition.into()), f64::from(condition == overview.verdict.condition))
     });
     scrape.gauges("etg_condition", "1 for what output is waiting for", conditions);
 }

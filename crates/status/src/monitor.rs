@@ -10,8 +10,8 @@ use prometheus_client::metrics::counter::Counter;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
-use crate::report::{NodeReport, Usage};
-use crate::snapshot::Role;
+use crate::report::NodeReport;
+use crate::snapshot::{Role, Usage};
 use crate::watch::Watch;
 
 /// The values of the metrics' `call` label.

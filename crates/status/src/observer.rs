@@ -248,20 +248,18 @@ impl State {
 
     fn nodes(&self, assemblers: &Answers, detail: &Detail) -> Vec<NodeStatus> {
         let collectors = self.collectors.as_ref().map_or(&[][..], |(_, answers)| answers);
-        let groups = [
-            (
-                Role::Assembler,
-                &self.addresses.assemblers,
-                &assemblers[..],
-                &detail.suspected_assemblers,
-            ),
-            (Role::Collector, &self.addresses.collectors, collectors, &detail.suspected_collectors),
-        ];
-        let nodes = groups.into_iter().flat_map(|(role, addresses, answers, avoided)| {
+        let describe = |role, addresses: &[String], answers: &[_], suspects: &[usize]| {
             let nodes = addresses.iter().zip(answers).enumerate();
-            nodes.map(move |(id, (at, answer))| node(role, id, at, answer, avoided.contains(&id)))
-        });
-        nodes.collect()
+            let nodes = nodes.map(|(id, (at, it))| node(role, id, at, it, suspects.contains(&id)));
+            nodes.collect::<Vec<_>>()
+        };
+        let Addresses { assemblers: assemblers_at, collectors: collectors_at, .. } =
+            &self.addresses;
+        [
+            describe(Role::Assembler, assemblers_at, assemblers, &detail.suspected_assemblers),
+            describe(Role::Collector, collectors_at, collectors, &detail.suspected_collectors),
+        ]
+        .concat()
     }
 }
 
@@ -281,18 +279,8 @@ fn node(
         Ok(_) => NodeState::Serving,
     };
     let usage = answer.as_ref().map(|report| report.usage).unwrap_or_default();
-    NodeStatus {
-        role,
-        id,
-        address: address.into(),
-        state,
-        problem: answer.as_ref().err().cloned(),
-        memory_bytes: usage.memory_bytes,
-        memory_peak_bytes: usage.memory_peak_bytes,
-        memory_budget_bytes: usage.memory_budget_bytes,
-        cpu_seconds: usage.cpu_seconds,
-        uptime_seconds: usage.uptime_seconds,
-    }
+    let problem = answer.as_ref().err().cloned();
+    NodeStatus { role, id, address: address.into(), state, problem, usage }
 }
 
 /// Web servers need to await a snapshot on any thread.

@@ -10,7 +10,7 @@ use etg_core::Distance;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::snapshot::{Counts, Sample, StreamStatus, Verdict};
+use crate::snapshot::{Counts, Sample, StreamStatus, Usage, Verdict};
 
 /// How long a node is given to answer. Only a paused node or a vanished machine takes this long.
 pub const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -27,16 +27,6 @@ pub struct NodeReport {
     pub folder: Option<String>,
     /// Present on an assembler, once it has read the cluster info.
     pub overview: Option<Overview>,
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Usage {
-    pub memory_bytes: u64,
-    pub memory_peak_bytes: u64,
-    pub memory_budget_bytes: u64,
-    pub cpu_seconds: f64,
-    pub uptime_seconds: f64,
 }
 
 /// What an assembler knows about the whole cluster.

@@ -38,8 +38,20 @@ pub struct Verdict {
 }
 
 /// What output is waiting for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Condition {
     /// Nothing: traces come out as soon as they are known to be whole.
     Flowing,
@@ -75,25 +87,6 @@ pub enum Condition {
 }
 
 impl Condition {
-    /// Each of them, with its name in JSON and in metrics.
-    pub const ALL: [(Self, &'static str); 15] = [
-        (Self::Flowing, "flowing"),
-        (Self::Done, "done"),
-        (Self::Backlog, "backlog"),
-        (Self::SilentStream, "silent_stream"),
-        (Self::LaggingStream, "lagging_stream"),
-        (Self::OpenTransaction, "open_transaction"),
-        (Self::NoCollector, "no_collector"),
-        (Self::SourceUnavailable, "source_unavailable"),
-        (Self::MalformedInput, "malformed_input"),
-        (Self::Overdue, "overdue"),
-        (Self::Assembling, "assembling"),
-        (Self::StoreUnavailable, "store_unavailable"),
-        (Self::NoPlanner, "no_planner"),
-        (Self::Halted, "halted"),
-        (Self::Stopped, "stopped"),
-    ];
-
     /// Whether nothing is holding output up.
     pub fn is_well(self) -> bool {
         matches!(self, Self::Flowing | Self::Done)
@@ -243,8 +236,17 @@ pub struct NodeStatus {
     pub address: String,
     /// What it is doing.
     pub state: NodeState,
-    /// Why it is unreachable, if it is. The figures below are then 0.
+    /// Why it is unreachable, if it is. Its usage is then all 0.
     pub problem: Option<String>,
+    /// What it has used.
+    #[serde(flatten)]
+    pub usage: Usage,
+}
+
+/// The resources that a node has used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Usage {
     /// Its resident memory now.
     pub memory_bytes: u64,
     /// Its peak resident memory.
@@ -253,7 +255,7 @@ pub struct NodeStatus {
     pub memory_budget_bytes: u64,
     /// The processor time that it has used.
     pub cpu_seconds: f64,
-    /// Since it was started.
+    /// The time since it was started.
     pub uptime_seconds: f64,
 }
 

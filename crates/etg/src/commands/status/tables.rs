@@ -155,7 +155,7 @@ pub fn nodes(status: &ClusterStatus, summarises: bool) -> Table {
         listed.append(&mut plain);
     }
     let mut rows: Vec<_> = listed.into_iter().map(node_row).collect();
-    if let Some(fullest) = plain.iter().max_by_key(|node| node.memory_bytes) {
+    if let Some(fullest) = plain.iter().max_by_key(|node| node.usage.memory_bytes) {
         let (mut cells, tone) = node_row(fullest);
         cells[0] = several(plain.len() as u64, "collector");
         cells[2].insert_str(0, "≤ ");
@@ -177,15 +177,19 @@ fn node_row(node: &NodeStatus) -> (Vec<String>, Tone) {
         NodeState::Unreachable => ("unreachable", Tone::Bad),
     };
     let known = |figure: String| if node.problem.is_some() { String::new() } else { figure };
-    let percent = node.memory_bytes.saturating_mul(100) / node.memory_budget_bytes.max(1);
+    let percent =
+        node.usage.memory_bytes.saturating_mul(100) / node.usage.memory_budget_bytes.max(1);
     let cells = vec![
         format!("{} {}", node.role.name(), node.id),
         state.into(),
-        known(bytes(node.memory_bytes)),
-        known(format!("{percent}% of {}", bytes(node.memory_budget_bytes).replace(".0 ", " "))),
+        known(bytes(node.usage.memory_bytes)),
+        known(format!(
+            "{percent}% of {}",
+            bytes(node.usage.memory_budget_bytes).replace(".0 ", " ")
+        )),
         node.address.clone(),
-        known(bytes(node.memory_peak_bytes)),
-        known(seconds(node.uptime_seconds)),
+        known(bytes(node.usage.memory_peak_bytes)),
+        known(seconds(node.usage.uptime_seconds)),
     ];
     (cells, tone)
 }
