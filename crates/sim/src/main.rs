@@ -3,6 +3,7 @@
 use std::fmt;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
@@ -10,6 +11,8 @@ use clap::Parser;
 use etg_sim::{Weather, check_seed, longest_wait};
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
+
+const SLOW_SEED: Duration = Duration::from_secs(10);
 
 /// Simulates the cluster under faults, and checks its promises.
 #[derive(Parser)]
@@ -77,7 +80,7 @@ fn try_seeds(args: &Args, next: &AtomicU64, totals: &Mutex<Totals>) {
         if seed - args.from >= args.seeds {
             return;
         }
-        let result = check_seed(seed);
+        let result = warning_if_slow(seed, || check_seed(seed));
         let mut totals = totals.lock().unwrap();
         match result {
             Ok((scenario, record)) => {
@@ -94,6 +97,18 @@ fn try_seeds(args: &Args, next: &AtomicU64, totals: &Mutex<Totals>) {
             Err(failure) => totals.failures.push((seed, failure)),
         }
     }
+}
+
+/// Runs `work`, and names `seed` if that takes long. A loop that never awaits would stop simulated time,
+/// so no checker could end it.
+fn warning_if_slow<T>(seed: u64, work: impl FnOnce() -> T) -> T {
+    let (_running, finished) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        if finished.recv_timeout(SLOW_SEED) == Err(RecvTimeoutError::Timeout) {
+            eprintln!("seed {seed} has been running for {SLOW_SEED:?}");
+        }
+    });
+    work()
 }
 
 fn report(mut totals: Totals) -> ExitCode {
