@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use etg_core::{BlockEntry, Plan, Position, WindowId};
+use etg_core::{BlockEntry, Plan, Position, StreamPlan, WindowId};
 use etg_store::{Store, StoreError, StoredPlan};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -59,11 +59,8 @@ impl PlanLog {
         let is_large =
             plan.errors_max.saturating_mul(ERROR_SPAN_BYTES) > self.cache_bytes_max as u64;
         let windows = stream::iter(plan.first_plan_needed.0..=plan.window.0).map(WindowId);
-        let plans = windows.map(|window| self.read(window)).buffered(if is_large {
-            1
-        } else {
-            READS_AT_ONCE
-        });
+        let reads_at_once = if is_large { 1 } else { READS_AT_ONCE };
+        let plans = windows.map(|window| self.read(window)).buffered(reads_at_once);
         Blocks { plan, plans: plans.boxed(), ends: vec![None; plan.streams.len()] }
     }
 
@@ -120,13 +117,12 @@ impl Blocks<'_> {
             let end_before = end.replace(entry.positions().end);
             end_before.map_or(entry.first <= streams[index].read.start, |end| end == entry.first)
         };
+        let is_covered = |(end, stream): (&Option<Position>, &StreamPlan)| {
+            end.unwrap_or(stream.read.start).0 == stream.totals.positions
+        };
         let is_whole = match &next {
             Some((_, entries)) => entries.iter().all(follows_on),
-            None => self
-                .ends
-                .iter()
-                .zip(streams)
-                .all(|(end, it)| end.unwrap_or(it.read.start).0 == it.totals.positions),
+            None => self.ends.iter().zip(streams).all(is_covered),
         };
         if !is_whole {
             let object = format!("the plan of window {}", self.plan.window);

@@ -7,7 +7,7 @@
 //! A collector that answers but waits for its source counts as a sign of life. Another assembler
 //! would do no better, so the loss of a Kafka broker changes no leader.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -15,22 +15,21 @@ use tokio::time::Instant;
 /// The steps that are under way.
 #[derive(Default)]
 pub struct Watchdog {
-    /// When each last showed a sign of life.
-    steps: Mutex<Vec<Instant>>,
+    /// When each last showed a sign of life. The entry of a step that was dropped no longer counts.
+    steps: Mutex<Vec<Weak<Mutex<Instant>>>>,
 }
 
 /// One step's entry in the watchdog, which goes when this is dropped.
-pub struct Step<'a> {
-    watchdog: &'a Watchdog,
-    alive_at: Mutex<Instant>,
-}
+pub struct Step(Arc<Mutex<Instant>>);
 
 impl Watchdog {
     /// Starts timing a step.
-    pub fn step(&self) -> Step<'_> {
-        let now = Instant::now();
-        self.steps.lock().unwrap().push(now);
-        Step { watchdog: self, alive_at: Mutex::new(now) }
+    pub fn step(&self) -> Step {
+        let (alive_at, mut steps) =
+            (Arc::new(Mutex::new(Instant::now())), self.steps.lock().unwrap());
+        steps.retain(|step| step.strong_count() > 0);
+        steps.push(Arc::downgrade(&alive_at));
+        Step(alive_at)
     }
 
     /// Awaits `work` as one step.
@@ -42,27 +41,14 @@ impl Watchdog {
     /// Whether any step has shown no sign of life for `limit`. The progress of other steps is no
     /// excuse for it, as a window needs them all.
     pub fn is_stuck(&self, limit: Duration) -> bool {
-        self.steps.lock().unwrap().iter().any(|alive_at| alive_at.elapsed() > limit)
-    }
-
-    fn remove(&self, alive_at: Instant) {
-        let mut steps = self.steps.lock().unwrap();
-        let place = steps.iter().position(|&other| other == alive_at);
-        steps.swap_remove(place.expect("only a step removes its entry"));
+        let steps = self.steps.lock().unwrap();
+        steps.iter().filter_map(Weak::upgrade).any(|step| step.lock().unwrap().elapsed() > limit)
     }
 }
 
-impl Step<'_> {
+impl Step {
     /// Records a sign of life.
     pub fn refresh(&self) {
-        let now = Instant::now();
-        self.watchdog.steps.lock().unwrap().push(now);
-        self.watchdog.remove(std::mem::replace(&mut self.alive_at.lock().unwrap(), now));
-    }
-}
-
-impl Drop for Step<'_> {
-    fn drop(&mut self) {
-        self.watchdog.remove(*self.alive_at.get_mut().unwrap());
+        *self.0.lock().unwrap() = Instant::now();
     }
 }

@@ -1,8 +1,8 @@
 //! The encodings of spans: in a stream, between nodes, and in a part.
 
-use std::fmt;
 use std::str::FromStr;
 
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 /// The longest line that is still a span, without its newline.
@@ -16,8 +16,9 @@ pub const OTLP_RECORD_BYTES_MAX: usize = 16 << 20;
 /// A span that has been extracted from its stream is an **item**: either a line, or an OTLP request
 /// that holds just this span with its resource and scope. Items are framed in the same way as the
 /// lines or records of a stream.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Display)]
 #[serde(rename_all = "kebab-case")]
+#[display(rename_all = "kebab-case")]
 pub enum Format {
     /// One span per line.
     #[default]
@@ -70,20 +71,6 @@ impl Format {
             Some(item)
         })
     }
-
-    fn name(self) -> &'static str {
-        match self {
-            Self::Lines => "lines",
-            Self::OtlpProto => "otlp-proto",
-            Self::OtlpJson => "otlp-json",
-        }
-    }
-}
-
-impl fmt::Display for Format {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.name())
-    }
 }
 
 impl FromStr for Format {
@@ -91,7 +78,7 @@ impl FromStr for Format {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let all = [Self::Lines, Self::OtlpProto, Self::OtlpJson];
-        let format = all.into_iter().find(|format| format.name() == text);
+        let format = all.into_iter().find(|format| format.to_string() == text);
         format.ok_or("write lines, otlp-proto or otlp-json")
     }
 }

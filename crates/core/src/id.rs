@@ -6,7 +6,8 @@ use std::str::FromStr;
 /// A trace's ID: 1 to 32 lower-case hex digits. Leading zeros count, so `0a` is not `a`.
 ///
 /// The order (by value, then by length) is that of the traces in a part.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, derive_more::Display)]
+#[display("{:01$x}", self.value(), usize::from(*digits))]
 pub struct TraceId {
     high: u64,
     low: u64,
@@ -92,12 +93,6 @@ impl FromStr for TraceId {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         Self::parse(text.to_ascii_lowercase().as_bytes()).ok_or("an ID is 1 to 32 hex digits")
-    }
-}
-
-impl fmt::Display for TraceId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:01$x}", self.value(), self.digits.into())
     }
 }
 

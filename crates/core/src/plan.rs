@@ -4,9 +4,9 @@
 //! block that was indexed since the plan before it, and no block is listed twice. The blocks that a
 //! window reads are therefore found in the plans from [`Plan::first_plan_needed`] up to its own.
 
-use std::fmt;
 use std::ops::Range;
 
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -14,19 +14,15 @@ use crate::{
 };
 
 /// A window's number, from 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize,
+)]
 pub struct WindowId(pub u64);
 
 impl WindowId {
     /// The window after this one.
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
-    }
-}
-
-impl fmt::Display for WindowId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
     }
 }
 

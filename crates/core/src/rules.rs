@@ -1,30 +1,38 @@
 //! Which spans are errors.
 
-use std::fmt;
 use std::str::FromStr;
 
+use derive_more::Display;
 use fearless_simd::Simd;
 use memchr::memmem::Finder;
-use serde::{Deserialize, Serialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::line::parse_u64;
 use crate::skim;
 
 /// A test of one tag, such as `http.status_code>=500`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[derive(
+    Clone, Debug, Display, PartialEq, Eq, PartialOrd, Ord, SerializeDisplay, DeserializeFromStr,
+)]
+#[display("{key}{test}")]
 pub struct Rule {
     key: String,
     test: Test,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, Display, PartialEq, Eq, PartialOrd, Ord)]
 enum Test {
+    #[display("={_0}")]
     Is(String),
+    #[display("!={_0}")]
     IsNot(String),
+    #[display(">={_0}")]
     AtLeast(i64),
+    #[display("<={_0}")]
     AtMost(i64),
+    #[display(">{_0}")]
     Above(i64),
+    #[display("<{_0}")]
     Below(i64),
 }
 
@@ -63,34 +71,6 @@ impl FromStr for Rule {
             _ => return Err(RuleError::Shape),
         };
         Ok(Self { key: key.into(), test })
-    }
-}
-
-impl fmt::Display for Rule {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let key = &self.key;
-        match &self.test {
-            Test::Is(text) => write!(f, "{key}={text}"),
-            Test::IsNot(text) => write!(f, "{key}!={text}"),
-            Test::AtLeast(bound) => write!(f, "{key}>={bound}"),
-            Test::AtMost(bound) => write!(f, "{key}<={bound}"),
-            Test::Above(bound) => write!(f, "{key}>{bound}"),
-            Test::Below(bound) => write!(f, "{key}<{bound}"),
-        }
-    }
-}
-
-impl TryFrom<String> for Rule {
-    type Error = RuleError;
-
-    fn try_from(text: String) -> Result<Self, RuleError> {
-        text.parse()
-    }
-}
-
-impl From<Rule> for String {
-    fn from(rule: Rule) -> Self {
-        rule.to_string()
     }
 }
 

@@ -4,9 +4,9 @@
 //! without reading anything. A [`Position`] counts lines or records, and is known only once all
 //! that lies before it was indexed. A reach in lines is a distance between positions.
 
-use std::fmt;
 use std::ops::{Add, Range, Sub};
 
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 /// A stream's place among the streams: a file's in the order of names, or a partition's number.
@@ -24,7 +24,9 @@ impl StreamId {
 pub type Offset = u64;
 
 /// A line's or a record's number in its stream, from 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize,
+)]
 pub struct Position(pub u64);
 
 /// Consecutive positions, the last one excluded.
@@ -51,12 +53,6 @@ impl Sub for Position {
     /// The number of lines from `earlier` up to here, or 0 if `earlier` is in fact later.
     fn sub(self, earlier: Self) -> u64 {
         self.0.saturating_sub(earlier.0)
-    }
-}
-
-impl fmt::Display for Position {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
     }
 }
 

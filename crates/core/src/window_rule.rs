@@ -15,31 +15,31 @@
 //! watermark and have an error beyond it ([`Plan::early`]). Later windows recognise these traces by
 //! the same two facts, and leave them out.
 
-use std::ops::BitOr;
-
 use crate::{Plan, Position, StreamId};
 
-/// What a window has seen of one trace, as far as the window rule cares. Evidence from several
-/// spans is combined with `|`, in any order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Evidence(pub u8);
+bitflags::bitflags! {
+    /// What a window has seen of one trace, as far as the window rule cares. Evidence from several
+    /// spans is combined with `|`, in any order.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+    pub struct Evidence: u8 {
+        /// A span that has no bearing on the rule.
+        const NONE = 0;
+        /// An error span in the lookback range.
+        const EARLIER_ERROR = 1;
+        /// An error span in the owned range.
+        const OWNED_ERROR = 1 << 1;
+        /// An error span beyond the owned range, in a window that outputs traces early.
+        const ERROR_AHEAD = 1 << 2;
+        /// A span below the position up to which this window outputs traces early.
+        const BEGINS_EARLY = 1 << 3;
+        /// A span below the position up to which earlier windows have output traces early.
+        const BEGAN_EARLIER = 1 << 4;
+        /// An error span that the last of those windows could see.
+        const ERROR_SEEN_EARLIER = 1 << 5;
+    }
+}
 
 impl Evidence {
-    /// A span that has no bearing on the rule.
-    pub const NONE: Self = Self(0);
-    /// An error span in the lookback range.
-    pub const EARLIER_ERROR: Self = Self(1);
-    /// An error span in the owned range.
-    const OWNED_ERROR: Self = Self(1 << 1);
-    /// An error span beyond the owned range, in a window that outputs traces early.
-    const ERROR_AHEAD: Self = Self(1 << 2);
-    /// A span below the position up to which this window outputs traces early.
-    const BEGINS_EARLY: Self = Self(1 << 3);
-    /// A span below the position up to which earlier windows have output traces early.
-    const BEGAN_EARLIER: Self = Self(1 << 4);
-    /// An error span that the last of those windows could see.
-    const ERROR_SEEN_EARLIER: Self = Self(1 << 5);
-
     /// What an error span at `position` of `stream` means to the window of `plan`.
     #[inline]
     pub fn of_error(plan: &Plan, stream: StreamId, position: Position) -> Self {
@@ -65,35 +65,23 @@ impl Evidence {
     /// Whether the trace's error spans make it worth pulling its other spans.
     #[inline]
     pub fn is_candidate(self) -> bool {
-        (self.has(Self::OWNED_ERROR) || self.has(Self::ERROR_AHEAD))
-            && !self.has(Self::EARLIER_ERROR)
+        self.intersects(Self::OWNED_ERROR | Self::ERROR_AHEAD)
+            && !self.contains(Self::EARLIER_ERROR)
     }
 
     /// Whether the window outputs the trace, given the evidence of all its spans.
     pub fn is_output(self) -> bool {
         self.is_candidate()
-            && (self.has(Self::OWNED_ERROR) || self.has(Self::BEGINS_EARLY))
-            && !self.has(Self::BEGAN_EARLIER | Self::ERROR_SEEN_EARLIER)
+            && self.intersects(Self::OWNED_ERROR | Self::BEGINS_EARLY)
+            && !self.contains(Self::BEGAN_EARLIER | Self::ERROR_SEEN_EARLIER)
     }
 
     /// Whether the trace's spans in the window's new range are late.
     pub fn is_late(self) -> bool {
-        self.has(Self::EARLIER_ERROR)
-    }
-
-    fn has(self, all_of: Self) -> bool {
-        self.0 & all_of.0 == all_of.0
+        self.contains(Self::EARLIER_ERROR)
     }
 
     fn only_if(self, holds: bool) -> Self {
         if holds { self } else { Self::NONE }
-    }
-}
-
-impl BitOr for Evidence {
-    type Output = Self;
-
-    fn bitor(self, other: Self) -> Self {
-        Self(self.0 | other.0)
     }
 }

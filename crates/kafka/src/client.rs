@@ -33,24 +33,19 @@ const ELECTION_MAX: Duration = Duration::from_secs(30);
 const BROKERS_AT_ONCE: usize = 5;
 pub(crate) const READ_COMMITTED: i8 = 1;
 const READ_UNCOMMITTED: i8 = 0;
+/// The timestamps with which ListOffsets is asked for the two ends of a partition.
+const EARLIEST: i64 = -2;
+const LATEST: i64 = -1;
 
-/// One end of a partition.
+/// An offset of a partition that its leader can list.
 #[derive(Clone, Copy, Debug)]
 pub enum Edge {
     /// The log start offset: the oldest record that retention has left.
     Start,
     /// The last stable offset: past the last record that no open transaction hides.
     End,
-}
-
-/// An offset that a leader can list, as the timestamp and the isolation level that ask for it.
-#[derive(Clone, Copy)]
-pub(crate) struct Query(i64, i8);
-
-impl Query {
-    pub const LOG_START: Self = Self(-2, READ_COMMITTED);
-    pub const LAST_STABLE: Self = Self(-1, READ_COMMITTED);
-    pub const HIGH_WATERMARK: Self = Self(-1, READ_UNCOMMITTED);
+    /// The high watermark: past the last replicated record, even if a transaction hides it.
+    HighWatermark,
 }
 
 /// What [`Client::describe`] returns.
@@ -89,16 +84,12 @@ impl Client {
     /// The offset at one end of every partition. It waits up to 30 s while partitions get their
     /// leaders, as they do in a new topic or after a broker has died.
     pub async fn offsets(&self, edge: Edge) -> io::Result<Vec<u64>> {
-        let query = match edge {
-            Edge::Start => Query::LOG_START,
-            Edge::End => Query::LAST_STABLE,
-        };
         let started = Instant::now();
         loop {
             let attempt = async {
                 let metadata = self.metadata(Duration::ZERO, Wait::Fully).await?;
                 let all = Vec::from_iter(0..metadata.partitions.len() as u32);
-                self.list_offsets(&metadata, &all, query, Wait::Fully).await.into_iter().collect()
+                self.list_offsets(&metadata, &all, edge, Wait::Fully).await.into_iter().collect()
             };
             match attempt.await {
                 Err(_) if started.elapsed() < ELECTION_MAX => tokio::time::sleep(BACKOFF_MIN).await,
@@ -210,7 +201,7 @@ impl Client {
         &self,
         metadata: &Metadata,
         partitions: &[u32],
-        query: Query,
+        edge: Edge,
         wait: Wait,
     ) -> Vec<io::Result<u64>> {
         let mut by_broker = HashMap::<_, BTreeSet<u32>>::new();
@@ -224,7 +215,7 @@ impl Client {
         let (mut pending, mut answers) = (FuturesUnordered::new(), Answers::default());
         for (broker, asked) in by_broker {
             pending.push(async move {
-                (self.ask_replica(&broker, metadata, asked, query, wait).await, broker)
+                (self.ask_replica(&broker, metadata, asked, edge, wait).await, broker)
             });
         }
         loop {
@@ -242,9 +233,14 @@ impl Client {
         broker: &BrokerAddress,
         metadata: &Metadata,
         partitions: BTreeSet<u32>,
-        Query(timestamp, isolation_level): Query,
+        edge: Edge,
         wait: Wait,
     ) -> io::Result<HashMap<u32, Answer>> {
+        let (timestamp, isolation_level) = match edge {
+            Edge::Start => (EARLIEST, READ_COMMITTED),
+            Edge::End => (LATEST, READ_COMMITTED),
+            Edge::HighWatermark => (LATEST, READ_UNCOMMITTED),
+        };
         let epoch = |partition: u32| metadata.partitions[partition as usize].leader_epoch;
         let leads = |partition| metadata.leader(partition).is_ok_and(|(it, _)| it == broker);
         // A follower is asked about the next epoch, and UNKNOWN_LEADER_EPOCH proves that it knows of

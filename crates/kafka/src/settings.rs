@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::str::FromStr;
-use std::{env, fmt, fs, io};
+use std::{env, fs, io};
 
 use crate::failure;
 
@@ -12,7 +12,8 @@ const VARIABLE_PREFIX: &str = "ETG_KAFKA_";
 const FILE_VARIABLE: &str = "ETG_KAFKA_CONFIG";
 
 /// `kafka://BROKER,BROKER/TOPIC`
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]
+#[display("kafka://{}/{topic}", brokers.join(","))]
 pub struct Address {
     /// Each as `host:port`.
     pub brokers: Vec<String>,
@@ -36,12 +37,6 @@ impl FromStr for Address {
             return Err(FORM);
         }
         Ok(Self { brokers: brokers.split(',').map(Into::into).collect(), topic: topic.into() })
-    }
-}
-
-impl fmt::Display for Address {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "kafka://{}/{}", self.brokers.join(","), self.topic)
     }
 }
 

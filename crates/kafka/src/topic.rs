@@ -15,7 +15,7 @@ use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::PartitionData;
 
 use crate::broker::{BACKOFF_MIN, Wait};
-use crate::client::{Client, Query, READ_COMMITTED};
+use crate::client::{Client, Edge, READ_COMMITTED};
 use crate::connection::check;
 use crate::failure;
 use crate::fetch_size::FetchSizer;
@@ -55,28 +55,20 @@ pub struct Topic {
 }
 
 impl Topic {
-    /// The topic that `client` reaches, which must still have the ID `topic_id`.
+    /// The topic that `client` reaches, which must still have the ID `id`.
     ///
     /// All its readers together use a zstd window of at most `zstd_window_bytes_max`. As that says how
     /// much memory there is, it also sets the size of a fetch: a quarter as much, from 2 to 8 MiB.
     pub fn new(
         client: Client,
-        topic_id: String,
+        id: String,
         delimiter: Delimiter,
         ending: Ending,
         zstd_window_bytes_max: u64,
     ) -> Self {
         let zstd = ZstdBudget::new(zstd_window_bytes_max);
         let fetch_bytes_max = (zstd_window_bytes_max / 4).clamp(2 << 20, 8 << 20) as usize;
-        Self {
-            client,
-            id: topic_id,
-            delimiter,
-            ending,
-            zstd,
-            fetch_bytes_max,
-            sizers: Mutex::default(),
-        }
+        Self { client, id, delimiter, ending, zstd, fetch_bytes_max, sizers: Mutex::default() }
     }
 
     /// Metadata that is younger than `age_max`, and of the right topic.
@@ -96,16 +88,17 @@ impl Topic {
     /// Opens `readers`, each of which comes with its place in the caller's list.
     async fn open_all<'a>(&'a self, readers: Vec<Placed<'a>>, wanted_bytes: usize) -> Readers<'a> {
         let mut metadata = self.metadata(METADATA_AGE_MAX, Wait::Fully).await;
-        if metadata
-            .as_ref()
-            .is_ok_and(|it| readers.iter().any(|r| it.leader(r.1.partition).is_err()))
+        if let Ok(cached) = &metadata
+            && readers.iter().any(|(_, reader)| cached.leader(reader.partition).is_err())
         {
             metadata = self.metadata(BACKOFF_MIN, Wait::Fully).await;
         }
         let metadata = match metadata {
             Ok(metadata) => metadata,
             Err(error) => {
-                return stream::iter(readers).map(move |r| (r.0, Err(error.clone()))).boxed();
+                return stream::iter(readers)
+                    .map(move |(place, _)| (place, Err(error.clone())))
+                    .boxed();
             }
         };
         let (mut queues, mut leaderless) = (HashMap::<_, VecDeque<_>>::new(), Vec::new());
@@ -223,11 +216,10 @@ impl Source for Topic {
             return Err(no_quorum());
         }
         let partitions = Vec::from_iter(streams.iter().map(|stream| stream.0));
-        let offsets = self
-            .client
-            .list_offsets(&metadata, &partitions, Query::HIGH_WATERMARK, Wait::Briefly)
-            .await;
-        let ends = offsets.into_iter().map(|offset| Ok(StreamEnd { offset: offset?, is_final }));
+        let offsets =
+            self.client.list_offsets(&metadata, &partitions, Edge::HighWatermark, Wait::Briefly);
+        let ends =
+            offsets.await.into_iter().map(|offset| Ok(StreamEnd { offset: offset?, is_final }));
         Ok(Ends { stream_count: metadata.partitions.len() as u32, ends: ends.collect() })
     }
 
@@ -342,12 +334,12 @@ impl PartitionReader<'_> {
             return Err(failure(format!("partition {partition} has a new leader")).into());
         }
         let partitions = [partition];
-        let confirmed = |query| {
-            let offsets = topic.client.list_offsets(&metadata, &partitions, query, Wait::Fully);
+        let confirmed = |edge| {
+            let offsets = topic.client.list_offsets(&metadata, &partitions, edge, Wait::Fully);
             offsets.map(|mut offsets| offsets.remove(0))
         };
         let Records { cursor, until, .. } = self.records;
-        let high_watermark = confirmed(Query::HIGH_WATERMARK).await?;
+        let high_watermark = confirmed(Edge::HighWatermark).await?;
         if data.diverging_epoch.end_offset >= 0 {
             return Err(Change::Replaced.into());
         } else if high_watermark < until {
@@ -355,7 +347,7 @@ impl PartitionReader<'_> {
         } else if data.error_code == 0 {
             return Err(leader_is_behind());
         }
-        match confirmed(Query::LOG_START).await? {
+        match confirmed(Edge::Start).await? {
             start if cursor.offset < start => Err(Change::Deleted(cursor.offset..start).into()),
             // All before the cursor was deleted, and with it the epoch that could not be compared.
             start if cursor.offset == start && cursor.check != 0 => {

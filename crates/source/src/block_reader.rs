@@ -3,7 +3,7 @@
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
-use etg_core::planner::IndexRequest;
+use etg_core::planner::{IndexRequest, Stop};
 use etg_core::{Block, ErrorSpans, Format, Interval, Item, MalformedLine, Rules};
 use futures::StreamExt;
 use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::byte_cache::ByteCache;
 use crate::cached_block::{CachedBlock, Copy};
-use crate::indexer::{Indexer, Stop, Tools};
+use crate::indexer::{Indexer, Tools};
 use crate::source::{Change, Source, SourceError, open_one};
 
 /// Once it has one block, [`BlockReader::index`] starts on no other after this long. A slow server, or

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use etg_core::line::LINE_BYTES_MAX;
 use etg_core::otlp::RECORD_BYTES_MAX;
+use etg_core::planner::Stop;
 use etg_core::{Block, BlockIndex, Cursor, Format, Interval, RECORD_INDEX_BYTES_MAX, Rules};
 use tokio::sync::{Mutex, MutexGuard};
 
@@ -23,17 +24,6 @@ const CACHE_LINE_BYTES: usize = 64;
 const SCRATCH_BYTES: usize = LINE_BYTES_MAX + STEP_BYTES + CACHE_LINE_BYTES;
 /// A record that needs more scratch memory than this counts as a giant.
 const GIANT_BYTES_MIN: usize = 4 << 20;
-
-/// Why a block ends where it does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stop {
-    /// It is large enough, and its interval has more.
-    Full,
-    /// It has all that was left of its interval.
-    IntervalEnd,
-    /// An open transaction hides the rest of its interval.
-    OpenTransaction,
-}
 
 /// What is needed to index a block, besides a reader.
 pub struct Tools<'a> {

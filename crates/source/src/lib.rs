@@ -16,6 +16,6 @@ mod source;
 
 pub use block_reader::{BlockReader, NewBlock, ReaderLimits};
 pub use cached_block::CachedBlock;
+pub use etg_core::planner::Stop;
 pub use files::{Files, TAIL_CHECKSUM_BYTES};
-pub use indexer::Stop;
 pub use source::{Change, Ends, Filled, More, Reader, Readers, Source, SourceError, check_cursor};

@@ -1,19 +1,22 @@
 //! The location of a store, as the user writes it.
 
-use std::fmt;
+use std::io;
 use std::path::PathBuf;
 use std::str::FromStr;
 
 use object_store::path::Path;
 
+use crate::folder::create_durably;
 use crate::{Store, StoreError};
 
 /// A folder, or `s3://BUCKET/PREFIX`. It never holds a secret, so it may be shown and passed on.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]
 pub enum Location {
     /// An absolute path.
+    #[display("{}", _0.display())]
     Folder(PathBuf),
     /// In S3, or in a server that speaks its protocol.
+    #[display("s3://{bucket}/{prefix}")]
     Bucket {
         /// The bucket's name.
         bucket: String,
@@ -34,10 +37,10 @@ impl Location {
 
     /// Opens the store, and creates its folder if necessary. A bucket must exist already.
     pub fn create(&self) -> Result<Store, StoreError> {
-        match self {
-            Self::Folder(root) => Store::in_new_folder(root),
-            Self::Bucket { bucket, prefix } => Store::in_bucket(bucket, prefix),
+        if let Self::Folder(root) = self {
+            create_durably(root)?;
         }
+        Ok(self.open()?.ok_or(io::Error::from(io::ErrorKind::NotFound))?)
     }
 }
 
@@ -56,14 +59,5 @@ impl FromStr for Location {
         }
         let prefix = Path::parse(prefix).map_err(|error| error.to_string())?;
         Ok(Self::Bucket { bucket: bucket.into(), prefix })
-    }
-}
-
-impl fmt::Display for Location {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Folder(root) => root.display().fmt(f),
-            Self::Bucket { bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
-        }
     }
 }

@@ -85,7 +85,7 @@ impl<'a> PartWriter<'a> {
         format: Format,
         page_bytes: usize,
     ) -> Self {
-        let header = Header { plan: plan.checksum, shard: shard.index(), ..Header::default() };
+        let header = Header { plan: plan.checksum(), shard: shard.index(), ..Header::default() };
         let page_bytes = page_bytes.min(CONTENT_BYTES_MAX / 2);
         Self {
             store,
@@ -208,7 +208,7 @@ impl PartReader {
         let name = part_name(plan.window, shard);
         let decode = |last_page: Envelope| {
             let header: Header = last_page.header()?;
-            let is_this_part = header.plan == plan.checksum && header.shard == shard.index();
+            let is_this_part = header.plan == plan.checksum() && header.shard == shard.index();
             is_this_part.then_some((header, last_page))
         };
         let Some((header, last_page)) = store.get_as(&name, decode).await? else { return Ok(None) };

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use etg_core::Shard;
 use futures::FutureExt;
+use futures::future::{MaybeDone, maybe_done};
 use tokio::task::{JoinHandle, spawn, spawn_blocking};
 
 use crate::part::PartReader;
@@ -22,11 +23,7 @@ pub(crate) struct Prefetcher {
     parts: BTreeMap<(u64, u32), Fetch>,
 }
 
-#[derive(Debug)]
-enum Fetch {
-    InFlight(JoinHandle<Option<PartReader>>),
-    Done(Box<PartReader>),
-}
+type Fetch = MaybeDone<JoinHandle<Option<PartReader>>>;
 
 impl Prefetcher {
     pub fn new(parts_max: usize) -> Self {
@@ -40,34 +37,27 @@ impl Prefetcher {
         coming: impl Iterator<Item = (&'a Arc<StoredPlan>, Shard)>,
     ) {
         let mut previous = std::mem::take(&mut self.parts);
+        previous.retain(|_, fetch| !has_failed(fetch));
         for (plan, shard) in coming.take(self.parts_max) {
-            let key = (plan.checksum, shard.index());
-            let start = || Fetch::InFlight(spawn(open(store.clone(), plan.clone(), shard)));
-            self.parts.insert(
-                key,
-                previous.remove(&key).and_then(Fetch::discard_if_not_found).unwrap_or_else(start),
-            );
+            let key = (plan.checksum(), shard.index());
+            let start = || maybe_done(spawn(open(store.clone(), plan.clone(), shard)));
+            self.parts.insert(key, previous.remove(&key).unwrap_or_else(start));
         }
     }
 
     pub async fn take(&mut self, plan: &StoredPlan, shard: Shard) -> Option<PartReader> {
-        match self.parts.remove(&(plan.checksum, shard.index()))? {
-            Fetch::InFlight(task) => task.await.ok()?,
-            Fetch::Done(part) => Some(*part),
+        match self.parts.remove(&(plan.checksum(), shard.index()))? {
+            MaybeDone::Future(task) => task.await.ok()?,
+            MaybeDone::Done(part) => part.ok()?,
+            MaybeDone::Gone => None,
         }
     }
 }
 
-impl Fetch {
-    /// Returns `None` if the fetch has finished without a part, so that the caller starts another.
-    /// The part may not have been written yet when the first request was made.
-    fn discard_if_not_found(self) -> Option<Self> {
-        let Self::InFlight(mut task) = self else { return Some(self) };
-        match (&mut task).now_or_never() {
-            None => Some(Self::InFlight(task)),
-            Some(part) => Some(Self::Done(Box::new(part.ok()??))),
-        }
-    }
+/// Whether `fetch` has finished without a part. The part may not have been written yet when the
+/// request was made, so it is worth making another.
+fn has_failed(fetch: &mut Fetch) -> bool {
+    (&mut *fetch).now_or_never().is_some() && !matches!(fetch, MaybeDone::Done(Ok(Some(_))))
 }
 
 async fn open(store: Store, plan: Arc<StoredPlan>, shard: Shard) -> Option<PartReader> {

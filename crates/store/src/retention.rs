@@ -24,7 +24,7 @@ impl Store {
     }
 
     async fn count_low_watermarks(&self) -> Result<(u64, LowWatermark), StoreError> {
-        let (known, low_watermark) = self.known_low_watermark.get();
+        let (known, low_watermark) = *self.known_low_watermark.lock().unwrap();
         let count = self.first_absent(known, low_watermark_name).await?;
         if count == known {
             return Ok((known, low_watermark));
@@ -32,7 +32,8 @@ impl Store {
         let name = low_watermark_name(count - 1);
         let low_watermark = self.get_as(&name, |object| object.json()).await?;
         let low_watermark = low_watermark.ok_or_else(|| StoreError::damaged(&name, "missing"))?;
-        self.known_low_watermark.update(count, low_watermark);
+        let known = &mut *self.known_low_watermark.lock().unwrap();
+        *known = (count, low_watermark).max(*known);
         Ok((count, low_watermark))
     }
 
@@ -73,7 +74,8 @@ impl Store {
                 return Ok(low_watermark);
             }
             if self.create(&low_watermark_name(count), &Envelope::of_json(&wanted)).await? {
-                self.known_low_watermark.update(count + 1, wanted);
+                let known = &mut *self.known_low_watermark.lock().unwrap();
+                *known = (count + 1, wanted).max(*known);
                 return Ok(wanted);
             }
         }

@@ -1,7 +1,7 @@
 //! The [`Store`] handle: manifest and plans, and the primitive operations on objects.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use etg_core::{BlockEntry, PartSummary, Plan, Position, Shard, WindowId};
@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::envelope::Envelope;
 use crate::folder::LocalFolder;
-use crate::low_watermark::KnownLowWatermark;
+
 use crate::names::{MANIFEST, low_watermark_name};
-use crate::{Manifest, StoreError};
+use crate::{LowWatermark, Manifest, StoreError};
 
 pub(crate) const END: &str = "end";
 pub(crate) const WINDOWS: &str = "windows";
@@ -29,7 +29,8 @@ pub struct Store {
     pub(crate) folder: Option<LocalFolder>,
     /// Whether each request costs money, as in a bucket.
     pub(crate) is_billed: bool,
-    pub(crate) known_low_watermark: Arc<KnownLowWatermark>,
+    /// How many low watermarks this handle has seen, and the latest of them.
+    pub(crate) known_low_watermark: Arc<Mutex<(u64, LowWatermark)>>,
     /// Every window below this had a plan at some time.
     pub(crate) known_plans: Arc<AtomicU64>,
 }
@@ -46,16 +47,18 @@ pub(crate) struct End {
 ///
 /// Its object holds the [`Plan`] as one line of JSON, and then the plan's new blocks in the postcard
 /// format. Readers of the output decompress only the first line.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, derive_more::Deref)]
 pub struct StoredPlan {
+    #[deref(forward)]
     plan: Arc<Plan>,
-    pub(crate) checksum: u64,
+
     envelope: Envelope,
 }
 
 impl StoredPlan {
-    fn new(plan: Arc<Plan>, envelope: Envelope) -> Self {
-        Self { plan, checksum: envelope.checksum(), envelope }
+    /// Identifies the plan, so that a part can say which plan it was made from.
+    pub(crate) fn checksum(&self) -> u64 {
+        self.envelope.checksum()
     }
 
     /// The size of its object.
@@ -87,14 +90,6 @@ impl StoredPlan {
     }
 }
 
-impl std::ops::Deref for StoredPlan {
-    type Target = Plan;
-
-    fn deref(&self) -> &Plan {
-        &self.plan
-    }
-}
-
 pub(crate) fn window_object(window: WindowId, suffix: &str) -> Path {
     format!("{WINDOWS}/{:06}/{:010}{suffix}", window.0 / WINDOWS_PER_FOLDER, window.0).into()
 }
@@ -118,12 +113,6 @@ impl Store {
     pub fn in_folder(root: &std::path::Path) -> Result<Self, StoreError> {
         let objects = Arc::new(LocalFileSystem::new_with_prefix(root)?.with_fsync(true));
         Ok(Self { folder: Some(LocalFolder::new(root.canonicalize()?)), ..Self::new(objects) })
-    }
-
-    /// A store in the folder `root`, which is made, durably, if it does not exist.
-    pub(crate) fn in_new_folder(root: &std::path::Path) -> Result<Self, StoreError> {
-        crate::folder::create_durably(root)?;
-        Self::in_folder(root)
     }
 
     /// How long a reader should sleep between polls, when it has seen no new output for `quiet`.
@@ -171,7 +160,7 @@ impl Store {
         self.get_as(&plan_name(window), |envelope| {
             let plan: Plan = serde_json::from_slice(&envelope.first_line()?).ok()?;
             let is_sound = plan.window == window && plan.is_plausible();
-            is_sound.then(|| StoredPlan::new(Arc::new(plan), envelope))
+            is_sound.then(|| StoredPlan { plan: Arc::new(plan), envelope })
         })
         .await
     }
@@ -272,7 +261,7 @@ impl Store {
             || self.get_as(&name, is_same).await? == Some(true))
             && self.low_watermark().await?.window <= plan.window;
         self.known_plans.fetch_max(plan.window.next().0, Ordering::Relaxed);
-        Ok(is_ours.then(|| StoredPlan::new(plan, envelope)))
+        Ok(is_ours.then_some(StoredPlan { plan, envelope }))
     }
 
     /// Whether a part was written.

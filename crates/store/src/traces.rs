@@ -1,12 +1,11 @@
 //! Reading the output trace by trace, from any [`Checkpoint`].
 
-use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use etg_core::{Format, Shard, TraceId, WindowId};
-use serde::{Deserialize, Serialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::store::part_name;
 use crate::{Next, Output, Page, Sections, Store, StoreError, StoredPlan};
@@ -17,8 +16,20 @@ const PIECE_BYTES_DEFAULT: usize = 4 << 20;
 /// rebuilt.
 ///
 /// Checkpoints are ordered as the output is, and are written `WINDOW-SHARD-SPANS`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    derive_more::Display,
+    SerializeDisplay,
+    DeserializeFromStr,
+)]
+#[display("{window}-{shard}-{spans}")]
 pub struct Checkpoint {
     /// The window of the part that contains the position.
     pub window: WindowId,
@@ -26,12 +37,6 @@ pub struct Checkpoint {
     pub shard: u32,
     /// The number of spans in that part that precede the position.
     pub spans: u64,
-}
-
-impl fmt::Display for Checkpoint {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}-{}", self.window, self.shard, self.spans)
-    }
 }
 
 impl FromStr for Checkpoint {
@@ -45,20 +50,6 @@ impl FromStr for Checkpoint {
             Some(Self { window, shard: shard.parse().ok()?, spans: spans.parse().ok()? })
         };
         parse().ok_or("a checkpoint is WINDOW-SHARD-SPANS, such as 12-0-340")
-    }
-}
-
-impl TryFrom<String> for Checkpoint {
-    type Error = &'static str;
-
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        text.parse()
-    }
-}
-
-impl From<Checkpoint> for String {
-    fn from(checkpoint: Checkpoint) -> Self {
-        checkpoint.to_string()
     }
 }
 

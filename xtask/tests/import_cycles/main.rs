@@ -17,24 +17,6 @@ use cargo_metadata::MetadataCommand;
 
 use self::module::Modules;
 
-/// TEMPORARY: crates that are being restructured, and may have cycles until that is done.
-/// Remove a crate as soon as it has none, and add no crate.
-const TEMPORARILY_EXEMPT: &[&str] = &[
-    "etg",
-    "etg-cluster",
-    "etg-core",
-    "etg-export",
-    "etg-kafka",
-    "etg-otlp",
-    "etg-query",
-    "etg-sim",
-    "etg-status",
-    "etg-store",
-    "etg-streams",
-    "etg-trace",
-    "etg-traffic",
-];
-
 #[test]
 fn no_crate_has_a_cycle_of_imports() {
     let workspace = MetadataCommand::new().no_deps().exec().unwrap();
@@ -43,13 +25,7 @@ fn no_crate_has_a_cycle_of_imports() {
         for target in package.targets.iter().filter(|target| target.is_lib() || target.is_bin()) {
             let modules = Modules::read(target.src_path.as_ref(), &|path| fs::read_to_string(path));
             for cycle in graph::cycles(&modules) {
-                let text = format!("A cycle in {}:\n  {}\n", package.name, cycle.join("\n  "));
-                if TEMPORARILY_EXEMPT.contains(&package.name.as_str()) {
-                    // Shown with `--nocapture`.
-                    print!("(exempt) {text}");
-                } else {
-                    report += &text;
-                }
+                report += &format!("A cycle in {}:\n  {}\n", package.name, cycle.join("\n  "));
             }
         }
     }

@@ -133,16 +133,9 @@ impl Assembler {
         let plan = stored.shared();
         plans.remember(&stored)?;
         drop(stored);
-        let (gaps, collectors) = (watchdog.during(store.gaps(manifest)).await?, self.collectors());
-        let puller = Puller {
-            collectors: &collectors,
-            plans,
-            plan: &plan,
-            shard,
-            gaps: &gaps,
-            format: manifest.input,
-            limits,
-        };
+        let gaps = &watchdog.during(store.gaps(manifest)).await?;
+        let (collectors, format) = (&*self.collectors(), manifest.input);
+        let puller = Puller { collectors, plans, plan: &plan, shard, gaps, format, limits };
         let spare = self.spare_sorters.lock().unwrap().pop();
         let mut sorters = spare.unwrap_or_else(|| Sorters::new(limits.sort_bytes));
         let part = PartMaker { puller, sorters: &mut sorters, part }.run().await?;

@@ -79,28 +79,29 @@ impl<'store> PartMaker<'_, 'store> {
     /// error. Also says whether a gap has taken any block that the window reads.
     async fn size_sets(&self) -> Result<(FingerprintSet, Option<FingerprintSet>, bool), CallError> {
         let Puller { plans, plan, gaps, limits, .. } = self.puller;
-        let (mut blocks, mut counts, mut has_lost_blocks) = (plans.blocks(plan), [0, 0], false);
+        let (mut candidates, mut earlier, mut has_lost_blocks) = (0, 0, false);
+        let mut blocks = plans.blocks(plan);
         while let Some((_, entries)) = blocks.next().await? {
             for entry in entries.iter() {
-                let (block, ranges) =
-                    (&entry.indexed.block, &plan.streams[entry.indexed.block.stream.index()]);
-                has_lost_blocks |= gaps.has_lost(block) && entry.lines_at(&ranges.read).is_some();
-                for (count, errors) in counts.iter_mut().zip([Errors::Candidates, Errors::Earlier])
-                {
-                    *count +=
-                        if errors.may_be_in(&self.puller, entry) { block.counts.errors } else { 0 };
-                }
+                let block = &entry.indexed.block;
+                let is_read = entry.lines_at(&plan.streams[block.stream.index()].read).is_some();
+                has_lost_blocks |= is_read && gaps.has_lost(block);
+                let count = |errors: Errors| {
+                    block.counts.errors * u64::from(errors.may_be_in(&self.puller, entry))
+                };
+                candidates += count(Errors::Candidates);
+                earlier += count(Errors::Earlier);
             }
         }
-        let set =
-            |errors: u64| FingerprintSet::new(errors / u64::from(plan.shards), limits.set_bytes);
-        Ok((set(counts[0]), plan.settings.bounds.lookback.map(|_| set(counts[1])), has_lost_blocks))
+        let set = |errors| FingerprintSet::new(errors / u64::from(plan.shards), limits.set_bytes);
+        let earlier = plan.settings.bounds.lookback.map(|_| set(earlier));
+        Ok((set(candidates), earlier, has_lost_blocks))
     }
 
     /// Writes the spans in the new range whose traces have an error span in the lookback range.
     async fn add_late_records(&mut self, earlier: FingerprintSet) -> Result<(), CallError> {
         let mut pulled = FingerprintSet::new(LATE_TRACES_EXPECTED, self.puller.limits.set_bytes);
-        let on_span = |id: TraceId, _| {
+        let on_span = &mut |id: TraceId, _| {
             pulled.insert(id.fingerprint());
             Evidence::NONE
         };
@@ -117,30 +118,23 @@ impl<'store> PartMaker<'_, 'store> {
     async fn add_traces(&mut self, mut wanted: FingerprintSet) -> Result<(), CallError> {
         let Sorters { errors, spans } = &mut *self.sorters;
         let (mut sorted, mut steps) = (errors.sorted().await?, 0);
-        let mut trace: Option<(TraceId, Evidence)> = None;
-        loop {
-            let next = sorted.next()?.map(|(key, _)| (key.trace_id(), key.evidence()));
-            match (&mut trace, next) {
-                (Some((id, evidence)), Some((next_id, more))) if *id == next_id => {
-                    *evidence = *evidence | more
-                }
-                _ => {
-                    if let Some((id, evidence)) =
-                        trace.filter(|(_, evidence)| evidence.is_candidate())
-                    {
-                        wanted.insert(id.fingerprint());
-                        spans.push(SortKey::of_evidence(id, evidence), &[]).await?;
-                    }
-                    let Some(next) = next else { break };
-                    trace = Some(next);
-                }
+        let mut next = sorted.next()?.map(|(key, _)| key);
+        while let Some(id) = next.map(|key| key.trace_id()) {
+            let mut evidence = Evidence::NONE;
+            while let Some(key) = next.filter(|key| key.trace_id() == id) {
+                evidence |= key.evidence();
+                next = sorted.next()?.map(|(key, _)| key);
+                yield_now_and_then(&mut steps).await;
             }
-            yield_now_and_then(&mut steps).await;
+            if evidence.is_candidate() {
+                wanted.insert(id.fingerprint());
+                spans.push(SortKey::of_evidence(id, evidence), &[]).await?;
+            }
         }
         drop(sorted);
         errors.clear();
         let plan = self.puller.plan;
-        let on_span = |_, position: Position| Evidence::of_span(plan, position);
+        let on_span = &mut |_, position: Position| Evidence::of_span(plan, position);
         self.puller.pull(&wanted, |ranges| ranges.read.clone(), spans, on_span).await?;
         self.write_sorted(Evidence::is_output).await
     }
@@ -157,7 +151,7 @@ impl<'store> PartMaker<'_, 'store> {
                 evidence = Evidence::NONE;
             }
             if key.record == Record::Evidence {
-                evidence = evidence | key.evidence();
+                evidence |= key.evidence();
             } else if is_open || rule(evidence) {
                 is_open = true;
                 if self.part.push_span(item) {

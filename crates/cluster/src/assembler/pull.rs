@@ -67,86 +67,88 @@ struct Job {
     targets: VecDeque<Target>,
 }
 
-/// What the jobs of one batch share.
-struct Batch<'a, 'b, F> {
+/// Tells what a pulled span, of this trace and at this position, means for the window rule.
+pub type OnSpan<'a> = &'a mut (dyn FnMut(TraceId, Position) -> Evidence + Send);
+
+/// One pull, and what its concurrent jobs share.
+struct Pulling<'a> {
+    puller: &'a Puller<'a>,
     wanted: &'a FingerprintSet,
-    /// An encoded filter of all that is wanted, if that is small enough to send.
-    filter: Option<Bytes>,
-    reply_bytes: usize,
-    sink: &'a Mutex<(&'b mut Sorter, F)>,
+    sink: Mutex<(&'a mut Sorter, OnSpan<'a>)>,
     /// Held while an item that is larger than a reply is pieced together, so that there is only one.
     giant: Mutex<Vec<u8>>,
+    /// For the current batch: an encoded filter of all that is wanted, if it is small enough to send.
+    filter: Option<Bytes>,
+    /// For the current batch: the size of one reply.
+    reply_bytes: usize,
 }
 
 impl Puller<'_> {
     /// Gives `sorter` every span in the `range` of each stream that may be of a `wanted` trace, and
     /// whatever evidence `on_span` sees in each.
-    pub async fn pull<F: FnMut(TraceId, Position) -> Evidence + Send>(
+    pub async fn pull(
         &self,
         wanted: &FingerprintSet,
         range: fn(&StreamPlan) -> Positions,
         sorter: &mut Sorter,
-        on_span: F,
+        on_span: OnSpan<'_>,
     ) -> Result<(), CallError> {
         if wanted.is_empty() {
             return Ok(());
         }
-        let (sink, mut blocks, mut targets) =
-            (Mutex::new((sorter, on_span)), self.plans.blocks(self.plan), Vec::new());
+        let (sink, giant) = (Mutex::new((sorter, on_span as OnSpan)), Mutex::default());
+        let mut pulling =
+            Pulling { puller: self, wanted, sink, giant, filter: None, reply_bytes: 0 };
+        let (mut blocks, mut targets) = (self.plans.blocks(self.plan), Vec::new());
         while let Some((listed_in, entries)) = blocks.next().await? {
             for entry in entries.iter().filter(|entry| !self.gaps.has_lost(&entry.indexed.block)) {
                 let (block, indexed_by) = (entry.indexed.block, entry.indexed.indexed_by);
                 let ranges = &self.plan.streams[block.stream.index()];
                 let is_lookback = entry.positions().end <= ranges.owned.start;
-                let slice = entry.lines_at(&range(ranges)).map(|lines| Slice {
-                    block,
-                    lines,
-                    listed_in,
-                    is_lookback,
-                });
-                targets.extend(slice.map(|slice| Target { slice, first: entry.first, indexed_by }));
+                if let Some(lines) = entry.lines_at(&range(ranges)) {
+                    let slice = Slice { block, lines, listed_in, is_lookback };
+                    targets.push(Target { slice, first: entry.first, indexed_by });
+                }
             }
             if size_of_val(&targets[..]) > self.limits.set_bytes {
                 drop(entries);
-                self.pull_batch(std::mem::take(&mut targets), wanted, &sink).await?;
+                pulling.pull_batch(std::mem::take(&mut targets)).await?;
             }
         }
-        self.pull_batch(targets, wanted, &sink).await
+        pulling.pull_batch(targets).await
     }
+}
 
+impl Pulling<'_> {
     /// One job for each collector that is to be asked about `targets`.
     fn jobs(&self, targets: impl DoubleEndedIterator<Item = Target>) -> impl Iterator<Item = Job> {
         let mut jobs = BTreeMap::<_, VecDeque<Target>>::new();
         // Newest first, so that a collector's restart is known by the time its older blocks are routed.
         for target in targets.rev() {
-            jobs.entry(self.collectors.destination(target.route())).or_default().push_front(target);
+            jobs.entry(self.puller.collectors.destination(target.route()))
+                .or_default()
+                .push_front(target);
         }
         jobs.into_iter().map(|((node, _), targets)| Job { node, targets })
     }
 
-    async fn pull_batch<F: FnMut(TraceId, Position) -> Evidence + Send>(
-        &self,
-        targets: Vec<Target>,
-        wanted: &FingerprintSet,
-        sink: &Mutex<(&mut Sorter, F)>,
-    ) -> Result<(), CallError> {
+    async fn pull_batch(&mut self, targets: Vec<Target>) -> Result<(), CallError> {
         let bytes: u64 =
             targets.iter().map(|target| target.share_of(target.slice.block.counts.bytes)).sum();
         let mut waiting = VecDeque::from_iter(self.jobs(targets.into_iter()));
         let jobs = waiting.len().max(1);
         let bits = Filter::bits_for(bytes / jobs as u64);
-        let filter =
-            wanted.listed().map(|listed| Filter::encode(bits, listed.iter().copied()).into());
-        let replies_bytes = self.limits.replies_bytes.max(1);
-        let reply_bytes =
+        self.filter =
+            self.wanted.listed().map(|all| Filter::encode(bits, all.iter().copied()).into());
+        let replies_bytes = self.puller.limits.replies_bytes.max(1);
+        self.reply_bytes =
             (replies_bytes / jobs).clamp(REPLY_BYTES_MIN, REPLY_BYTES_MAX).min(replies_bytes);
-        let batch = Batch { wanted, filter, reply_bytes, sink, giant: Mutex::default() };
         let mut running = FuturesUnordered::new();
         loop {
-            while running.len() < replies_bytes / reply_bytes
+            while running.len() < replies_bytes / self.reply_bytes
                 && let Some(job) = waiting.pop_front()
             {
-                running.push(self.run(job, &batch));
+                running.push(self.run(job));
             }
             let Some(rest) = running.try_next().await? else { return Ok(()) };
             waiting.extend(self.jobs(rest.into_iter()));
@@ -155,26 +157,20 @@ impl Puller<'_> {
 
     /// Works through a job. If another collector answers than the one expected, it returns the slices
     /// that are left, so that they can be spread over those who stand in.
-    async fn run<F: FnMut(TraceId, Position) -> Evidence + Send>(
-        &self,
-        job: Job,
-        batch: &Batch<'_, '_, F>,
-    ) -> Result<VecDeque<Target>, CallError> {
+    async fn run(&self, job: Job) -> Result<VecDeque<Target>, CallError> {
         let Job { node: expected, mut targets } = job;
         let spans: u64 =
             targets.iter().map(|target| target.share_of(target.slice.block.counts.spans)).sum();
-        let is_smaller = batch
-            .wanted
-            .listed()
-            .is_some_and(|listed| listed.len() as u64 <= spans / u64::from(self.plan.shards));
+        let shard_spans = spans / u64::from(self.puller.plan.shards);
+        let is_smaller = self.wanted.listed().is_some_and(|all| all.len() as u64 <= shard_spans);
         while !targets.is_empty() {
-            let (node, count, filter) = match batch.filter.clone().filter(|_| is_smaller) {
+            let (node, count, filter) = match self.filter.clone().filter(|_| is_smaller) {
                 Some(filter) => (expected, call_length(&targets), Some(filter)),
-                None => self.narrow(&targets, batch.wanted).await?,
+                None => self.narrow(&targets).await?,
             };
             let rest = targets.split_off(count);
             let node = match filter {
-                Some(filter) => self.pull_slices(&mut targets, filter, expected, batch).await?,
+                Some(filter) => self.pull_slices(&mut targets, filter, expected).await?,
                 None => {
                     targets.clear();
                     node
@@ -193,20 +189,14 @@ impl Puller<'_> {
     async fn narrow(
         &self,
         targets: &VecDeque<Target>,
-        wanted: &FingerprintSet,
     ) -> Result<(Option<usize>, usize, Option<Bytes>), CallError> {
-        let (count, Plan { shards, shard_key, .. }) = (call_length(targets), self.plan);
+        let (count, &Plan { shards, shard_key, .. }) = (call_length(targets), self.puller.plan);
         let slices = targets.iter().take(count).map(|target| target.slice.clone()).collect();
-        let list = ListSpans {
-            slices,
-            shard: self.shard.index(),
-            shards: *shards,
-            shard_key: *shard_key,
-            bits: wanted.bits(),
-        };
+        let (shard, bits) = (self.puller.shard.index(), self.wanted.bits());
+        let list = ListSpans { slices, shard, shards, shard_key, bits };
         match self.ask(&targets[0], Call::ListSpans(list)).await? {
             (node, Answer::Fingerprints(held, listed)) if (1..=count).contains(&listed) => {
-                Ok((Some(node), listed, wanted.intersect(&held)?.map(Bytes::from)))
+                Ok((Some(node), listed, self.wanted.intersect(&held)?.map(Bytes::from)))
             }
             _ => Err(MALFORMED.into()),
         }
@@ -214,20 +204,19 @@ impl Puller<'_> {
 
     /// Pulls from `targets` until none is left, or until another collector than `expected` has answered
     /// and the last line or record is complete. Returns who answered last.
-    async fn pull_slices<F: FnMut(TraceId, Position) -> Evidence + Send>(
+    async fn pull_slices(
         &self,
         targets: &mut VecDeque<Target>,
         filter: Bytes,
         expected: Option<usize>,
-        batch: &Batch<'_, '_, F>,
     ) -> Result<Option<usize>, CallError> {
         let (mut skip_bytes, mut giant) = (0, None::<MutexGuard<Vec<u8>>>);
         loop {
             let slices = targets.iter().map(|target| target.slice.clone()).collect();
             let bytes_max = if giant.is_some() {
-                self.limits.replies_bytes.clamp(1, REPLY_BYTES_MAX)
+                self.puller.limits.replies_bytes.clamp(1, REPLY_BYTES_MAX)
             } else {
-                batch.reply_bytes
+                self.reply_bytes
             };
             let pull = Pull { slices, skip_bytes, filter: filter.clone(), bytes_max };
             let (node, Answer::Spans(spans)) = self.ask(&targets[0], Call::Pull(pull)).await?
@@ -236,11 +225,11 @@ impl Puller<'_> {
             };
             let Spans { mut items, places, resume } = spans;
             if giant.is_none() && places.is_empty() && !items.is_empty() {
-                giant.insert(batch.giant.lock().await).clear();
+                giant.insert(self.giant.lock().await).clear();
             }
             if let Some(fragments) = &mut giant {
                 fragments.extend_from_slice(&items);
-                if fragments.len() > self.format.record_bytes_max() + size_of::<u32>() {
+                if fragments.len() > self.puller.format.record_bytes_max() + size_of::<u32>() {
                     return Err(MALFORMED.into());
                 }
                 items = if places.is_empty() {
@@ -249,7 +238,7 @@ impl Puller<'_> {
                     std::mem::take(&mut **fragments).into()
                 };
             }
-            self.sort(targets, items, &places, batch).await?;
+            self.sort(targets, items, &places).await?;
             giant.take_if(|_| !places.is_empty());
             skip_bytes = advance(targets, skip_bytes, resume)?;
             match skip_bytes {
@@ -261,33 +250,32 @@ impl Puller<'_> {
     }
 
     /// Gives the sorter the `items` of a reply, which lie at `places` among `targets`.
-    async fn sort<F: FnMut(TraceId, Position) -> Evidence + Send>(
+    async fn sort(
         &self,
         targets: &VecDeque<Target>,
         items: Bytes,
         places: &[Place],
-        batch: &Batch<'_, '_, F>,
     ) -> Result<(), CallError> {
-        let (sorter, on_span) = &mut *batch.sink.lock().await;
-        let mut items = self.format.items(&items);
+        let (sorter, on_span) = &mut *self.sink.lock().await;
+        let mut items = self.puller.format.items(&items);
         for place in places {
             let (target, item) =
                 targets.get(place.slice as usize).zip(items.next()).ok_or(MALFORMED)?;
-            let (id, start_time) = self.format.sort_key(item).ok_or(DecodeError("span"))?;
+            let (id, start_time) = self.puller.format.sort_key(item).ok_or(DecodeError("span"))?;
             let position = target.first + place.line.into();
             let evidence = on_span(id, position);
             if evidence != Evidence::NONE {
                 sorter.push(SortKey::of_evidence(id, evidence), &[]).await?;
             }
-            sorter
-                .push(SortKey::of_span(id, start_time, target.slice.block.stream, position), item)
-                .await?;
+            let key = SortKey::of_span(id, start_time, target.slice.block.stream, position);
+            sorter.push(key, item).await?;
         }
         Ok(())
     }
 
     async fn ask(&self, first: &Target, call: Call) -> Result<(usize, Answer), CallError> {
-        self.collectors.ask(first.route(), &call, &self.plans.watchdog.step(), drop).await
+        let Puller { collectors, plans, .. } = self.puller;
+        collectors.ask(first.route(), &call, &plans.watchdog.step(), drop).await
     }
 }
 

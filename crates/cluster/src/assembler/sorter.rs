@@ -58,7 +58,7 @@ impl SortKey {
     pub fn of_evidence(id: TraceId, evidence: Evidence) -> Self {
         Self {
             record: Record::Evidence,
-            ..Self::of_span(id, evidence.0.into(), StreamId(0), Position(0))
+            ..Self::of_span(id, evidence.bits().into(), StreamId(0), Position(0))
         }
     }
 
@@ -68,7 +68,7 @@ impl SortKey {
 
     /// What [`Self::of_evidence`] was given.
     pub fn evidence(&self) -> Evidence {
-        Evidence(self.value as u8)
+        Evidence::from_bits_retain(self.value as u8)
     }
 }
 

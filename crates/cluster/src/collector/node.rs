@@ -15,7 +15,7 @@ use etg_core::{
     Counts, DecodeError, Filter, Format, IndexedBlock, NodeIncarnation, Rules, Shard, StreamId,
     WindowId,
 };
-use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError, Stop};
+use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError};
 use tokio::time::{Instant, sleep};
 
 use super::cache::Cache;
@@ -86,12 +86,8 @@ impl Collector {
     async fn ends(&self, streams: &[StreamId]) -> Result<Answer, CallError> {
         self.check_not_leaving()?;
         let first = *streams.first().ok_or(DecodeError("request"))?;
-        let ends = self
-            .reader
-            .source()
-            .ends(streams)
-            .await
-            .map_err(|error| CallError::Source(first, error))?;
+        let ends = self.reader.source().ends(streams).await;
+        let ends = ends.map_err(|error| CallError::Source(first, error))?;
         match &ends.ends[..] {
             [Err(error), others @ ..] if others.iter().all(Result::is_err) => {
                 Err(CallError::Source(first, error.clone()))
@@ -143,11 +139,7 @@ impl Collector {
             *index_bytes += Cache::bytes_of(&cached) as u64;
             self.cache.lock().unwrap().insert(listed_in, Arc::new(cached));
         }
-        match stop {
-            Stop::Full => IndexOutcome::Full(indexed),
-            Stop::IntervalEnd => IndexOutcome::Complete(indexed),
-            Stop::OpenTransaction => IndexOutcome::OpenTransaction(indexed),
-        }
+        IndexOutcome::Block(indexed, stop)
     }
 
     /// How many spans like those so far it can keep.
@@ -221,10 +213,8 @@ impl Collector {
             held.extend(fingerprints.filter(|&it| Shard::of(it, shard_key, shards) == shard));
             (listed, bytes) = (listed + 1, bytes + cached.block.counts.bytes);
         }
-        Ok(Answer::Fingerprints(
-            Filter::encode(bits.clamp(1, u32::BITS), held.into_iter()).into(),
-            listed,
-        ))
+        let filter = Filter::encode(bits.clamp(1, u32::BITS), held.into_iter());
+        Ok(Answer::Fingerprints(filter.into(), listed))
     }
 
     async fn pull(&self, pull: Pull) -> Result<Answer, CallError> {

@@ -27,6 +27,13 @@ pub enum StepError {
     Fatal(Halt),
 }
 
+impl StepError {
+    /// A node has answered with something that cannot be right. Another attempt may reach another.
+    pub fn malformed_answer(cause: Cause) -> Self {
+        Self::Retryable(Failure { cause, reason: "a node's answer is malformed".into() })
+    }
+}
+
 impl From<StoreError> for StepError {
     fn from(error: StoreError) -> Self {
         match error {

@@ -149,12 +149,8 @@ impl Coordinator {
         let others = (0..self.assemblers.count())
             .filter(|&it| it != self.id && !self.assemblers.is_suspect(it));
         let probe = |other| async move { Some((other, self.assemblers.probe(other).await?)) };
-        join_all(others.map(probe))
-            .await
-            .into_iter()
-            .flatten()
-            .filter(|(_, health)| !health.is_stuck)
-            .collect()
+        let answers = join_all(others.map(probe)).await;
+        answers.into_iter().flatten().filter(|(_, health)| !health.is_stuck).collect()
     }
 
     /// Returns when `leader` no longer plans, or cannot.
@@ -177,10 +173,8 @@ impl Coordinator {
                 health.planning.map(|windows| (windows, std::cmp::Reverse(id)))
             };
             let others = self.healthy_others().await;
-            if others
-                .into_iter()
-                .any(|(id, health)| claim(id, health) > claim(self.id, self.assembler.health()))
-            {
+            let own_claim = claim(self.id, self.assembler.health());
+            if others.into_iter().any(|(id, health)| claim(id, health) > own_claim) {
                 return;
             }
         }

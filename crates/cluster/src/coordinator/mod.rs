@@ -1,13 +1,17 @@
 //! The coordinator: the part of an assembler that drives the planner, while this node is the leader.
 //!
-//! `leadership` decides which node that is, and `driver` performs the planner's actions. The leader
-//! also deletes old windows (`retention`), and logs what traces are waiting for (`wait_log`).
+//! `leadership` decides which node that is. There a `driver` performs the planner's actions: its
+//! `event_loop` starts them, `reading` has those on the collectors, and `writing` those on the store.
+//! The leader also deletes old windows (`retention`), and logs what traces wait for (`wait_log`).
 
 mod driver;
+mod event_loop;
 mod halt;
 mod leadership;
+mod reading;
 mod retention;
 mod wait_log;
+mod writing;
 
 pub use self::halt::Halt;
 pub use self::leadership::Coordinator;

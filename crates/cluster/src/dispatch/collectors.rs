@@ -13,7 +13,7 @@ use super::placement::{Placement, Readable};
 use crate::protocol::{Answer, Call, CallError, Node};
 use crate::watchdog::Step;
 
-/// Ten times what a call takes under the sale's load, and a tenth of the wait that a fault may cost.
+/// Ten times what a call takes at peak load, and a tenth of the wait that a fault may cost.
 const SILENCE_MIN: Duration = Duration::from_millis(300);
 
 /// One list of collectors. It is replaced as a whole when collectors are added or removed.
@@ -90,11 +90,8 @@ impl Collectors {
     /// first, and the group of streams whose collectors would stand in for it.
     pub fn destination(&self, route: Route) -> (Option<usize>, usize) {
         let is_healthy = |&node: &usize| !self.peers.is_suspect(node);
-        let first = self
-            .preferred(route)
-            .0
-            .filter(is_healthy)
-            .or_else(|| self.order(route).find(is_healthy));
+        let preferred = self.preferred(route).0.filter(is_healthy);
+        let first = preferred.or_else(|| self.order(route).find(is_healthy));
         (first, self.placement.group(route.stream()))
     }
 
@@ -107,7 +104,7 @@ impl Collectors {
         &self,
         route: Route<'_>,
         call: &Call,
-        step: &Step<'_>,
+        step: &Step,
         on_delay: impl Fn(Failure) + Send + Sync,
     ) -> Result<(usize, Answer), CallError> {
         let name = || self.manifest.stream_name(route.stream());

@@ -25,7 +25,8 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node at an address. It is connected on first use, and again whenever that is needed.
 pub struct Remote {
-    channel: Channel,
+    work: WorkClient<Channel>,
+    control: ControlClient<Channel>,
     store_id: u64,
     work_calls: Semaphore,
     control_calls: Semaphore,
@@ -51,7 +52,8 @@ impl Remote {
             .max_frame_size(FRAME_BYTES_MAX)
             .connect_lazy();
         Ok(Self {
-            channel,
+            work: WorkClient::new(channel.clone()).max_decoding_message_size(MESSAGE_BYTES_MAX),
+            control: ControlClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX),
             store_id: credentials.store_id,
             work_calls: Semaphore::new(limits.calls_per_caller),
             control_calls: Semaphore::new(CONTROL_CALLS_PER_CALLER),
@@ -69,20 +71,9 @@ impl Node for Remote {
         for (name, number) in headers(self.store_id) {
             request.metadata_mut().insert(name, number.into());
         }
-        let channel = self.channel.clone();
         let reply = match call.is_control() {
-            true => {
-                ControlClient::new(channel)
-                    .max_decoding_message_size(MESSAGE_BYTES_MAX)
-                    .call(request)
-                    .await
-            }
-            false => {
-                WorkClient::new(channel)
-                    .max_decoding_message_size(MESSAGE_BYTES_MAX)
-                    .call(request)
-                    .await
-            }
+            true => self.control.clone().call(request).await,
+            false => self.work.clone().call(request).await,
         };
         let reply = reply.map_err(|status| {
             let cause = std::iter::successors(status.source(), |&error| error.source()).last();

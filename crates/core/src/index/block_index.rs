@@ -17,7 +17,7 @@ const COMPRESSED_LAYOUT_BYTES_MAX: usize = 4 << 20;
 /// The index of one block, built by feeding it the block's bytes in pieces of any size.
 ///
 /// Lines and records are numbered from the block's start, and so are bytes.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct BlockIndex {
     pub(super) format: Format,
     /// How the next byte that is fed is to be read.
@@ -41,21 +41,7 @@ pub struct BlockIndex {
 impl BlockIndex {
     /// The index of an empty block whose first byte is to be read according to `framing`.
     pub fn new(format: Format, framing: Framing) -> Self {
-        let (counts, digest, fingerprints, line_ends, layout, errors, malformed) =
-            Default::default();
-        Self {
-            format,
-            framing,
-            counts,
-            digest,
-            fingerprints,
-            line_ends,
-            layout,
-            lacks_last_newline: false,
-            compressed_layout: None,
-            errors,
-            malformed,
-        }
+        Self { format, framing, ..Self::default() }
     }
 
     /// What was indexed so far.

@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use super::messages::{IndexOutcome, IndexRequest};
+use super::messages::{IndexOutcome, IndexRequest, Stop};
 use super::pace::Pace;
 use crate::{Cursor, IndexedBlock, Interval, StreamEnd};
 
@@ -157,9 +157,9 @@ impl Intervals {
         let place = self.works.iter().position(|work| work.rest == interval);
         let place = place.expect("an outcome answers a request");
         let (block, state) = match outcome {
-            IndexOutcome::Full(block) => (Some(block), State::Ready(now)),
-            IndexOutcome::Complete(block) => (Some(block), State::Done),
-            IndexOutcome::OpenTransaction(block) => {
+            IndexOutcome::Block(block, Stop::Full) => (Some(block), State::Ready(now)),
+            IndexOutcome::Block(block, Stop::IntervalEnd) => (Some(block), State::Done),
+            IndexOutcome::Block(block, Stop::OpenTransaction) => {
                 (Some(block), State::Ready(now + TRANSACTION_POLL_INTERVAL))
             }
             IndexOutcome::TooManyErrors(bytes) => {

@@ -1,6 +1,7 @@
 //! What the planner asks of its driver, and what the driver tells it.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
@@ -54,18 +55,25 @@ pub struct IndexRequest {
 /// What became of an [`IndexRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexOutcome {
-    /// A block that is full. The interval has more.
-    Full(IndexedBlock),
-    /// A block, possibly empty, with all that was left of the interval.
-    Complete(IndexedBlock),
-    /// A block, possibly empty, with all that can be read before a transaction that is still open.
-    OpenTransaction(IndexedBlock),
+    /// A block, and why it ends where it does. Unless it is full, it may be empty.
+    Block(IndexedBlock, Stop),
     /// The collector did not get to this request, which should be made again at once.
     Deferred,
     /// The block's error spans take this many bytes, which is more than was set aside.
     TooManyErrors(usize),
     /// No copy of the stream reaches the interval's end, although one once seemed to.
     BeyondEnd,
+}
+
+/// Why a block ends where it does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stop {
+    /// It is large enough, and its interval has more.
+    Full,
+    /// It has all that was left of its interval.
+    IntervalEnd,
+    /// An open transaction hides the rest of its interval.
+    OpenTransaction,
 }
 
 /// How many spans collectors can keep in memory.
@@ -109,6 +117,17 @@ pub enum Task {
     CreatePlan,
     /// The parts of this window.
     Assemble(WindowId),
+}
+
+/// A task that is under way.
+#[derive(Clone, Debug)]
+pub struct Wait {
+    /// Which.
+    pub task: Task,
+    /// Since when it has made no progress.
+    pub since: Instant,
+    /// What it was last found to be waiting for, if anything was found.
+    pub failure: Option<Failure>,
 }
 
 /// Why a task is delayed.

@@ -12,6 +12,9 @@
 //!    Once it has advanced, the planner closes a window there and records a [`Plan`](crate::Plan).
 //! 4. **Assemble.** Assemblers write the window's parts.
 //!
+//! `state` holds what the planner knows. `cutting`, `indexing` and `planning` each advance it by their
+//! steps, and `machine` passes time and events to them.
+//!
 //! A planner holds nothing that it could not get back from the plans and the streams, so it may be
 //! dropped at any point. Several may run at once: the store accepts one plan for each window, and a
 //! planner whose plan was refused must be dropped.
@@ -20,17 +23,21 @@
 //! attempts as [`Event::Delayed`].
 
 mod cuts;
+mod cutting;
 mod history;
+mod indexing;
 mod intervals;
 mod machine;
 mod messages;
 mod pace;
+mod planning;
 mod progress;
+mod state;
 mod windows;
 
-pub use self::machine::{Planner, Setup};
 pub use self::messages::{
-    Action, Capacity, Cause, Event, Failure, IndexOutcome, IndexRequest, Task,
+    Action, Capacity, Cause, Event, Failure, IndexOutcome, IndexRequest, Stop, Task, Wait,
 };
 pub use self::pace::Pace;
-pub use self::progress::{Progress, StreamProgress, Wait};
+pub use self::progress::{Progress, StreamProgress};
+pub use self::state::{Planner, Setup};

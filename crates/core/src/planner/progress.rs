@@ -2,8 +2,9 @@
 
 use std::time::Instant;
 
-use super::messages::{Failure, Task};
-use crate::{Counts, Offset, OutputCounts, Position, Settings};
+use super::messages::Wait;
+use super::state::Planner;
+use crate::{Counts, Offset, OutputCounts, Position, Settings, StreamId};
 
 /// A snapshot of a planner. Nothing that is output depends on it.
 #[derive(Clone, Debug)]
@@ -51,13 +52,49 @@ pub struct StreamProgress {
     pub needed_offset: Offset,
 }
 
-/// A task that is under way.
-#[derive(Clone, Debug)]
-pub struct Wait {
-    /// Which.
-    pub task: Task,
-    /// Since when it has made no progress.
-    pub since: Instant,
-    /// What it was last found to be waiting for, if anything was found.
-    pub failure: Option<Failure>,
+impl Planner {
+    /// How far the work has got, and what it is waiting for.
+    pub fn progress(&self) -> Progress {
+        let streams: Vec<_> =
+            (0..self.ends.len() as u32).map(|n| self.stream_progress(StreamId(n))).collect();
+        let waiting_since = self.histories.iter().zip(&streams).filter_map(|(history, stream)| {
+            let waiting =
+                history.first_with_errors(stream.output_position).map(|it| it.entered_after);
+            waiting.or((!stream.has_ended).then_some(stream.indexed_until))
+        });
+        Progress {
+            settings: self.setup.settings.clone(),
+            // `None` is less than any time.
+            output_until: waiting_since.min().unwrap_or(Some(self.planned_at)),
+            streams,
+            waits: self.waits.values().cloned().collect(),
+            is_window_growing: self.is_window_growing,
+            windows: self.stored_windows().0,
+            windows_open: self.open_windows.len() as u64,
+            output: self.output.plus(&self.finished_parts),
+        }
+    }
+
+    fn stream_progress(&self, stream: StreamId) -> StreamProgress {
+        let index = stream.index();
+        let (history, known, covered) =
+            (&self.histories[index], self.ends[index], self.intervals[index].covered);
+        let oldest = self.oldest_needed_plan().and_then(|plan| plan.streams.get(index));
+        let is_finished = self.open_windows.is_empty();
+        let output_position = oldest
+            .map_or(Position(0), |it| if is_finished { it.owned.end } else { it.owned.start });
+        let start_offset = self.setup.start_offsets.get(index).copied().unwrap_or(0);
+        StreamProgress {
+            totals: history.totals,
+            has_ended: history.cursor.has_ended(),
+            indexed_offset: history.cursor.offset,
+            unindexed_offsets: (known.last_reported.is_some() || covered.is_final)
+                .then(|| known.furthest.offset.saturating_sub(covered.offset)),
+            indexed_until: self.cuts.entered_after(stream, covered).instant,
+            grown_at: known.grown_at,
+            output_position,
+            output_offset: history.offset_near(output_position),
+            needed_offset: oldest.map_or(start_offset, |it| it.needed_from.offset),
+        }
+    }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use etg_core::planner::{Action, Event, IndexOutcome, IndexRequest, Pace, Planner, Setup};
+use etg_core::planner::{Action, Event, IndexOutcome, IndexRequest, Pace, Planner, Setup, Stop};
 use etg_core::{
     Block, BlockEntry, BlockIndex, Bounds, Cursor, Evidence, Format, Framing, IndexedBlock, Plan,
     Position, Positions, Rules, Settings, StreamEnd, StreamId, StreamPlan,
@@ -142,7 +142,7 @@ impl World {
             digest,
         };
         let block = IndexedBlock { block, errors, malformed, indexed_by: Default::default() };
-        if end == until.offset { IndexOutcome::Complete(block) } else { IndexOutcome::Full(block) }
+        IndexOutcome::Block(block, if end == until.offset { Stop::IntervalEnd } else { Stop::Full })
     }
 
     pub fn span(&self, (stream, position): Place) -> Span {

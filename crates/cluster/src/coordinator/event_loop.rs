@@ -1,0 +1,129 @@
+//! Resumes a planner from the store, and then starts each action that it asks for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use etg_core::planner::{Action, Failure, Pace, Planner, Setup};
+use etg_core::{Plan, Settings, StreamId, WindowId};
+use etg_store::StoreError;
+use futures::future::{BoxFuture, OptionFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep_until};
+
+use super::driver::{Driver, Outcome, Performed};
+use super::halt::{Halt, retry};
+use crate::assembler::Assembler;
+
+/// The calls that index one cut of busy files are spread over this time. Collectors that share a kernel
+/// contend for its page lists when they read fresh pages together: sixteen at once pay nearly three
+/// times as much for the same bytes (`journal/cpu-a-span.md`).
+const STAGGER: Duration = Duration::from_millis(40);
+/// No more intervals of one partition than this are indexed at once.
+const INTERVALS_PER_STREAM_MAX: usize = 16;
+
+impl Driver<'_> {
+    /// Plans on from the newest plan in the store. It keeps `known` at the newest window that it knows
+    /// to have a plan. `on_failure` hears why the stored plans cannot be read yet.
+    pub async fn run(
+        &self,
+        pace: Pace,
+        known: &mut Option<WindowId>,
+        on_failure: impl Fn(Failure) + Sync,
+    ) -> Result<Outcome, Halt> {
+        let Assembler { store, manifest, watchdog, leadership, .. } = self.assembler;
+        let latest = watchdog.during(retry(&on_failure, || store.latest_plan())).await?;
+        let latest = latest.map(|plan| (plan.shared(), plan.bytes()));
+        *known = latest.as_ref().map(|(plan, _)| plan.window);
+        let settings = latest.as_ref().map_or(&manifest.settings, |(plan, _)| &plan.settings);
+        // A failure counts against this node until the store has let it get further.
+        let step = watchdog.step();
+        let resume = || self.resume(latest.clone(), settings, pace, || step.refresh());
+        *leadership.lock().unwrap() = Some(Some(retry(&on_failure, resume).await?));
+        drop(step);
+
+        let mut tasks = FuturesUnordered::new();
+        loop {
+            let now = Instant::now().into_std();
+            while let Some(action) = self.with_planner(|planner| planner.poll_action(now)) {
+                tasks.extend(self.perform(action, settings));
+            }
+            let deadline = self.with_planner(|planner| planner.poll_timeout(now));
+            let performed = tokio::select! {
+                biased;
+                Some(performed) = tasks.next() => performed,
+                () = self.changed.notified() => Ok(None),
+                Some(()) = OptionFuture::from(deadline.map(|at| sleep_until(at.into()))) => Ok(None),
+            };
+            let stored_windows = self.with_planner(|planner| planner.stored_windows());
+            *known = stored_windows.0.checked_sub(1).map(WindowId);
+            if let Some(outcome) = performed? {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    /// A planner that knows all that the stored plans do.
+    async fn resume(
+        &self,
+        latest: Option<(Arc<Plan>, u64)>,
+        settings: &Settings,
+        pace: Pace,
+        on_progress: impl Fn(),
+    ) -> Result<Planner, StoreError> {
+        let Assembler { store, manifest, plans, .. } = self.assembler;
+        let next_window = latest.as_ref().map_or(WindowId(0), |(plan, _)| plan.window.next());
+        let (gaps, ()) =
+            futures::try_join!(store.gaps(manifest), store.check_unplanned(next_window))?;
+        let streams =
+            gaps.0.iter().map(|gap| gap.resume_at.len()).fold(manifest.streams.len(), usize::max);
+        let intervals = (2 * self.collectors.peers.count()).div_ceil(streams);
+        let intervals = intervals.clamp(2, INTERVALS_PER_STREAM_MAX);
+        let setup = Setup {
+            settings: settings.clone(),
+            start_offsets: (0..streams as u32).map(|n| gaps.resume_at(StreamId(n))).collect(),
+            intervals_per_stream: if manifest.has_record_offsets() { intervals } else { 1 },
+            assemblers: self.assemblers.count(),
+            shard_key: xxhash_rust::xxh3::xxh3_64(&manifest.id.to_le_bytes()),
+            pace,
+        };
+        let mut planner = Planner::new(setup, latest.clone(), Instant::now().into_std());
+        let Some((latest, _)) = latest else { return Ok(planner) };
+        let mut blocks = plans.blocks(&latest);
+        while let Some((window, entries)) = blocks.next().await? {
+            planner.replay(window, &entries);
+            on_progress();
+        }
+        let unfinished = (latest.finished_below.0..latest.window.0).map(WindowId);
+        let unfinished =
+            stream::iter(unfinished).map(|window| store.existing_plan(window)).buffered(2);
+        let unfinished: Vec<_> = unfinished.map_ok(|plan| plan.shared()).try_collect().await?;
+        for plan in unfinished.into_iter().chain([latest.clone()]) {
+            planner.adopt(plan, Instant::now().into_std());
+        }
+        Ok(planner)
+    }
+
+    fn perform<'b>(
+        &'b self,
+        action: Action,
+        settings: &'b Settings,
+    ) -> Vec<BoxFuture<'b, Performed>> {
+        match action {
+            Action::QueryEnds { streams, known } => vec![self.query_ends(streams, known).boxed()],
+            Action::Index(requests) => {
+                let calls = self.index_calls(requests);
+                let count = calls.len() as u32;
+                let start = |(place, requests)| {
+                    self.index(requests, STAGGER * place / count, settings).boxed()
+                };
+                (0..).zip(calls).map(start).collect()
+            }
+            Action::CreatePlan(plan, entries) => vec![self.create_plan(plan, entries).boxed()],
+            Action::Assemble { plan, is_adopted } => vec![self.assemble(plan, is_adopted).boxed()],
+            Action::Finish { last, part_summaries } => {
+                vec![self.finish(last, part_summaries).boxed()]
+            }
+        }
+    }
+}

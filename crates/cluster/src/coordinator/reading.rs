@@ -1,0 +1,177 @@
+//! Performs the planner's actions on the collectors: finding where the streams end, and indexing them.
+//! No answer reaches the planner before it was checked, so the planner can rely on its events.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use etg_core::planner::{Capacity, Cause, Event, IndexOutcome, IndexRequest, Stop, Task};
+use etg_core::{Interval, Settings, StreamEnd, StreamId};
+use etg_source::{Ends, SourceError};
+use futures::future::try_join_all;
+use tokio::time::sleep;
+use tracing::info;
+
+use super::driver::{Driver, Performed};
+use super::halt::{Halt, StepError, retry};
+use crate::dispatch::Route;
+use crate::protocol::{Answer, Call, CallError, Index};
+
+/// A shorter read is not staggered, as it is over before it can get in another's way.
+const STAGGERED_BYTES_MIN: u64 = 64 << 10;
+/// A source that claims to have more streams is not believed.
+const STREAMS_MAX: u32 = 100_000;
+
+impl Driver<'_> {
+    /// Asks one collector of each group of streams, and again for whatever that leaves open.
+    pub async fn query_ends(&self, mut streams: Vec<StreamId>, mut known: usize) -> Performed {
+        let (query, mut found) = (self.queries.fetch_add(1, Relaxed), Vec::new());
+        while !streams.is_empty() {
+            let mut groups = BTreeMap::<_, Vec<_>>::new();
+            for stream in streams.drain(..) {
+                groups.entry(self.collectors.group(stream)).or_default().push(stream);
+            }
+            let answers =
+                try_join_all(groups.values().map(|group| self.ends_of(group, query))).await?;
+            for (group, Ends { stream_count, ends }) in groups.into_values().zip(answers) {
+                for (stream, end) in group.into_iter().zip(ends) {
+                    match end {
+                        Ok(end) => found.push((stream, end)),
+                        Err(_) => streams.push(stream),
+                    }
+                }
+                if stream_count as usize > known && self.assembler.manifest.topic.is_some() {
+                    let added = stream_count as usize - known;
+                    info!("there are {stream_count} streams now, {added} of them new");
+                    streams.extend((known as u32..stream_count).map(StreamId));
+                    known = stream_count as usize;
+                }
+            }
+        }
+        self.handle(Event::Ends(found));
+        Ok(None)
+    }
+
+    async fn ends_of(&self, streams: &[StreamId], query: u64) -> Result<Ends, Halt> {
+        let (call, step) = (Call::Ends(streams.to_vec()), self.assembler.watchdog.step());
+        let (route, on_delay) = (Route::Ends(streams[0], query), self.on_delay(Task::QueryEnds));
+        let is_sound = |Ends { stream_count, ends }: &Ends| {
+            let is_possible = |end: &StreamEnd| end.offset <= i64::MAX as u64;
+            *stream_count <= STREAMS_MAX
+                && ends.len() == streams.len()
+                && ends.iter().any(Result::is_ok)
+                && ends.iter().flatten().all(is_possible)
+        };
+        let attempt = || async {
+            match self.collectors.ask(route, &call, &step, &on_delay).await? {
+                (_, Answer::Ends(ends)) if is_sound(&ends) => Ok(ends),
+                _ => Err(StepError::malformed_answer(Cause::Collectors)),
+            }
+        };
+        retry(&on_delay, attempt).await
+    }
+
+    /// One call for each collector, and more only where one has several intervals of the same stream.
+    pub fn index_calls(&self, requests: Vec<IndexRequest>) -> Vec<Vec<IndexRequest>> {
+        let (mut calls, mut counts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, usize>::new());
+        for request in requests {
+            let stream = request.interval.stream;
+            let destination = self.collectors.destination(Route::Index(stream, request.turn));
+            let count = counts.entry((destination, stream)).or_default();
+            calls.entry((*count, destination)).or_default().push(request);
+            *count += 1;
+        }
+        calls.into_values().collect()
+    }
+
+    pub async fn index(
+        &self,
+        requests: Vec<IndexRequest>,
+        stagger: Duration,
+        settings: &Settings,
+    ) -> Performed {
+        let IndexRequest { interval, bytes_max, turn, .. } = requests[0];
+        // A backlog is never delayed. Kafka's offsets are far fewer than bytes, so neither is a topic.
+        let offsets = interval.until.offset.saturating_sub(interval.from.offset);
+        if (STAGGERED_BYTES_MIN..=bytes_max as u64).contains(&offsets) && !stagger.is_zero() {
+            sleep(stagger).await;
+        }
+        let (window, first_plan_needed) =
+            self.with_planner(|it| (it.next_window(), it.first_plan_needed()));
+        let error_rules = settings.error_rules.clone();
+        let index = Index { requests: requests.clone(), error_rules, window, first_plan_needed };
+        let (call, route) = (Call::Index(index), Route::Index(interval.stream, turn));
+        let step = self.assembler.watchdog.step();
+        let on_delay = self.on_delay(Task::Index(interval.stream));
+        let attempt = || async {
+            match self.collectors.ask(route, &call, &step, &on_delay).await {
+                Ok((node, Answer::Indexed(outcomes, capacity))) => {
+                    self.accept(&requests, node, outcomes, capacity)
+                }
+                Ok(_) => Err(StepError::malformed_answer(Cause::Collectors)),
+                Err(CallError::Source(short, SourceError::BeyondEnd)) => {
+                    let outcome = |request: &IndexRequest| match request.interval.stream == short {
+                        true => IndexOutcome::BeyondEnd,
+                        false => IndexOutcome::Deferred,
+                    };
+                    Ok(requests.iter().map(outcome).collect())
+                }
+                Err(error) => Err(error.into()),
+            }
+        };
+        for (request, outcome) in requests.iter().zip(retry(&on_delay, attempt).await?) {
+            self.handle(Event::Indexed(request.interval, outcome));
+        }
+        Ok(None)
+    }
+
+    /// Checks what `node` has answered to `requests`, and marks the blocks as indexed by it.
+    fn accept(
+        &self,
+        requests: &[IndexRequest],
+        node: usize,
+        mut outcomes: Vec<IndexOutcome>,
+        capacity: Capacity,
+    ) -> Result<Vec<IndexOutcome>, StepError> {
+        let has_record_offsets = self.assembler.manifest.has_record_offsets();
+        let fits = |(request, outcome)| is_possible(request, outcome, has_record_offsets);
+        let has_progress = outcomes.iter().any(|outcome| *outcome != IndexOutcome::Deferred);
+        let is_whole = outcomes.len() == requests.len();
+        if !(is_whole && has_progress && requests.iter().zip(&outcomes).all(fits)) {
+            return Err(StepError::malformed_answer(Cause::Collectors));
+        }
+        for outcome in &mut outcomes {
+            if let IndexOutcome::Block(indexed, _) = outcome {
+                indexed.indexed_by.node = node as u32;
+            }
+        }
+        let of_all = |spans: u64| spans.saturating_mul(self.collectors.peers.count() as u64);
+        let Capacity { searchable_spans, pullable_spans } = capacity;
+        self.handle(Event::Capacity(Capacity {
+            searchable_spans: of_all(searchable_spans),
+            pullable_spans: of_all(pullable_spans),
+        }));
+        Ok(outcomes)
+    }
+}
+
+/// Whether a collector that works as it should could have answered `request` with `outcome`.
+fn is_possible(request: &IndexRequest, outcome: &IndexOutcome, has_record_offsets: bool) -> bool {
+    let (indexed, stop) = match outcome {
+        IndexOutcome::Block(indexed, stop) => (indexed, stop),
+        IndexOutcome::TooManyErrors(bytes) => return *bytes > request.error_bytes_max,
+        IndexOutcome::Deferred => return true,
+        IndexOutcome::BeyondEnd => return false,
+    };
+    let (Interval { stream, from, until }, block) = (request.interval, indexed.block);
+    let end = block.end.end();
+    // Only a file can have bytes after the last whole line, which are left for the next block.
+    let may_leave_bytes = !has_record_offsets && !until.is_final;
+    let ends_as_stated = match stop {
+        Stop::IntervalEnd => may_leave_bytes || (end == until && block.end.skip_bytes == 0),
+        Stop::Full => !end.is_final && block.end != block.start,
+        Stop::OpenTransaction => !end.is_final,
+    };
+    let is_within = (block.stream, block.start) == (stream, from) && end <= until.max(from.end());
+    indexed.is_plausible() && is_within && ends_as_stated
+}

@@ -1,0 +1,128 @@
+//! Performs the planner's actions on the store: creating plans, having parts written, and the end.
+
+use std::iter::repeat;
+use std::sync::Arc;
+
+use etg_core::planner::{Cause, Event, Failure, Task};
+use etg_core::{BlockEntry, Format, PartSummary, Plan, Shard, WindowId};
+use etg_store::{PartStatus, StoreError};
+use futures::{StreamExt, TryStreamExt, stream};
+use tracing::{debug, warn};
+
+use super::driver::{Driver, Outcome, Performed};
+use super::halt::{Halt, StepError, retry};
+use crate::assembler::Assembler;
+use crate::dispatch::Sign;
+use crate::protocol::{Answer, Call};
+
+impl Driver<'_> {
+    pub async fn create_plan(&self, plan: Arc<Plan>, entries: Vec<BlockEntry>) -> Performed {
+        let create = || self.assembler.store.create_plan(plan.clone(), &entries);
+        let Some(stored) = self.with_store(Task::CreatePlan, create).await? else {
+            return Ok(Some(Outcome::Overtaken));
+        };
+        debug!(window = plan.window.0, shards = plan.shards, "window {} has its plan", plan.window);
+        self.report_malformed(&plan, &entries);
+        self.handle(Event::PlanCreated { bytes: stored.bytes() });
+        Ok(None)
+    }
+
+    fn report_malformed(&self, plan: &Plan, entries: &[BlockEntry]) {
+        let manifest = &self.assembler.manifest;
+        let unit = if manifest.input == Format::Lines { "line" } else { "record" };
+        let lines = entries.iter().flat_map(|entry| repeat(entry).zip(&entry.indexed.malformed));
+        for (entry, malformed) in lines.take_while(|_| self.malformed_reports.allows()) {
+            let (stream, position) =
+                (entry.indexed.block.stream, entry.first + malformed.line.into());
+            let (name, count) =
+                (manifest.stream_name(stream), plan.streams[stream.index()].totals.malformed);
+            warn!(
+                stream = name,
+                position = position.0,
+                "malformed {unit} in stream {name} at position {position}: {} ({count} in this stream so far)",
+                malformed.defect,
+            );
+        }
+    }
+
+    /// Returns once every part of the window is in the store.
+    pub async fn assemble(&self, plan: Arc<Plan>, is_adopted: bool) -> Performed {
+        let parts =
+            stream::iter(plan.shards()).map(|shard| self.finish_part(&plan, shard, is_adopted));
+        let parts: Vec<_> =
+            parts.buffer_unordered(self.assemblers.count()).boxed().try_collect().await?;
+        let parts: Vec<_> = parts.into_iter().flatten().collect();
+        debug!(window = plan.window.0, "window {} has all its parts", plan.window);
+        let late_spans =
+            parts.iter().map(|part| part.output.late_spans).fold(0, u64::saturating_add);
+        if late_spans > 0 && self.late_reports.allows() {
+            warn!(
+                "producers are breaking the reach of {}, as spans have come after their traces were \
+                 output (window {}, late spans: {late_spans}; `etg cat --late` prints them)",
+                plan.settings.bounds.reach, plan.window
+            );
+        }
+        self.handle(Event::WindowFinished(plan.window, parts));
+        Ok(None)
+    }
+
+    /// A part that is found damaged has no summary. It holds up readers, but not later windows.
+    async fn finish_part(
+        &self,
+        plan: &Plan,
+        shard: Shard,
+        is_adopted: bool,
+    ) -> Result<Option<PartSummary>, Halt> {
+        let task = Task::Assemble(plan.window);
+        let existing = || async {
+            let status = || self.assembler.store.part_status(plan.window, shard);
+            Ok(match self.with_store(task, status).await? {
+                PartStatus::Written(summary) => Some(Some(summary)),
+                PartStatus::Damaged => Some(None),
+                PartStatus::Absent => None,
+            })
+        };
+        if is_adopted && let Some(summary) = existing().await? {
+            return Ok(summary);
+        }
+        match retry(self.on_delay(task), || self.have_assembled(plan, shard)).await {
+            Ok(summary) => Ok(Some(summary)),
+            // Another leader may have had the part written, and then released its records for deletion.
+            Err(halt) => existing().await?.ok_or(halt),
+        }
+    }
+
+    async fn have_assembled(&self, plan: &Plan, shard: Shard) -> Result<PartSummary, StepError> {
+        let (window, count) = (plan.window, self.assemblers.count());
+        let turn = window.0.wrapping_mul(plan.shards.into()).wrapping_add(shard.index().into());
+        let first = (turn % count as u64) as usize;
+        // Among many assemblers the leader is asked last, as a part would slow its planning.
+        let is_spared = |&node: &usize| node == self.id && count >= 8;
+        let order = (first..count).chain(0..first);
+        let order = order.clone().filter(|node| !is_spared(node)).chain(order.filter(is_spared));
+        let on_sign = |sign: Sign| {
+            if let Sign::Silent = sign {
+                let reason = format!("no assembler gets on with window {window}");
+                self.on_delay(Task::Assemble(window))(Failure { cause: Cause::Assemblers, reason });
+            }
+        };
+        let Assembler { store, watchdog, .. } = self.assembler;
+        let call = Call::Assemble { window, shard: shard.index() };
+        match self.assemblers.ask(order, &call, on_sign).await {
+            Ok((_, Answer::Assembled(summary))) => Ok(summary),
+            Ok(_) => Err(StepError::malformed_answer(Cause::Assemblers)),
+            Err(error) => match watchdog.during(store.check_retained(window)).await {
+                Err(expired @ StoreError::Expired { .. }) => Err(expired.into()),
+                _ => Err(error.into()),
+            },
+        }
+    }
+
+    pub async fn finish(&self, last: WindowId, part_summaries: Vec<PartSummary>) -> Performed {
+        let Assembler { store, watchdog, .. } = self.assembler;
+        // Best effort, and before the end is recorded, at which the nodes stop.
+        _ = watchdog.during(self.retainer.enforce(store)).await;
+        self.with_store(Task::CreatePlan, || store.end(last, &part_summaries)).await?;
+        Ok(Some(Outcome::AllDone))
+    }
+}

@@ -1,0 +1,142 @@
+//! The planner's second step: requesting blocks within the memory for their error spans, and giving
+//! each block that comes back its positions and its times.
+
+use std::time::Instant;
+
+use super::intervals::Intervals;
+use super::messages::{Action, Cause, Failure, IndexOutcome, IndexRequest, Stop, Task};
+use super::state::{Planner, SUMMARIES_MAX, Setup};
+use crate::{BlockEntry, Cursor, IndexedBlock, Interval, StreamEnd, StreamId};
+
+/// With a reach in time, no stream is indexed further ahead of the slowest than this many cuts.
+const CUTS_AHEAD_MAX: usize = 16;
+/// A block is first given no more memory for error spans than this, which holds about 2,600.
+const ERROR_BYTES_USUAL: usize = 64 << 10;
+
+impl Planner {
+    pub(super) fn poll_index(&mut self, now: Instant) -> Option<Action> {
+        if self.is_plan_full() {
+            return None;
+        }
+        // With a reach in lines alone, nothing is gained by reading on while another stream lags.
+        let stop = self.setup.settings.bounds.lines_alone().map(|reach| {
+            let start = self.histories.iter().map(|history| history.owned_until).max();
+            start.unwrap_or_default() + self.window_lines(reach) + reach
+        });
+        let pace = self.setup.pace;
+        let error_bytes_usual = (pace.error_bytes_max / 4 / self.ends.len()).min(ERROR_BYTES_USUAL);
+        let mut error_bytes = self.intervals.iter().map(Intervals::error_bytes_held).sum::<usize>()
+            + self.unplanned.error_bytes
+            + self.storing.as_ref().map_or(0, |&(_, bytes)| bytes);
+        let (mut requests, mut is_out_of_memory) = (Vec::<IndexRequest>::new(), false);
+        // The streams that have waited longest go first, as memory may not suffice for all.
+        let mut streams: Vec<_> = (0..self.ends.len() as u32).map(StreamId).collect();
+        streams.retain(|it| stop.is_none_or(|stop| self.histories[it.index()].end() < stop));
+        streams.retain(|it| {
+            self.intervals[it.index()].covered < self.ends[it.index()].furthest
+                || self.intervals[it.index()].count() > 0
+        });
+        streams.sort_by_key(|it| self.histories[it.index()].totals.positions);
+        for &stream in &streams {
+            self.add_intervals(stream, now);
+        }
+        // One request for each stream in turn, so that all streams get on before any gets far ahead.
+        while !streams.is_empty() && !is_out_of_memory {
+            streams.retain(|stream| {
+                let is_idle =
+                    self.requests_under_way + requests.len() == 0 && self.storing.is_none();
+                let reserve = |bytes| {
+                    error_bytes += bytes;
+                    is_out_of_memory |= error_bytes > pace.error_bytes_max && !is_idle;
+                    !is_out_of_memory
+                };
+                let intervals = &mut self.intervals[stream.index()];
+                let request = intervals.next_request(now, &pace, error_bytes_usual, reserve);
+                requests.extend(request);
+                request.is_some()
+            });
+        }
+        self.requests_under_way += requests.len();
+        for request in &requests {
+            self.start_waiting(Task::Index(request.interval.stream), now);
+        }
+        (!requests.is_empty()).then_some(Action::Index(requests))
+    }
+
+    /// Starts intervals towards the cuts that `stream` has yet to reach.
+    fn add_intervals(&mut self, stream: StreamId, now: Instant) {
+        let Setup { intervals_per_stream, pace, settings, .. } = &self.setup;
+        let (intervals, cursor) =
+            (&mut self.intervals[stream.index()], self.histories[stream.index()].cursor);
+        let can_split = *intervals_per_stream > 1;
+        let count_max = if intervals.has_sample() { *intervals_per_stream } else { 1 };
+        while intervals.count() < count_max {
+            let issued = intervals.issued();
+            let mut ends = self.cuts.pending_ends(stream);
+            // With a reach in time we go from cut to cut, so that a backlog keeps its times.
+            let target = match settings.bounds.reach.millis {
+                Some(_) => ends.take(CUTS_AHEAD_MAX).find(|&end| end > issued),
+                None => ends.next_back().filter(|&end| end > issued),
+            };
+            let Some(target) = target else { return };
+            let until = if can_split { intervals.split_towards(target, pace) } else { target };
+            let from = if intervals.count() == 0 { cursor } else { Cursor::at(issued.offset) };
+            intervals.push(Interval { stream, from, until }, now);
+        }
+    }
+
+    pub(super) fn on_indexed(&mut self, now: Instant, interval: Interval, outcome: IndexOutcome) {
+        let (stream, index) = (interval.stream, interval.stream.index());
+        self.requests_under_way -= 1;
+        match outcome {
+            IndexOutcome::Block(_, Stop::OpenTransaction) => {
+                let reason = "a producer's transaction is open".into();
+                self.start_waiting(Task::Index(stream), now).failure =
+                    Some(Failure { cause: Cause::OpenTransaction, reason });
+            }
+            IndexOutcome::BeyondEnd => {
+                // A span has entered a stream only once it is in every copy, so we may take the end back.
+                let (known, indexed) = (&mut self.ends[index], self.histories[index].cursor.end());
+                let reported = known.last_reported.filter(|&end| end < interval.until);
+                known.furthest = reported.unwrap_or_default().max(indexed);
+                self.intervals[index].covered = self.intervals[index].covered.min(known.furthest);
+                self.cuts.limit(stream, known.furthest);
+            }
+            _ => {}
+        }
+        self.intervals[index].on_outcome(now, interval, outcome, &self.setup.pace);
+        loop {
+            let covered = self.intervals[index].covered;
+            let Some((blocks, until)) = self.intervals[index].take_blocks() else { break };
+            if self.intervals[index].covered > covered {
+                self.waits.remove(&Task::Index(stream));
+            }
+            blocks.into_iter().for_each(|block| self.append(block, covered, until));
+        }
+        if self.intervals[index].is_requested() {
+            self.start_waiting(Task::Index(stream), now);
+        } else if self.intervals[index].count() == 0 {
+            self.waits.remove(&Task::Index(stream));
+        }
+        self.cuts.retire(|stream| self.intervals[stream].covered);
+    }
+
+    /// Gives its positions and its times to a stream's next block, which lies between two ends.
+    fn append(&mut self, indexed: IndexedBlock, after: StreamEnd, until: StreamEnd) {
+        let (block, window) = (indexed.block, self.next_window());
+        let summaries_max = SUMMARIES_MAX / self.histories.len();
+        let history = &mut self.histories[block.stream.index()];
+        self.unplanned.has_moved |= block.end != history.cursor;
+        if block.counts.positions > 0 {
+            let entered_after = self.cuts.entered_after(block.stream, after);
+            let entered = entered_after.logical..self.cuts.entered_by(block.stream, until);
+            let entry = BlockEntry { indexed, first: history.end(), entered };
+            history.add(&entry, window, entered_after.instant, summaries_max);
+            self.unplanned.spans += block.counts.spans.max(block.counts.positions);
+            self.unplanned.error_bytes += entry.indexed.errors.bytes();
+            self.unplanned.entries.push(entry);
+        }
+        history.cursor = block.end;
+        history.totals += block.counts;
+    }
+}

@@ -1,0 +1,201 @@
+//! The planner's last two steps: closing a window with a plan, and following it until it is output.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use super::history::History;
+use super::messages::{Action, Task};
+use super::state::{OpenWindow, Planner, Unplanned};
+use super::windows::{Windows, ranges};
+use crate::{Counts, PartSummary, Plan, Position, StreamPlan, WindowId};
+
+/// A guess at how many spans are output for each error span. Only speed depends on it.
+const SPANS_PER_ERROR: u64 = 5;
+/// A window has at most this many shards for each assembler.
+const SHARDS_PER_ASSEMBLER: u64 = 8;
+
+impl Planner {
+    /// Takes on a window that the last planner had not seen finished. Windows must come in order.
+    pub fn adopt(&mut self, plan: Arc<Plan>, now: Instant) {
+        self.open(plan, true, now);
+    }
+
+    fn windows(&self) -> Windows<'_> {
+        Windows { streams: &self.histories, cuts: &self.cuts, bounds: self.setup.settings.bounds }
+    }
+
+    pub(super) fn poll_plan(&mut self, now: Instant) -> Option<Action> {
+        let is_blocked =
+            self.storing.is_some() || self.open_windows.len() >= self.setup.pace.unfinished_max;
+        if is_blocked || self.stored.as_ref().is_some_and(|plan| plan.is_last()) {
+            return None;
+        }
+        let has_ended = self.histories.iter().all(|history| history.cursor.has_ended());
+        let is_old = now >= self.planned_at + self.setup.pace.plan_interval;
+        let windows = self.windows();
+        let mut end = windows.watermark();
+        let mut is_due = has_ended || self.is_window_due(&end, now);
+        if !(is_due || is_old || self.is_plan_full()) {
+            return None;
+        }
+        let is_growing = !has_ended && windows.should_grow(&end, self.capacity.searchable_spans);
+        if is_growing {
+            (end, is_due) = (windows.start(), false);
+        }
+        let plan = self.plan(&end, is_old && !is_due, now);
+        self.is_window_growing = is_growing;
+        if !(is_due || self.is_plan_full() || is_old && self.has_news(&plan)) {
+            return None;
+        }
+        for (history, stream) in self.histories.iter_mut().zip(&plan.streams) {
+            (history.owned_until, history.read) = (stream.owned.end, stream.read.clone());
+        }
+        let reach_millis = plan.settings.bounds.reach.millis.unwrap_or(0);
+        self.cuts.outages.forget_before(plan.reads_from, reach_millis);
+        (self.stored_bytes, self.output, self.planned_at) = (plan.stored_bytes, plan.output, now);
+        self.cuts.time = plan.time;
+        self.finished_parts.clear();
+        let Unplanned { entries, error_bytes, .. } = std::mem::take(&mut self.unplanned);
+        let plan = Arc::new(plan);
+        self.storing = Some((plan.clone(), error_bytes));
+        self.start_waiting(Task::CreatePlan, now);
+        Some(Action::CreatePlan(plan, entries))
+    }
+
+    /// Whether the watermark, now at `end`, has advanced enough to close a window at once.
+    fn is_window_due(&self, end: &[Position], now: Instant) -> bool {
+        let windows = self.windows();
+        let is_due_by_time =
+            |history: &History| windows.watermark_by_time(history) > Some(history.owned_until);
+        let is_due_by_lines = |reach: u64| {
+            let lines =
+                self.histories.iter().zip(end).map(|(history, &end)| end - history.owned_until);
+            let lines = lines.max().unwrap_or(0);
+            // The blocks of one cut come in one by one, and should make one window.
+            let is_cut_indexed = self.requests_under_way == 0
+                || now >= self.planned_at + 2 * self.setup.pace.cut_interval;
+            // A window much shorter than the reach would mostly read what other windows own.
+            lines >= self.window_lines(reach) || is_cut_indexed && lines >= (reach / 2).max(1)
+        };
+        self.histories.iter().any(is_due_by_time)
+            || windows.bounds.reach.lines.is_some_and(is_due_by_lines)
+    }
+
+    /// Whether `plan` is worth storing although no window is due. Even one that owns nothing finds
+    /// late spans, saves the next planner work and waiting, and releases old records for deletion.
+    fn has_news(&self, plan: &Plan) -> bool {
+        let has_changed = |(history, stream): (&History, &StreamPlan)| {
+            history.owned_until != stream.owned.end || history.read != stream.read
+        };
+        let is_waiting =
+            plan.streams.iter().any(|stream| stream.owned.end.0 < stream.totals.positions);
+        let has_time_passed =
+            self.stored.as_ref().is_some_and(|last| last.indexed_until < plan.indexed_until);
+        self.unplanned.has_moved
+            || !plan.early.is_empty()
+            || self.histories.iter().zip(&plan.streams).any(has_changed)
+            || plan.settings.bounds.reach.millis.is_some() && is_waiting && has_time_passed
+    }
+
+    /// The plan of the next window, if its owned range ends at `end`.
+    fn plan(&self, end: &[Position], is_watermark_slow: bool, now: Instant) -> Plan {
+        let (windows, window) = (self.windows(), self.next_window());
+        let start = windows.start();
+        let (read_start, read_end) = (windows.read_start(&start), windows.read_end(end));
+        let mut first_plan_needed = window;
+        let streams =
+            self.histories.iter().zip(ranges(&start, end).zip(ranges(&read_start, &read_end)));
+        let streams = streams.map(|(history, (owned, read))| {
+            let (needed_from, listed_in) = history.restart_point(read.start);
+            first_plan_needed = first_plan_needed.min(listed_in.unwrap_or(window));
+            let (new_from, indexed, totals) = (history.read.end, history.cursor, history.totals);
+            StreamPlan { owned, read, new_from, needed_from, indexed, totals }
+        });
+        let mut streams: Vec<_> = streams.collect();
+        // Merged summaries may start earlier than what a plan has already released for deletion.
+        if let Some(last) = &self.stored {
+            first_plan_needed = first_plan_needed.max(last.first_plan_needed);
+            for (stream, last) in streams.iter_mut().zip(&last.streams) {
+                stream.needed_from = stream.needed_from.max(last.needed_from);
+            }
+        }
+
+        let early_start = self.stored.as_ref().map_or(Position(0), |last| last.early.end);
+        let outputs_early = is_watermark_slow
+            && windows.bounds.lines_alone().is_some()
+            && windows.bounds.lookback.is_none()
+            && windows.estimate(end, &read_end).errors > 0;
+        let early_end = windows.watermark_by_lines().filter(|_| outputs_early);
+        let early = early_start..early_end.unwrap_or_default().max(early_start);
+        let wanted = windows.estimate(&start, if early.is_empty() { end } else { &read_end });
+        let may_have_late_spans = windows.bounds.lookback.is_some()
+            && self.histories.iter().zip(&read_end).any(|(history, &end)| history.read.end < end)
+            && windows.estimate(&read_start, &start).errors > 0;
+        let part_bytes = self.finished_parts.iter().map(|part| part.bytes);
+        Plan {
+            window,
+            settings: self.setup.settings.clone(),
+            streams,
+            early,
+            first_plan_needed,
+            shards: self.shards_for(wanted).max(may_have_late_spans.into()),
+            shard_key: self.setup.shard_key,
+            errors_max: windows.estimate(&read_start, &read_end).errors,
+            time: self.cuts.time_at(now),
+            indexed_until: self.cuts.indexed_until.logical,
+            reads_from: windows.earliest_entry(&read_start),
+            outages: self.cuts.outages.clone(),
+            finished_below: self.open_windows.front().map_or(window, |open| open.plan.window),
+            part_summaries: self.finished_parts.clone(),
+            stored_bytes: part_bytes.fold(self.stored_bytes, u64::saturating_add),
+            output: self.output.plus(&self.finished_parts),
+        }
+    }
+
+    /// How many shards to make of the traces whose error spans lie in a range with these counts.
+    /// Every shard calls every collector, so there are no more than speed calls for. Memory has no
+    /// say, as an assembler can write a part of any size.
+    fn shards_for(&self, range: Counts) -> u32 {
+        let output_spans = range.spans.min(range.errors.saturating_mul(SPANS_PER_ERROR));
+        let output_bytes = (range.bytes / range.spans.max(1)).saturating_mul(output_spans);
+        // Where collectors must read the range again, they would do so once for each shard.
+        let is_cached = range.spans <= self.capacity.pullable_spans;
+        let shards_max =
+            if is_cached { SHARDS_PER_ASSEMBLER * self.setup.assemblers as u64 } else { 1 };
+        let shards = output_bytes.div_ceil(self.setup.pace.shard_bytes).clamp(1, shards_max);
+        shards.min(range.errors) as u32
+    }
+
+    pub(super) fn on_plan_created(&mut self, now: Instant, bytes: u64) {
+        let (plan, _) = self.storing.take().expect("a plan was being stored");
+        self.waits.remove(&Task::CreatePlan);
+        self.stored_bytes = self.stored_bytes.saturating_add(bytes);
+        self.stored = Some(plan.clone());
+        self.open(plan, false, now);
+    }
+
+    fn open(&mut self, plan: Arc<Plan>, is_adopted: bool, now: Instant) {
+        self.start_waiting(Task::Assemble(plan.window), now);
+        self.ready.push_back(Action::Assemble { plan: plan.clone(), is_adopted });
+        self.open_windows.push_back(OpenWindow { plan, parts: None });
+    }
+
+    /// Readers take windows in order, so a window counts as output only once all before it are.
+    pub(super) fn on_finished(&mut self, window: WindowId, parts: Vec<PartSummary>) {
+        self.waits.remove(&Task::Assemble(window));
+        let finished = self.open_windows.iter_mut().find(|open| open.plan.window == window);
+        finished.expect("only open windows are assembled").parts = Some(parts);
+        while let Some(OpenWindow { plan, parts }) =
+            self.open_windows.pop_front_if(|it| it.parts.is_some())
+        {
+            self.finished_parts.extend(parts.into_iter().flatten());
+            for (history, stream) in self.histories.iter_mut().zip(&plan.streams) {
+                history.forget_before(stream.read.start);
+            }
+            if plan.is_last() {
+                let part_summaries = self.finished_parts.clone();
+                self.ready.push_back(Action::Finish { last: plan.window, part_summaries });
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! What the planner knows, how it resumes from the stored plans, and the sizes that its steps share.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Instant;
+
+use super::cuts::Cuts;
+use super::history::History;
+use super::intervals::Intervals;
+use super::messages::{Action, Capacity, Task, Wait};
+use super::pace::Pace;
+use crate::{
+    BlockEntry, Counts, Cursor, Offset, OutputCounts, PartSummary, Plan, Settings, StreamEnd,
+    StreamPlan, WindowId,
+};
+
+/// How many block summaries the planner keeps, over all streams.
+pub(super) const SUMMARIES_MAX: usize = 32 << 10;
+/// A plan lists about this many blocks at most.
+const PLAN_BLOCKS_MAX: usize = 4096;
+
+/// What a planner needs to know besides the plans.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// The settings for everything that it indexes and plans.
+    pub settings: Settings,
+    /// For each stream that is known to exist, the offset before which nothing is to be indexed:
+    /// where the store began, or the end of a gap.
+    pub start_offsets: Vec<Offset>,
+    /// How many intervals of one stream may be indexed at once. It must be 1 unless every offset of
+    /// the source is the start of a record.
+    pub intervals_per_stream: usize,
+    /// How many assemblers share the windows' shards.
+    pub assemblers: usize,
+    /// The [`Plan::shard_key`].
+    pub shard_key: u64,
+    /// Sizes and intervals.
+    pub pace: Pace,
+}
+
+/// What cuts have shown of one stream.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct KnownEnd {
+    /// The furthest end that was reported. A copy of a file that lags may report an earlier one.
+    pub furthest: StreamEnd,
+    pub last_reported: Option<StreamEnd>,
+    pub grown_at: Instant,
+}
+
+/// A window that has a stored plan, and that readers cannot get past yet.
+#[derive(Debug)]
+pub(super) struct OpenWindow {
+    pub plan: Arc<Plan>,
+    /// Once all its parts are written.
+    pub parts: Option<Vec<PartSummary>>,
+}
+
+/// The blocks that were indexed since the last plan.
+#[derive(Debug, Default)]
+pub(super) struct Unplanned {
+    pub entries: Vec<BlockEntry>,
+    pub spans: u64,
+    pub error_bytes: usize,
+    /// Some cursor has moved, perhaps past bytes that make no line.
+    pub has_moved: bool,
+}
+
+/// See the [module](super).
+#[derive(Debug)]
+pub struct Planner {
+    pub(super) setup: Setup,
+    pub(super) cuts: Cuts,
+    // These three have one element for each stream.
+    pub(super) ends: Vec<KnownEnd>,
+    pub(super) intervals: Vec<Intervals>,
+    pub(super) histories: Vec<History>,
+    pub(super) capacity: Capacity,
+    pub(super) requests_under_way: usize,
+
+    pub(super) unplanned: Unplanned,
+    /// The newest plan that is in the store.
+    pub(super) stored: Option<Arc<Plan>>,
+    /// The plan that is on its way there, and the size of its error spans.
+    pub(super) storing: Option<(Arc<Plan>, usize)>,
+    pub(super) planned_at: Instant,
+    pub(super) is_window_growing: bool,
+    pub(super) open_windows: VecDeque<OpenWindow>,
+    /// The parts of the windows that have finished since the last plan.
+    pub(super) finished_parts: Vec<PartSummary>,
+    /// The size and the output of all that earlier plans have accounted for.
+    pub(super) stored_bytes: u64,
+    pub(super) output: OutputCounts,
+
+    pub(super) ready: VecDeque<Action>,
+    pub(super) waits: BTreeMap<Task, Wait>,
+}
+
+impl Planner {
+    /// A planner that goes on after `last`, which is the newest plan and its size in the store.
+    ///
+    /// If there is such a plan, the caller must then [`Self::replay`] all plans from its
+    /// [`Plan::first_plan_needed`] on, and [`Self::adopt`] all from its [`Plan::finished_below`] on.
+    pub fn new(setup: Setup, last: Option<(Arc<Plan>, u64)>, now: Instant) -> Self {
+        let (stored, bytes) = last.unzip();
+        let (time, indexed_until, outages, stored_bytes, output) = stored
+            .as_ref()
+            .map(|it| (it.time, it.indexed_until, it.outages.clone(), it.stored_bytes, it.output))
+            .unwrap_or_default();
+        let mut planner = Self {
+            cuts: Cuts::resume(time, indexed_until, outages, now),
+            ends: Vec::new(),
+            intervals: Vec::new(),
+            histories: Vec::new(),
+            capacity: Capacity { searchable_spans: u64::MAX, pullable_spans: u64::MAX },
+            requests_under_way: 0,
+            unplanned: Unplanned::default(),
+            storing: None,
+            planned_at: now,
+            is_window_growing: false,
+            open_windows: VecDeque::new(),
+            finished_parts: Vec::new(),
+            stored_bytes: stored_bytes.saturating_add(bytes.unwrap_or(0)),
+            output,
+            ready: VecDeque::new(),
+            waits: BTreeMap::new(),
+            stored,
+            setup,
+        };
+        let planned_streams = planner.stored.as_ref().map_or(0, |plan| plan.streams.len());
+        planner.add_streams(planned_streams.max(planner.setup.start_offsets.len()), now);
+        planner
+    }
+
+    /// Takes in the blocks that the stored plan of `window` lists. Plans must come in order.
+    pub fn replay(&mut self, window: WindowId, entries: &[BlockEntry]) {
+        let summaries_max = SUMMARIES_MAX / self.histories.len().max(1);
+        for entry in entries {
+            let history = &mut self.histories[entry.indexed.block.stream.index()];
+            history.add(entry, window, None, summaries_max);
+        }
+    }
+
+    pub(super) fn add_streams(&mut self, count: usize, now: Instant) {
+        for index in self.histories.len()..count {
+            let planned = self.stored.as_ref().and_then(|plan| plan.streams.get(index));
+            let mut history = History::after(planned.unwrap_or(&StreamPlan::default()));
+            let start = self.setup.start_offsets.get(index).copied().unwrap_or(0);
+            if history.cursor.offset < start && !history.cursor.has_ended() {
+                (history.cursor, self.unplanned.has_moved) = (Cursor::at(start), planned.is_some());
+            }
+            let History { cursor, totals, .. } = history;
+            self.ends.push(KnownEnd { furthest: cursor.end(), last_reported: None, grown_at: now });
+            self.intervals.push(Intervals::new(cursor, totals.bytes, &self.setup.pace));
+            self.histories.push(history);
+        }
+    }
+
+    /// The window that the next plan is for.
+    pub fn next_window(&self) -> WindowId {
+        let last = self.storing.as_ref().map(|(plan, _)| plan).or(self.stored.as_ref());
+        last.map_or(WindowId(0), |plan| plan.window.next())
+    }
+
+    /// How many windows it knows to have a plan in the store.
+    pub fn stored_windows(&self) -> WindowId {
+        self.stored.as_ref().map_or(WindowId(0), |plan| plan.window.next())
+    }
+
+    /// No window will read a block again that an earlier plan than this one lists.
+    pub fn first_plan_needed(&self) -> WindowId {
+        self.oldest_needed_plan().map_or(WindowId(0), |plan| plan.first_plan_needed)
+    }
+
+    /// The stored plan that reads furthest back, of those whose reading may not be over.
+    pub(super) fn oldest_needed_plan(&self) -> Option<&Arc<Plan>> {
+        self.open_windows.front().map(|window| &window.plan).or(self.stored.as_ref())
+    }
+
+    /// How many spans a window owns when catching up: few enough that collectors still have them in
+    /// memory when all unfinished windows pull theirs.
+    pub(super) fn window_spans(&self) -> u64 {
+        self.setup.pace.window_spans_max.min(self.capacity.pullable_spans / 8).max(1)
+    }
+
+    /// The same in positions of one stream, and never so few that a window reads mostly what others own.
+    pub(super) fn window_lines(&self, reach: u64) -> u64 {
+        let mut totals = Counts::default();
+        self.histories.iter().for_each(|history| totals += history.totals);
+        let spans_per_position = totals.spans.div_ceil(totals.positions.max(1)).max(1);
+        let share = self.window_spans() / self.histories.len() as u64 / spans_per_position;
+        share.max(reach.saturating_mul(2)).max(1)
+    }
+
+    /// Whether enough was indexed for a plan. Indexing pauses until that plan is on its way.
+    pub(super) fn is_plan_full(&self) -> bool {
+        let Unplanned { entries, spans, error_bytes, .. } = &self.unplanned;
+        *spans >= self.window_spans()
+            || *error_bytes >= self.setup.pace.error_bytes_max / 4
+            || entries.len() >= PLAN_BLOCKS_MAX
+    }
+
+    pub(super) fn start_waiting(&mut self, task: Task, now: Instant) -> &mut Wait {
+        self.waits.entry(task).or_insert(Wait { task, since: now, failure: None })
+    }
+}
