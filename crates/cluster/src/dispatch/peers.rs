@@ -17,6 +17,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use etg_source::SourceError;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
@@ -346,7 +347,9 @@ fn most_telling(errors: Vec<CallError>) -> CallError {
     let changed = errors.iter().filter(|error| error.is_change()).count();
     let silent = errors.iter().filter(|error| matches!(error, CallError::Unreachable(_))).count();
     let rank = |error: &CallError| match error {
-        _ if error.is_change() => 3,
+        _ if error.is_change() => 4,
+        // The caller can act on this one, whatever has kept the other nodes from answering.
+        CallError::Source(_, SourceError::BeyondEnd) => 3,
         CallError::Source(..) | CallError::Blocked(_) => 2,
         CallError::Declined(_) => 1,
         _ => 0,
