@@ -49,6 +49,8 @@ pub enum Fault {
     BrokerHung(usize),
     /// Each request to this broker takes this much longer.
     BrokerSlow(usize, Duration),
+    /// No request of this collector to any broker is ever answered.
+    SourceHangs(Host),
     /// This partition changes its leader. It has none for the first 300 ms. After that, the new leader
     /// does not know yet which transactions have ended, and reports an old last stable offset.
     LeaderChange(usize),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etg_cluster::protocol::Call;
+use etg_core::planner::Cause;
 use etg_core::{OutputCounts, Plan, WindowId};
 use object_store::path::Path;
 
@@ -58,6 +59,8 @@ pub struct Record {
     pub two_leaders_until: Option<Duration>,
     /// Each time that a node became another's suspect before all work was done, and which node.
     pub suspects: Vec<(Duration, Host)>,
+    /// What leaders reported that they were waiting for, each time that they were asked.
+    pub delays: Vec<(Duration, Cause)>,
     /// The calls that nodes made.
     pub calls: Vec<CallRecord>,
     /// The plans that were stored.
@@ -70,6 +73,27 @@ pub struct Record {
     pub took: Duration,
     /// A hash of every message and store operation, with its time.
     pub history: u64,
+}
+
+impl Record {
+    /// The assemblers that became the leader, in order.
+    pub fn leader_ids(&self) -> Vec<usize> {
+        self.leaders.iter().map(|&(_, id)| id).collect()
+    }
+
+    /// When the follower had read all that it ever got.
+    pub fn last_output_at(&self) -> Duration {
+        self.progress.last().expect("there is some output").0
+    }
+
+    /// The calls of one kind that were made at the times `during`, in seconds.
+    pub fn calls_of(
+        &self,
+        kind: CallKind,
+        during: Range<f64>,
+    ) -> impl Iterator<Item = &CallRecord> {
+        self.calls.iter().filter(move |it| it.kind == kind && during.contains(&it.at.as_secs_f64()))
+    }
 }
 
 /// One call from a node to a node.

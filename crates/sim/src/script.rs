@@ -187,6 +187,14 @@ impl Script {
         starts.fold(self, |script, start| script.usual_trace([start, start + TRAFFIC_INTERVAL]))
     }
 
+    /// One failing trace of a single span every second, in the first stream.
+    pub fn trickle(self, during: Range<f64>) -> Self {
+        let times = (0..).map(|second| during.start + f64::from(second));
+        times
+            .take_while(|&at| at < during.end)
+            .fold(self, |script, at| script.trace(&[error(0, at)]))
+    }
+
     /// Each stream holds so many lines when the cluster starts.
     pub fn backlog(self, lines: usize) -> Self {
         (0..lines / 2).fold(self, |script, _| script.usual_trace([Duration::ZERO; 2]))
@@ -327,6 +335,9 @@ impl Script {
         let fault_ends = self.episodes.iter().map(|it| it.at + it.lasts.unwrap_or_default());
         let last_event = spans.iter().map(|(.., span)| span.entered).chain(fault_ends).max();
         let is_timed = self.bounds.lines_alone().is_none() || self.bounds.lookback.is_some();
+        let keeps_reach =
+            |trace: &FailingTrace| trace.keeps(self.bounds.reach, |span| span.entered);
+        assert!(is_timed || traces.iter().all(keeps_reach), "the script breaks the reach in lines");
         let ends_at = match is_timed {
             true => self.ends_at.unwrap_or(last_event.unwrap_or_default() + LAST_SILENCE),
             false => self.ends_at.unwrap_or_default(),

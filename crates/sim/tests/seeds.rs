@@ -1,110 +1,127 @@
-//! The first few hundred seeds. The binary of this crate tries more.
+//! The first few hundred seeds of each kind, and some faults in many drawn worlds. The binary of this
+//! crate tries more seeds. No test here depends on what one particular seed stands for.
 
-use etg_sim::{Scenario, TIMED_SEEDS, check_seed, run};
+use std::time::Duration;
+
+use etg_sim::{Episode, Fault, Host, Kind, Record, Scenario, check, check_seed, draw, run};
+use rayon::prelude::*;
+
+fn first_seeds(kind: Kind, count: u64) -> Vec<Record> {
+    let seeds = (kind.first_seed()..kind.first_seed() + count).into_par_iter();
+    seeds.map(|seed| check_seed(seed).unwrap_or_else(|failure| panic!("{failure}")).1).collect()
+}
 
 #[test]
 fn promises_hold() {
-    for seed in 0..500 {
-        if let Err(failure) = check_seed(seed) {
-            panic!("{failure}");
-        }
-    }
+    first_seeds(Kind::Lines, 500);
 }
 
 #[test]
 fn promises_hold_with_a_reach_in_time_and_a_lookback() {
-    for seed in TIMED_SEEDS..TIMED_SEEDS + 200 {
-        if let Err(failure) = check_seed(seed) {
-            panic!("{failure}");
-        }
-    }
-}
-
-#[test]
-fn a_seed_repeats_its_history() {
-    for seed in (0..100).chain(TIMED_SEEDS..TIMED_SEEDS + 20) {
-        assert!(run(&Scenario::draw(seed)) == run(&Scenario::draw(seed)), "seed {seed}");
-    }
-}
-
-/// The progress of some streams hid that the planner could hardly reach the others' collectors.
-#[test]
-fn a_planner_cut_off_from_most_collectors_hands_over() {
-    check_seed(24_421).unwrap();
-}
-
-/// The slow collector's calls queued up, but each stayed just short of being late.
-#[test]
-fn a_collector_that_is_slow_but_never_late_is_avoided() {
-    check_seed(59_792).unwrap();
-}
-
-/// The look back ran from when the retry entered, and missed what was written before the outage.
-#[test]
-fn an_error_that_is_retried_after_an_outage_finds_its_earlier_spans() {
-    check_seed(TIMED_SEEDS + 510).unwrap();
-    check_seed(TIMED_SEEDS + 920).unwrap();
-}
-
-/// A window that time had proven waited for another second, to grow as long as the reach in lines.
-#[test]
-fn a_reach_in_lines_does_not_delay_what_time_has_proven() {
-    check_seed(TIMED_SEEDS + 170).unwrap();
-    check_seed(TIMED_SEEDS + 600).unwrap();
-}
-
-/// The clock was saved only with new lines, so each change of planner repeated most of the wait.
-#[test]
-fn time_that_passed_in_silence_survives_a_change_of_planner() {
-    check_seed(TIMED_SEEDS + 4_722).unwrap();
+    first_seeds(Kind::Time, 200);
 }
 
 #[test]
 fn promises_hold_with_retention() {
-    // These seeds are the slowest, so they are spread over threads to keep the fast check fast.
-    const THREADS: usize = 6;
-    let check_share = |first| {
-        let seeds = (etg_sim::RETAINED_SEEDS..).take(300).skip(first).step_by(THREADS);
-        seeds.fold((0, 0), |(recreated, skips), seed| {
-            let (_, record) = check_seed(seed).unwrap_or_else(|failure| panic!("{failure}"));
-            (recreated + record.deletions.plans_recreated, skips + record.deletions.skips)
-        })
-    };
-    let (recreated, skips) = std::thread::scope(|scope| {
-        let threads = Vec::from_iter((0..THREADS).map(|n| scope.spawn(move || check_share(n))));
-        let counts = threads.into_iter().map(|thread| thread.join().unwrap());
-        counts.fold((0, 0), |sum, counts| (sum.0 + counts.0, sum.1 + counts.1))
+    let records = first_seeds(Kind::Retention, 300);
+    assert!(records.iter().any(|it| it.deletions.plans_recreated > 0), "it overtook no planner");
+    assert!(records.iter().any(|it| it.deletions.skips > 0), "it overtook no reader");
+}
+
+#[test]
+fn promises_hold_on_kafka() {
+    let records = first_seeds(Kind::Kafka, 200);
+    assert!(records.iter().any(|it| it.offsets_released > 0), "no record was released");
+    assert!(records.iter().any(|it| !it.gaps_accepted.is_empty()), "no gap was accepted");
+}
+
+#[test]
+fn promises_hold_with_otlp() {
+    assert!(first_seeds(Kind::Otlp, 200).iter().any(|it| !it.otlp_output.is_empty()));
+}
+
+#[test]
+fn a_seed_repeats_its_history() {
+    let seeds = Kind::ALL.map(|kind| (kind.first_seed()..).take(20)).into_iter().flatten();
+    Vec::from_iter(seeds.chain(20..100)).into_par_iter().for_each(|seed| {
+        assert!(run(&draw(seed)) == run(&draw(seed)), "seed {seed}");
     });
-    assert!(recreated > 0 && skips > 0, "retention overtook no one");
 }
 
-/// The planner took its own silence for an outage, and its stand-in had saved nothing to the contrary.
-#[test]
-fn a_planner_that_was_briefly_cut_off_does_not_start_the_reach_anew() {
-    check_seed(TIMED_SEEDS + 9_182).unwrap();
+/// One of the calm scenarios with a reach in lines, for a test to add faults to.
+fn calm(number: u64) -> Scenario {
+    let mut scenario = draw(10 * number);
+    scenario.limits.blames_no_node = false;
+    scenario
 }
 
-/// Every assembler had stood in, and each one's hurried first plan set the others back.
-#[test]
-fn stand_ins_do_not_overtake_each_other_after_a_real_outage() {
-    check_seed(TIMED_SEEDS + 10_390).unwrap();
-    check_seed(TIMED_SEEDS + 12_180).unwrap();
+fn checked(scenario: &Scenario) -> Record {
+    let record = run(scenario);
+    if let Err(violation) = check(scenario, &record) {
+        panic!("{violation}, with {:?}", scenario.episodes);
+    }
+    record
 }
 
-/// The reach was counted from the last round that saw the stream held back, not the first that saw it free.
 #[test]
-fn an_open_transaction_is_an_outage_until_it_is_seen_to_be_over() {
-    check_seed(TIMED_SEEDS + 2_910).unwrap();
+fn two_planners_compete_for_a_whole_run() {
+    let compete = |seed| {
+        let mut scenario = calm(seed);
+        let others = (1..scenario.layout.assemblers.len()).map(Host::Assembler).collect();
+        let fault = Fault::Cut(vec![Host::Assembler(0)], others);
+        scenario.episodes = vec![Episode { fault, at: Duration::ZERO, lasts: None }];
+        scenario.limits.wait_max = Some(Duration::from_secs(3));
+        checked(&scenario)
+    };
+    let records: Vec<_> = (0..20).map(compete).collect();
+    assert!(records.iter().flat_map(|it| &it.lost_races).any(|name| name.ends_with(".plan")));
 }
 
-/// After the last plan, a look that was no longer driven held all places for calls to the only collector.
+/// When all are slow, handing work to another node only makes more work.
 #[test]
-fn the_last_window_does_not_wait_behind_an_abandoned_look() {
-    check_seed(TIMED_SEEDS + 200_074).unwrap();
+fn overload_does_not_snowball() {
+    for (seed, factor) in (0..100).zip([10, 20, 30, 40, 50].into_iter().cycle()) {
+        let mut scenario = calm(seed);
+        let usual = checked(&scenario);
+        let fault = Fault::Slow(scenario.layout.hosts(), factor);
+        scenario.episodes = vec![Episode { fault, at: Duration::from_secs(1), lasts: None }];
+        scenario.limits.wait_max = None;
+        let overloaded = checked(&scenario);
+        let growth = overloaded.bytes_read as f64 / usual.bytes_read as f64;
+        let calls = overloaded.calls.len() as f64 / usual.calls.len() as f64;
+        println!("{factor} times slower: {growth:.2} times the bytes, {calls:.2} times the calls");
+        assert!(growth <= 1.25, "seed {seed}: {growth:.2} times the bytes were read");
+    }
 }
 
-/// Each stand-in was stuck in turn, and the last had seen too little of the outage to count it.
+/// Such a collector goes on answering that there is nothing new.
 #[test]
-fn a_planner_that_starts_during_an_outage_counts_it() {
-    check_seed(TIMED_SEEDS + 200_950).unwrap();
+fn a_copy_that_stops_growing_holds_up_no_trace() {
+    for seed in 0..20 {
+        let mut scenario = calm(seed);
+        let fault = Fault::CopyLags(Host::Collector(0), 0);
+        scenario.episodes = vec![Episode { fault, at: Duration::ZERO, lasts: None }];
+        scenario.limits.wait_max = Some(Duration::from_secs(3));
+        checked(&scenario);
+    }
+}
+
+/// An assembler that hangs on the store still answers probes, and must not pass for fit.
+#[test]
+fn the_last_fit_assembler_plans() {
+    for seed in 0..10 {
+        let mut scenario = calm(seed);
+        scenario.layout.assemblers = vec![scenario.layout.assemblers[0]; 4];
+        let collectors = (0..scenario.layout.collectors.len()).map(Host::Collector).collect();
+        let hang = Fault::StoreSlow(vec![Host::Assembler(1)], Duration::from_secs(3_600));
+        let cut = Fault::Cut(vec![Host::Assembler(0), Host::Assembler(2)], collectors);
+        let episodes = [(hang, 1), (cut, 2)].map(|(fault, second)| Episode {
+            fault,
+            at: Duration::from_secs(second),
+            lasts: Some(Duration::from_secs(40)),
+        });
+        (scenario.episodes, scenario.limits.wait_max) =
+            (episodes.into(), Some(Duration::from_secs(10)));
+        checked(&scenario);
+    }
 }

@@ -129,7 +129,8 @@ fn with_reach_in_time(rng: &mut Rng, weather: Weather, input: Input) -> Scenario
     scenario
 }
 
-/// A topic that holds many times what its collectors can keep when the cluster starts, and goes on.
+/// A topic that holds many times what its collectors can keep when the cluster starts. Later
+/// errors are few enough for those collectors, but each makes a window that could read it all again.
 fn backlog(rng: &mut Rng) -> Scenario {
     let mut script = Script::topic(rng.usize(1..=4))
         .reach_seconds(5.0)
@@ -137,7 +138,7 @@ fn backlog(rng: &mut Rng) -> Scenario {
         .small_collectors()
         .one_trace_fails_in(pick(rng, &[2, 5, 100]))
         .backlog(pick(rng, &[2_000, 5_000, 10_000]))
-        .traffic(0.0..pick(rng, &[0.0, 3.0, 40.0]))
+        .trickle(0.0..pick(rng, &[0.0, 3.0, 40.0]))
         .reads_at_most(3.0);
     if rng.bool() {
         script = script.lookback_seconds(pick(rng, &[10.0, 30.0]));

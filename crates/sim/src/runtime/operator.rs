@@ -35,11 +35,7 @@ pub async fn watch(sim: Arc<Sim>) {
             leaders.extend(assembler.health().planning.map(|_| id));
             suspects.extend(assembler.suspected_collectors().into_iter().map(Host::Collector));
             suspects.extend(coordinator.suspected_assemblers().into_iter().map(Host::Assembler));
-            if sim.scenario.deletes_released_records
-                && let Some(progress) = assembler.progress()
-            {
-                delete_released_records(&sim, &progress);
-            }
+            assembler.progress().inspect(|progress| note_progress(&sim, progress));
         }
         let (now, halts) = (sim.now(), sim.state().record.halts.len());
         {
@@ -56,8 +52,14 @@ pub async fn watch(sim: Arc<Sim>) {
     }
 }
 
-fn delete_released_records(sim: &Sim, progress: &Progress) {
-    let state = &mut *sim.state();
+/// Records what a leader is waiting for, and deletes the records that it has released.
+fn note_progress(sim: &Sim, progress: &Progress) {
+    let (now, state) = (sim.now(), &mut *sim.state());
+    let failures = progress.waits.iter().filter_map(|wait| wait.failure.as_ref());
+    state.record.delays.extend(failures.map(|failure| (now, failure.cause)));
+    if !sim.scenario.deletes_released_records {
+        return;
+    }
     for (log_start, stream) in state.log_starts.iter_mut().zip(&progress.streams) {
         state.record.offsets_released += stream.needed_offset.saturating_sub(*log_start);
         *log_start = stream.needed_offset.max(*log_start);

@@ -62,7 +62,8 @@ impl Topic {
                 _ => None,
             });
             sleep(millis(1) + delay.unwrap_or_default()).await;
-            while sim.has(|fault| *fault == Fault::BrokerHung(broker)) {
+            let hangs = [Fault::BrokerHung(broker), Fault::SourceHangs(self.host)];
+            while sim.has(|fault| hangs.contains(fault)) {
                 sleep(millis(100)).await;
             }
         };

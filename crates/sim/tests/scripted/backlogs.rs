@@ -1,0 +1,80 @@
+//! Catching up.
+
+use etg_core::{Bounds, Distance};
+use etg_sim::Fault::*;
+use etg_sim::Host::Assembler;
+use etg_sim::{Fault, Script, error, seconds, span};
+
+/// A topic that holds many times what its collectors can keep.
+fn backlog(lines: usize) -> Script {
+    Script::topic(2)
+        .nodes(2, 2)
+        .small_collectors()
+        .reach_seconds(5.0)
+        .one_trace_fails_in(5)
+        .backlog(lines)
+}
+
+fn store_away() -> Fault {
+    StoreAway((0..3).map(Assembler).collect())
+}
+
+#[test]
+fn a_backlog_of_any_size_is_fetched_at_most_three_times() {
+    for lines in [2_000, 4_000, 8_000, 16_000] {
+        backlog(lines).layout(|layout| layout.pace.shard_bytes = 2_000).reads_at_most(3.0).check();
+    }
+}
+
+#[test]
+fn later_errors_do_not_each_read_the_backlog_again() {
+    backlog(8_000).lookback_seconds(30.0).trickle(0.5..40.0).reads_at_most(3.0).check();
+}
+
+#[test]
+fn a_backlog_that_nothing_follows_does_not_wait_for_the_lookback() {
+    backlog(4_000).lookback_seconds(60.0).ends_at(100.0).waits_at_most(15.0).check();
+}
+
+/// On a slow stream, the backlog stays within such a lookback for ever.
+#[test]
+fn a_lookback_in_lines_does_not_make_a_window_grow_for_ever() {
+    let bounds =
+        Bounds { reach: Distance::millis(5_000), lookback: Some(Distance::lines(100_000)) };
+    backlog(2_000).bounds(bounds).trickle(0.5..70.0).waits_at_most(40.0).check();
+}
+
+#[test]
+fn a_backlog_that_collectors_can_keep_does_not_wait_for_the_lookback() {
+    let script = Script::topic(2).reach_seconds(5.0).lookback_seconds(30.0).backlog(1_000);
+    script.trickle(0.5..40.0).waits_at_most(6.0).check();
+}
+
+#[test]
+fn a_backlog_with_a_reach_in_lines_is_output_window_by_window() {
+    let record =
+        Script::topic(2).nodes(2, 2).small_collectors().backlog(8_000).reads_at_most(2.0).check();
+    assert!(record.progress[0].0 < record.last_output_at() / 4);
+}
+
+/// Cuts pile up while indexing is held back, and most of them are dropped.
+#[test]
+fn a_backlog_of_many_cuts_keeps_its_times() {
+    let script = Script::files(2).reach_seconds(5.0).layout(|it| it.pace.window_spans_max = 10);
+    let starts = (0..750).map(|number| 0.4 * f64::from(number));
+    let script = starts.fold(script, |script, at| script.trace(&[span(0, at), error(1, at + 5.0)]));
+    let record = script.fault(2.0..320.0, store_away()).check();
+    assert!(record.last_output_at() < seconds(325.0), "{:?}", record.last_output_at());
+}
+
+#[test]
+fn a_partition_that_is_added_while_the_store_is_away_is_read_before_the_topic_ends() {
+    let script = Script::topic(1).reach_seconds(5.0).traffic(0.0..3.0).partition_added_at(4.0);
+    script.trace(&[error(0, 3.5), span(1, 4.5)]).ends_at(6.0).fault(0.5..8.0, store_away()).check();
+}
+
+#[test]
+fn a_partition_that_is_added_while_the_last_cut_is_held_up_is_read_too() {
+    let script = Script::topic(1).reach_seconds(5.0).traffic(0.0..3.0).partition_added_at(4.0);
+    script.trace(&[error(1, 4.5)]).ends_at(6.0).outage(0, 3.5..7.0).check();
+}

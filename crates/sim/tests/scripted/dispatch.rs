@@ -1,0 +1,154 @@
+//! Node health and hedged requests.
+
+use etg_sim::Fault::*;
+use etg_sim::Host::{Assembler, Collector};
+use etg_sim::{CallKind, Host, Record, Script, error, seconds};
+
+fn busy() -> Script {
+    Script::files(2).nodes(4, 2).traffic(0.0..12.0)
+}
+
+fn all_hosts() -> Vec<Host> {
+    (0..4).map(Collector).chain((0..2).map(Assembler)).collect()
+}
+
+/// How many calls that are real work were made to `node` at the times `during`.
+fn work_for(record: &Record, node: Host, during: std::ops::Range<f64>) -> usize {
+    let kinds = [CallKind::Ends, CallKind::Index, CallKind::Pull].into_iter();
+    kinds.flat_map(|kind| record.calls_of(kind, during.clone())).filter(|it| it.to == node).count()
+}
+
+#[test]
+fn a_call_to_a_silent_collector_is_hedged_and_the_collector_is_then_avoided() {
+    let record = busy().fault(3.0.., Pause(Collector(0))).waits_at_most(1.5).check();
+    assert_eq!(work_for(&record, Collector(0), 7.0..12.0), 0);
+}
+
+#[test]
+fn a_collector_that_refuses_connections_is_avoided() {
+    let record = busy().fault(3.0.., Crash(Collector(0))).waits_at_most(1.0).check();
+    assert_eq!(work_for(&record, Collector(0), 7.0..12.0), 0);
+}
+
+#[test]
+fn a_suspect_that_answers_again_gets_its_work_back() {
+    let record = busy().fault(2.0..4.0, Pause(Collector(0))).check();
+    assert!(work_for(&record, Collector(0), 6.0..12.0) > 0);
+}
+
+#[test]
+fn a_collector_that_keeps_failing_is_avoided_for_longer_each_time() {
+    let pauses = (1..15).map(|number| f64::from(2 * number));
+    let script = Script::files(1).nodes(2, 1).traffic(0.0..30.0);
+    let script = pauses.fold(script, |it, at| it.fault(at..at + 1.0, Pause(Collector(0))));
+    let suspects = script.check().suspects;
+    assert!((2..=6).contains(&suspects.len()), "{suspects:?}");
+}
+
+#[test]
+fn a_collector_that_is_ten_times_slower_delays_no_trace_for_long() {
+    busy().fault(2.0.., Slow(vec![Collector(0)], 10)).waits_at_most(3.0).blames_no_node().check();
+}
+
+/// It answers probes, so it looks like any collector whose broker is slow.
+#[test]
+fn a_call_to_a_collector_that_alone_has_lost_the_brokers_is_hedged() {
+    let script = Script::topic(1).nodes(4, 2).reach_seconds(1.0).trickle(0.5..20.0);
+    script.fault(3.0.., SourceHangs(Collector(0))).waits_at_most(5.0).check();
+}
+
+#[test]
+fn a_slow_broker_is_not_asked_by_ever_more_collectors() {
+    let script = Script::topic(1).nodes(16, 1).reach_seconds(1.0).trace(&[error(0, 2.9)]);
+    let record =
+        script.fault(3.0..20.0, BrokerHung(0)).fault(2.8..3.0, BrokerSlow(0, seconds(0.1))).check();
+    let calls = record.calls_of(CallKind::Index, 2.9..6.9).count();
+    assert!(calls <= 3, "{calls} collectors were asked");
+}
+
+#[test]
+fn a_part_that_takes_long_is_not_made_twice() {
+    let record = Script::files(1)
+        .one_trace_fails_in(1)
+        .backlog(4_000)
+        .layout(|layout| layout.collectors.iter_mut().for_each(|limits| limits.reply_bytes = 1))
+        .check();
+    let parts: u32 = record.plans.iter().map(|plan| plan.shards).sum();
+    assert!(record.last_output_at() > seconds(3.0), "the part is made too quickly for this test");
+    assert_eq!(record.calls_of(CallKind::Assemble, 0.0..60.0).count(), parts as usize);
+}
+
+/// When all nodes are slow, handing work to another only makes more work.
+#[test]
+fn overload_makes_no_node_a_suspect_once_the_latency_is_known() {
+    let record = busy().fault(1.0.., Slow(all_hosts(), 100)).check();
+    let is_late = |&&(at, _): &&(_, Host)| at > seconds(6.0);
+    assert_eq!(record.suspects.iter().find(is_late), None);
+    assert!(record.bytes_read * 4 <= busy().check().bytes_read * 5);
+}
+
+#[test]
+fn a_long_pause_of_an_assembler_does_not_slow_down_its_next_failover() {
+    let script = Script::files(2).nodes(4, 1).traffic(0.0..3.0).traffic(63.0..70.0);
+    let pause_in_a_call = etg_sim::Trap {
+        fault_at: |moment| {
+            let is_reply =
+                matches!(moment.step, etg_sim::Step::Serves(etg_cluster::protocol::Call::Ends(_)));
+            is_reply.then_some(Pause(Assembler(0)))
+        },
+        skip: 15,
+        lasts: Some(seconds(60.0)),
+    };
+    let record = script.trap(pause_in_a_call).fault(63.0.., Pause(Collector(0))).check();
+    assert!(record.suspects[0].0 < seconds(64.5), "{:?}", record.suspects);
+}
+
+#[test]
+fn an_assembler_that_is_cut_off_does_not_call_every_collector() {
+    let collectors = (0..64).map(Collector).collect();
+    let script = Script::files(1).nodes(64, 1).traffic(0.0..2.0).ends_at(12.0);
+    let record = script.fault(4.0..10.0, Cut(vec![Assembler(0)], collectors)).check();
+    let calls = record.calls_of(CallKind::Ends, 4.0..10.0).count();
+    assert!(calls <= 14, "{calls} collectors were called");
+}
+
+#[test]
+fn several_silent_collectors_in_a_row_are_passed_quickly() {
+    let script = Script::files(1).nodes(4, 1).traffic(0.0..8.0);
+    let script = (0..3).fold(script, |it, number| it.fault(3.0.., Pause(Collector(number))));
+    script.waits_at_most(1.5).check();
+}
+
+#[test]
+fn many_slow_calls_at_once_are_not_all_hedged() {
+    let script = Script::topic(64).nodes(64, 1).reach_seconds(1.0).traffic(0.0..3.0);
+    let slow = |script: Script, broker| script.fault(2.0..20.0, BrokerSlow(broker, seconds(0.95)));
+    let record = (0..3).fold(script.fault(2.0..20.0, Slow(vec![Assembler(0)], 30)), slow).check();
+    let calls = record.calls_of(CallKind::Index, 2.0..4.5).count();
+    assert!(calls <= 64 + 50, "{calls} calls were made for 64 blocks");
+}
+
+/// Its copy looks as if the stream had been truncated. The other collector may know better.
+#[test]
+fn one_short_copy_halts_nothing_while_the_other_collector_is_down() {
+    let script = Script::files(1).nodes(2, 1).traffic(0.0..8.0);
+    script.fault(1.0..7.0, CopyLags(Collector(0), 0)).fault(4.0..6.0, Crash(Collector(1))).check();
+}
+
+/// Such a collector goes on answering that there is nothing new.
+#[test]
+fn a_copy_that_stops_growing_holds_up_no_trace() {
+    busy().fault(.., CopyLags(Collector(0), 0)).waits_at_most(3.0).check();
+}
+
+/// Those that stood in for it have read its old blocks by then, and it has nothing.
+#[test]
+fn a_restarted_collector_is_not_asked_for_its_old_blocks() {
+    let script = Script::topic(1).nodes(4, 1).reach_seconds(1.0).lookback_seconds(60.0);
+    let script = script.backlog(4_000).trickle(2.0..20.0);
+    let calm = script.check().bytes_read;
+    let lost = script.clone().fault(5.0.., Crash(Collector(0))).check().bytes_read;
+    let restarted = script.fault(5.0..8.0, Crash(Collector(0))).check().bytes_read;
+    // Like any collector, it stands in for a quarter of them.
+    assert!(restarted - lost < (lost - calm) / 2, "{calm}, {lost} and {restarted} bytes were read");
+}

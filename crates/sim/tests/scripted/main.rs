@@ -1,0 +1,13 @@
+//! Hand-written scenarios, each of which needs one mechanism of the engine.
+//!
+//! [`Script::check`](etg_sim::Script::check) applies all of the simulation's checkers, so a test asserts
+//! only what is special to it. `plant-bugs` undoes each mechanism in turn, and shows that each test here
+//! can fail.
+
+mod backlogs;
+mod dispatch;
+mod kafka;
+mod leadership;
+mod moments;
+mod time;
+mod windows;

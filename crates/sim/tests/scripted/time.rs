@@ -1,0 +1,162 @@
+//! Cuts, the logical clock, and outages of the streams.
+
+use etg_cluster::Retention;
+use etg_core::{Bounds, Distance};
+use etg_sim::Fault::*;
+use etg_sim::Host::{Assembler, Collector};
+use etg_sim::{Fault, Script, error, seconds, span};
+
+fn five_seconds() -> Script {
+    Script::files(2).reach_seconds(5.0)
+}
+
+fn store_away() -> Fault {
+    StoreAway((0..3).map(Assembler).collect())
+}
+
+/// Traces that begin at many phases of the cuts, and whose two spans are the whole reach apart.
+fn with_tight_traces(script: Script) -> Script {
+    (0..20).map(|number| 1.0 + 0.07 * f64::from(number)).fold(script, |script, at| {
+        let ahead = script.trace(&[error(0, at), span(1, at + 5.0)]);
+        ahead.trace(&[span(0, at), error(1, at + 5.0)])
+    })
+}
+
+#[test]
+fn spans_that_are_the_whole_reach_apart_come_out_together() {
+    with_tight_traces(five_seconds()).waits_at_most(6.0).check();
+}
+
+/// Such a cut proves much less than its request or its answer alone would suggest.
+#[test]
+fn a_cut_that_takes_long_cuts_no_trace_short() {
+    let script = with_tight_traces(Script::topic(2).reach_seconds(5.0));
+    script.fault(.., BrokerSlow(1, seconds(0.8))).check();
+}
+
+/// 4.9 s is no multiple of the time between cuts.
+#[test]
+fn a_cut_is_made_just_when_the_reach_has_passed() {
+    let script = Script::files(1).reach_seconds(4.9).trace(&[error(0, 1.19)]);
+    script.waits_at_most(5.05).check();
+}
+
+#[test]
+fn a_reach_in_lines_does_not_delay_what_time_has_proven() {
+    let reach = Distance { lines: Some(1_000), millis: Some(1_000) };
+    let script = Script::files(2).bounds(Bounds { reach, lookback: None });
+    script.traffic(0.0..6.0).waits_at_most(1.5).check();
+}
+
+#[test]
+fn a_span_that_is_retried_after_an_outage_is_waited_for() {
+    let script = five_seconds().outage(1, 3.0..15.0).blames_no_node().waits_at_most(6.0);
+    script.trace(&[error(0, 2.0), span(1, 4.0).retried_at(20.0)]).check();
+}
+
+#[test]
+fn an_error_that_is_retried_after_an_outage_finds_its_earlier_spans() {
+    let script = five_seconds().outage(1, 6.0..15.0).trickle(0.5..30.0);
+    script.trace(&[span(0, 2.0), error(1, 7.0).retried_at(20.0)]).check();
+}
+
+/// The span and the error are further apart than the reach, but within the lookback.
+#[test]
+fn an_outage_does_not_use_up_the_lookback() {
+    let script = five_seconds().lookback_seconds(15.0).outage(1, 8.0..60.0).trickle(60.0..70.0);
+    let record = script.trace(&[error(0, 1.0), span(1, 12.0).retried_at(61.0)]).check();
+    assert_eq!(record.counts.late_spans, 1);
+}
+
+#[test]
+fn a_source_that_is_always_slow_does_not_stop_time() {
+    let script = Script::files(1).reach_seconds(5.0).trace(&[error(0, 0.5)]).ends_at(100.0);
+    let outages = (0..40).map(|number| 1.0 + 2.0 * f64::from(number));
+    let record = outages.fold(script, |script, at| script.outage(0, at..at + 1.9)).check();
+    assert!(record.last_output_at() < seconds(25.0), "{:?}", record.last_output_at());
+}
+
+#[test]
+fn a_change_of_a_partitions_leader_is_no_outage() {
+    let script = Script::topic(1).reach_seconds(5.0).trace(&[error(0, 1.0)]);
+    script.fault(4.0..4.9, BrokerDown(0)).waits_at_most(6.0).check();
+}
+
+/// It has learnt nothing about the streams, so producers are given no more time.
+#[test]
+fn a_leader_that_was_cut_off_from_its_collectors_records_no_outage() {
+    let cut = Cut(vec![Assembler(0)], (0..3).map(Collector).collect());
+    five_seconds()
+        .nodes(3, 1)
+        .trace(&[error(0, 1.0)])
+        .fault(3.0..5.5, cut)
+        .waits_at_most(6.0)
+        .check();
+}
+
+#[test]
+fn time_that_passed_in_silence_survives_a_change_of_leader() {
+    let script = five_seconds().trace(&[error(0, 1.0)]);
+    script.fault(5.5.., Crash(Assembler(0))).waits_at_most(7.0).check();
+}
+
+#[test]
+fn an_outage_is_passed_on_to_the_next_leader() {
+    let script = five_seconds().outage(1, 3.0..15.0).fault(17.0.., Crash(Assembler(0)));
+    let record = script.trace(&[error(0, 1.0), span(1, 4.0).retried_at(20.0)]).check();
+    assert_eq!(record.counts.traces, 1);
+    assert_eq!(record.output.split(|&byte| byte == b'\n').count(), 4, "a span is missing");
+}
+
+#[test]
+fn a_leader_that_starts_during_an_outage_counts_it() {
+    let script = five_seconds().outage(1, 5.0..15.0).fault(12.0.., Crash(Assembler(0)));
+    let record = script.trace(&[error(0, 1.0), span(1, 5.5).retried_at(20.0)]).check();
+    assert_eq!(record.output.split(|&byte| byte == b'\n').count(), 4, "a span is missing");
+}
+
+#[test]
+fn an_outage_is_seen_while_the_store_is_away() {
+    let script =
+        five_seconds().outage(1, 8.0..15.0).fault(2.0..18.0, store_away()).trickle(0.5..3.0);
+    let record = script.trace(&[error(0, 6.0), span(1, 9.0).retried_at(20.0)]).check();
+    assert!(record.output.windows(4).any(|bytes| bytes == b"3|1|"), "a span is missing");
+}
+
+/// Plans are also made between cuts, and retention goes by the times in them.
+#[test]
+fn retention_counts_a_windows_age_from_when_it_was_finished() {
+    let retention = Retention { age: Some(seconds(0.3)), bytes: None, interval: seconds(0.05) };
+    Script::files(1)
+        .one_trace_fails_in(1)
+        .backlog(400)
+        .ends_at(3.0)
+        .layout(|layout| {
+            layout.retention = retention;
+            (layout.pace.window_spans_max, layout.pace.cut_interval) = (10, seconds(0.4));
+        })
+        .check();
+}
+
+/// The copy that had the most is lost for good, so what it alone held has never entered the stream.
+#[test]
+fn an_end_that_no_copy_reaches_any_more_is_taken_back() {
+    let reach = Distance { lines: Some(1_000), millis: Some(1_000) };
+    let record = Script::files(1)
+        .nodes(2, 1)
+        .bounds(Bounds { reach, lookback: None })
+        .trace(&[error(0, 1.5)])
+        .trace(&[span(0, 2.1)])
+        .fault(2.0..15.0, CopyLags(Collector(1), 0))
+        .trap(etg_sim::Trap {
+            fault_at: |moment| {
+                let is_index = matches!(moment.step, etg_sim::Step::Serves(etg_cluster::protocol::Call::Index(it)) if it.requests[0].interval.from.offset > 0);
+                is_index.then_some(CopyMissing(Collector(0), 0))
+            },
+            skip: 0,
+            lasts: Some(seconds(15.0)),
+        })
+        .waits_at_most(4.0)
+        .check();
+    assert!(record.trap_has_sprung);
+}

@@ -1,0 +1,161 @@
+//! Where windows end, what they read, and which traces they output.
+
+use etg_core::{Bounds, Distance, Fingerprint, Format, Shard, TraceId};
+use etg_sim::Fault::*;
+use etg_sim::Host::{Assembler, Collector};
+use etg_sim::{Script, ScriptedSpan, error, span};
+
+/// Two streams that gain a line every 0.1 s. The trace that starts at a position of the first has its
+/// other span `distance` lines further on in the second.
+fn with_pairs(
+    script: Script,
+    distance: u32,
+    pair: fn(u32, f64, f64) -> [ScriptedSpan; 2],
+) -> Script {
+    let time = |position: u32| 0.1 * f64::from(position);
+    let script = (0..distance).fold(script, |it, position| it.trace(&[span(1, time(position))]));
+    (0..60).fold(script, |it, first| it.trace(&pair(first, time(first), time(first + distance))))
+}
+
+#[test]
+fn spans_that_are_the_whole_reach_apart_come_out_together() {
+    with_pairs(Script::files(2), 5, |_, first, last| [error(0, first), span(1, last)]).check();
+    with_pairs(Script::files(2), 5, |_, first, last| [span(0, first), error(1, last)]).check();
+}
+
+#[test]
+fn a_trace_with_errors_in_two_windows_is_output_once() {
+    with_pairs(Script::files(2), 5, |_, first, last| [error(0, first), error(1, last)]).check();
+}
+
+#[test]
+fn otlp_records_keep_the_same_promises() {
+    for script in [Script::files(2), Script::topic(2)] {
+        for format in [Format::OtlpProto, Format::OtlpJson] {
+            let script = script.clone().format(format);
+            with_pairs(script, 5, |_, first, last| [error(0, first), error(1, last)]).check();
+        }
+    }
+}
+
+/// The streams stall at position 60 and 65. Traces that began below 55 are whole, though the errors of
+/// the last five are not yet owned.
+#[test]
+fn a_trace_that_is_whole_does_not_wait_for_a_stalled_stream_and_is_not_output_again() {
+    let script = with_pairs(Script::files(2), 5, |_, first, last| [span(0, first), error(1, last)]);
+    let script = (0..10).fold(script, |it, _| it.trace(&[span(0, 20.0), span(1, 20.0)]));
+    script.waits_after_proof_at_most(2.0).check();
+}
+
+#[test]
+fn a_stream_that_has_ended_holds_up_no_trace_and_is_not_read_again() {
+    let script = Script::files(2).trace(&[span(1, 0.0)]).trickle(0.5..30.0);
+    let record = script.waits_after_proof_at_most(2.0).check();
+    let last = record.plans.last().unwrap();
+    assert!(last.streams[0].read.start.0 > 10, "{last:?}");
+}
+
+#[test]
+fn a_span_within_the_lookback_is_output_with_its_trace_or_as_a_late_record() {
+    let script = Script::files(2).reach_seconds(1.0).lookback_seconds(10.0);
+    let record =
+        script.trace(&[span(0, 1.0), error(1, 11.0), span(0, 21.0)]).trickle(5.0..14.0).check();
+    assert_eq!(record.counts.late_spans, 1);
+}
+
+#[test]
+fn a_lookback_in_lines_does_not_shorten_a_reach_in_time() {
+    let bounds = Bounds { reach: Distance::millis(5_000), lookback: Some(Distance::lines(1)) };
+    let script = Script::files(1).bounds(bounds).traffic(0.0..10.0);
+    script.trace(&[span(0, 1.0), error(0, 6.0)]).check();
+}
+
+/// One stream is far ahead of the other, and its errors there cannot belong to this window's traces.
+#[test]
+fn a_window_does_not_read_further_than_the_reach() {
+    let script = (0..200).fold(Script::files(2), |script, _| script.trace(&[error(1, 0.0)]));
+    let record = script.trickle(0.5..10.0).check();
+    let early = record.plans.iter().filter(|plan| !plan.streams[0].indexed.has_ended());
+    assert!(early.into_iter().all(|plan| plan.streams[1].read.end.0 <= 15));
+}
+
+fn fingerprint(id: &str) -> Fingerprint {
+    TraceId::parse(id.as_bytes()).unwrap().fingerprint()
+}
+
+/// The producer knows how shards are chosen, but not the store's key.
+#[test]
+fn chosen_trace_ids_are_spread_over_the_shards() {
+    let ids = (0u32..).map(|number| format!("{number:x}"));
+    let chosen = ids.filter(|id| Shard::of(fingerprint(id), 0, 8) == Shard::new(0, 8));
+    let script = Script::files(1).nodes(2, 1).layout(|layout| layout.pace.shard_bytes = 1);
+    let record =
+        chosen.take(800).fold(script, |it, id| it.trace_with_id(id, &[error(0, 0.0)])).check();
+    let mut sizes = vec![record.progress[0].1];
+    sizes.extend(record.progress.windows(2).map(|pair| pair[1].1 - pair[0].1));
+    assert!(sizes.iter().all(|&bytes| bytes < record.output.len() / 4), "{sizes:?}");
+}
+
+/// Even with the key, all that a producer can do is to make one part large. Here it has far more trace
+/// IDs than the assembler has memory for, and the planner too.
+#[test]
+fn a_part_with_more_trace_ids_than_fit_in_memory_is_written() {
+    let script =
+        Script::topic(1).reach_seconds(1.0).nodes(2, 1).one_trace_fails_in(2).backlog(8_000);
+    let script = script.layout(|layout| {
+        layout.pace.error_bytes_max = 2_000;
+        (layout.assemblers[0].set_bytes, layout.assemblers[0].sort_bytes) = (256, 20_000);
+        layout.assemblers[0].plan_cache_bytes = 2_000;
+    });
+    assert!(script.check().plans.iter().all(|plan| plan.shards <= 1));
+}
+
+#[test]
+fn traces_with_the_same_fingerprint_are_told_apart() {
+    let mut seen = std::collections::BTreeMap::new();
+    let mut ids = (0u64..).map(|number| format!("{number:x}"));
+    let twins = ids.find_map(|id| Some((seen.insert(fingerprint(&id), id.clone())?, id)));
+    let (failing, healthy) = twins.unwrap();
+    let script = Script::files(1).trace_with_id(failing, &[error(0, 0.0)]);
+    script.trace_with_id(healthy, &[span(0, 0.0)]).check();
+}
+
+#[test]
+fn a_part_is_not_written_while_no_collector_can_read_one_of_its_streams() {
+    let script =
+        Script::files(2).nodes(1, 1).reach_seconds(2.0).trace(&[error(0, 0.5), span(1, 0.5)]);
+    let trap = etg_sim::Trap {
+        fault_at: |moment| {
+            let is_pull = matches!(
+                moment.step,
+                etg_sim::Step::Serves(etg_cluster::protocol::Call::Assemble { .. })
+            );
+            is_pull.then_some(CopyMissing(Collector(0), 1))
+        },
+        skip: 0,
+        lasts: Some(etg_sim::seconds(3.0)),
+    };
+    assert!(script.trap(trap).check().trap_has_sprung);
+}
+
+#[test]
+fn writes_whose_outcome_is_unknown_lose_nothing() {
+    let script = Script::files(2).one_trace_fails_in(1).traffic(0.0..10.0);
+    let script =
+        script.layout(|layout| layout.assemblers.iter_mut().for_each(|it| it.page_bytes = 200));
+    script.fault(1.0..9.0, StoreUnsure((0..3).map(Assembler).collect())).check();
+}
+
+/// The leader sleeps until retention has deleted the window that it was about to plan.
+#[test]
+fn retention_overtakes_a_paused_leader_and_a_slow_part() {
+    let retention = etg_cluster::Retention {
+        age: Some(etg_sim::seconds(0.001)),
+        bytes: None,
+        interval: etg_sim::seconds(0.05),
+    };
+    let script = Script::files(2).traffic(0.0..12.0).layout(|layout| layout.retention = retention);
+    let record =
+        script.fault(2.0..8.0, Pause(Assembler(0))).fault(9.0..10.0, Pause(Assembler(2))).check();
+    assert!(record.deletions.plans_recreated > 0);
+}
