@@ -21,7 +21,7 @@
 
 mod checkers;
 mod fault;
-//pub mod fuzz;
+pub mod fuzz;
 mod generate;
 mod random;
 mod record;

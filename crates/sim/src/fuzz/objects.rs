@@ -1,14 +1,15 @@
 //! Stored objects: none may make a reader or a resuming planner panic, whatever its checksum.
 
 use arbitrary::Unstructured;
+use etg_cluster::protocol::{decode, encode};
+use etg_core::BlockEntry;
 use etg_store::{Next, Output};
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
-use serde_json::Value;
 
+use super::input::{choose, some_bytes, tamper, tamper_with_value};
 use super::rig::{self, GENUINE};
-use super::{choose, forge, some_bytes};
-use crate::run::on_simulated_time;
+use crate::runtime::on_simulated_time;
 
 const SKIPPABLE_FRAME: u32 = 0x184d_2a5e;
 const FOOTER_BYTES: usize = 12;
@@ -50,7 +51,7 @@ fn spoil(input: &mut Unstructured, object: &[u8]) -> Vec<u8> {
         2 => frame = [&frame[..choose(input, frame.len())], &some_bytes(input)].concat(),
         3 | 4 => header = tamper_with_json(input, &header),
         _ => {
-            let content = tamper_with_json(input, &zstd::decode_all(&frame[..]).unwrap());
+            let content = tamper_with_content(input, &zstd::decode_all(&frame[..]).unwrap());
             frame = zstd::bulk::compress(&content, 1).unwrap();
         }
     }
@@ -63,33 +64,26 @@ fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
+/// A plan is a line of JSON, followed by its blocks in the postcard format.
+fn tamper_with_content(input: &mut Unstructured, content: &[u8]) -> Vec<u8> {
+    let plan = memchr::memchr(b'\n', content).and_then(|end| {
+        Some((&content[..end], decode::<Vec<BlockEntry>>(&content[end + 1..]).ok()?))
+    });
+    match plan {
+        Some((plan, blocks)) if choose(input, 3) == 0 => {
+            [plan, b"\n", &encode(&tamper(input, blocks))].concat()
+        }
+        Some((plan, blocks)) => {
+            [tamper_with_json(input, plan), vec![b'\n'], encode(&blocks)].concat()
+        }
+        None => tamper_with_json(input, content),
+    }
+}
+
 fn tamper_with_json(input: &mut Unstructured, text: &[u8]) -> Vec<u8> {
     let Ok(mut value) = serde_json::from_slice(text) else { return some_bytes(input) };
     for _ in 0..=choose(input, 4) {
         tamper_with_value(input, &mut value);
     }
     value.to_string().into()
-}
-
-fn tamper_with_value(input: &mut Unstructured, value: &mut Value) {
-    match value {
-        Value::Number(number) => *value = forge(input, number.as_u64().unwrap_or(0)).into(),
-        Value::String(text) => {
-            *text = ["ended", "line_start", "inside_long_line"][choose(input, 3)].into();
-        }
-        Value::Array(items) if !items.is_empty() => {
-            let item = choose(input, items.len());
-            match choose(input, 8) {
-                1 => items.truncate(item),
-                2 => drop(items.remove(item)),
-                3 => items.push(items[item].clone()),
-                _ => tamper_with_value(input, &mut items[item]),
-            }
-        }
-        Value::Object(fields) => {
-            let field = choose(input, fields.len());
-            fields.values_mut().nth(field).into_iter().for_each(|v| tamper_with_value(input, v));
-        }
-        _ => *value = vec![forge(input, 0)].into(),
-    }
 }

@@ -3,7 +3,7 @@
 use arbitrary::Unstructured;
 use prost::encoding::{bytes, fixed32, fixed64, uint64};
 
-use super::choose;
+use super::input::choose;
 
 const SPAN_DEPTH: usize = 3;
 const KEYS: [&str; 5] = ["error", "code", "ok", "other", ""];

@@ -2,12 +2,14 @@
 //! whatever it stores must convert.
 
 use arbitrary::Unstructured;
-use etg_core::{Filter, Format, Position, Rules, Shard};
+use etg_core::{Format, Rules};
 use etg_otlp::Encoder;
 use etg_reference::Expected;
 use serde_json::value::RawValue;
 
-use super::{choose, index_in_pieces, odd_records};
+use super::indexing::{index, trace, write_trace};
+use super::input::choose;
+use super::odd_records;
 
 const RULES: [&str; 2] = ["code>=500", "ok!=true"];
 
@@ -18,41 +20,22 @@ pub fn records(input: &[u8]) {
     let piece_bytes = choose(input, 256) + 1;
     let stream = stream(input, format);
     let rules = Rules::new(&RULES.map(|rule| rule.parse().unwrap()));
-    let mut index = index_in_pieces(format, &stream, &rules, piece_bytes);
-    assert_eq!(index.end(), index_in_pieces(format, &stream, &rules, usize::MAX).end());
+    let (mut index, error_ids) = index(format, &stream, &rules, piece_bytes);
 
     if piece_bytes.is_multiple_of(2) {
-        index.pack();
+        index.compress();
     }
-    let (everywhere, shard) = (Position(0)..Position(u64::MAX), Shard::new(0, 1).unwrap());
-    let layout = index.layout();
     let (mut output, encoder) = (Vec::new(), Encoder::new(format, rules));
-    for id in index.error_ids(&everywhere, shard) {
-        let filter = Filter::decode(&Filter::encode(32, [id.fingerprint()].into_iter())).unwrap();
-        let mut framed = Vec::new();
-        for (_, span) in index.matching_spans(&everywhere, &filter) {
-            let (item, start) = (index.item(&layout, span), framed.len());
-            let copy = |range: std::ops::Range<u32>, out: &mut Vec<u8>| {
-                out.extend(&stream[range.start as usize..range.end as usize]);
-                Ok::<_, ()>(())
-            };
-            item.write(&mut framed, copy).unwrap();
-            assert_eq!(item.framed_bytes(), framed.len() - start);
-            assert!(item.recognises(&framed[start..]));
-        }
-        let mut items: Vec<_> = format.items(&framed).collect();
-        items.retain(|item| format.sort_key(item).unwrap().0 == id);
-        items.sort_by_key(|item| format.sort_key(item));
-        check_conversions(&encoder, &items);
-        for item in items.into_iter().chain([&[][..]]) {
-            format.frame(item, |bytes| output.extend(bytes));
-        }
+    for id in error_ids {
+        let items = trace(format, &stream, &index, id);
+        check_conversions(&encoder, &Vec::from_iter(items.iter().map(Vec::as_slice)));
+        write_trace(format, &items, &mut output);
     }
 
     let rules = etg_reference::Rules::parse(&RULES.map(String::from)).unwrap();
     let expected = Expected::from_memory_of(format.to_string().parse().unwrap(), &[stream], &rules);
     assert_eq!(
-        (index.end().spans, index.end().malformed),
+        (index.counts().spans, index.counts().malformed),
         (expected.spans(), expected.malformed())
     );
     let report = expected.check(&output[..]).unwrap();

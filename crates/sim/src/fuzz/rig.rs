@@ -1,26 +1,26 @@
 //! A tiny cluster without a network, and the genuine calls and objects of one run of it.
 
-use std::io;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_cluster::protocol::{Answer, Call};
 use etg_cluster::{
-    Assembler, AssemblerLimits, CallError, Collector, CollectorLimits, Node, Pace, Planner,
+    Assembler, AssemblerLimits, CallError, Collector, CollectorLimits, Coordinator, Node, Retention,
 };
-use etg_core::{Rules, StreamId};
-use etg_source::{ByteStream, Extent, Opened, Streams};
+use etg_core::planner::Pace;
+use etg_core::{Bounds, Cursor, Format, Interval, Settings, StreamEnd, StreamId};
+use etg_source::{Change, Ends, Filled, More, Reader, ReaderLimits, Readers, Source, SourceError};
 use etg_store::{Manifest, Store};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::time::{sleep, timeout};
 
-use crate::millis;
-use crate::run::on_simulated_time;
+use crate::random::millis;
+use crate::runtime::on_simulated_time;
 
 /// Lies may well keep the work from ending.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -66,28 +66,26 @@ pub fn store(memory: &InMemory) -> Store {
 }
 
 pub fn collector() -> Collector {
-    let limits = CollectorLimits { index_bytes: 4 << 10, reply_bytes: 40 };
-    Collector::new(Box::new(Texts), etg_core::Format::Lines, Rules::new(&[]), limits)
+    let reading = ReaderLimits { readers: 1, cached_bytes: 0 };
+    let limits = CollectorLimits { index_bytes: 4 << 10, reply_bytes: 40, reading };
+    Collector::new(Box::new(Texts), Format::Lines, limits, 1)
 }
 
 pub fn assembler(store: &Store, collector: Arc<dyn Node>) -> Arc<Assembler> {
-    let manifest = Manifest::new(
-        1,
-        vec!["a.log".into(), "b.log".into()],
-        etg_core::Bounds::lines(3),
-        Vec::new(),
-    );
-    let limits = AssemblerLimits { parts: 1, calls: 2, sort_bytes: 1 << 20, page_bytes: 100 };
-    Arc::new(Assembler::new(store.clone(), manifest, vec![collector], limits))
+    let settings = Settings::new(Bounds::lines(3), Vec::new());
+    let manifest = Manifest::new(1, vec!["a.log".into(), "b.log".into()], settings);
+    let limits = AssemblerLimits { page_bytes: 100, ..AssemblerLimits::within(64 << 20) };
+    Arc::new(Assembler::new(store.clone(), manifest, vec![(collector, None)], limits))
 }
 
 /// Runs the cluster on `store`, with `tap` between the collector's answers and their caller.
 pub async fn plan(store: &Store, tap: impl Fn(&Call, &mut Answer) + Send + Sync + 'static) {
     let assembler = assembler(store, Arc::new(Tapped { collector: collector(), tap }));
-    let pace = Pace { window_lines_max: 12, block_bytes: 120, shard_errors: 1, ..Pace::default() };
-    let planner = Planner::new(assembler.clone(), 0, vec![assembler], pace);
+    let pace = Pace { window_spans_max: 12, block_bytes: 120, shard_bytes: 100, ..Pace::default() };
+    let coordinator =
+        Coordinator::new(assembler.clone(), 0, vec![assembler], pace, Retention::default());
     // Halting is a fine answer to a lie.
-    let _ = timeout(PATIENCE, planner.run()).await;
+    let _ = timeout(PATIENCE, coordinator.run()).await;
 }
 
 struct Tapped<T> {
@@ -105,28 +103,56 @@ impl<T: Fn(&Call, &mut Answer) + Send + Sync> Node for Tapped<T> {
     }
 }
 
+/// [`STREAMS`] as files that have ended.
 struct Texts;
 
-struct Text(&'static [u8]);
+struct TextReader {
+    /// Up to the end of the interval.
+    text: &'static [u8],
+    next: u64,
+}
 
-impl Streams for Texts {
-    fn count(&self) -> io::Result<usize> {
-        Ok(2)
+fn text(stream: StreamId) -> Result<&'static [u8], SourceError> {
+    let text = STREAMS.get(stream.index()).map(String::as_bytes);
+    text.ok_or_else(|| SourceError::Unavailable("there is no such stream".into()))
+}
+
+#[async_trait]
+impl Source for Texts {
+    fn is_remote(&self) -> bool {
+        false
     }
 
-    fn open(&self, stream: StreamId) -> io::Result<Opened<'_>> {
-        Ok(Opened::bytes(Text(
-            STREAMS.get(stream.index()).ok_or(io::ErrorKind::NotFound)?.as_bytes(),
-        )))
+    async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
+        let end = |&stream| Ok(StreamEnd { offset: text(stream)?.len() as u64, is_final: true });
+        Ok(Ends { stream_count: 2, ends: streams.iter().map(end).collect() })
+    }
+
+    fn open<'a>(&'a self, intervals: &'a [Interval], _: usize) -> Readers<'a> {
+        let open = |Interval { stream, from, until }| {
+            let text = text(stream)?;
+            text.get(from.offset as usize..).ok_or(Change::Shrunk)?;
+            let text = text.get(..until.offset as usize).ok_or(SourceError::BeyondEnd)?;
+            Ok(Box::new(TextReader { text, next: from.offset }) as Box<dyn Reader>)
+        };
+        stream::iter(intervals.iter().copied().map(open).enumerate()).boxed()
     }
 }
 
-impl ByteStream for Text {
-    fn extent(&self) -> io::Result<Extent> {
-        Ok(Extent { bytes: self.0.len() as u64, has_ended: true })
+#[async_trait]
+impl Reader for TextReader {
+    async fn read(&mut self, buffer: &mut [u8], _: usize) -> Result<Filled, SourceError> {
+        let mut rest = self.text.get(self.next as usize..).unwrap_or_default();
+        let bytes = std::io::Read::read(&mut rest, buffer)?;
+        self.next += bytes as u64;
+        Ok(Filled { bytes, more: if rest.is_empty() { More::None } else { More::Unbuffered } })
     }
 
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        io::Read::read_exact(&mut self.0.get(offset as usize..).unwrap_or_default(), buffer)
+    fn cursor(&self, unused_bytes: usize) -> Result<Cursor, SourceError> {
+        Ok(Cursor::at(self.next - unused_bytes as u64))
+    }
+
+    fn seek(&mut self, from: Cursor, skip_bytes: u64) {
+        self.next = from.offset + skip_bytes;
     }
 }
