@@ -45,8 +45,8 @@ fn stalled(progress: &Progress) -> impl Iterator<Item = (&Wait, Cause)> {
     })
 }
 
-/// The state of each stream. No stream's lag is reported as more than `oldest_error_seconds`, which
-/// is also the only bound on it while a new leader has yet to catch up.
+/// The state of each stream. While a new leader has yet to catch up with a stream, it cannot tell
+/// that stream's lag, so `oldest_error_seconds` stands in as an upper bound.
 pub fn stream_statuses(
     manifest: &Manifest,
     progress: &Progress,
@@ -79,7 +79,7 @@ pub fn stream_statuses(
         };
         let (name, output) = (manifest.stream_name(id), stream.output_position);
         let indexed = StreamStatus::new(name, stream.totals, stream.indexed_offset, output);
-        let unread = stream.unindexed_offsets;
+        let unread = stream.unindexed_offsets.filter(|_| state != StreamState::Unreadable);
         StreamStatus { state, unread, lag_seconds, silent_seconds, ..indexed }
     }))
 }
@@ -139,7 +139,7 @@ impl Situation<'_> {
             }
             (Cause::Source, _) => {
                 let source = if self.manifest.topic.is_some() { "Kafka" } else { "disk" };
-                let summary = format!("The collectors cannot read {unreadable} from {source}");
+                let summary = format!("Reading from {source} fails for {unreadable}");
                 (Condition::SourceUnavailable, summary)
             }
             (Cause::Assemblers, Task::Assemble(window)) => {

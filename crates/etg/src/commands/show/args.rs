@@ -18,7 +18,7 @@ pub struct Args {
     pub(super) streams: Option<Source>,
     #[command(flatten)]
     pub(super) kafka: KafkaConfigFlag,
-    /// Also print every span's tags, and the positions that were gathered in each stream
+    /// Also print every span's tags, and the positions that were searched in each stream
     #[arg(long, short)]
     pub(super) verbose: bool,
     /// Print it as JSON

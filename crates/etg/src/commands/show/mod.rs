@@ -84,9 +84,9 @@ fn evidence(stored: &Stored, manifest: &Manifest, verbose: bool, width: usize) -
         (plan.settings.bounds.reach, several(plan.streams.len() as u64, "stream"));
     let from = plan.streams.iter().map(|stream| stream.read.start.0).min().unwrap_or(0);
     let to = plan.streams.iter().map(|stream| stream.read.end.0).max().unwrap_or(0);
-    let gathered = format!(
-        "window {} gathered positions {} to {} of {streams}, once each had ended or was the reach of \
-         {reach} past the error",
+    let searched = format!(
+        "window {} searched positions {} to {} of {streams}, after each had ended or advanced the \
+         reach of {reach} past the error",
         plan.window,
         count(from),
         count(to),
@@ -97,10 +97,10 @@ fn evidence(stored: &Stored, manifest: &Manifest, verbose: bool, width: usize) -
             YELLOW,
             "▲ Possibly incomplete: it lies near a gap in the topic, and may lack spans.".into(),
         ),
-        0 => (GREEN, format!("✓ Whole: {gathered}.")),
+        0 => (GREEN, format!("✓ Whole: {searched}.")),
         _ => {
             let late = several(late, "late span");
-            (YELLOW, format!("▲ Producers broke the reach: {late} came after {gathered}."))
+            (YELLOW, format!("▲ The reach was too short: {late} arrived after {searched}."))
         }
     };
     let mut text = format!("\n{style}{}{style:#}\n", wrap(&sentence, width, "  "));
