@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 use std::time::SystemTime;
 
 use anstyle::{AnsiColor, Style};
-use etg_status::words::defuse;
+use etg_status::words::sanitize;
 use serde_json::{Map, Value};
 use tracing::field::{Field, Visit};
 use tracing::{Event, Level, Subscriber};
@@ -77,7 +77,8 @@ pub fn fatal(line: &str) {
     match LOG.get().filter(|log| log.format == Format::Json) {
         Some(_) => tracing::error!("{line}"),
         None => {
-            let lines: Vec<_> = line.lines().map(|line| defuse(line, MESSAGE_CHARS_MAX)).collect();
+            let lines: Vec<_> =
+                line.lines().map(|line| sanitize(line, MESSAGE_CHARS_MAX)).collect();
             write_line(lines.join("\n"));
         }
     }
@@ -127,7 +128,7 @@ impl Visit for Fields {
     }
 
     fn record_str(&mut self, field: &Field, value: &str) {
-        self.0.insert(field.name().into(), defuse(value, MESSAGE_CHARS_MAX).into());
+        self.0.insert(field.name().into(), sanitize(value, MESSAGE_CHARS_MAX).into());
     }
 
     fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anstyle::{AnsiColor, Style};
 use anyhow::Result;
-use etg_status::words::defuse;
+use etg_status::words::sanitize;
 use unicode_width::{UnicodeWidthChar, UnicodeWidthStr};
 
 pub const BOLD: Style = Style::new().bold();
@@ -81,7 +81,7 @@ struct Sanitized<W>(W);
 impl<W: Write> Write for Sanitized<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let text = String::from_utf8_lossy(bytes);
-        let lines: Vec<_> = text.split('\n').map(|line| defuse(line, usize::MAX)).collect();
+        let lines: Vec<_> = text.split('\n').map(|line| sanitize(line, usize::MAX)).collect();
         self.0.write_all(lines.join("\n").as_bytes()).map(|()| bytes.len())
     }
 

@@ -12,7 +12,7 @@ use strum::VariantArray;
 use crate::monitor::{CALL_NAMES, CallCounts, Monitor};
 use crate::report::{Detail, Overview, now_millis};
 use crate::snapshot::{Condition, StreamStatus, unread_unit};
-use crate::words::defuse;
+use crate::words::sanitize;
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -48,7 +48,7 @@ impl Scrape {
 
 /// Escapes the value, because the library does not, and a stream's file may have any name.
 fn label(key: &'static str, value: &str) -> Labels {
-    vec![(key, defuse(value, 256).replace('\\', r"\\").replace('"', "\\\""))]
+    vec![(key, sanitize(value, 256).replace('\\', r"\\").replace('"', "\\\""))]
 }
 
 /// All of a node's metrics, as OpenMetrics text.

@@ -17,7 +17,7 @@ use crate::snapshot::{
 };
 use crate::stored::StoredProgress;
 use crate::verdict::malformed_input;
-use crate::words::defuse;
+use crate::words::sanitize;
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 /// However many people are looking, the assemblers are asked no more often than this.
@@ -202,7 +202,7 @@ fn sanitized(mut status: ClusterStatus) -> ClusterStatus {
     let of_nodes =
         status.nodes.iter_mut().flat_map(|node| node.problem.iter_mut().chain([&mut node.address]));
     for text in names.chain(of_nodes).chain([&mut status.verdict.sentence]) {
-        *text = defuse(text, TEXT_CHARS_MAX);
+        *text = sanitize(text, TEXT_CHARS_MAX);
     }
     status
 }

@@ -40,7 +40,7 @@ pub struct Members {
     /// Whether the nodes are called with TLS.
     pub uses_tls: bool,
     /// The assemblers other than this one.
-    pub colleagues: Vec<Arc<dyn Node>>,
+    pub peers: Vec<Arc<dyn Node>>,
 }
 
 /// Tracks the age of the oldest error that is not yet output, and what that error is waiting for.
@@ -158,7 +158,7 @@ impl Watch {
     }
 
     async fn ask_peers(&self, only: Option<usize>, is_brief: bool) -> Vec<(usize, Overview)> {
-        let peers = self.state.lock().unwrap().members.colleagues.clone();
+        let peers = self.state.lock().unwrap().members.peers.clone();
         let ask = async |peer: usize| {
             Some((peer, report::ask(&*peers[peer], is_brief).await.ok()?.overview?))
         };

@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 /// Escapes the control characters in `text`, so that a terminal does not act on them, and truncates
 /// it to about `chars_max` characters.
-pub fn defuse(text: &str, chars_max: usize) -> String {
+pub fn sanitize(text: &str, chars_max: usize) -> String {
     let mut safe = String::with_capacity(text.len().min(chars_max));
     for (number, character) in text.chars().enumerate() {
         match character {
@@ -57,8 +57,8 @@ mod tests {
 
     #[test]
     fn controls_and_overrides_are_spelt_out() {
-        assert_eq!(defuse("é\x1b[2J\u{9b}\u{202e}\r\"", 99), "é\\u{1b}[2J\\u{9b}\\u{202e}\\r\"");
-        assert_eq!(defuse("abcd", 3), "abc…");
+        assert_eq!(sanitize("é\x1b[2J\u{9b}\u{202e}\r\"", 99), "é\\u{1b}[2J\\u{9b}\\u{202e}\\r\"");
+        assert_eq!(sanitize("abcd", 3), "abc…");
         assert_eq!((count(1_002_030), seconds(200.0)), ("1,002,030".into(), "3 min 20 s".into()));
     }
 }

@@ -47,7 +47,7 @@ impl Findings {
             Ok((_, text)) => (AnsiColor::Green, "ok  ", text.clone()),
             Err(error) => (AnsiColor::Red, "FAIL", format!("{error:#}")),
         };
-        let (style, text) = (colour.on_default(), etg_status::words::defuse(&text, usize::MAX));
+        let (style, text) = (colour.on_default(), etg_status::words::sanitize(&text, usize::MAX));
         anstream::println!("{style}{mark}{style:#}  {subject:<8} {text}");
         self.has_failed |= result.is_err();
         result.ok().map(|(value, _)| value)

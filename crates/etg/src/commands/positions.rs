@@ -60,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
     for Row { stream, needed_from: needed, repair_from: repair } in &rows {
         let numbers = [needed.position, needed.offset, repair.position, repair.offset];
         line(
-            &etg_status::words::defuse(stream, usize::MAX),
+            &etg_status::words::sanitize(stream, usize::MAX),
             numbers.map(|number| number.to_string()),
         )?;
     }

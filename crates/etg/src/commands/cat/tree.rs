@@ -5,7 +5,7 @@ use std::fmt::{self, Write as _};
 
 use etg_core::line::{self, LINE_BYTES_MAX, Span};
 use etg_otlp::Encoder;
-use etg_status::words::{defuse, several};
+use etg_status::words::{sanitize, several};
 use etg_trace::{TreeNode, call_order};
 
 use super::printer;
@@ -109,7 +109,7 @@ struct Printable<'a>(&'a [u8]);
 
 impl fmt::Display for Printable<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&defuse(&String::from_utf8_lossy(self.0), FIELD_CHARS_MAX))
+        f.write_str(&sanitize(&String::from_utf8_lossy(self.0), FIELD_CHARS_MAX))
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use etg_core::{StreamId, TraceId};
-use etg_status::words::{count, defuse, several};
+use etg_status::words::{count, sanitize, several};
 use etg_status::{ClusterStatus, StoredProgress, Verdict};
 use etg_store::{Manifest, Store};
 use serde::Serialize;
@@ -65,7 +65,7 @@ pub async fn explain(
     let observer = args.cluster.observer(store.clone(), manifest.clone())?;
     let status = observer.status().await;
     let waiting_error = find_waiting_error(store, ids, progress).await?;
-    let name = |stream| defuse(&manifest.stream_name(stream), NAME_CHARS_MAX);
+    let name = |stream| sanitize(&manifest.stream_name(stream), NAME_CHARS_MAX);
     let search = async |source| {
         let config = KafkaConfigFlag { kafka_config: args.kafka.kafka_config.clone() };
         in_streams::find(&StreamsFlags { source, config }, (store, manifest), ids, progress).await

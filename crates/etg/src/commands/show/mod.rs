@@ -15,7 +15,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use etg_core::{Format, Rules, StreamId, TraceId};
 use etg_status::StoredProgress;
-use etg_status::words::{count, defuse, several};
+use etg_status::words::{count, sanitize, several};
 use etg_store::Manifest;
 use etg_trace::{Decoder, Span, Trace};
 use serde_json::{Value, json};
@@ -105,7 +105,7 @@ fn evidence(stored: &Stored, manifest: &Manifest, verbose: bool, width: usize) -
     };
     let mut text = format!("\n{style}{}{style:#}\n", wrap(&sentence, width, "  "));
     for (id, stream) in (0..).map(StreamId).zip(&plan.streams).filter(|_| verbose) {
-        let name = defuse(&manifest.stream_name(id), NAME_CHARS_MAX);
+        let name = sanitize(&manifest.stream_name(id), NAME_CHARS_MAX);
         let (from, to) = (count(stream.read.start.0), count(stream.read.end.0));
         let end = if stream.indexed.has_ended() { ", ended" } else { "" };
         writeln!(text, "{DIM}  {name}  {from} to {to}{end}{DIM:#}")?;

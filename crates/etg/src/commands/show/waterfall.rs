@@ -3,7 +3,7 @@
 use std::fmt::{self, Write};
 
 use anstyle::{AnsiColor, Style};
-use etg_status::words::{defuse, several};
+use etg_status::words::{sanitize, several};
 use etg_trace::{Span, Trace, TreeNode};
 use unicode_width::UnicodeWidthStr;
 
@@ -84,7 +84,7 @@ impl Waterfall<'_> {
         let summary = format!("{}: {spans}, {errors}", name(trace.entry()));
         writeln!(text, "{}\n", self.paragraph(&summary, ""))?;
         let colon = if origin.message.is_empty() { "" } else { ": " };
-        let message = defuse(&origin.message, TEXT_CHARS_MAX);
+        let message = sanitize(&origin.message, TEXT_CHARS_MAX);
         let began = format!("✗ Began in {}{colon}{message}", name(origin));
         writeln!(text, "{0}{1}{0:#}", RED.bold(), wrap(&began, self.width, "  "))?;
         writeln!(text, "{DIM}{}{DIM:#}", self.paragraph(&tags(origin), "  "))?;
@@ -168,13 +168,13 @@ fn bar(from: usize, to: usize) -> String {
 }
 
 fn name(span: &Span) -> String {
-    defuse(&format!("{} {}", span.service, span.operation), TEXT_CHARS_MAX)
+    sanitize(&format!("{} {}", span.service, span.operation), TEXT_CHARS_MAX)
 }
 
 fn tags(span: &Span) -> String {
     let tags = span.all_tags().map(|tag| format!("{}={}", tag.key, tag.value.text()));
     let events = span.events.iter().map(|event| format!("event:{}", event.name));
-    tags.chain(events).map(|tag| defuse(&tag, TEXT_CHARS_MAX)).collect::<Vec<_>>().join("  ")
+    tags.chain(events).map(|tag| sanitize(&tag, TEXT_CHARS_MAX)).collect::<Vec<_>>().join("  ")
 }
 
 fn duration(nanos: u64) -> String {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use crossterm::event::{Event, EventStream, KeyCode, KeyModifiers};
-use etg_status::words::{count, defuse, seconds};
+use etg_status::words::{count, sanitize, seconds};
 use etg_status::{ClusterStatus, Condition, Observer, Sample, Verdict};
 use futures::StreamExt;
 use ratatui::layout::{Constraint, Layout, Rect};
@@ -48,7 +48,7 @@ async fn show(
     let mut terminate = signal(SignalKind::terminate())?;
     let verdict = Verdict { condition: Condition::Backlog, sentence: "Asking the nodes…".into() };
     let mut screen = Screen {
-        title: defuse(&flags.store.location.to_string(), 200),
+        title: sanitize(&flags.store.location.to_string(), 200),
         status: ClusterStatus { verdict, ..ClusterStatus::default() },
         focus: 0,
         scrolls: [0; 2],

@@ -69,11 +69,11 @@ impl Membership {
     /// The membership, for status reports. `assemblers` must come from [`Self::assemblers`].
     pub fn members(&self, assemblers: &[Arc<dyn Node>], uses_tls: bool) -> etg_status::Members {
         let addresses = |list: &[Member]| list.iter().map(|node| node.address.clone()).collect();
-        let mut colleagues = assemblers.to_vec();
-        colleagues.remove(self.lists.own_index);
+        let mut peers = assemblers.to_vec();
+        peers.remove(self.lists.own_index);
         let (collectors, assemblers) =
             (addresses(&self.lists.collectors), addresses(&self.lists.assemblers));
-        etg_status::Members { collectors, assemblers, uses_tls, colleagues }
+        etg_status::Members { collectors, assemblers, uses_tls, peers }
     }
 
     pub fn collector_count(&self) -> usize {
