@@ -37,27 +37,33 @@ plant retry-looks-back-no-further 'outage.start.min(entered)' 'entered'
 
 file=core/src/planner/machine.rs
 plant any-delay-is-an-outage 'failure.cause == Cause::Source' 'true'
+
+file=core/src/planner/planning.rs
 plant outages-are-not-saved 'self.cuts.outages.clone()' 'Default::default()'
 plant silence-is-not-saved 'is_waiting && has_time_passed' 'false'
 plant plan-has-time-of-last-cut 'self.cuts.time_at(now)' 'self.cuts.time'
 plant quiet-topic-releases-nothing 'history.read != stream.read' 'false'
-plant markers-are-not-saved 'block.end != history.cursor' 'block.counts.positions > 0'
-plant unfinished-windows-are-released 'self.open_windows.front().map(|window| &window.plan)' 'None'
 plant time-alone-closes-no-window 'self.histories.iter().any(is_due_by_time)' 'false'
 plant no-early-output 'windows.estimate(end, &read_end).errors > 0' 'false'
 plant no-part-for-late-spans 'may_have_late_spans.into()' '0'
 plant uncached-windows-are-sharded 'range.spans <= self.capacity.pullable_spans' 'true'
-plant windows-ignore-capacity 'self.capacity.pullable_spans / 8' 'u64::MAX'
+
+file=core/src/planner/indexing.rs
+plant markers-are-not-saved 'block.end != history.cursor' 'block.counts.positions > 0'
 plant backlog-skips-its-cuts 'ends.take(CUTS_AHEAD_MAX).find(|&end| end > issued)' 'ends.next_back().filter(|&end| end > issued)'
 plant dense-block-is-never-asked-for '!is_idle' 'true'
+
+file=core/src/planner/state.rs
+plant unfinished-windows-are-released 'self.open_windows.front().map(|window| &window.plan)' 'None'
+plant windows-ignore-capacity 'self.capacity.pullable_spans / 8' 'u64::MAX'
 
 file=core/src/planner/intervals.rs
 plant open-transaction-ends-the-interval 'State::Ready(now + TRANSACTION_POLL_INTERVAL)' 'State::Done'
 plant error-allowance-never-grows 'bytes.saturating_mul(2)' '0'
 
 file=core/src/window_rule.rs
-plant earlier-error-is-ignored '!self.has(Self::EARLIER_ERROR)' 'true'
-plant early-traces-are-output-again '!self.has(Self::BEGAN_EARLIER | Self::ERROR_SEEN_EARLIER)' 'true'
+plant earlier-error-is-ignored '!self.contains(Self::EARLIER_ERROR)' 'true'
+plant early-traces-are-output-again '!self.contains(Self::BEGAN_EARLIER | Self::ERROR_SEEN_EARLIER)' 'true'
 
 file=core/src/plan.rs
 plant late-from-owned-start 'self.new_from..self.read.end' 'self.owned.start..self.read.end'
@@ -75,7 +81,7 @@ plant stuck-standby-is-waited-for 'Some((other, self.assemblers.probe(other).awa
 plant all-standbys-take-over 'other < self.id' 'false'
 plant first-assembler-takes-leadership-back 'health.planning.is_some()' 'self.id > 0 && health.planning.is_some()'
 plant no-grace-at-start 'Instant::now() < grace_until' 'false'
-plant rivals-never-yield 'claim(id, health) > claim(self.id, self.assembler.health())' 'false'
+plant rivals-never-yield 'claim(id, health) > own_claim' 'false'
 plant standby-rushes-in-after-the-store 'asked.elapsed() > YIELD_INTERVAL' 'false'
 plant standby-ignores-new-plans 'latest > seen' 'false'
 plant lagging-leader-halts 'self.latest_window().await? > known' 'false'
@@ -109,10 +115,12 @@ file=cluster/src/dispatch/collectors.rs
 plant slow-source-makes-the-leader-stuck 'step.refresh()' '()'
 plant one-collector-is-asked-for-ends 'query as usize % 4' '0'
 
-file=cluster/src/coordinator/driver.rs
+file=cluster/src/coordinator/event_loop.rs
 plant adopt-only-the-latest 'latest.finished_below.0..latest.window.0' 'latest.window.0..latest.window.0'
-plant new-partitions-are-ignored 'stream_count as usize > known' 'false'
 plant shards-are-not-keyed 'xxhash_rust::xxh3::xxh3_64(&manifest.id.to_le_bytes())' '0'
+
+file=cluster/src/coordinator/reading.rs
+plant new-partitions-are-ignored 'stream_count as usize > known' 'false'
 
 file=cluster/src/assembler/part.rs
 plant lost-blocks-are-not-marked 'has_lost_blocks || gaps.are_near(plan)' 'gaps.are_near(plan)'

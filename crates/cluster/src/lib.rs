@@ -30,5 +30,5 @@ pub use collector::Collector;
 pub use coordinator::{Coordinator, Halt, Retention};
 pub use dispatch::{Placement, Readable};
 pub use limits::{AssemblerLimits, CollectorLimits, MEMORY_BYTES_MIN};
-pub use plan_log::{Blocks, PlanLog};
+
 pub use protocol::{CallError, Node};

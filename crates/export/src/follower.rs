@@ -123,14 +123,16 @@ impl Follower {
                 "traces are lost to this export: {expired} before they were sent; increase the retention"
             );
         }
-        self.traces.skip_to(*low_watermark);
+        self.traces.output().skip_to(*low_watermark);
         Ok(None)
     }
 
     async fn wait_before_polling(&mut self) -> Result<(), StoreError> {
-        retry_while_unavailable(async || self.traces.check_if_due(LOSS_CHECK_INTERVAL).await)
-            .await?;
-        sleep(POLL_INTERVAL.max(self.traces.poll_interval())).await;
+        retry_while_unavailable(async || {
+            self.traces.output().check_if_due(LOSS_CHECK_INTERVAL).await
+        })
+        .await?;
+        sleep(POLL_INTERVAL.max(self.traces.output().poll_interval())).await;
         Ok(())
     }
 }

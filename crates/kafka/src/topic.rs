@@ -360,11 +360,14 @@ impl PartitionReader<'_> {
 
     /// What is left, apart from any pause.
     fn more(&self) -> More {
-        match () {
-            () if self.records.is_at_end() => More::None,
-            () if !self.records.is_drained() => More::Buffered,
-            () if self.records.cursor.offset >= self.last_stable_offset => More::AfterTransaction,
-            () => More::Unbuffered,
+        if self.records.is_at_end() {
+            More::None
+        } else if !self.records.is_drained() {
+            More::Buffered
+        } else if self.records.cursor.offset >= self.last_stable_offset {
+            More::AfterTransaction
+        } else {
+            More::Unbuffered
         }
     }
 }

@@ -198,7 +198,7 @@ impl Follower<'_> {
             let next = self.app.runtime.block_on(async {
                 let next = traces.next().await?;
                 if matches!(next, NextTrace::Pending) {
-                    traces.check_if_due(check_interval).await?;
+                    traces.output().check_if_due(check_interval).await?;
                 }
                 Ok(next)
             });
@@ -219,13 +219,13 @@ impl Follower<'_> {
                 }
                 Err(StoreError::Expired { low_watermark, .. }) => {
                     at = Checkpoint { window: low_watermark, ..Checkpoint::default() };
-                    traces.skip_to(low_watermark);
+                    traces.output().skip_to(low_watermark);
                 }
                 next => {
                     self.commit()?;
                     let has_ended = matches!(next?, NextTrace::End);
                     self.sender.send(Work::Complete { at: polled_at, has_ended })?;
-                    thread::sleep(POLL_INTERVAL.max(traces.poll_interval()));
+                    thread::sleep(POLL_INTERVAL.max(traces.output().poll_interval()));
                     committed = Instant::now();
                 }
             }

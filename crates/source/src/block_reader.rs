@@ -201,9 +201,8 @@ impl BlockReader {
     ) -> Result<(), SourceError> {
         let Some(cache) = &self.cache else {
             let interval = [block.block.interval()];
-            return block
-                .copy_local(copies, &mut *open_one(&*self.source, &interval, 0).await?, out)
-                .await;
+            let mut reader = open_one(&*self.source, &interval, 0).await?;
+            return block.copy_local(copies, &mut *reader, out).await;
         };
         let ((from, wanted_bytes), _turn) = (block.fetch_for(copies), self.turn().await);
         let interval = [Interval { from, ..block.block.interval() }];

@@ -150,8 +150,7 @@ impl<'a, 'b> Indexer<'a, 'b> {
     }
 
     fn end_stream(&mut self) -> Result<(), SourceError> {
-        self.index
-            .end_stream(&self.tools.scratch[self.rest.start..self.rest.end], self.tools.rules);
+        self.index.end_stream(&self.tools.scratch[self.rest.clone()], self.tools.rules);
         self.consume(self.rest.len())
     }
 

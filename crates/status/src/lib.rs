@@ -36,6 +36,7 @@ pub use followers::Followers;
 pub use http::serve_http;
 pub use monitor::Monitor;
 pub use observer::Observer;
+pub use report::Addresses;
 pub use snapshot::{
     ClusterStatus, Condition, Counts, NodeState, NodeStatus, Role, Sample, StreamState,
     StreamStatus, Usage, Verdict,

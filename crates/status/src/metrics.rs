@@ -3,9 +3,9 @@
 use std::sync::atomic::AtomicU64;
 
 use prometheus_client::encoding::text;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use strum::VariantArray;
 
@@ -22,15 +22,11 @@ struct Scrape(Registry);
 
 impl Scrape {
     fn gauge(&mut self, name: &str, help: &str, value: f64) {
-        let gauge = Gauge::<f64, AtomicU64>::default();
-        gauge.set(value);
-        self.0.register(name, help, gauge);
+        self.0.register(name, help, ConstGauge::new(value));
     }
 
     fn counter(&mut self, name: &str, help: &str, value: f64) {
-        let counter = Counter::<f64>::default();
-        counter.inc_by(value);
-        self.0.register(name, help, counter);
+        self.0.register(name, help, ConstCounter::new(value));
     }
 
     fn gauges(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (Labels, f64)>) {
@@ -73,11 +69,8 @@ fn add_node(scrape: &mut Scrape, monitor: &Monitor) {
     let usage = monitor.usage();
     let labels = [label("role", monitor.role.name()), label("version", env!("CARGO_PKG_VERSION"))];
     scrape.gauges("etg_node_info", "Always 1", [(labels.concat(), 1.0)]);
-    scrape.gauge(
-        "etg_ready",
-        "1 if the node takes work",
-        f64::from(monitor.reason_not_ready().is_none()),
-    );
+    let is_ready = monitor.reason_not_ready().is_none();
+    scrape.gauge("etg_ready", "1 if the node takes work", f64::from(is_ready));
     let budget = usage.memory_budget_bytes as f64;
     scrape.gauge("etg_memory_budget_bytes", "The node's memory budget", budget);
     let peak = usage.memory_peak_bytes as f64;

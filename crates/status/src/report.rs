@@ -53,11 +53,15 @@ pub struct Detail {
     pub history: Vec<Sample>,
 }
 
+/// Where the cluster's nodes are called.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Addresses {
+    /// The collectors' addresses.
     pub collectors: Vec<String>,
+    /// The assemblers' addresses.
     pub assemblers: Vec<String>,
+    /// Whether the nodes are called with TLS.
     pub uses_tls: bool,
 }
 

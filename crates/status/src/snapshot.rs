@@ -260,8 +260,9 @@ pub struct Usage {
 }
 
 /// What a node is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum Role {
     Collector,
@@ -271,10 +272,7 @@ pub enum Role {
 impl Role {
     /// As in JSON.
     pub fn name(self) -> &'static str {
-        match self {
-            Self::Collector => "collector",
-            Self::Assembler => "assembler",
-        }
+        self.into()
     }
 }
 

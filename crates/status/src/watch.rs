@@ -33,12 +33,8 @@ const TICKS_TO_CLEAR_HALT: u32 = 5;
 /// The cluster's nodes, as one assembler knows them.
 #[derive(Clone, Default)]
 pub struct Members {
-    /// The collectors' addresses.
-    pub collectors: Vec<String>,
-    /// The assemblers' addresses.
-    pub assemblers: Vec<String>,
-    /// Whether the nodes are called with TLS.
-    pub uses_tls: bool,
+    /// Where they are called.
+    pub addresses: Addresses,
     /// The assemblers other than this one.
     pub peers: Vec<Arc<dyn Node>>,
 }
@@ -226,15 +222,12 @@ impl Watch {
             (None, Some((at, verdict))) if at.elapsed() < LEADER_VERDICT_TTL => verdict.clone(),
             (None, _) => Condition::NoPlanner.because("No assembler is planning."),
         };
-        let detail = (!is_brief).then(|| {
-            let Members { collectors, assemblers, uses_tls, .. } = state.members.clone();
-            Detail {
-                addresses: Addresses { collectors, assemblers, uses_tls },
-                suspected_collectors: self.assembler.suspected_collectors(),
-                suspected_assemblers: state.suspected_assemblers.clone(),
-                streams,
-                history: tracker.history.clone().into(),
-            }
+        let detail = (!is_brief).then(|| Detail {
+            addresses: state.members.addresses.clone(),
+            suspected_collectors: self.assembler.suspected_collectors(),
+            suspected_assemblers: state.suspected_assemblers.clone(),
+            streams,
+            history: tracker.history.clone().into(),
         });
         Some(Overview {
             is_planning: progress.is_some(),

@@ -175,12 +175,6 @@ impl Store {
         }
     }
 
-    /// Whether `window` has a plan, or had one that retention deleted.
-    pub async fn was_planned(&self, window: WindowId) -> Result<bool, StoreError> {
-        Ok(self.is_visible(&plan_name(window)).await?
-            || self.low_watermark().await?.window > window)
-    }
-
     /// The newest plan.
     pub async fn latest_plan(&self) -> Result<Option<StoredPlan>, StoreError> {
         let mut low_watermark = self.low_watermark().await?.window;

@@ -68,7 +68,11 @@ impl Store {
             if window == low_watermark || window % WINDOWS_PER_FOLDER == 0 {
                 listed = self.list_beside(&name).await?.into_iter().collect();
             }
-            if !listed.contains(&name) && !self.was_planned(WindowId(window)).await? {
+            // In this order: the listing may be incomplete, and retention may have overtaken it.
+            if !listed.contains(&name)
+                && !self.is_visible(&name).await?
+                && self.low_watermark().await?.window.0 <= window
+            {
                 return Err(StoreError::damaged(&name, "missing"));
             }
         }

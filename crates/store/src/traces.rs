@@ -2,7 +2,6 @@
 
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use etg_core::{Format, Shard, TraceId, WindowId};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
@@ -176,24 +175,9 @@ impl Traces {
         self.from.max(Checkpoint { window, shard, ..Checkpoint::default() })
     }
 
-    /// After [`StoreError::Expired`]: continues at the low watermark.
-    pub fn skip_to(&mut self, low_watermark: WindowId) {
-        self.output.skip_to(low_watermark);
-    }
-
-    /// See [`Output::check_not_lost`].
-    pub async fn check_not_lost(&self) -> Result<(), StoreError> {
-        self.output.check_not_lost().await
-    }
-
-    /// As [`Output::check_if_due`].
-    pub async fn check_if_due(&mut self, interval: Duration) -> Result<(), StoreError> {
-        self.output.check_if_due(interval).await
-    }
-
-    /// As [`Output::poll_interval`].
-    pub fn poll_interval(&self) -> Duration {
-        self.output.poll_interval()
+    /// The reader of pages underneath, for waiting on the store and for skipping expired windows.
+    pub fn output(&mut self) -> &mut Output {
+        &mut self.output
     }
 
     fn next_in_page(&mut self) -> Result<Option<TracePiece>, StoreError> {

@@ -144,11 +144,11 @@ impl<'store> PartMaker<'_, 'store> {
         let (mut sorted, mut steps) = (self.sorters.spans.sorted().await?, 0);
         let (mut trace, mut evidence, mut is_open) = (None, Evidence::NONE, false);
         while let Some((key, item)) = sorted.next()? {
-            if trace.replace(key.trace_id()) != trace {
-                if std::mem::take(&mut is_open) {
+            if trace != Some(key.trace_id()) {
+                if is_open {
                     self.part.end_trace();
                 }
-                evidence = Evidence::NONE;
+                (trace, evidence, is_open) = (Some(key.trace_id()), Evidence::NONE, false);
             }
             if key.record == Record::Evidence {
                 evidence |= key.evidence();

@@ -43,23 +43,14 @@ pub struct SortKey {
 
 impl SortKey {
     pub fn of_span(id: TraceId, start_time: u64, stream: StreamId, position: Position) -> Self {
-        let (value, digits) = (id.value(), id.digits());
-        let id = [(value >> 64) as u64, value as u64];
-        Self {
-            id,
-            digits,
-            record: Record::Span,
-            value: start_time,
-            stream: stream.0,
-            position: position.0,
-        }
+        let (digits, id) = (id.digits(), [(id.value() >> 64) as u64, id.value() as u64]);
+        let (StreamId(stream), Position(position)) = (stream, position);
+        Self { id, digits, record: Record::Span, value: start_time, stream, position }
     }
 
     pub fn of_evidence(id: TraceId, evidence: Evidence) -> Self {
-        Self {
-            record: Record::Evidence,
-            ..Self::of_span(id, evidence.bits().into(), StreamId(0), Position(0))
-        }
+        let key = Self::of_span(id, evidence.bits().into(), StreamId(0), Position(0));
+        Self { record: Record::Evidence, ..key }
     }
 
     pub fn trace_id(&self) -> TraceId {

@@ -70,9 +70,12 @@ impl Collector {
     /// has to read them again.
     pub async fn leave(&self) {
         self.is_leaving.store(true, Relaxed);
-        let mut served = None;
-        while served.replace(self.blocks_served.load(Relaxed)) != served {
+        loop {
+            let served = self.blocks_served.load(Relaxed);
             sleep(UNASKED_FOR).await;
+            if self.blocks_served.load(Relaxed) == served {
+                return;
+            }
         }
     }
 

@@ -63,11 +63,8 @@ impl WaitLog {
     /// With a reach in lines alone, names the stream that keeps the watermark from moving.
     fn report_stall(&mut self, progress: &Progress, manifest: &Manifest) {
         let Some(reach) = progress.settings.bounds.lines_alone() else { return };
-        let output = progress
-            .streams
-            .iter()
-            .map(|stream| stream.output_position.0)
-            .fold(0, u64::wrapping_add);
+        let positions = progress.streams.iter().map(|stream| stream.output_position.0);
+        let output = positions.fold(0, u64::wrapping_add);
         self.stall.take_if(|stall| stall.0 != output || progress.windows_open > 0);
         let (_, since, report_after) =
             self.stall.get_or_insert((output, Instant::now(), STALL_MIN));

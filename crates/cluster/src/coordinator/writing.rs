@@ -12,7 +12,7 @@ use tracing::{debug, warn};
 use super::driver::{Driver, Outcome, Performed};
 use super::halt::{Halt, StepError, retry};
 use crate::assembler::Assembler;
-use crate::dispatch::Sign;
+use crate::dispatch::CallStatus;
 use crate::protocol::{Answer, Call};
 
 impl Driver<'_> {
@@ -100,15 +100,15 @@ impl Driver<'_> {
         let is_spared = |&node: &usize| node == self.id && count >= 8;
         let order = (first..count).chain(0..first);
         let order = order.clone().filter(|node| !is_spared(node)).chain(order.filter(is_spared));
-        let on_sign = |sign: Sign| {
-            if let Sign::Silent = sign {
+        let on_status = |status: CallStatus| {
+            if let CallStatus::Silent = status {
                 let reason = format!("no assembler gets on with window {window}");
                 self.on_delay(Task::Assemble(window))(Failure { cause: Cause::Assemblers, reason });
             }
         };
         let Assembler { store, watchdog, .. } = self.assembler;
         let call = Call::Assemble { window, shard: shard.index() };
-        match self.assemblers.ask(order, &call, on_sign).await {
+        match self.assemblers.ask(order, &call, on_status).await {
             Ok((_, Answer::Assembled(summary))) => Ok(summary),
             Ok(_) => Err(StepError::malformed_answer(Cause::Assemblers)),
             Err(error) => match watchdog.during(store.check_retained(window)).await {

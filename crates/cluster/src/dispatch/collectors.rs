@@ -8,7 +8,7 @@ use etg_core::{Block, NodeIncarnation, StreamId};
 use etg_source::SourceError;
 use etg_store::Manifest;
 
-use super::peers::{Peers, Sign};
+use super::peers::{CallStatus, Peers};
 use super::placement::{Placement, Readable};
 use crate::protocol::{Answer, Call, CallError, Node};
 use crate::watchdog::Step;
@@ -108,24 +108,24 @@ impl Collectors {
         on_delay: impl Fn(Failure) + Send + Sync,
     ) -> Result<(usize, Answer), CallError> {
         let name = || self.manifest.stream_name(route.stream());
-        let on_sign = |sign: Sign| {
-            let failure = match sign {
-                Sign::Working => Failure {
+        let on_status = |status: CallStatus| {
+            let failure = match status {
+                CallStatus::Working => Failure {
                     cause: Cause::Source,
                     reason: format!("stream {} is slow to be read", name()),
                 },
-                Sign::Silent => Failure {
+                CallStatus::Silent => Failure {
                     cause: Cause::Collectors,
                     reason: format!("no collector answers for stream {}", name()),
                 },
-                Sign::Failed(error) => self.explain(route, error),
+                CallStatus::Failed(error) => self.explain(route, error),
             };
             if failure.cause == Cause::Source {
                 step.refresh();
             }
             on_delay(failure);
         };
-        self.peers.ask(self.order(route), call, on_sign).await.map_err(|error| match error {
+        self.peers.ask(self.order(route), call, on_status).await.map_err(|error| match error {
             CallError::Source(stream, SourceError::Changed(change)) => CallError::StreamChanged(
                 format!("stream {} {}", self.manifest.stream_name(stream), change.with_remedy()),
             ),

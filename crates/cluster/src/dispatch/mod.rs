@@ -8,5 +8,5 @@ mod peers;
 mod placement;
 
 pub use self::collectors::{Collectors, Route};
-pub use self::peers::{Peers, Sign};
+pub use self::peers::{CallStatus, Peers};
 pub use self::placement::{Placement, Readable};

@@ -67,7 +67,7 @@ struct NodeState {
 }
 
 /// What a caller is told while its call is not answered yet.
-pub enum Sign<'a> {
+pub enum CallStatus<'a> {
     /// A node that has the call is alive and well.
     Working,
     /// No node that has the call gives a sign of life.
@@ -134,26 +134,27 @@ impl Peers {
         &self,
         nodes: impl Iterator<Item = usize> + Send,
         call: &Call,
-        on_sign: impl Fn(Sign) + Send,
+        on_status: impl Fn(CallStatus) + Send,
     ) -> Result<(usize, Answer), CallError> {
         let (mut nodes, mut suspects) = (nodes.fuse(), std::collections::VecDeque::new());
         let mut next_node = || {
-            let healthy = nodes.find(|&node| {
-                !self.is_suspect(node) || {
-                    suspects.push_back(node);
-                    false
+            for node in nodes.by_ref() {
+                if !self.is_suspect(node) {
+                    return Some(node);
                 }
-            });
-            healthy.or_else(|| suspects.pop_front())
+                suspects.push_back(node);
+            }
+            suspects.pop_front()
         };
         let (mut attempts, mut updates) = (Vec::<Attempt>::new(), SelectAll::new());
         let (mut errors, mut needs_attempt) = (Vec::new(), true);
         loop {
             if needs_attempt && let Some(node) = next_node() {
                 updates.push(self.attempt(node, call.clone(), !attempts.is_empty()));
+                let started = Instant::now();
                 attempts.push(Attempt {
                     node,
-                    started: Instant::now(),
+                    started,
                     is_silent: false,
                     has_answered_probe: false,
                 });
@@ -174,19 +175,19 @@ impl Peers {
                     if let CallError::Unreachable(reason) = &error {
                         self.suspect(node, reason);
                     }
-                    on_sign(Sign::Failed(&error));
+                    on_status(CallStatus::Failed(&error));
                     errors.push(error);
                     needs_attempt = true;
                     continue;
                 }
                 Update::Working => {
                     (attempts[place].is_silent, attempts[place].has_answered_probe) = (false, true);
-                    on_sign(Sign::Working);
+                    on_status(CallStatus::Working);
                 }
                 Update::Silent => attempts[place].is_silent = true,
             }
             if attempts.iter().all(|attempt| attempt.is_silent) {
-                on_sign(Sign::Silent);
+                on_status(CallStatus::Silent);
             }
             needs_attempt = self.should_hedge(&attempts, call);
         }
@@ -277,11 +278,8 @@ impl Peers {
                 let answer = timeout(CONNECT_TIMEOUT, self.nodes[node].call(PROBE)).await;
                 (!matches!(answer, Ok(Ok(_)))).then_some(node)
             });
-            unconnected = tries
-                .buffer_unordered(CONNECTS_AT_ONCE)
-                .filter_map(std::future::ready)
-                .collect()
-                .await;
+            let tries = tries.buffer_unordered(CONNECTS_AT_ONCE);
+            unconnected = tries.filter_map(std::future::ready).collect().await;
             sleep(backoff).await;
             backoff = (backoff * 2).min(BACKOFF_MAX);
         }
@@ -325,11 +323,9 @@ impl Peers {
         loop {
             sleep(SUSPECT_PROBE_INTERVAL).await;
             let states = self.states.lock().unwrap().clone();
-            let due = states
-                .iter()
-                .enumerate()
-                .filter(|(_, it)| it.is_suspect && it.since.elapsed() >= it.backoff);
-            join_all(due.map(|(node, _)| self.recover_if_healthy(node))).await;
+            let is_due = |it: &NodeState| it.is_suspect && it.since.elapsed() >= it.backoff;
+            let due = (0..states.len()).filter(|&node| is_due(&states[node]));
+            join_all(due.map(|node| self.recover_if_healthy(node))).await;
         }
     }
 

@@ -37,12 +37,11 @@ fn with_driver(
     )
 }
 
-/// For each trace: its start, and for each span its stream, its distance from the start, and whether
-/// it is an error.
-fn traces(
-    start_max: u64,
-    spread: u64,
-) -> impl Strategy<Value = Vec<(u64, Vec<(usize, u64, bool)>)>> {
+/// A trace's start, and for each span its stream, its distance from the start, and whether it is an
+/// error.
+type TraceShape = (u64, Vec<(usize, u64, bool)>);
+
+fn traces(start_max: u64, spread: u64) -> impl Strategy<Value = Vec<TraceShape>> {
     let span =
         (0..STREAMS, prop_oneof![Just(0), Just(spread), 0..=spread], prop::bool::weighted(0.4));
     vec((0..start_max, vec(span, 1..6)), 0..30)

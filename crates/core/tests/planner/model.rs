@@ -187,12 +187,11 @@ impl World {
                 blocks().flat_map(|entry| entry.indexed.errors.iter().map(move |it| (entry, it)))
             {
                 let evidence = errors.entry(span.trace_id().value() as usize).or_default();
-                *evidence = *evidence
-                    | Evidence::of_error(
-                        plan,
-                        entry.indexed.block.stream,
-                        entry.first + span.line.into(),
-                    );
+                *evidence |= Evidence::of_error(
+                    plan,
+                    entry.indexed.block.stream,
+                    entry.first + span.line.into(),
+                );
             }
             let of_errors = |trace: &usize| errors.get(trace).copied().unwrap_or_default();
             traces.extend(spans(|it| it.read.clone()).into_iter().filter(|(trace, places)| {

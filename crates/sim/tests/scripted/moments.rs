@@ -50,7 +50,7 @@ fn writes(moment: &Moment, suffix: &str) -> bool {
 }
 
 fn has_errors(outcome: &IndexOutcome) -> bool {
-    matches!(outcome, IndexOutcome::Full(it) | IndexOutcome::Complete(it) if it.block.counts.errors > 0)
+    matches!(outcome, IndexOutcome::Block(it, _) if it.block.counts.errors > 0)
 }
 
 fn some_lost_a_race(records: &[Record], suffix: &str) -> bool {

@@ -133,7 +133,7 @@ impl Selection {
         loop {
             let mut next = traces.next().await;
             if matches!(next, Ok(NextTrace::Pending)) {
-                let checked = traces.check_if_due(retry.check_interval()).await;
+                let checked = traces.output().check_if_due(retry.check_interval()).await;
                 next = checked.map(|()| NextTrace::Pending);
             }
             let (is_idle, is_over) = match next {
@@ -149,7 +149,7 @@ impl Selection {
                 }
                 Err(error @ StoreError::Expired { low_watermark, .. }) => {
                     warn!("traces are skipped: {error} before they were read");
-                    traces.skip_to(low_watermark);
+                    traces.output().skip_to(low_watermark);
                     continue;
                 }
                 Err(error) => {
@@ -168,7 +168,7 @@ impl Selection {
             if is_over {
                 return Ok(());
             } else if is_idle {
-                tokio::time::sleep(traces.poll_interval()).await;
+                tokio::time::sleep(traces.output().poll_interval()).await;
             }
         }
     }

@@ -86,7 +86,7 @@ impl Search {
             }
             // A part that a later plan knew to be finished is not late, but lost.
             if !store.has_part(window, shard).await? {
-                traces.check_not_lost().await?;
+                traces.output().check_not_lost().await?;
             }
         }
         Ok(())

@@ -73,7 +73,8 @@ impl Membership {
         peers.remove(self.lists.own_index);
         let (collectors, assemblers) =
             (addresses(&self.lists.collectors), addresses(&self.lists.assemblers));
-        etg_status::Members { collectors, assemblers, uses_tls, peers }
+        let addresses = etg_status::Addresses { collectors, assemblers, uses_tls };
+        etg_status::Members { addresses, peers }
     }
 
     pub fn collector_count(&self) -> usize {
