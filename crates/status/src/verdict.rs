@@ -251,7 +251,6 @@ mod tests {
             streams: streams.into(),
             output_until: None,
             waits: waits.into(),
-            is_window_growing: false,
             windows: 0,
             windows_open: 0,
             output: Default::default(),

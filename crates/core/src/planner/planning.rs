@@ -38,12 +38,10 @@ impl Planner {
         if !(is_due || is_old || self.is_plan_full()) {
             return None;
         }
-        let is_growing = !has_ended && windows.should_grow(&end, self.capacity.searchable_spans);
-        if is_growing {
+        if !has_ended && windows.should_grow(&end, self.capacity.searchable_spans) {
             (end, is_due) = (windows.start(), false);
         }
         let plan = self.plan(&end, is_old && !is_due, now);
-        self.is_window_growing = is_growing;
         if !(is_due || self.is_plan_full() || is_old && self.has_news(&plan)) {
             return None;
         }

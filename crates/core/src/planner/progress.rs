@@ -18,8 +18,6 @@ pub struct Progress {
     pub output_until: Option<Instant>,
     /// The tasks that are under way.
     pub waits: Vec<Wait>,
-    /// Whether the next window is held back to take in more of a backlog.
-    pub is_window_growing: bool,
     /// How many windows have a plan.
     pub windows: u64,
     /// How many of them are not yet output.
@@ -68,7 +66,6 @@ impl Planner {
             output_until: waiting_since.min().unwrap_or(Some(self.planned_at)),
             streams,
             waits: self.waits.values().cloned().collect(),
-            is_window_growing: self.is_window_growing,
             windows: self.stored_windows().0,
             windows_open: self.open_windows.len() as u64,
             output: self.output.plus(&self.finished_parts),

@@ -83,7 +83,6 @@ pub struct Planner {
     /// The plan that is on its way there, and the size of its error spans.
     pub(super) storing: Option<(Arc<Plan>, usize)>,
     pub(super) planned_at: Instant,
-    pub(super) is_window_growing: bool,
     pub(super) open_windows: VecDeque<OpenWindow>,
     /// The parts of the windows that have finished since the last plan.
     pub(super) finished_parts: Vec<PartSummary>,
@@ -116,7 +115,6 @@ impl Planner {
             unplanned: Unplanned::default(),
             storing: None,
             planned_at: now,
-            is_window_growing: false,
             open_windows: VecDeque::new(),
             finished_parts: Vec::new(),
             stored_bytes: stored_bytes.saturating_add(bytes.unwrap_or(0)),
