@@ -140,6 +140,14 @@ impl Shard {
         Self::new(((hash * u64::from(count)) >> 32) as u32, count)
     }
 
+    /// Which of `other_count` shards can have traces in common with this one of `count`, under the
+    /// same key. Each shard is one range of hashes, so they are few, and consecutive.
+    pub fn overlapping(self, count: u32, other_count: u32) -> impl Iterator<Item = Self> {
+        let scaled = |index: u32| u64::from(index) * u64::from(other_count);
+        let (start, end) = (scaled(self.index), scaled(self.index + 1));
+        (start / u64::from(count)..end.div_ceil(count.into())).map(|n| Self { index: n as u32 })
+    }
+
     /// The shard's number, from 0.
     pub fn index(self) -> u32 {
         self.index

@@ -13,11 +13,13 @@
 
 mod block;
 mod decode_error;
+mod doubts;
 mod error_spans;
 mod filter;
 mod fingerprint_set;
 mod format;
 mod gap;
+mod hold;
 mod id;
 mod index;
 pub mod line;
@@ -35,11 +37,13 @@ mod window_rule;
 
 pub use block::{Block, BlockEntry, Counts, IndexedBlock, NodeIncarnation};
 pub use decode_error::DecodeError;
+pub use doubts::{Doubt, Doubts};
 pub use error_spans::{ErrorSpan, ErrorSpans};
 pub use filter::Filter;
 pub use fingerprint_set::FingerprintSet;
 pub use format::Format;
 pub use gap::{Gap, Gaps};
+pub use hold::{Carried, CarriedSummary, CarriedTrace, Hold};
 pub use id::{Fingerprint, Shard, TraceId};
 pub use index::{BlockIndex, Item, Layout, RECORD_INDEX_BYTES_MAX};
 pub use malformed::{Malformed, MalformedLine};

@@ -10,7 +10,7 @@ use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Counts, Cursor, Fingerprint, LogicalTime, Offset, Outages, Position, Positions, Settings, Shard,
+    CarriedSummary, Counts, Cursor, Doubt, Doubts, Fingerprint, LogicalTime, Offset, Outages, Position, Positions, Settings, Shard,
 };
 
 /// A window's number, from 0.
@@ -48,6 +48,9 @@ pub struct Plan {
     pub shard_key: u64,
     /// At most this many error spans lie in what the window reads.
     pub errors_max: u64,
+    /// How many parts the window before has, if they hand any traces on to this one. Otherwise 0.
+    #[serde(default)]
+    pub carried_parts: u32,
 
     /// The logical time at which the plan was made.
     pub time: LogicalTime,
@@ -115,6 +118,11 @@ impl Plan {
         self.streams.iter().all(is_done)
     }
 
+    /// Whether the window's parts may hand traces on to the next window.
+    pub fn may_carry(&self) -> bool {
+        self.settings.hold.is_some() && self.shards > 0
+    }
+
     /// The window's shards, one for each part.
     pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
         let count = self.shards;
@@ -143,7 +151,8 @@ impl Plan {
         };
         self.streams.iter().all(is_sound)
             && self.first_plan_needed.max(self.finished_below) <= self.window
-            && u64::from(self.shards) <= self.errors_max.min(u16::MAX.into())
+            && u64::from(self.shards) <= self.errors_max.max(self.carried_parts.into()).min(u16::MAX.into())
+&& self.carried_parts <= if self.window.0 == 0 { 0 } else { u16::MAX.into() }
             && [self.reads_from, self.indexed_until, self.time].is_sorted()
             && self.time.0 <= i64::MAX as u64
     }
@@ -162,10 +171,14 @@ pub struct PartSummary {
     pub bytes: u64,
     /// What it holds.
     pub output: OutputCounts,
+    /// The traces that it hands on to the next window.
+    #[serde(default, skip_serializing_if = "CarriedSummary::is_empty")]
+    pub carried: CarriedSummary,
 }
 
 /// How much was output. These counts are only ever shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct OutputCounts {
     /// Traces, late records aside.
     pub traces: u64,
@@ -173,6 +186,10 @@ pub struct OutputCounts {
     pub late_records: u64,
     /// The spans in late records.
     pub late_spans: u64,
+    /// The traces that are possibly incomplete, for any reason.
+    pub possibly_incomplete: u64,
+    /// The same for each reason in [`Doubt::ALL`]. One trace may have several.
+    pub by_doubt: [u64; Doubt::ALL.len()],
 }
 
 impl OutputCounts {
@@ -182,7 +199,16 @@ impl OutputCounts {
             traces: self.traces.saturating_add(more.traces),
             late_records: self.late_records.saturating_add(more.late_records),
             late_spans: self.late_spans.saturating_add(more.late_spans),
+            possibly_incomplete: self.possibly_incomplete.saturating_add(more.possibly_incomplete),
+            by_doubt: std::array::from_fn(|n| self.by_doubt[n].saturating_add(more.by_doubt[n])),
         }
+    }
+
+    /// Counts one more trace.
+    pub fn add_trace(&mut self, doubts: Doubts) {
+        self.traces += 1;
+        self.possibly_incomplete += u64::from(!doubts.is_empty());
+        doubts.iter().for_each(|doubt| self.by_doubt[doubt as usize] += 1);
     }
 
     /// These counts, and what `parts` hold.

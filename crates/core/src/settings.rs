@@ -1,11 +1,11 @@
-//! The settings that decide what is output: the reach, the lookback and the error rules.
+//! The settings that decide what is output: the reach, the lookback, the hold and the error rules.
 
 use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Rule, Rules};
+use crate::{Hold, Rule, Rules};
 
 /// A distance between spans. Where both measures are given, both hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +84,9 @@ pub struct Settings {
     pub bounds: Bounds,
     /// The error rules that the user has added to the built-in ones, sorted.
     pub error_rules: Vec<Rule>,
+    /// Set if each window hands a list of traces on to the next, which only OTLP needs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold: Option<Hold>,
 }
 
 impl Settings {
@@ -91,7 +94,14 @@ impl Settings {
     pub fn new(bounds: Bounds, mut error_rules: Vec<Rule>) -> Self {
         error_rules.sort();
         error_rules.dedup();
-        Self { bounds, error_rules }
+        Self { bounds, error_rules, hold: None }
+    }
+
+    /// The reach in time and the hold, if traces are examined for signs of being unfinished. A reach
+    /// in lines is a promise that leaves no room for that.
+    pub fn reach_and_hold(&self) -> Option<(u64, &Hold)> {
+        let reach = self.bounds.reach;
+        reach.millis.filter(|_| reach.lines.is_none()).zip(self.hold.as_ref())
     }
 
     /// Which spans are errors.

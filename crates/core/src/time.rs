@@ -59,7 +59,7 @@ impl Outages {
     }
 
     /// The time by which all spans of a trace have entered, if one of them had by `entered`.
-    pub(crate) fn deadline(&self, entered: LogicalTime, reach_millis: u64) -> LogicalTime {
+    pub fn deadline(&self, entered: LogicalTime, reach_millis: u64) -> LogicalTime {
         let last = self.0.iter().rfind(|outage| outage.start < entered.plus(reach_millis));
         last.map_or(entered, |outage| outage.end.max(entered)).plus(reach_millis)
     }

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use etg_core::{OutputCounts, Shard, WindowId};
+use etg_core::{Doubts, OutputCounts, Shard, TraceId, WindowId};
 use futures::future::{OptionFuture, join3};
 
 use crate::part::PartReader;
 use crate::prefetch::Prefetcher;
 use crate::store::{part_name, plan_name};
-use crate::{Page, Sections, Store, StoreError, StoredPlan};
+use crate::{Page, Section, Sections, Store, StoreError, StoredPlan};
 
 /// A reader of a store's output.
 ///
@@ -110,7 +110,12 @@ impl Output {
 
     /// After [`Next::Page`]: whether it holds late records.
     pub fn is_late(&self) -> bool {
-        self.part.as_ref().is_some_and(PartReader::is_late)
+        self.part.as_ref().and_then(PartReader::section) == Some(Section::Late)
+    }
+
+    /// After [`Next::Page`]: whether it holds snapshots of traces that are still arriving.
+    pub fn is_arriving(&self) -> bool {
+        self.part.as_ref().and_then(PartReader::section) == Some(Section::Arriving)
     }
 
     /// After [`Next::Page`]: the number of late spans at the start of the part that this reader
@@ -125,9 +130,14 @@ impl Output {
         (self.plan.as_ref().expect("a page was read"), self.shard)
     }
 
-    /// After [`Next::Page`]: whether its traces lie near a gap in the streams, and may lack spans.
-    pub fn is_possibly_incomplete(&self) -> bool {
-        self.part.as_ref().is_some_and(|part| part.is_possibly_incomplete)
+    /// After [`Next::Page`]: whether any of its traces is possibly incomplete.
+    pub fn has_doubts(&self) -> bool {
+        self.part.as_ref().is_some_and(PartReader::has_doubts)
+    }
+
+    /// After [`Next::Page`]: why one of its traces is possibly incomplete, if it is.
+    pub fn doubts(&self, id: TraceId) -> Doubts {
+        self.part.as_ref().map(|part| part.doubts(id)).unwrap_or_default()
     }
 
     /// The window and the shard that are read next.
@@ -159,7 +169,7 @@ impl Output {
     async fn advance(&mut self) -> Result<Next, StoreError> {
         loop {
             if let Some(part) = &mut self.part {
-                match part.next_page(self.sections)? {
+                match part.next_page()? {
                     Some(page) => return Ok(Next::Page(page)),
                     None => self.counts = self.counts.and(part.counts),
                 }
@@ -189,7 +199,7 @@ impl Output {
     fn prefetch(&mut self, plan: &Arc<StoredPlan>) {
         let plans = std::iter::once(plan).chain(&self.next_plan);
         let parts = plans.flat_map(|plan| plan.shards().map(move |shard| (plan, shard)));
-        self.prefetcher.fetch(&self.store, parts.skip(self.shard as usize + 1));
+        self.prefetcher.fetch(&self.store, self.sections, parts.skip(self.shard as usize + 1));
     }
 
     /// Opens a part. Concurrently it checks the low watermark and fetches the next plan, so that
@@ -199,11 +209,11 @@ impl Output {
         plan: &StoredPlan,
         shard: Option<Shard>,
     ) -> Result<Option<PartReader>, StoreError> {
-        let (store, prefetcher) = (&self.store, &mut self.prefetcher);
+        let (store, prefetcher, sections) = (&self.store, &mut self.prefetcher, self.sections);
         let open = |shard| async move {
             match prefetcher.take(plan, shard).await {
                 Some(part) => Ok(Some(part)),
-                None => PartReader::open(store, plan, shard).await,
+                None => PartReader::open(store, plan, shard, sections).await,
             }
         };
         let looks_ahead = self.next_plan.is_none()

@@ -1,21 +1,25 @@
-//! A part: the late records, if any, followed by the traces of one shard of one window.
+//! A part: the output of one shard of one window. This module has its format, and reads it.
 //!
-//! The content is a sequence of framed items with an empty item after each trace. For span lines,
-//! that is exactly what `etg cat --format lines` prints. The content is split into pages at item
-//! boundaries. Every page but the last is a separate object. The last page is in the part's own
-//! object, whose header lists the other pages and which is written after them. So a part of any
-//! size appears atomically, and neither a writer nor a reader holds more than one page in memory.
+//! A part has up to three sections of spans, in this order: late records, traces, and snapshots of
+//! traces that are still arriving. Each is a sequence of framed items with an empty item after each
+//! trace. For span lines, that is exactly what `etg cat --format lines` prints. A fourth section
+//! lists the traces that are handed on to the next window.
+//!
+//! Sections are split into pages at item boundaries. The last page of traces is in the part's own
+//! object. Every other page is a separate object, which the part's header lists and which is written
+//! first. So a part of any size appears atomically, and no one holds more than a page in memory.
 
 use std::io::{Read, Seek, SeekFrom, Write};
 
-use etg_core::{Format, OutputCounts, PartSummary, Shard, WindowId};
+use etg_core::{
+    CarriedSummary, CarriedTrace, Doubts, OutputCounts, PartSummary, Plan, Shard, TraceId, WindowId,
+};
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange};
 use serde::{Deserialize, Serialize};
 use tempfile::SpooledTempFile;
-use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::envelope::{CONTENT_BYTES_MAX, Content, Envelope};
+use crate::envelope::Envelope;
 use crate::names::window_of;
 use crate::store::{part_name, window_object};
 use crate::{Store, StoreError, StoredPlan};
@@ -25,35 +29,61 @@ const SPOOL_BYTES: usize = 4 << 20;
 /// How much of the end of a part is fetched first. It covers the header of a part of 3,000 pages.
 const TAIL_BYTES: u64 = 64 << 10;
 
+/// One of the sections of a part that hold spans.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Section {
+    /// Spans that came after their trace was output, grouped by trace.
+    Late,
+    /// The traces that are output.
+    Traces,
+    /// All that has come so far of traces that are held. A later snapshot of a trace replaces an
+    /// earlier one, and so does the trace itself when it is output. They are not part of the output.
+    Arriving,
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Header {
+pub(crate) struct Header {
     /// The checksum of the plan that the part was made from.
-    plan: u64,
-    shard: u32,
-    /// The checksums of the pages before the last.
-    pages: Vec<u64>,
-    /// Whether the part's traces may lack spans that were deleted from the streams too early.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_possibly_incomplete: bool,
-    /// The number of pages that hold late records. They precede the pages of traces.
-    late_pages: usize,
-    counts: OutputCounts,
+    pub plan: u64,
+    pub shard: u32,
+    /// For each [`Section`], and then for the carried traces: the checksums of its separate pages.
+    pub pages: [Vec<u64>; 4],
+    /// The doubts about every trace of the part.
+    #[serde(default, skip_serializing_if = "Doubts::is_empty")]
+    pub part_doubts: Doubts,
+    /// As [`PageHeader::doubts`], for the page in the part's own object.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<(u128, Doubts)>,
+    pub counts: OutputCounts,
+    #[serde(default, skip_serializing_if = "CarriedSummary::is_empty")]
+    pub carried: CarriedSummary,
     /// A hash of the uncompressed content of all pages.
-    digest: u64,
-    /// The size of the pages before the last.
-    pages_bytes: u64,
+    pub digest: u64,
+    /// The size of the separate pages.
+    pub pages_bytes: u64,
+}
+
+/// The place of the carried traces in [`Header::pages`].
+pub(crate) const CARRIED: usize = 3;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PageHeader {
+    /// The traces with spans in the page about which there are doubts of their own, sorted by ID.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<(u128, Doubts)>,
 }
 
 impl Header {
     /// `bytes` is the size of the part's own object.
-    fn part_summary(&self, window: WindowId, bytes: u64) -> PartSummary {
-        let bytes = bytes.saturating_add(self.pages_bytes);
-        PartSummary { window, shard: self.shard, digest: self.digest, bytes, output: self.counts }
+    pub fn part_summary(&self, window: WindowId, bytes: u64) -> PartSummary {
+        let Self { shard, digest, counts: output, carried, pages_bytes, .. } = *self;
+        let bytes = bytes.saturating_add(pages_bytes);
+        PartSummary { window, shard, digest, bytes, output, carried }
     }
 }
 
 /// Pages are named by their content, so that two writers of one part cannot mix theirs.
-fn page_name(window: WindowId, shard: Shard, checksum: u64) -> Path {
+pub(crate) fn page_name(window: WindowId, shard: Shard, checksum: u64) -> Path {
     window_object(window, &format!("-{}.{checksum:016x}.page", shard.index()))
 }
 
@@ -62,112 +92,7 @@ fn page_name(window: WindowId, shard: Shard, checksum: u64) -> Path {
 #[derive(Debug)]
 pub struct Page(pub Vec<u8>);
 
-/// Writes one part. Dropping it leaves nothing that a reader would see.
-pub struct PartWriter<'a> {
-    store: &'a Store,
-    window: WindowId,
-    shard: Shard,
-    format: Format,
-    header: Header,
-    text: Content,
-    digest: Box<Xxh3Default>,
-    page_bytes: usize,
-    /// How many spans were added so far.
-    spans: u64,
-}
-
-impl<'a> PartWriter<'a> {
-    /// Starts the part of `shard`, with pages of about `page_bytes` before compression.
-    pub fn new(
-        store: &'a Store,
-        plan: &StoredPlan,
-        shard: Shard,
-        format: Format,
-        page_bytes: usize,
-    ) -> Self {
-        let header = Header { plan: plan.checksum(), shard: shard.index(), ..Header::default() };
-        let page_bytes = page_bytes.min(CONTENT_BYTES_MAX / 2);
-        Self {
-            store,
-            window: plan.window,
-            shard,
-            format,
-            header,
-            text: Content::default(),
-            digest: Box::default(),
-            page_bytes,
-            spans: 0,
-        }
-    }
-
-    /// Adds a span to the current trace. Call [`Self::flush_page`] when this returns true.
-    #[must_use]
-    pub fn push_span(&mut self, item: &[u8]) -> bool {
-        self.push(item);
-        self.spans += 1;
-        self.text.bytes() >= self.page_bytes
-    }
-
-    /// Marks the part's traces as possibly lacking spans that were deleted from the streams too
-    /// early.
-    pub fn set_possibly_incomplete(&mut self, is_possibly_incomplete: bool) {
-        self.header.is_possibly_incomplete = is_possibly_incomplete;
-    }
-
-    /// Ends the current trace.
-    pub fn end_trace(&mut self) {
-        self.push(&[]);
-        self.header.counts.traces += 1;
-    }
-
-    fn push(&mut self, item: &[u8]) {
-        self.format.frame(item, |bytes| {
-            self.text.push(bytes);
-            self.digest.update(bytes);
-        });
-    }
-
-    /// A hash of the text so far. It does not depend on the size of pages.
-    pub fn digest(&self) -> u64 {
-        self.digest.digest()
-    }
-
-    /// Writes the buffered content to the store as a page, which frees its memory.
-    pub async fn flush_page(&mut self) -> Result<(), StoreError> {
-        let page = Envelope::new(&(), std::mem::take(&mut self.text));
-        self.store.create(&page_name(self.window, self.shard, page.checksum()), &page).await?;
-        self.header.pages.push(page.checksum());
-        self.header.pages_bytes += page.bytes().len() as u64;
-        Ok(())
-    }
-
-    /// Ends the section of late records. Everything added after this call belongs to the traces.
-    pub async fn end_late_records(&mut self) -> Result<(), StoreError> {
-        if self.text.bytes() > 0 {
-            self.flush_page().await?;
-        }
-        self.header.late_pages = self.header.pages.len();
-        let late_records = self.header.counts.traces;
-        self.header.counts = OutputCounts { traces: 0, late_records, late_spans: self.spans };
-        Ok(())
-    }
-
-    /// Publishes the part and returns its summary. If another writer published the part first, the
-    /// summary describes that writer's part.
-    pub async fn finish(self) -> Result<PartSummary, StoreError> {
-        let header = Header { digest: self.digest(), ..self.header };
-        let (name, part) = (part_name(self.window, self.shard), Envelope::new(&header, self.text));
-        if !self.store.create(&name, &part).await?
-            && let PartStatus::Written(first) =
-                self.store.part_status(self.window, self.shard).await?
-        {
-            return Ok(first);
-        }
-        Ok(header.part_summary(self.window, part.bytes().len() as u64))
-    }
-}
-
-/// Which of the two sections of each part a reader wants.
+/// Which sections of each part a reader wants.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Sections {
     /// The traces.
@@ -177,76 +102,95 @@ pub enum Sections {
     Late,
     /// Both, in an order in which a trace comes before its late records.
     All,
+    /// As [`Self::All`], and also the snapshots of traces that are still arriving.
+    WithArriving,
 }
 
-/// A part whose pages were all found intact.
+/// A part whose wanted pages were all found intact.
 #[derive(Debug)]
 pub(crate) struct PartReader {
     name: Path,
-    /// A copy of the pages before the last, and where each starts and ends in it.
+    /// A copy of the separate pages.
     spool: SpooledTempFile,
-    earlier_pages: Vec<(u64, u64)>,
-    last_page: Envelope,
-    /// The content of the first pages, if a prefetch has decompressed them and they are unread.
-    decompressed: [Option<Vec<u8>>; 2],
+    /// All wanted pages in order: where each lies in `spool`, or `None` for `own_object`.
+    pages: Vec<(Section, Option<(u64, u64)>)>,
+    own_object: Envelope,
+    /// The first pages, if a prefetch has decompressed them and they are unread.
+    decompressed: [Option<(Page, PageHeader)>; 2],
     pages_read: usize,
-    pub is_possibly_incomplete: bool,
-    late_pages: usize,
+    page_header: PageHeader,
+    part_doubts: Doubts,
     pub counts: OutputCounts,
 }
 
 impl PartReader {
     /// Opens a part, or returns `None` if it is not written yet.
     ///
-    /// All pages are copied and verified before the first is returned, so that neither damage nor
-    /// retention can interrupt a trace halfway.
+    /// All pages of `sections` are copied and verified before the first is returned, so that neither
+    /// damage nor retention can interrupt a trace halfway.
     pub async fn open(
         store: &Store,
         plan: &StoredPlan,
         shard: Shard,
+        sections: Sections,
     ) -> Result<Option<Self>, StoreError> {
         let name = part_name(plan.window, shard);
-        let decode = |last_page: Envelope| {
-            let header: Header = last_page.header()?;
+        let decode = |own_object: Envelope| {
+            let header: Header = own_object.header()?;
             let is_this_part = header.plan == plan.checksum() && header.shard == shard.index();
-            is_this_part.then_some((header, last_page))
+            is_this_part.then_some((header, own_object))
         };
-        let Some((header, last_page)) = store.get_as(&name, decode).await? else { return Ok(None) };
-        let (mut spool, mut earlier_pages) = (SpooledTempFile::new(SPOOL_BYTES), Vec::new());
-        for &checksum in &header.pages {
-            let page = get_page(store, &page_name(plan.window, shard, checksum), checksum).await?;
-            let start = spool.stream_position()?;
-            spool.write_all(&page.bytes())?;
-            earlier_pages.push((start, spool.stream_position()?));
+        let Some((header, own_object)) = store.get_as(&name, decode).await? else {
+            return Ok(None);
+        };
+        let (mut spool, mut pages) = (SpooledTempFile::new(SPOOL_BYTES), Vec::new());
+        for &section in sections.list() {
+            for &checksum in &header.pages[section as usize] {
+                let name = page_name(plan.window, shard, checksum);
+                let (page, start) = (get_page(store, &name, checksum).await?, spool.stream_position()?);
+                spool.write_all(&page.bytes())?;
+                pages.push((section, Some((start, spool.stream_position()?))));
+            }
+            pages.extend((section == Section::Traces).then_some((section, None)));
         }
-        let Header { counts, is_possibly_incomplete, .. } = header;
-        let late_pages = header.late_pages.min(header.pages.len());
+        let Header { counts, part_doubts, .. } = header;
+        let (decompressed, pages_read, page_header) = Default::default();
         Ok(Some(Self {
             name,
             spool,
-            earlier_pages,
-            last_page,
-            decompressed: Default::default(),
-            pages_read: 0,
-            is_possibly_incomplete,
-            late_pages,
+            pages,
+            own_object,
+            decompressed,
+            pages_read,
+            page_header,
+            part_doubts,
             counts,
         }))
     }
 
-    /// The next page. After an error, another call tries the same page again.
-    pub fn next_page(&mut self, sections: Sections) -> Result<Option<Page>, StoreError> {
-        match sections {
-            Sections::Traces => self.pages_read = self.pages_read.max(self.late_pages),
-            Sections::Late if self.pages_read >= self.late_pages => return Ok(None),
-            Sections::Late | Sections::All => {}
+    /// As [`Self::open`], but it verifies every page, those of the carried traces included.
+    async fn open_and_check(
+        store: &Store,
+        plan: &StoredPlan,
+        shard: Shard,
+    ) -> Result<Option<Self>, StoreError> {
+        let part = Self::open(store, plan, shard, Sections::WithArriving).await?;
+        let header = part.as_ref().and_then(|part| part.own_object.header::<Header>());
+        for &checksum in &header.unwrap_or_default().pages[CARRIED] {
+            get_page(store, &page_name(plan.window, shard, checksum), checksum).await?;
         }
-        let text = match self.decompressed.get_mut(self.pages_read).and_then(Option::take) {
-            Some(text) => Some(text),
+        Ok(part)
+    }
+
+    /// The next page. After an error, another call tries the same page again.
+    pub fn next_page(&mut self) -> Result<Option<Page>, StoreError> {
+        let next = match self.decompressed.get_mut(self.pages_read).and_then(Option::take) {
+            Some(next) => Some(next),
             None => self.decompress(self.pages_read)?,
         };
-        self.pages_read += usize::from(text.is_some());
-        Ok(text.map(Page))
+        let Some((page, header)) = next else { return Ok(None) };
+        (self.page_header, self.pages_read) = (header, self.pages_read + 1);
+        Ok(Some(page))
     }
 
     /// Decompresses the first two pages in advance. Only a very large part has more.
@@ -255,23 +199,85 @@ impl PartReader {
         self
     }
 
-    fn decompress(&mut self, page: usize) -> Result<Option<Vec<u8>>, StoreError> {
-        let text = match self.earlier_pages.get(page) {
-            Some(&(start, end)) => {
-                let mut page = vec![0; (end - start) as usize];
+    fn decompress(&mut self, page: usize) -> Result<Option<(Page, PageHeader)>, StoreError> {
+        let object = match self.pages.get(page) {
+            Some(&(_, Some((start, end)))) => {
+                let mut bytes = vec![0; (end - start) as usize];
                 self.spool.seek(SeekFrom::Start(start))?;
-                self.spool.read_exact(&mut page)?;
-                Envelope::open(page.into()).and_then(|page| page.content())
+                self.spool.read_exact(&mut bytes)?;
+                Envelope::open(bytes.into())
             }
-            None if page == self.earlier_pages.len() => self.last_page.content(),
+            Some((_, None)) => Some(self.own_object.clone()),
             None => return Ok(None),
         };
-        text.ok_or_else(|| StoreError::damaged(&self.name, "damaged")).map(Some)
+        let page = object.and_then(|object| object.content().map(Page).zip(object.header()));
+        page.ok_or_else(|| StoreError::damaged(&self.name, "damaged")).map(Some)
     }
 
-    /// Whether the page just read holds late records.
-    pub fn is_late(&self) -> bool {
-        self.pages_read <= self.late_pages
+    /// The section of the page just read.
+    pub fn section(&self) -> Option<Section> {
+        Some(self.pages.get(self.pages_read.checked_sub(1)?)?.0)
+    }
+
+    /// Whether there are doubts about any trace in the page just read.
+    pub fn has_doubts(&self) -> bool {
+        !self.part_doubts.is_empty() || !self.page_header.doubts.is_empty()
+    }
+
+    /// The doubts about a trace in the page just read.
+    pub fn doubts(&self, id: TraceId) -> Doubts {
+        let listed = &self.page_header.doubts;
+        let place = listed.binary_search_by_key(&id.value(), |&(id, _)| id);
+        self.part_doubts.and(place.map_or(Doubts::default(), |place| listed[place].1))
+    }
+}
+
+impl Sections {
+    fn list(self) -> &'static [Section] {
+        match self {
+            Self::Traces => &[Section::Traces],
+            Self::Late => &[Section::Late],
+            Self::All => &[Section::Late, Section::Traces],
+            Self::WithArriving => &[Section::Late, Section::Traces, Section::Arriving],
+        }
+    }
+}
+
+/// The traces that one part hands on to the next window, a page at a time.
+#[derive(Debug)]
+pub struct CarriedPages<'a> {
+    store: &'a Store,
+    unread: std::vec::IntoIter<(Path, u64)>,
+}
+
+impl<'a> CarriedPages<'a> {
+    /// Opens one of the parts of the window before that of `plan`. It must be there, and must be the
+    /// one that the plan has recorded.
+    pub async fn open(store: &'a Store, plan: &Plan, shard: Shard) -> Result<Self, StoreError> {
+        let window = WindowId(plan.window.0.saturating_sub(1));
+        let is_that_part = |it: &&PartSummary| (it.window, it.shard) == (window, shard.index());
+        let recorded = plan.part_summaries.iter().find(is_that_part);
+        let is_recorded = |header: &Header| recorded.is_none_or(|it| it.digest == header.digest);
+        let checksums = if recorded.is_some_and(|it| it.carried.is_empty()) {
+            Vec::new()
+        } else {
+            let name = part_name(window, shard);
+            let header = store.get_as(&name, |part| part.header().filter(is_recorded)).await?;
+            let [.., carried] = header.ok_or_else(|| StoreError::damaged(&name, "missing"))?.pages;
+            carried
+        };
+        let pages = checksums.into_iter().map(|sum| (page_name(window, shard, sum), sum));
+        Ok(Self { store, unread: Vec::from_iter(pages).into_iter() })
+    }
+
+    /// The traces of the next page.
+    pub async fn next(&mut self) -> Result<Option<Vec<CarriedTrace>>, StoreError> {
+        let Some((name, checksum)) = self.unread.next() else { return Ok(None) };
+        let content = get_page(self.store, &name, checksum).await?.content();
+        let decode = |content: Vec<u8>| {
+            content.chunks(CarriedTrace::BYTES).map(CarriedTrace::from_bytes).collect()
+        };
+        content.and_then(decode).ok_or_else(|| StoreError::damaged(&name, "damaged")).map(Some)
     }
 }
 
@@ -313,7 +319,7 @@ impl Store {
 
     /// Whether a part is there, with all its pages, and undamaged.
     pub async fn is_intact(&self, plan: &StoredPlan, shard: Shard) -> Result<bool, StoreError> {
-        match PartReader::open(self, plan, shard).await {
+        match PartReader::open_and_check(self, plan, shard).await {
             Ok(part) => Ok(part.is_some()),
             Err(StoreError::Damaged { .. }) => Ok(false),
             Err(error) => Err(error),
@@ -350,7 +356,7 @@ impl Store {
             let header: Header = part.header()?;
             let window = window_of(name.filename()?)?;
             let shard = Shard::new(header.shard, u32::MAX)?;
-            Some(header.pages.iter().map(|&sum| page_name(window, shard, sum)).collect())
+            Some(header.pages.iter().flatten().map(|&sum| page_name(window, shard, sum)).collect())
         };
         match self.get_as(name, pages).await {
             Err(StoreError::Damaged { .. }) => Ok(None),

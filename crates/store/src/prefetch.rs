@@ -14,7 +14,7 @@ use futures::future::{MaybeDone, maybe_done};
 use tokio::task::{JoinHandle, spawn, spawn_blocking};
 
 use crate::part::PartReader;
-use crate::{Store, StoredPlan};
+use crate::{Sections, Store, StoredPlan};
 
 #[derive(Debug, Default)]
 pub(crate) struct Prefetcher {
@@ -34,13 +34,14 @@ impl Prefetcher {
     pub fn fetch<'a>(
         &mut self,
         store: &Store,
+        sections: Sections,
         coming: impl Iterator<Item = (&'a Arc<StoredPlan>, Shard)>,
     ) {
         let mut previous = std::mem::take(&mut self.parts);
         previous.retain(|_, fetch| !has_failed(fetch));
         for (plan, shard) in coming.take(self.parts_max) {
             let key = (plan.checksum(), shard.index());
-            let start = || maybe_done(spawn(open(store.clone(), plan.clone(), shard)));
+            let start = || maybe_done(spawn(open(store.clone(), plan.clone(), shard, sections)));
             self.parts.insert(key, previous.remove(&key).unwrap_or_else(start));
         }
     }
@@ -60,7 +61,7 @@ fn has_failed(fetch: &mut Fetch) -> bool {
     (&mut *fetch).now_or_never().is_some() && !matches!(fetch, MaybeDone::Done(Ok(Some(_))))
 }
 
-async fn open(store: Store, plan: Arc<StoredPlan>, shard: Shard) -> Option<PartReader> {
-    let part = PartReader::open(&store, &plan, shard).await.ok()??;
+async fn open(store: Store, plan: Arc<StoredPlan>, shard: Shard, sections: Sections) -> Option<PartReader> {
+    let part = PartReader::open(&store, &plan, shard, sections).await.ok()??;
     spawn_blocking(move || part.with_first_pages_decompressed()).await.ok()
 }

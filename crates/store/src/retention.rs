@@ -61,8 +61,13 @@ impl Store {
     ///
     /// This call deletes nothing. [`Self::sweep`] does that afterwards.
     pub async fn raise_low_watermark(&self, plan: &StoredPlan) -> Result<LowWatermark, StoreError> {
-        let window = plan.finished_below.min(plan.window);
-        let oldest = self.existing_plan(window).await?;
+        let mut window = plan.finished_below.min(plan.window);
+        let mut oldest = self.existing_plan(window).await?;
+        if oldest.carried_parts > 0 {
+            // That window may be unfinished, and then needs the list of held traces before it.
+            window = WindowId(window.0 - 1);
+            oldest = self.existing_plan(window).await?;
+        }
         // No later window needs an earlier plan than this one does.
         let plans_from = oldest.first_plan_needed;
         let wanted = LowWatermark { window, plans_from };

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 use std::sync::Arc;
 
-use etg_core::{Format, Shard, TraceId, WindowId};
+use etg_core::{Doubts, Format, Shard, TraceId, WindowId};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::store::part_name;
@@ -63,8 +63,10 @@ pub struct TracePiece {
     pub format: Format,
     /// The plan of its window: the evidence that it is whole.
     pub plan: Arc<StoredPlan>,
-    /// Whether the trace lies near a gap in the streams, and so may lack spans.
-    pub is_possibly_incomplete: bool,
+    /// Whether this is a snapshot of a trace that is held: see [`crate::Section::Arriving`].
+    pub is_arriving: bool,
+    /// Why the trace is possibly incomplete, if it is.
+    pub doubts: Doubts,
     /// The start of this piece. A reader that starts at this checkpoint returns the piece again.
     pub start: Checkpoint,
     /// Where to resume after this piece has been processed.
@@ -212,12 +214,14 @@ impl Traces {
     }
 
     fn start_piece(&self, item: &[u8]) -> Result<TracePiece, StoreError> {
+        let (id, _) = self.format.sort_key(item).ok_or_else(|| self.damaged())?;
         Ok(TracePiece {
-            id: self.format.sort_key(item).ok_or_else(|| self.damaged())?.0,
+            id,
             is_late: self.output.is_late(),
             format: self.format,
             plan: self.output.current_part().0.clone(),
-            is_possibly_incomplete: self.output.is_possibly_incomplete(),
+            is_arriving: self.output.is_arriving(),
+doubts: self.output.doubts(id),
             start: self.at,
             end: self.at,
             spans_before: self.trace_spans,

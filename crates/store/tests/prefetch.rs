@@ -13,7 +13,7 @@ async fn write(store: &Store, plan: &StoredPlan, shard: u32) {
     let mut part = PartWriter::new(store, plan, shard, Format::Lines, 1);
     for span in 0..=shard.index() {
         assert!(part.push_span(format!("{}{span}", shard.index()).as_bytes()));
-        part.flush_page().await.unwrap();
+        part.flush_pages().await.unwrap();
     }
     part.end_trace();
     part.finish().await.unwrap();

@@ -5,10 +5,11 @@ use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
 use etg_core::planner::{Planner, Progress};
-use etg_core::{DecodeError, PartSummary, Shard, WindowId};
+use etg_core::{DecodeError, Format, PartSummary, Shard, WindowId};
 use etg_store::{Manifest, PartWriter, Store, StoredPlan};
 use tokio::sync::{Notify, Semaphore};
 
+use super::otlp_part;
 use super::part::{PartMaker, Sorters};
 use super::pull::Puller;
 use crate::dispatch::{Collectors, Readable};
@@ -138,7 +139,10 @@ impl Assembler {
         let puller = Puller { collectors, plans, plan: &plan, shard, gaps, format, limits };
         let spare = self.spare_sorters.lock().unwrap().pop();
         let mut sorters = spare.unwrap_or_else(|| Sorters::new(limits.sort_bytes));
-        let part = PartMaker { puller, sorters: &mut sorters, part }.run().await?;
+        let part = match format {
+            Format::Lines => PartMaker { puller, sorters: &mut sorters, part }.run().await?,
+            _ => otlp_part::make(&puller, store, &mut sorters.spans, part).await?,
+        };
         self.spare_sorters.lock().unwrap().push(sorters);
         Ok(part)
     }

@@ -1,4 +1,4 @@
-//! The making of one part: its late records, and then its traces.
+//! The making of one part of span lines, and the passes over error spans that OTLP shares with it.
 //!
 //! No set of trace IDs is ever held in memory. Fingerprints choose which spans to pull, and may choose
 //! too many. The exact decision is made by sorting: each piece of [`Evidence`] goes into the sorter
@@ -6,9 +6,9 @@
 //! records then applies the window rule to each trace in turn.
 
 use etg_core::{
-    BlockEntry, ErrorSpan, Evidence, FingerprintSet, Position, Positions, StreamPlan, TraceId,
+    BlockEntry, Doubt, Doubts, ErrorSpan, Evidence, FingerprintSet, Position, Positions, StreamPlan, TraceId,
 };
-use etg_store::PartWriter;
+use etg_store::{PartWriter, Section};
 
 use super::pull::Puller;
 use super::sorter::{Record, SortKey, Sorter};
@@ -17,14 +17,14 @@ use crate::protocol::CallError;
 /// The planner and the probes share the thread, so long loops let them in every few milliseconds.
 const STEPS_BETWEEN_YIELDS: usize = 4096;
 /// Late spans are rare, so the set of their fingerprints is sized for no more than this.
-const LATE_TRACES_EXPECTED: u64 = 16 << 10;
+pub const LATE_TRACES_EXPECTED: u64 = 16 << 10;
 
 /// The sorters of one part.
 pub struct Sorters {
     /// The evidence of error spans, which shows which traces are worth pulling.
     errors: Sorter,
     /// The spans that were pulled, and the evidence that decides on them.
-    spans: Sorter,
+    pub spans: Sorter,
 }
 
 impl Sorters {
@@ -41,7 +41,7 @@ pub struct PartMaker<'a, 'store> {
 
 /// Which error spans a pass over the plans is for.
 #[derive(Clone, Copy)]
-enum Errors {
+pub enum Errors {
     /// Those that can make a trace this window's business.
     Candidates,
     /// Those in the lookback range.
@@ -51,9 +51,10 @@ enum Errors {
 impl<'store> PartMaker<'_, 'store> {
     /// The part, ready to be published.
     pub async fn run(mut self) -> Result<PartWriter<'store>, CallError> {
-        let Puller { plan, gaps, .. } = self.puller;
-        let (mut candidates, mut earlier, has_lost_blocks) = self.size_sets().await?;
-        self.part.set_possibly_incomplete(has_lost_blocks || gaps.are_near(plan));
+        let (puller, survey) = (&self.puller, Survey::take(&self.puller).await?);
+        let mut candidates = set_for(puller, survey.candidates);
+        let mut earlier = puller.plan.settings.bounds.lookback.map(|_| set_for(puller, survey.earlier));
+        self.part.set_part_doubts(survey.doubts);
 
         let errors = &mut self.sorters.errors;
         sort_errors(&self.puller, Errors::Candidates, errors, |span| {
@@ -75,29 +76,6 @@ impl<'store> PartMaker<'_, 'store> {
         Ok(self.part)
     }
 
-    /// Empty sets for the candidates and, if there can be late spans, for the traces with an earlier
-    /// error. Also says whether a gap has taken any block that the window reads.
-    async fn size_sets(&self) -> Result<(FingerprintSet, Option<FingerprintSet>, bool), CallError> {
-        let Puller { plans, plan, gaps, limits, .. } = self.puller;
-        let (mut candidates, mut earlier, mut has_lost_blocks) = (0, 0, false);
-        let mut blocks = plans.blocks(plan);
-        while let Some((_, entries)) = blocks.next().await? {
-            for entry in entries.iter() {
-                let block = &entry.indexed.block;
-                let is_read = entry.lines_at(&plan.streams[block.stream.index()].read).is_some();
-                has_lost_blocks |= is_read && gaps.has_lost(block);
-                let count = |errors: Errors| {
-                    block.counts.errors * u64::from(errors.may_be_in(&self.puller, entry))
-                };
-                candidates += count(Errors::Candidates);
-                earlier += count(Errors::Earlier);
-            }
-        }
-        let set = |errors| FingerprintSet::new(errors / u64::from(plan.shards), limits.set_bytes);
-        let earlier = plan.settings.bounds.lookback.map(|_| set(earlier));
-        Ok((set(candidates), earlier, has_lost_blocks))
-    }
-
     /// Writes the spans in the new range whose traces have an error span in the lookback range.
     async fn add_late_records(&mut self, earlier: FingerprintSet) -> Result<(), CallError> {
         let mut pulled = FingerprintSet::new(LATE_TRACES_EXPECTED, self.puller.limits.set_bytes);
@@ -109,9 +87,11 @@ impl<'store> PartMaker<'_, 'store> {
         if !pulled.is_empty() {
             let is_pulled = |span: &ErrorSpan| pulled.may_contain(span.fingerprint);
             sort_errors(&self.puller, Errors::Earlier, &mut self.sorters.spans, is_pulled).await?;
+            self.part.select(Section::Late);
             self.write_sorted(Evidence::is_late).await?;
         }
-        Ok(self.puller.plans.watchdog.during(self.part.end_late_records()).await?)
+        self.part.select(Section::Traces);
+        Ok(())
     }
 
     /// Writes the window's traces. `wanted` is an empty set of the right size for them.
@@ -155,7 +135,7 @@ impl<'store> PartMaker<'_, 'store> {
             } else if is_open || rule(evidence) {
                 is_open = true;
                 if self.part.push_span(item) {
-                    self.puller.plans.watchdog.during(self.part.flush_page()).await?;
+                    self.puller.plans.watchdog.during(self.part.flush_pages()).await?;
                 }
             }
             yield_now_and_then(&mut steps).await;
@@ -167,6 +147,42 @@ impl<'store> PartMaker<'_, 'store> {
         self.sorters.spans.clear();
         Ok(())
     }
+}
+
+/// What the list of a window's blocks tells before anything is pulled.
+#[derive(Default)]
+pub struct Survey {
+    /// At most so many error spans are [`Errors::Candidates`], in all shards together.
+    pub candidates: u64,
+    /// The same for [`Errors::Earlier`].
+    pub earlier: u64,
+    /// The doubts about every trace of the window.
+    pub doubts: Doubts,
+}
+
+impl Survey {
+    pub async fn take(puller: &Puller<'_>) -> Result<Self, CallError> {
+        let Puller { plans, plan, gaps, .. } = puller;
+        let (mut survey, mut is_near_gap) = (Self::default(), gaps.are_near(plan));
+        let mut blocks = plans.blocks(plan);
+        while let Some((_, entries)) = blocks.next().await? {
+            for entry in entries.iter() {
+                let block = &entry.indexed.block;
+                let is_read = entry.lines_at(&plan.streams[block.stream.index()].read).is_some();
+                is_near_gap |= is_read && gaps.has_lost(block);
+                let count =
+                    |errors: Errors| block.counts.errors * u64::from(errors.may_be_in(puller, entry));
+                survey.candidates += count(Errors::Candidates);
+                survey.earlier += count(Errors::Earlier);
+            }
+        }
+        Ok(Self { doubts: Doubts::default().with(Doubt::NearGap, is_near_gap), ..survey })
+    }
+}
+
+/// An empty set that is sized for one shard's share of so many `traces`.
+pub fn set_for(puller: &Puller, traces: u64) -> FingerprintSet {
+    FingerprintSet::new(traces / u64::from(puller.plan.shards), puller.limits.set_bytes)
 }
 
 impl Errors {
@@ -189,7 +205,7 @@ impl Errors {
 }
 
 /// Shows `choose` each of the shard's `errors`, and gives `sorter` the evidence of those it chooses.
-async fn sort_errors(
+pub async fn sort_errors(
     puller: &Puller<'_>,
     errors: Errors,
     sorter: &mut Sorter,
@@ -205,8 +221,9 @@ async fn sort_errors(
                     && plan.shard_of(span.fingerprint) == Some(puller.shard)
                     && choose(&span)
                 {
-                    let evidence = Evidence::of_error(plan, entry.indexed.block.stream, position);
-                    sorter.push(SortKey::of_evidence(span.trace_id(), evidence), &[]).await?;
+                    let stream = entry.indexed.block.stream;
+let evidence = Evidence::of_error(plan, stream, position);
+                    sorter.push(SortKey::of_error(span.trace_id(), evidence, stream, position), &[]).await?;
                 }
             }
             steps += entry.indexed.block.counts.errors as usize / 16;
@@ -216,7 +233,7 @@ async fn sort_errors(
     Ok(())
 }
 
-async fn yield_now_and_then(steps: &mut usize) {
+pub async fn yield_now_and_then(steps: &mut usize) {
     *steps += 1;
     if *steps >= STEPS_BETWEEN_YIELDS {
         *steps = 0;

@@ -269,6 +269,12 @@ impl Pulling<'_> {
             }
             let key = SortKey::of_span(id, start_time, target.slice.block.stream, position);
             sorter.push(key, item).await?;
+            if self.puller.plan.settings.reach_and_hold().is_some() {
+                for (id, span) in etg_hold::consumer_links(self.puller.format, item) {
+                    on_span(id, position);
+                    sorter.push(SortKey::of_link(id, span, key.place().0, position), &[]).await?;
+                }
+            }
         }
         Ok(())
     }

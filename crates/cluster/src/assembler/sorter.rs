@@ -8,6 +8,7 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use std::ops::Range;
 
 use etg_core::{Evidence, Position, StreamId, TraceId};
+use etg_hold::SpanId;
 
 use crate::protocol::CallError;
 
@@ -21,10 +22,14 @@ const FETCHED_SPANS: usize = 32;
 /// Sorting or merging more memory than this takes long enough to be done on another thread.
 const INLINE_BYTES_MAX: usize = 4 << 20;
 
-/// What a key stands for. A trace's evidence comes before its spans.
+/// What a key stands for. All else about a trace comes before its spans.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Record {
     Evidence,
+    /// The item is a [`CarriedTrace`](etg_core::CarriedTrace) from the window before.
+    Carried,
+    /// A consumer span, perhaps of another trace, links to one of this trace's spans.
+    Link,
     Span,
 }
 
@@ -35,7 +40,7 @@ pub struct SortKey {
     id: [u64; 2],
     digits: u8,
     pub record: Record,
-    /// A span's start time, or the evidence.
+    /// A span's start time, the evidence, or the ID of the span that is linked to.
     value: u64,
     stream: u32,
     position: u64,
@@ -51,6 +56,36 @@ impl SortKey {
     pub fn of_evidence(id: TraceId, evidence: Evidence) -> Self {
         let key = Self::of_span(id, evidence.bits().into(), StreamId(0), Position(0));
         Self { record: Record::Evidence, ..key }
+    }
+
+    /// The evidence of an error span, with the place of that span.
+    pub fn of_error(id: TraceId, evidence: Evidence, stream: StreamId, position: Position) -> Self {
+        Self { stream: stream.0, position: position.0, ..Self::of_evidence(id, evidence) }
+    }
+
+    pub fn of_carried(id: TraceId) -> Self {
+        Self { record: Record::Carried, ..Self::of_span(id, 0, StreamId(0), Position(0)) }
+    }
+
+    /// A link to `span` of trace `id`, from a consumer span at that place.
+    pub fn of_link(id: TraceId, span: SpanId, stream: StreamId, position: Position) -> Self {
+        let key = Self::of_span(id, u64::from_be_bytes(span.0), stream, position);
+        Self { record: Record::Link, ..key }
+    }
+
+    /// What [`Self::of_link`] was given.
+    pub fn linked_span(&self) -> SpanId {
+        SpanId(self.value.to_be_bytes())
+    }
+
+    /// What [`Self::of_span`] was given.
+    pub fn start_time(&self) -> u64 {
+        self.value
+    }
+
+    /// Where the span lies that the key stands for.
+    pub fn place(&self) -> (StreamId, Position) {
+        (StreamId(self.stream), Position(self.position))
     }
 
     pub fn trace_id(&self) -> TraceId {
@@ -258,7 +293,7 @@ fn read_head(run: &mut BufReader<File>, number: usize) -> io::Result<Option<Reve
     let mut head = [[0; 8]; 6];
     run.read_exact(head.as_flattened_mut())?;
     let [high, low, small, value, position, length] = head.map(u64::from_le_bytes);
-    let record = if small as u8 == Record::Span as u8 { Record::Span } else { Record::Evidence };
+    let record = [Record::Evidence, Record::Carried, Record::Link, Record::Span][small as usize & 3];
     let (digits, stream) = ((small >> 8) as u8, (small >> 32) as u32);
     let key = SortKey { id: [high, low], digits, record, value, stream, position };
     Ok(Some(Reverse((key, number, length as usize))))

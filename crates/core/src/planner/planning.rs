@@ -7,10 +7,12 @@ use super::history::History;
 use super::messages::{Action, Task};
 use super::state::{OpenWindow, Planner, Unplanned};
 use super::windows::{Windows, ranges};
-use crate::{Counts, PartSummary, Plan, Position, StreamPlan, WindowId};
+use crate::{CarriedSummary, Counts, PartSummary, Plan, Position, StreamPlan, WindowId};
 
 /// A guess at how many spans are output for each error span. Only speed depends on it.
 const SPANS_PER_ERROR: u64 = 5;
+/// A window gets a shard for about this many traces that are handed on to it.
+const CARRIED_PER_SHARD: u64 = 100_000;
 /// A window has at most this many shards for each assembler.
 const SHARDS_PER_ASSEMBLER: u64 = 8;
 
@@ -21,12 +23,14 @@ impl Planner {
     }
 
     fn windows(&self) -> Windows<'_> {
-        Windows { streams: &self.histories, cuts: &self.cuts, bounds: self.setup.settings.bounds }
+        let (bounds, held_from) = (self.setup.settings.bounds, self.carried.reads_from);
+        Windows { streams: &self.histories, cuts: &self.cuts, bounds, held_from }
     }
 
     pub(super) fn poll_plan(&mut self, now: Instant) -> Option<Action> {
         let is_blocked =
-            self.storing.is_some() || self.open_windows.len() >= self.setup.pace.unfinished_max;
+            self.storing.is_some() || self.open_windows.len() >= self.setup.pace.unfinished_max
+|| self.open_windows.back().is_some_and(|open| open.plan.may_carry());
         if is_blocked || self.stored.as_ref().is_some_and(|plan| plan.is_last()) {
             return None;
         }
@@ -76,7 +80,12 @@ impl Planner {
             lines >= self.window_lines(reach) || is_cut_indexed && lines >= (reach / 2).max(1)
         };
         self.histories.iter().any(is_due_by_time)
+|| self.is_held_trace_due()
             || windows.bounds.reach.lines.is_some_and(is_due_by_lines)
+    }
+
+    fn is_held_trace_due(&self) -> bool {
+        self.carried.next_due.is_some_and(|due| due <= self.cuts.indexed_until.logical)
     }
 
     /// Whether `plan` is worth storing although no window is due. Even one that owns nothing finds
@@ -90,6 +99,7 @@ impl Planner {
         let has_time_passed =
             self.stored.as_ref().is_some_and(|last| last.indexed_until < plan.indexed_until);
         self.unplanned.has_moved
+            || self.is_held_trace_due()
             || !plan.early.is_empty()
             || self.histories.iter().zip(&plan.streams).any(has_changed)
             || plan.settings.bounds.reach.millis.is_some() && is_waiting && has_time_passed
@@ -129,6 +139,11 @@ impl Planner {
         let may_have_late_spans = windows.bounds.lookback.is_some()
             && self.histories.iter().zip(&read_end).any(|(history, &end)| history.read.end < end)
             && windows.estimate(&read_start, &start).errors > 0;
+        let handed_on = self.stored.as_ref().filter(|_| !self.carried.is_empty());
+        let carried_parts = handed_on.map_or(0, |last| last.shards);
+        let carried_shards = self.carried.traces.div_ceil(CARRIED_PER_SHARD).min(self.shards_max());
+        let errors_max = windows.estimate(&read_start, &read_end).errors;
+        let carried_shards = carried_shards.min(errors_max.max(1)) as u32;
         let part_bytes = self.finished_parts.iter().map(|part| part.bytes);
         Plan {
             window,
@@ -136,9 +151,10 @@ impl Planner {
             streams,
             early,
             first_plan_needed,
-            shards: self.shards_for(wanted).max(may_have_late_spans.into()),
+            shards: self.shards_for(wanted).max(may_have_late_spans.into()).max(carried_shards),
             shard_key: self.setup.shard_key,
-            errors_max: windows.estimate(&read_start, &read_end).errors,
+            errors_max,
+            carried_parts,
             time: self.cuts.time_at(now),
             indexed_until: self.cuts.indexed_until.logical,
             reads_from: windows.earliest_entry(&read_start),
@@ -155,13 +171,18 @@ impl Planner {
     /// say, as an assembler can write a part of any size.
     fn shards_for(&self, range: Counts) -> u32 {
         let output_spans = range.spans.min(range.errors.saturating_mul(SPANS_PER_ERROR));
-        let output_bytes = (range.bytes / range.spans.max(1)).saturating_mul(output_spans);
+        // Most traces that can be held are pulled twice: when their error is owned, and when over.
+        let pulls = if self.setup.settings.reach_and_hold().is_some() { 2 } else { 1 };
+        let output_bytes = (range.bytes / range.spans.max(1)).saturating_mul(output_spans.saturating_mul(pulls));
         // Where collectors must read the range again, they would do so once for each shard.
         let is_cached = range.spans <= self.capacity.pullable_spans;
-        let shards_max =
-            if is_cached { SHARDS_PER_ASSEMBLER * self.setup.assemblers as u64 } else { 1 };
+let shards_max = if is_cached { self.shards_max() } else { 1 };
         let shards = output_bytes.div_ceil(self.setup.pace.shard_bytes).clamp(1, shards_max);
         shards.min(range.errors) as u32
+    }
+
+    fn shards_max(&self) -> u64 {
+        SHARDS_PER_ASSEMBLER * self.setup.assemblers as u64
     }
 
     pub(super) fn on_plan_created(&mut self, now: Instant, bytes: u64) {
@@ -186,7 +207,9 @@ impl Planner {
         while let Some(OpenWindow { plan, parts }) =
             self.open_windows.pop_front_if(|it| it.parts.is_some())
         {
-            self.finished_parts.extend(parts.into_iter().flatten());
+            let parts = parts.unwrap_or_default();
+            self.carried = carried_by(&plan, &parts);
+            self.finished_parts.extend(parts);
             for (history, stream) in self.histories.iter_mut().zip(&plan.streams) {
                 history.forget_before(stream.read.start);
             }
@@ -196,4 +219,18 @@ impl Planner {
             }
         }
     }
+}
+
+/// What the `parts` of a finished window hand on. A part that was found damaged has no summary, and
+/// is taken to hold a trace that is due, so that the next window asks for its list once it is repaired.
+fn carried_by(plan: &Plan, parts: &[PartSummary]) -> CarriedSummary {
+    let unknown = CarriedSummary {
+        traces: 1,
+        held: 0,
+        next_due: Some(plan.indexed_until),
+        reads_from: Some(plan.reads_from),
+    };
+    let lacks_part = plan.may_carry() && parts.len() < plan.shards as usize;
+    let start = if lacks_part { unknown } else { CarriedSummary::default() };
+    parts.iter().fold(start, |sum, part| sum.and(part.carried))
 }

@@ -22,6 +22,8 @@ pub struct Progress {
     pub windows: u64,
     /// How many of them are not yet output.
     pub windows_open: u64,
+    /// How many traces are held because they do not seem to be over.
+    pub held: u64,
     /// What all finished windows have output.
     pub output: OutputCounts,
 }
@@ -67,6 +69,7 @@ impl Planner {
             streams,
             waits: self.waits.values().cloned().collect(),
             windows: self.stored_windows().0,
+            held: self.carried.held,
             windows_open: self.open_windows.len() as u64,
             output: self.output.plus(&self.finished_parts),
         }

@@ -10,7 +10,7 @@ use super::intervals::Intervals;
 use super::messages::{Action, Capacity, Task, Wait};
 use super::pace::Pace;
 use crate::{
-    BlockEntry, Counts, Cursor, Offset, OutputCounts, PartSummary, Plan, Settings, StreamEnd,
+    BlockEntry, CarriedSummary, Counts, Cursor, Offset, OutputCounts, PartSummary, Plan, Settings, StreamEnd,
     StreamPlan, WindowId,
 };
 
@@ -86,6 +86,8 @@ pub struct Planner {
     pub(super) open_windows: VecDeque<OpenWindow>,
     /// The parts of the windows that have finished since the last plan.
     pub(super) finished_parts: Vec<PartSummary>,
+    /// What the newest finished window hands on to the next.
+    pub(super) carried: CarriedSummary,
     /// The size and the output of all that earlier plans have accounted for.
     pub(super) stored_bytes: u64,
     pub(super) output: OutputCounts,
@@ -117,6 +119,7 @@ impl Planner {
             planned_at: now,
             open_windows: VecDeque::new(),
             finished_parts: Vec::new(),
+            carried: CarriedSummary::default(),
             stored_bytes: stored_bytes.saturating_add(bytes.unwrap_or(0)),
             output,
             ready: VecDeque::new(),

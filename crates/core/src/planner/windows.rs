@@ -13,6 +13,8 @@ pub struct Windows<'a> {
     pub streams: &'a [History],
     pub cuts: &'a Cuts,
     pub bounds: Bounds,
+    /// What entered from this time on must still be read, for the sake of held traces.
+    pub held_from: Option<LogicalTime>,
 }
 
 impl Windows<'_> {
@@ -64,8 +66,10 @@ impl Windows<'_> {
         let Bounds { reach, lookback } = self.bounds;
         let (near, far) =
             (self.back_from(start, reach), self.back_from(start, lookback.unwrap_or(reach)));
-        let of_stream =
-            |(n, stream): (usize, &History)| near[n].min(far[n]).clamp(stream.read.start, start[n]);
+        let of_stream = |(n, stream): (usize, &History)| {
+            let held = self.held_from.map(|from| stream.end_of_old(|entered| entered.end < from));
+            near[n].min(far[n]).min(held.unwrap_or(start[n])).clamp(stream.read.start, start[n])
+        };
         self.streams.iter().enumerate().map(of_stream).collect()
     }
 

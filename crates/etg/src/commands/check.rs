@@ -96,7 +96,7 @@ fn read_roles(cli: &clap::Command) -> Result<(Roles, String)> {
     roles.collector.node.check_listen()?;
     roles.assembler.node.check_listen()?;
     let Manifest { input, settings, .. } = roles.init.settings()?;
-    Ok((roles, format!("{input}, {}", bounds::flags(&settings.bounds))))
+    Ok((roles, format!("{input}, {}", bounds::flags(&settings))))
 }
 
 fn count_nodes(roles: &Roles, collectors: usize, assemblers: usize) -> Result<String> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::MEMORY_BYTES_MIN;
-use etg_core::{Format, Rule, Settings, StreamId};
+use etg_core::{Format, Rule, StreamId};
 use etg_kafka::Edge;
 use etg_source::{SourceError, check_cursor};
 use etg_store::{Location, Manifest, Store};
@@ -53,11 +53,11 @@ impl Args {
     /// What the flags alone say of the manifest.
     pub fn settings(&self) -> Result<Manifest> {
         let is_topic = matches!(self.streams.source, Source::Topic(_));
-        let (bounds, rules) = (self.bounds.resolve(is_topic)?, self.error_rules.clone());
         let input = self.input.unwrap_or(if is_topic { Format::OtlpProto } else { Format::Lines });
+        let settings = self.bounds.resolve(is_topic, input, self.error_rules.clone())?;
         // Without TLS, knowing it is all that a caller needs. So it must not follow from the time.
         let id = getrandom::u64().context("the system gives no random numbers")?;
-        Ok(Manifest { input, ..Manifest::new(id, Vec::new(), Settings::new(bounds, rules)) })
+        Ok(Manifest { input, ..Manifest::new(id, Vec::new(), settings) })
     }
 
     /// The manifest of a new store, with the streams as they are now.
@@ -127,10 +127,10 @@ fn check_settings(stored: &Manifest, wanted: &Manifest) -> Result<()> {
         wanted.input
     );
     ensure!(
-        stored.settings.bounds == wanted.settings.bounds,
+        (stored.settings.bounds, &stored.settings.hold) == (wanted.settings.bounds, &wanted.settings.hold),
         "the store was made with {}, not {}; give the same, or start a new store",
-        bounds::flags(&stored.settings.bounds),
-        bounds::flags(&wanted.settings.bounds),
+        bounds::flags(&stored.settings),
+        bounds::flags(&wanted.settings),
     );
     if stored.settings.error_rules != wanted.settings.error_rules {
         let flags: Vec<_> = stored

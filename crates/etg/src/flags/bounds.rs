@@ -1,14 +1,19 @@
-//! The flags for the reach and the lookback.
+//! The flags for the reach, the lookback and the hold.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use etg_core::{Bounds, Distance};
+use etg_core::{Bounds, Distance, Format, Hold, Rule, Settings};
 
 const REACH_LINES: u64 = 20_000;
-/// The default reach in time is the export interval of the OpenTelemetry SDKs. It leaves half of
-/// the promised 10 s latency for recovering from faults.
+/// The default reach in time for span lines leaves half of the promised 10 s for recovering from faults.
 const REACH_MILLIS: u64 = 5_000;
+/// OpenTelemetry's SDKs export every 5 s, and this leaves a second for the way to the streams.
+/// `journal/when-a-real-trace-is-over.md` has the measurements.
+const OTLP_REACH_MILLIS: u64 = 6_000;
+const HOLD_MILLIS: u64 = 60_000;
+/// Gateways time out after 30 or 60 s, and the first spans of such a request are the evidence.
+const OTLP_LOOKBACK_MILLIS: u64 = 300_000;
 /// After a machine is lost, this much of its share of the streams can be reread within the part of
 /// the 10 s that the reach leaves.
 const LOOKBACK_MILLIS: u64 = 30_000;
@@ -20,17 +25,25 @@ pub struct BoundsFlags {
     #[arg(long, value_name = "LINES")]
     reach: Option<u64>,
     /// The most time between one trace's spans entering the streams. With --reach too, both must hold [default
-    /// for Kafka: 5s]
+    /// for Kafka: 6s with OTLP, 5s with lines]
     #[arg(long, value_name = "TIME", value_parser = millis)]
     reach_time: Option<u64>,
     /// If producers exceed the reach, earlier spans within this time of the error are still
     /// gathered, and later ones become late records. 0 turns it off [default with a reach in time:
-    /// 30s]
+    /// 5m with OTLP, 30s with lines]
     #[arg(long, value_name = "TIME", value_parser = millis, alias = "horizon")]
     lookback: Option<u64>,
     /// The lookback as a distance in positions, for use with --reach
     #[arg(long, value_name = "LINES", alias = "horizon-lines")]
     lookback_lines: Option<u64>,
+    /// With OTLP and a reach in time: a trace that shows signs of being unfinished is held until it is
+    /// over, but no longer than this after its first error. 0s never holds [default: 60s]
+    #[arg(long, value_name = "TIME", value_parser = millis)]
+    hold: Option<u64>,
+    /// A peer that never sends spans, such as a payment provider, so that no trace is held for it: a
+    /// host, host:port, service or queue, or a pattern such as '*.example.com'. May be repeated
+    #[arg(long = "silent-peer", value_name = "NAME")]
+    silent_peers: Vec<String>,
 }
 
 fn millis(text: &str) -> Result<u64, String> {
@@ -40,10 +53,29 @@ fn millis(text: &str) -> Result<u64, String> {
 }
 
 impl BoundsFlags {
-    /// With the defaults for files, or for Kafka if `is_topic`.
-    pub fn resolve(&self, is_topic: bool) -> Result<Bounds> {
+    /// With the defaults for `input` in files, or in Kafka if `is_topic`.
+    pub fn resolve(&self, is_topic: bool, input: Format, rules: Vec<Rule>) -> Result<Settings> {
+        let bounds = self.bounds(is_topic, input)?;
+        let (is_otlp, is_in_time) = (input != Format::Lines, bounds.reach.lines.is_none());
+        let mut silent_peers = self.silent_peers.clone();
+        silent_peers.sort();
+        silent_peers.dedup();
+        let hold = match (is_otlp, is_in_time) {
+            (true, true) => Some(Hold { millis: self.hold.unwrap_or(HOLD_MILLIS), silent_peers }),
+            // Nothing is held, but windows must still tell each other of traces that are too large.
+            (true, false) => bounds.lookback.map(|_| Hold::default()),
+            (false, _) => None,
+        };
+        Ok(Settings { hold, ..Settings::new(bounds, rules) })
+    }
+
+    fn bounds(&self, is_topic: bool, input: Format) -> Result<Bounds> {
+        let (reach_millis, lookback_millis) = match input {
+            Format::Lines => (REACH_MILLIS, LOOKBACK_MILLIS),
+            _ => (OTLP_REACH_MILLIS, OTLP_LOOKBACK_MILLIS),
+        };
         let reach = match (self.reach, self.reach_time) {
-            (None, None) if is_topic => Distance::millis(REACH_MILLIS),
+            (None, None) if is_topic => Distance::millis(reach_millis),
             (None, None) => Distance::lines(REACH_LINES),
             (lines, millis) => Distance { lines, millis },
         };
@@ -52,7 +84,7 @@ impl BoundsFlags {
             // A backlog has no times, so only a limit in lines keeps its lookback short.
             (None, None) => reach.millis.map(|millis| Distance {
                 lines: reach.lines.map(|lines| lines.saturating_mul(10).max(LOOKBACK_LINES)),
-                millis: Some(millis.max(LOOKBACK_MILLIS)),
+                millis: Some(millis.max(lookback_millis)),
             }),
             (lines, millis) => Some(Distance { lines, millis }),
         };
@@ -66,8 +98,9 @@ impl BoundsFlags {
     }
 }
 
-/// Formats `bounds` as the flags that would produce them.
-pub fn flags(bounds: &Bounds) -> String {
+/// Formats the bounds and the hold of `settings` as the flags that would produce them.
+pub fn flags(settings: &Settings) -> String {
+    let (bounds, hold) = (settings.bounds, settings.reach_and_hold().map(|(_, hold)| hold));
     let time = |millis| humantime::format_duration(Duration::from_millis(millis)).to_string();
     let time = |millis| time(millis).replace(' ', "");
     let lookback = bounds
@@ -78,6 +111,9 @@ pub fn flags(bounds: &Bounds) -> String {
         bounds.reach.millis.map(|millis| format!("--reach-time {}", time(millis))),
         lookback.millis.map(|millis| format!("--lookback {}", time(millis))),
         lookback.lines.map(|lines| format!("--lookback-lines {lines}")),
+        hold.map(|hold| format!("--hold {}", time(hold.millis))),
     ];
-    flags.into_iter().flatten().collect::<Vec<_>>().join(" ")
+    let peers = hold.iter().flat_map(|hold| &hold.silent_peers);
+    let peers = peers.map(|peer| format!("--silent-peer '{peer}'"));
+    flags.into_iter().flatten().chain(peers).collect::<Vec<_>>().join(" ")
 }

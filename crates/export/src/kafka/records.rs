@@ -48,9 +48,7 @@ impl<'a> RecordWriter<'a> {
         for (fragment, value) in (1..).zip(fragments) {
             let headers = [
                 trace.piece.is_late.then(|| ("etg-late", "true".to_owned())),
-                trace
-                    .piece
-                    .is_possibly_incomplete
+                (!trace.piece.doubts.is_empty())
                     .then(|| ("etg-possibly-incomplete", "true".to_owned())),
                 is_split.then(|| ("etg-piece", number.to_string())),
                 (is_split && is_last).then(|| ("etg-last-piece", "true".to_owned())),

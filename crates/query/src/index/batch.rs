@@ -154,7 +154,7 @@ impl Batcher {
             number: self.progress.rows,
             id: trace.id,
             checkpoint,
-            is_possibly_incomplete: piece.is_possibly_incomplete,
+            is_possibly_incomplete: !piece.doubts.is_empty(),
             copy_offset: 0,
             copy_bytes: 0,
             start_nanos: signed(trace.start_nanos()),

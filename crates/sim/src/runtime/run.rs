@@ -121,7 +121,7 @@ async fn follow(sim: Arc<Sim>) {
                 if format != etg_core::Format::Lines {
                     record.otlp_output.extend(page.0);
                 }
-                if output.is_possibly_incomplete() {
+                if output.has_doubts() {
                     record.marked.push(start..record.output.len());
                 }
                 record.progress.push((now, record.output.len()));

@@ -15,6 +15,7 @@ pub fn plan(window: u64, shards: u32) -> Arc<Plan> {
         shards,
         shard_key: 0,
         errors_max: shards.into(),
+        carried_parts: 0,
         time: Default::default(),
         indexed_until: Default::default(),
         reads_from: Default::default(),

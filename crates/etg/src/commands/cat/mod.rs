@@ -115,8 +115,8 @@ async fn copy_with_warnings(
         }
         match next {
             Ok(Next::Page(Page(text))) => {
-                if let Some(input) = input.filter(|_| output.is_possibly_incomplete()) {
-                    warn_possibly_incomplete(input, &text);
+                if let Some(input) = input.filter(|_| output.has_doubts()) {
+                    warn_possibly_incomplete(input, &text, |id| output.doubts(id));
                 }
                 out.write_all(&text)?;
                 out.flush()?;

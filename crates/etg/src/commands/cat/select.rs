@@ -204,11 +204,11 @@ impl TraceFilter {
     }
 
     fn take(&mut self, piece: TracePiece, out: &mut impl Write) -> std::io::Result<()> {
-        self.buffered.extend(&piece.framed);
+        self.buffered.extend(&piece.framed, |_| piece.doubts);
         if self.passes.is_none() {
             self.passes = self.evaluate(&piece);
-            if self.passes == Some(true) && piece.is_possibly_incomplete {
-                warn_possibly_incomplete(piece.format, &piece.framed);
+            if self.passes == Some(true) && !piece.doubts.is_empty() {
+                warn_possibly_incomplete(piece.format, &piece.framed, |_| piece.doubts);
             }
         }
         if piece.is_last {

@@ -46,7 +46,7 @@ pub async fn find(
             read => read?,
         }
         if let Some(etg_store::TracePiece {
-            plan, start: checkpoint, is_possibly_incomplete, ..
+            plan, start: checkpoint, doubts, ..
         }) = search.found
         {
             let Search { framed, late, spans_left_out, .. } = search;
@@ -56,7 +56,7 @@ pub async fn find(
                 spans_left_out,
                 plan,
                 checkpoint,
-                is_possibly_incomplete,
+                is_possibly_incomplete: !doubts.is_empty(),
             }));
         }
         bar.inc(1);

@@ -1,0 +1,50 @@
+//! When the spans that a window reads entered their streams, as far as holding traces needs to know.
+
+use etg_core::{BlockEntry, LogicalTime, Malformed, Position, StreamId};
+
+use super::pull::Puller;
+use crate::protocol::CallError;
+
+/// The times of the blocks from the window's owned range on. What lies before that range entered more
+/// than a reach ago, which is all that matters about it.
+pub struct Arrivals {
+    /// For each stream, in order: a position, and the time by which all before it had entered.
+    streams: Vec<Vec<(Position, LogicalTime)>>,
+    /// By when the last record had entered that the window reads but that could not be decoded.
+    pub last_skipped: Option<LogicalTime>,
+}
+
+impl Arrivals {
+    pub async fn of(puller: &Puller<'_>) -> Result<Self, CallError> {
+        let (plan, mut blocks) = (puller.plan, puller.plans.blocks(puller.plan));
+        let (mut streams, mut last_skipped) = (vec![Vec::new(); plan.streams.len()], None);
+        while let Some((_, entries)) = blocks.next().await? {
+            for entry in entries.iter() {
+                let (stream, end) = (entry.indexed.block.stream.index(), entry.positions().end);
+                let (times, ranges) = (&mut streams[stream], &plan.streams[stream]);
+                if end > ranges.owned.start {
+                    // All blocks of a backlog have the same time, and take one element.
+                    times.pop_if(|&mut (_, entered)| entered == entry.entered.end);
+                    times.push((end, entry.entered.end));
+                }
+                if has_skipped_spans(entry) && entry.lines_at(&ranges.read).is_some() {
+                    last_skipped = last_skipped.max(Some(entry.entered.end));
+                }
+            }
+        }
+        Ok(Self { streams, last_skipped })
+    }
+
+    /// The time by which a span had entered, given that it does not lie before the owned range.
+    pub fn entered_by(&self, (stream, position): (StreamId, Position)) -> LogicalTime {
+        let times = &self.streams[stream.index()];
+        let place = times.partition_point(|&(end, _)| end <= position);
+        times.get(place).map(|&(_, entered)| entered).unwrap_or_default()
+    }
+}
+
+/// A span without a valid trace ID belongs to no trace, but anything else that was skipped may have.
+fn has_skipped_spans(entry: &BlockEntry) -> bool {
+    let harmless = entry.indexed.malformed.iter().filter(|it| it.defect == Malformed::SpanTraceId);
+    (harmless.count() as u64) < entry.indexed.block.counts.malformed
+}

@@ -1,0 +1,117 @@
+//! The making of one part of OTLP: which traces the window must look at, and the pulling of their spans.
+//!
+//! A window examines a trace for one of three reasons:
+//!
+//! - The window owns the trace's first error.
+//! - The trace has an earlier error, and a span in the window's new range. That span may complete a
+//!   held trace, or be late, or be a mere copy of an earlier one.
+//! - The trace is held, and has fallen due.
+//!
+//! In each case all its spans are pulled, so the decision never rests on a summary of earlier ones.
+//! Fingerprints choose what to pull, and may choose too much, so some spans of other traces come too.
+//! `examine` tells the three reasons from the exact records in the sorter, and ignores the rest.
+
+use std::collections::BTreeSet;
+
+use etg_core::{Carried, ErrorSpan, Evidence, FingerprintSet, StreamPlan, TraceId};
+use etg_store::{CarriedPages, PartWriter, Store};
+
+use super::arrivals::Arrivals;
+use super::examine::{Examiner, is_due};
+use super::part::{Errors, LATE_TRACES_EXPECTED, Survey, set_for, sort_errors, yield_now_and_then};
+use super::pull::Puller;
+use super::sorter::{SortKey, Sorter};
+use crate::protocol::CallError;
+
+/// Fills `part`, so that it is ready to be published.
+pub async fn make<'store>(
+    puller: &Puller<'_>,
+    store: &Store,
+    sorter: &mut Sorter,
+    mut part: PartWriter<'store>,
+) -> Result<PartWriter<'store>, CallError> {
+    let (plan, survey) = (puller.plan, Survey::take(puller).await?);
+    part.set_part_doubts(survey.doubts);
+    let follows_earlier = plan.settings.bounds.lookback.is_some() || plan.carried_parts > 0;
+    let held: u64 = plan.part_summaries.iter().map(|part| part.carried.held).sum();
+
+    // The traces with an error, whose new spans are wanted, and those whose earlier spans are too.
+    let mut failing = set_for(puller, survey.candidates + survey.earlier);
+    let mut examined = set_for(puller, survey.candidates + held + LATE_TRACES_EXPECTED);
+    let too_large = take_over(puller, store, sorter, &mut examined).await?;
+    let is_too_large = |span: &ErrorSpan| too_large.contains(&span.trace_id());
+    sort_errors(puller, Errors::Candidates, sorter, |span| {
+        failing.insert(span.fingerprint);
+        if !is_too_large(span) {
+            examined.insert(span.fingerprint);
+        }
+        true
+    })
+    .await?;
+    if follows_earlier {
+        sort_errors(puller, Errors::Earlier, sorter, |span| {
+            failing.insert(span.fingerprint);
+            false
+        })
+        .await?;
+    }
+
+    let mut touched = set_for(puller, survey.candidates + held + LATE_TRACES_EXPECTED);
+    let on_new_span = &mut |id: TraceId, position| {
+        touched.insert(id.fingerprint());
+        Evidence::of_span(plan, position)
+    };
+    puller.pull(&failing, StreamPlan::new_range, sorter, on_new_span).await?;
+    drop(failing);
+    sort_errors(puller, Errors::Earlier, sorter, |span| {
+        let is_examined = examined.may_contain(span.fingerprint);
+        let is_touched = touched.may_contain(span.fingerprint);
+        if is_touched && !is_too_large(span) {
+            examined.insert(span.fingerprint);
+        }
+        is_examined || is_touched || !too_large.is_empty() && is_too_large(span)
+    })
+    .await?;
+    let on_earlier_span = &mut |_, position| Evidence::of_span(plan, position);
+    puller.pull(&examined, |it| it.read.start..it.new_from, sorter, on_earlier_span).await?;
+
+    let mut examiner = Examiner::new(puller, Arrivals::of(puller).await?, part);
+    let (mut sorted, mut steps) = (sorter.sorted().await?, 0);
+    while let Some((key, item)) = sorted.next()? {
+        examiner.take(key, item).await?;
+        yield_now_and_then(&mut steps).await;
+    }
+    drop(sorted);
+    sorter.clear();
+    examiner.finish().await
+}
+
+/// Gives `sorter` the shard's traces that the window before has handed on, and adds those that are
+/// due to `examined`. Returns those that are too large, which can only be few.
+async fn take_over(
+    puller: &Puller<'_>,
+    store: &Store,
+    sorter: &mut Sorter,
+    examined: &mut FingerprintSet,
+) -> Result<BTreeSet<TraceId>, CallError> {
+    let Puller { plan, plans, shard, .. } = *puller;
+    let (mut too_large, mut steps) = (BTreeSet::new(), 0);
+    for previous in shard.overlapping(plan.shards, plan.carried_parts) {
+        let mut pages = plans.watchdog.during(CarriedPages::open(store, plan, previous)).await?;
+        while let Some(mut traces) = plans.watchdog.during(pages.next()).await? {
+            traces.retain(|trace| plan.shard_of(trace.id.fingerprint()) == Some(shard));
+            for trace in traces {
+                match trace.state {
+                    Carried::Held { due, .. } if is_due(plan, due) => {
+                        examined.insert(trace.id.fingerprint());
+                    }
+                    Carried::Held { .. } => {}
+                    Carried::TooLarge => _ = too_large.insert(trace.id),
+                }
+                sorter.push(SortKey::of_carried(trace.id), &trace.to_bytes()).await?;
+                yield_now_and_then(&mut steps).await;
+            }
+        }
+    }
+    Ok(too_large)
+}

@@ -1,0 +1,91 @@
+//! The reasons for which a trace that was output is possibly incomplete.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// One reason for which a trace may lack spans.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// It was output while it still showed signs of being unfinished.
+    HoldExpired,
+    /// One of its spans lasted longer than the lookback.
+    BeganBeforeLookback,
+    /// It lies near a [`Gap`](crate::Gap).
+    NearGap,
+    /// It lies near a record or a span that could not be decoded.
+    NearSkippedRecord,
+    /// It was output without a hold because of its size.
+    TooLargeToHold,
+}
+
+impl Doubt {
+    /// All reasons, each at the index of its discriminant.
+    pub const ALL: [Self; 5] = [
+        Self::HoldExpired,
+        Self::BeganBeforeLookback,
+        Self::NearGap,
+        Self::NearSkippedRecord,
+        Self::TooLargeToHold,
+    ];
+
+    /// A stable name, for metrics, headers and JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::HoldExpired => "hold_expired",
+            Self::BeganBeforeLookback => "began_before_lookback",
+            Self::NearGap => "near_gap",
+            Self::NearSkippedRecord => "near_skipped_record",
+            Self::TooLargeToHold => "too_large_to_hold",
+        }
+    }
+}
+
+/// A clause that can follow "the trace is possibly incomplete:".
+impl fmt::Display for Doubt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::HoldExpired => "the hold ran out while spans of it were still expected",
+            Self::BeganBeforeLookback => "it began before the lookback",
+            Self::NearGap => "it lies near a gap in the topic, and may lack spans",
+            Self::NearSkippedRecord => "it lies near a record that could not be read",
+            Self::TooLargeToHold => "it is too large to be held until it is over",
+        })
+    }
+}
+
+/// A set of [`Doubt`]. If it is empty, the trace is complete as far as can be known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubts(pub u8);
+
+impl Doubts {
+    /// This set, with `doubt` added if `applies`.
+    #[must_use]
+    pub fn with(self, doubt: Doubt, applies: bool) -> Self {
+        Self(self.0 | u8::from(applies) << doubt as u8)
+    }
+
+    /// The union of two sets.
+    #[must_use]
+    pub fn and(self, more: Self) -> Self {
+        Self(self.0 | more.0)
+    }
+
+    /// Whether there is no reason for doubt.
+    pub fn is_empty(&self) -> bool {
+        self.0 == 0
+    }
+
+    /// The reasons in the set.
+    pub fn iter(self) -> impl Iterator<Item = Doubt> {
+        Doubt::ALL.into_iter().filter(move |&doubt| self.0 & 1 << doubt as u8 != 0)
+    }
+}
+
+/// The clauses of all reasons.
+impl fmt::Display for Doubts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let clauses: Vec<_> = self.iter().map(|doubt| doubt.to_string()).collect();
+        f.write_str(&clauses.join("; "))
+    }
+}

@@ -1,0 +1,157 @@
+//! Writes a part, in the format that [`crate::part`] describes.
+
+use etg_core::{CarriedSummary, CarriedTrace, Doubts, Format, PartSummary, Shard, TraceId, WindowId};
+use futures::future::try_join_all;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use crate::envelope::{CONTENT_BYTES_MAX, Content, Envelope};
+use crate::part::{CARRIED, Header, PageHeader, page_name};
+use crate::store::part_name;
+use crate::{PartStatus, Section, Store, StoreError, StoredPlan};
+
+/// Writes one part. Its sections may be filled in any order, a trace at a time, but within a section
+/// traces must be sorted by ID. Dropping the writer leaves nothing that a reader would see.
+pub struct PartWriter<'a> {
+    store: &'a Store,
+    window: WindowId,
+    shard: Shard,
+    format: Format,
+    header: Header,
+    /// In the order of [`Header::pages`].
+    buffers: Box<[SectionBuffer; 4]>,
+    buffered_bytes: usize,
+    page_bytes: usize,
+    section: Section,
+    /// The current trace, if there are doubts about it.
+    doubted: Option<(u128, Doubts)>,
+}
+
+/// The page of one section that is being filled.
+#[derive(Default)]
+struct SectionBuffer {
+    content: Option<Content>,
+    doubts: Vec<(u128, Doubts)>,
+    /// Covers the section's earlier pages too.
+    digest: Xxh3Default,
+}
+
+impl SectionBuffer {
+    fn push(&mut self, bytes: &[u8]) {
+        self.content.get_or_insert_default().push(bytes);
+        self.digest.update(bytes);
+    }
+}
+
+impl<'a> PartWriter<'a> {
+    /// Starts the part of `shard`, with pages of about `page_bytes` before compression.
+    pub fn new(
+        store: &'a Store,
+        plan: &StoredPlan,
+        shard: Shard,
+        format: Format,
+        page_bytes: usize,
+    ) -> Self {
+        Self {
+            store,
+            window: plan.window,
+            shard,
+            format,
+            header: Header { plan: plan.checksum(), shard: shard.index(), ..Header::default() },
+            buffers: Box::default(),
+            buffered_bytes: 0,
+            page_bytes: page_bytes.min(CONTENT_BYTES_MAX / 2),
+            section: Section::Traces,
+            doubted: None,
+        }
+    }
+
+    /// Records doubts about every trace of the part. Call it before any is added.
+    pub fn set_part_doubts(&mut self, doubts: Doubts) {
+        self.header.part_doubts = doubts;
+    }
+
+    /// Chooses the section for the traces that follow. At first it is [`Section::Traces`].
+    pub fn select(&mut self, section: Section) {
+        self.section = section;
+    }
+
+    /// Records doubts about the trace whose first span is added next.
+    pub fn set_trace_doubts(&mut self, id: TraceId, doubts: Doubts) {
+        self.doubted = Some((id.value(), doubts)).filter(|_| !doubts.is_empty());
+    }
+
+    /// Adds a span to the current trace. Call [`Self::flush_pages`] when this returns true.
+    #[must_use]
+    pub fn push_span(&mut self, item: &[u8]) -> bool {
+        let buffer = &mut self.buffers[self.section as usize];
+        self.format.frame(item, |bytes| buffer.push(bytes));
+        buffer.doubts.extend(self.doubted.filter(|it| buffer.doubts.last() != Some(it)));
+        self.header.counts.late_spans += u64::from(self.section == Section::Late);
+        self.is_full_after(item.len() + 1)
+    }
+
+    /// Ends the current trace.
+    pub fn end_trace(&mut self) {
+        let buffer = &mut self.buffers[self.section as usize];
+        self.format.frame(&[], |bytes| buffer.push(bytes));
+        let doubts = self.doubted.take().unwrap_or_default().1;
+        if !doubts.is_empty() {
+            buffer.digest.update(&[doubts.0]);
+        }
+        match self.section {
+            Section::Late => self.header.counts.late_records += 1,
+            Section::Traces => self.header.counts.add_trace(doubts.and(self.header.part_doubts)),
+            Section::Arriving => {}
+        }
+    }
+
+    /// Hands a trace on to the next window. Call [`Self::flush_pages`] when this returns true.
+    #[must_use]
+    pub fn push_carried(&mut self, trace: CarriedTrace) -> bool {
+        self.buffers[CARRIED].push(&trace.to_bytes());
+        self.header.carried = self.header.carried.and(CarriedSummary::of(trace.state));
+        self.is_full_after(CarriedTrace::BYTES)
+    }
+
+    fn is_full_after(&mut self, bytes: usize) -> bool {
+        self.buffered_bytes += bytes;
+        self.buffered_bytes >= self.page_bytes
+    }
+
+    /// A hash of the content so far. It does not depend on the size of pages.
+    pub fn digest(&self) -> u64 {
+        xxh3_64(self.buffers.each_ref().map(|it| it.digest.digest().to_le_bytes()).as_flattened())
+    }
+
+    /// Writes what is buffered to the store, as a page of each section, which frees its memory.
+    pub async fn flush_pages(&mut self) -> Result<(), StoreError> {
+        let mut pages = Vec::new();
+        for (buffer, checksums) in self.buffers.iter_mut().zip(&mut self.header.pages) {
+            let Some(content) = buffer.content.take() else { continue };
+            let header = PageHeader { doubts: std::mem::take(&mut buffer.doubts) };
+            let page = Envelope::new(&header, content);
+            checksums.push(page.checksum());
+            self.header.pages_bytes += page.bytes().len() as u64;
+            pages.push((page_name(self.window, self.shard, page.checksum()), page));
+        }
+        self.buffered_bytes = 0;
+        try_join_all(pages.iter().map(|(name, page)| self.store.create(name, page))).await.map(drop)
+    }
+
+    /// Publishes the part and returns its summary. If another writer published the part first, the
+    /// summary describes that writer's part.
+    pub async fn finish(mut self) -> Result<PartSummary, StoreError> {
+        let traces = &mut self.buffers[Section::Traces as usize];
+        let (content, doubts) = (traces.content.take(), std::mem::take(&mut traces.doubts));
+        self.flush_pages().await?;
+        let header = Header { digest: self.digest(), doubts, ..self.header };
+        let part = Envelope::new(&header, content.unwrap_or_default());
+        if !self.store.create(&part_name(self.window, self.shard), &part).await?
+            && let PartStatus::Written(first) =
+                self.store.part_status(self.window, self.shard).await?
+        {
+            return Ok(first);
+        }
+        Ok(header.part_summary(self.window, part.bytes().len() as u64))
+    }
+}
