@@ -12,10 +12,9 @@
 //! - [`model`] (`etg-lab hold-model`) plays candidate rules for "this trace is over" against
 //!   captures, in a second and without `etg`.
 //!
-//! [`hold_rule`] is the rule that the model chose. It depends on nothing else here.
+//! The rule that the model chose is the crate [`etg_hold`].
 
 mod capture;
-pub mod hold_rule;
 mod install;
 mod judge;
 pub mod model;

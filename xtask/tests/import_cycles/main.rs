@@ -24,6 +24,7 @@ const TEMPORARILY_EXEMPT: &[&str] = &[
     "etg-cluster",
     "etg-core",
     "etg-export",
+    "etg-hold",
     "etg-kafka",
     "etg-otlp",
     "etg-query",

@@ -79,6 +79,19 @@ impl<'a> Reader<'a> {
         })
     }
 
+    /// Reads an object. `member` is called with each key, unescaped, and must consume the value.
+    /// Any other value is skipped, as if it were an object without members.
+    #[inline(always)]
+    pub fn members(
+        &mut self,
+        mut member: impl FnMut(&mut Self, &[u8]) -> Option<()>,
+    ) -> Option<()> {
+        if self.peek()? != b'{' {
+            return self.skip();
+        }
+        self.object(|reader, key, _| member(reader, &key.unescaped()))
+    }
+
     /// Reads an array. `element` reads each value.
     #[inline(always)]
     pub fn array(&mut self, element: impl FnMut(&mut Self) -> Option<()>) -> Option<()> {
@@ -246,6 +259,16 @@ fn unescape(mut raw: &[u8]) -> Vec<u8> {
 }
 
 impl Value<'_> {
+    /// An ID of exactly `BYTES` bytes, which OTLP writes as a string of hex digits.
+    #[inline]
+    pub fn hex<const BYTES: usize>(self) -> Option<[u8; BYTES]> {
+        let Self::Text(text) = self else { return None };
+        let (digits, mut id) = (text.unescaped(), [0; BYTES]);
+        // The decoder would also accept a longer string that begins with `0x`.
+        (digits.len() == 2 * BYTES).then_some(())?;
+        const_hex::decode_to_slice(&*digits, &mut id).ok().map(|()| id)
+    }
+
     /// A number, which protobuf's JSON may also write as a string.
     pub fn number<T: std::str::FromStr>(self) -> Option<T> {
         let text = match self {

@@ -8,6 +8,7 @@
 //! [`protobuf`] and [`json`] read the two syntaxes, and know nothing about spans.
 
 pub mod json;
+mod links;
 pub mod protobuf;
 mod visitor;
 mod walk_json;
@@ -15,6 +16,7 @@ mod walk_protobuf;
 
 use std::ops::Range;
 
+pub use self::links::links;
 pub(crate) use self::visitor::Visitor;
 pub use self::visitor::{Facts, Level};
 pub use crate::format::OTLP_RECORD_BYTES_MAX as RECORD_BYTES_MAX;

@@ -4,7 +4,7 @@
 //! strings, enums by name, and `null` for an absent field. If a key is repeated, the last value
 //! counts, except that lists are concatenated.
 
-use super::json::{Reader, Text, Value};
+use super::json::{Reader, Value};
 use super::visitor::{Facts, Level, STATUS_CODE_ERROR, Visitor};
 use crate::rules::Attribute;
 use crate::{Malformed, Rules, TraceId};
@@ -63,14 +63,14 @@ fn holds_children(level: Level, key: &[u8]) -> bool {
 fn span(reader: &mut Reader<'_>, rules: Option<&Rules>) -> Option<Result<Facts, Malformed>> {
     let (mut id, mut start, mut code) = (Value::Null, Value::Null, Value::Null);
     let mut is_error = false;
-    members(reader, |reader, key| {
+    reader.members(|reader, key| {
         match (key, rules) {
             (b"traceId" | b"trace_id", _) => id = reader.value()?,
             (b"startTimeUnixNano" | b"start_time_unix_nano", _) => start = reader.value()?,
             (b"attributes", Some(rules)) if reader.peek()? == b'[' => {
                 reader.array(|reader| matches(reader, rules).map(|matches| is_error |= matches))?;
             }
-            (b"status", _) => members(reader, |reader, key| match key {
+            (b"status", _) => reader.members(|reader, key| match key {
                 b"code" => reader.value().map(|value| code = value),
                 _ => reader.skip(),
             })?,
@@ -81,15 +81,12 @@ fn span(reader: &mut Reader<'_>, rules: Option<&Rules>) -> Option<Result<Facts, 
     is_error |= code.integer() == Some(STATUS_CODE_ERROR)
         || matches!(code, Value::Text(name) if *name.unescaped() == *b"STATUS_CODE_ERROR");
     let start_nanos = start.integer().unwrap_or(0);
-    let facts = trace_id(id).map(|trace_id| Facts { trace_id, start_nanos, is_error });
+    let facts = id.hex().and_then(TraceId::of_otlp).map(|trace_id| Facts {
+        trace_id,
+        start_nanos,
+        is_error,
+    });
     Some(facts.ok_or(Malformed::SpanTraceId))
-}
-
-fn trace_id(value: Value<'_>) -> Option<TraceId> {
-    let Value::Text(text) = value else { return None };
-    let mut id = [0; 16];
-    const_hex::decode_to_slice(<[u8; 32]>::try_from(&*text.unescaped()).ok()?, &mut id).ok()?;
-    TraceId::of_otlp(id)
 }
 
 /// Reads an attribute, and says whether it makes its span an error.
@@ -100,7 +97,7 @@ fn matches(reader: &mut Reader<'_>, rules: &Rules) -> Option<bool> {
         return Some(false);
     }
     let (mut key, mut value) = (Value::Null, None);
-    members(reader, |reader, name| match name {
+    reader.members(|reader, name| match name {
         b"key" => reader.value().map(|text| key = text),
         b"value" => {
             value = Some(*reader);
@@ -130,7 +127,7 @@ fn after_plain_attribute<'a>(mut reader: Reader<'a>, rules: &Rules) -> Option<Re
 fn value_matches(key: &[u8], reader: &mut Reader<'_>, rules: &Rules) -> Option<bool> {
     let test = |value| rules.is_error_attribute(key, value);
     let mut matches = false;
-    members(reader, |reader, kind| {
+    reader.members(|reader, kind| {
         matches |= match (kind, reader.value()?) {
             (b"stringValue" | b"string_value", Value::Text(text)) => {
                 rules.is_error_attribute(key, Attribute::Text(&text.unescaped()))
@@ -144,16 +141,4 @@ fn value_matches(key: &[u8], reader: &mut Reader<'_>, rules: &Rules) -> Option<b
         Some(())
     })?;
     Some(matches)
-}
-
-/// Reads an object. Any other value has no members.
-#[inline(always)]
-fn members<'a>(
-    reader: &mut Reader<'a>,
-    mut member: impl FnMut(&mut Reader<'a>, &[u8]) -> Option<()>,
-) -> Option<()> {
-    if reader.peek()? != b'{' {
-        return reader.skip();
-    }
-    reader.object(|reader, key: Text<'_>, _| member(reader, &key.unescaped()))
 }

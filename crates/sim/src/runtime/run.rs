@@ -75,7 +75,12 @@ async fn play(scenario: Scenario) -> Record {
     let mut plans = Vec::new();
     while let Ok(Some(plan)) = faultless.plan(WindowId(plans.len() as u64)).await {
         let ranges = Vec::from_iter(plan.streams.iter().map(|it| (&it.owned, &it.read)));
-        tracing::debug!("window {} at {:?} has {} shards, and owns and reads {ranges:?}", plan.window, plan.time, plan.shards);
+        tracing::debug!(
+            "window {} at {:?} has {} shards, and owns and reads {ranges:?}",
+            plan.window,
+            plan.time,
+            plan.shards
+        );
         plans.push(plan.shared());
     }
     let mut state = sim.state();

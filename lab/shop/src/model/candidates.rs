@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use etg_hold::OpenEnd;
+
 use super::play::{Candidate, ReachFrom};
-use crate::hold_rule::{OpenEnd, Settings};
+use super::release::Settings;
 
 /// Each candidate with its name, beginning with the chosen rule.
 pub fn candidates(settings: &Settings) -> Vec<(String, Candidate)> {

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use opentelemetry_proto::tonic::common::v1::{KeyValue, any_value};
-use opentelemetry_proto::tonic::trace::v1::span;
+use etg_core::Format;
+use etg_hold::{SpanFacts, SpanId};
+use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, TracesData};
+use prost::Message;
 
-use crate::hold_rule::{SpanFacts, SpanId, SpanKind, Value};
 use crate::record::Record;
-use crate::traces::{ArrivedSpan, Trace, hex};
+use crate::traces::{Trace, hex};
 
 /// A consumer's link to a span of a failing trace.
 #[derive(Clone, Copy)]
@@ -23,8 +24,17 @@ pub struct FailingTrace<'a> {
     pub kind: String,
     pub trace: &'a Trace<'a>,
     /// One for each of the trace's spans, in the same order.
-    pub facts: Vec<SpanFacts<'a>>,
+    items: Vec<Vec<u8>>,
     pub links: Vec<Link>,
+}
+
+impl FailingTrace<'_> {
+    /// The arrival and the facts of each span that has a valid ID, in order of arrival.
+    pub fn facts(&self) -> (Vec<Duration>, Vec<SpanFacts<'_>>) {
+        let facts = self.items.iter().map(|item| SpanFacts::of_item(Format::OtlpProto, item));
+        let spans = self.trace.spans.iter().zip(facts);
+        spans.filter_map(|(span, facts)| Some((span.arrival, facts?))).unzip()
+    }
 }
 
 pub fn failing_traces<'a>(
@@ -37,7 +47,7 @@ pub fn failing_traces<'a>(
         .map(|(id, trace)| FailingTrace {
             kind: record.and_then(|it| it.kind_of(id)).unwrap_or_else(|| trace.describe_failure()),
             trace,
-            facts: trace.spans.iter().map(facts).collect(),
+            items: trace.spans.iter().map(|arrived| item(arrived.span)).collect(),
             links: links.remove(id).unwrap_or_default(),
         })
         .collect()
@@ -47,49 +57,22 @@ pub fn failing_traces<'a>(
 fn consumer_links(traces: &BTreeMap<String, Trace>) -> BTreeMap<String, Vec<Link>> {
     let mut links = BTreeMap::<_, Vec<_>>::new();
     let spans = traces.values().flat_map(|trace| &trace.spans);
-    for consumer in spans.filter(|it| !it.span.links.is_empty() && facts(it).is_consumer()) {
-        for link in &consumer.span.links {
-            links.entry(hex(&link.trace_id)).or_default().push(Link {
+    for consumer in spans.filter(|it| !it.span.links.is_empty()) {
+        for (trace_id, target) in etg_hold::consumer_links(Format::OtlpProto, &item(consumer.span))
+        {
+            links.entry(hex(&trace_id.to_otlp())).or_default().push(Link {
                 arrival: consumer.arrival,
-                target: span_id(&link.span_id),
-                is_from_same_trace: link.trace_id == consumer.span.trace_id,
+                target,
+                is_from_same_trace: consumer.span.trace_id == trace_id.to_otlp(),
             });
         }
     }
     links
 }
 
-fn facts<'a>(arrived: &ArrivedSpan<'a>) -> SpanFacts<'a> {
-    let span = arrived.span;
-    SpanFacts {
-        id: span_id(&span.span_id),
-        parent: Some(span_id(&span.parent_span_id)).filter(|id| id.0 != [0; 8]),
-        kind: match span.kind() {
-            span::SpanKind::Unspecified | span::SpanKind::Internal => SpanKind::Internal,
-            span::SpanKind::Server => SpanKind::Server,
-            span::SpanKind::Client => SpanKind::Client,
-            span::SpanKind::Producer => SpanKind::Producer,
-            span::SpanKind::Consumer => SpanKind::Consumer,
-        },
-        flags: span.flags,
-        is_error: arrived.is_error(),
-        duration: Duration::from_nanos(
-            span.end_time_unix_nano.saturating_sub(span.start_time_unix_nano),
-        ),
-        conventions: span.attributes.iter().filter_map(attribute).collect(),
-    }
-}
-
-/// An ID that is absent or has the wrong length becomes OpenTelemetry's invalid ID, which is zeros.
-fn span_id(bytes: &[u8]) -> SpanId {
-    SpanId(bytes.try_into().unwrap_or_default())
-}
-
-fn attribute(attribute: &KeyValue) -> Option<(&str, Value<'_>)> {
-    let value = match attribute.value.as_ref()?.value.as_ref()? {
-        any_value::Value::StringValue(text) => Value::Text(text),
-        any_value::Value::IntValue(integer) => Value::Integer(*integer),
-        _ => return None,
-    };
-    Some((&attribute.key, value))
+/// A span as the engine would give it to the rule, except for its resource and scope.
+fn item(span: &Span) -> Vec<u8> {
+    let scope = ScopeSpans { spans: vec![span.clone()], ..ScopeSpans::default() };
+    let resource = ResourceSpans { scope_spans: vec![scope], ..ResourceSpans::default() };
+    TracesData { resource_spans: vec![resource] }.encode_to_vec()
 }

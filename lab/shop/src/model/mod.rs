@@ -7,6 +7,7 @@
 mod candidates;
 mod facts;
 mod play;
+mod release;
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -14,11 +15,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
+use etg_hold::OpenEnd;
 
 use self::facts::FailingTrace;
 use self::play::{Candidate, Fate};
+use self::release::Settings;
 use crate::capture::{self, Batch};
-use crate::hold_rule::{OpenEnd, Settings};
 use crate::record::Record;
 use crate::table::{Table, share, wait_cells};
 use crate::traces;

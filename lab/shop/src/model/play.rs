@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use etg_hold::{OpenEnd, SpanFacts};
+
 use super::facts::FailingTrace;
-use crate::hold_rule::{self, Arrivals, OpenEnd, Release, Settings};
+use super::release::{Arrivals, Release, Settings, release};
 use crate::traces::ArrivedSpan;
 
 /// From when the reach is counted.
@@ -18,11 +20,11 @@ pub enum ReachFrom {
         /// How far the clocks of services are set ahead or behind, to see what that does.
         skew: Duration,
     },
-    /// The last arrival of a span, as in [`hold_rule`].
+    /// The last arrival of a span, as in [`etg_hold`].
     LastArrival,
 }
 
-/// A variant of [`hold_rule`]. Each field can take away or replace one part of it.
+/// A variant of [`etg_hold`]. Each field can take away or replace one part of it.
 #[derive(Clone)]
 pub struct Candidate {
     pub settings: Settings,
@@ -54,6 +56,7 @@ impl Candidate {
     pub fn play(&self, failing: &FailingTrace) -> Fate {
         let spans = &failing.trace.spans;
         let first_error = failing.trace.first_error().expect("the trace is a failing one");
+        let (decoded_arrivals, facts) = failing.facts();
         let mut cut = self.next_cut(first_error.arrival);
         loop {
             let seen = spans.partition_point(|span| span.arrival <= cut);
@@ -61,8 +64,9 @@ impl Candidate {
                 first_error: self.next_cut(first_error.arrival),
                 last_span: self.start_of_reach(first_error, &spans[..seen]),
             };
-            let open_ends = self.open_ends(failing, seen, cut);
-            let release = hold_rule::release(arrivals, &open_ends, &self.settings);
+            let facts = &facts[..decoded_arrivals.partition_point(|&arrival| arrival <= cut)];
+            let open_ends = self.open_ends(failing, facts, seen, cut);
+            let release = release(arrivals, &open_ends, &self.settings);
             if release.time() <= cut {
                 return Fate {
                     wait: cut.checked_sub(failing.trace.last_arrival()),
@@ -74,14 +78,22 @@ impl Candidate {
         }
     }
 
-    fn open_ends(&self, failing: &FailingTrace, seen: usize, cut: Duration) -> Vec<OpenEnd> {
+    fn open_ends(
+        &self,
+        failing: &FailingTrace,
+        facts: &[SpanFacts],
+        seen: usize,
+        cut: Duration,
+    ) -> Vec<OpenEnd> {
         let links = failing.links.iter().filter(|link| {
             link.arrival <= cut && (link.is_from_same_trace || self.sees_links_from_other_traces)
         });
         let linked: BTreeSet<_> = links.map(|link| link.target).collect();
         let quiet = cut - self.next_cut(failing.trace.spans[seen - 1].arrival);
         let awaits_consumers = self.consumer_wait_max.is_none_or(|wait_max| quiet < wait_max);
-        let mut open_ends = hold_rule::open_ends(&failing.facts[..seen], &linked, &self.settings);
+        let Settings { silent_peers, abandoned_call_duration_min: threshold, .. } = &self.settings;
+        let mut open_ends =
+            etg_hold::open_ends_with_threshold(facts, &linked, silent_peers, *threshold);
         open_ends.retain(|open_end| {
             (self.heeds)(open_end)
                 && (awaits_consumers || !matches!(open_end, OpenEnd::Consumer { .. }))
@@ -139,6 +151,7 @@ mod tests {
     #[test]
     fn a_timeout_is_held_until_the_reach_after_the_cut_that_has_its_callee() {
         let call = Span {
+            trace_id: vec![0xaa; 16],
             span_id: vec![1; 8],
             kind: SpanKind::Client.into(),
             end_time_unix_nano: 1_000_000_000,
@@ -146,6 +159,7 @@ mod tests {
             ..Span::default()
         };
         let callee = Span {
+            trace_id: vec![0xaa; 16],
             span_id: vec![2; 8],
             parent_span_id: vec![1; 8],
             kind: SpanKind::Server.into(),

@@ -1,9 +1,15 @@
 //! Finds the evidence that a trace has spans still to come.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
 
-use super::settings::Settings;
-use super::span::{SpanFacts, SpanId, SpanKind};
+use crate::span::{SpanFacts, SpanId, SpanKind};
+
+/// A call that ended without an answer sooner than this is taken never to have reached its callee,
+/// as when the connection was refused or the name was not found. The conventions have no attribute
+/// that tells these from a timeout: `error.type` is each library's own wording.
+pub const ABANDONED_CALL_DURATION_MIN: Duration = Duration::from_millis(100);
 
 /// A span that is awaited, described by the span that gives it away.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,16 +23,33 @@ pub enum OpenEnd {
     Callee {
         /// The client span.
         call: SpanId,
-        /// The callee, by a name that [`Settings::silent_peers`] accepts.
+        /// The callee, by a name that [`open_ends`] accepts as a silent peer.
         peer: Option<String>,
     },
     /// The consumer of a message.
     Consumer {
         /// The producer span.
         producer: SpanId,
-        /// The queue, by a name that [`Settings::silent_peers`] accepts.
+        /// The queue, by a name that [`open_ends`] accepts as a silent peer.
         peer: Option<String>,
     },
+}
+
+/// Names the awaited span for an operator, as in "the server span of a call to bank:443".
+impl fmt::Display for OpenEnd {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Parent { parent } => write!(f, "the parent span {parent}"),
+            Self::Callee { peer: Some(peer), .. } => {
+                write!(f, "the server span of a call to {peer}")
+            }
+            Self::Callee { call, .. } => write!(f, "the server span of the call {call}"),
+            Self::Consumer { peer: Some(peer), .. } => {
+                write!(f, "the consumer of a message to {peer}")
+            }
+            Self::Consumer { producer, .. } => write!(f, "the consumer of the message {producer}"),
+        }
+    }
 }
 
 /// Lists what a trace is still waiting for, in an order that does not depend on that of `spans`.
@@ -34,24 +57,38 @@ pub enum OpenEnd {
 /// `linked` holds those of the trace's spans that a consumer ([`SpanFacts::is_consumer`]) links to.
 /// That consumer often starts a trace of its own. If the caller can only look within the trace, a
 /// message for such a consumer is awaited until the hold expires, unless its queue is named as silent.
+///
+/// `silent_peers` never send a span into the caller's trace, and so are never awaited. A name is a
+/// host with or without a port, a `peer.service`, an `rpc.service` or a messaging destination. A
+/// leading `*` stands for any beginning, as in `*.example.com`. Case is ignored.
 pub fn open_ends(
     spans: &[SpanFacts],
     linked: &BTreeSet<SpanId>,
-    settings: &Settings,
+    silent_peers: &[String],
+) -> Vec<OpenEnd> {
+    open_ends_with_threshold(spans, linked, silent_peers, ABANDONED_CALL_DURATION_MIN)
+}
+
+/// [`open_ends`] with another value for [`ABANDONED_CALL_DURATION_MIN`], to measure its effect.
+pub fn open_ends_with_threshold(
+    spans: &[SpanFacts],
+    linked: &BTreeSet<SpanId>,
+    silent_peers: &[String],
+    abandoned_call_duration_min: Duration,
 ) -> Vec<OpenEnd> {
     let by_id: BTreeMap<SpanId, &SpanFacts> = spans.iter().map(|span| (span.id, span)).collect();
     let (served, consumed) = (served_calls(spans), consumed_messages(spans, &by_id, linked));
     let mut open_ends: BTreeSet<_> =
         missing_parents(spans, &by_id).map(|parent| OpenEnd::Parent { parent }).collect();
     for span in spans {
-        let lacks_callee = span.is_abandoned_call(settings.abandoned_call_duration_min)
-            && !served.contains(&span.id);
+        let lacks_callee =
+            span.is_abandoned_call(abandoned_call_duration_min) && !served.contains(&span.id);
         let lacks_consumer = span.is_sent_message() && !consumed.contains(&span.id);
         if !lacks_callee && !lacks_consumer {
             continue;
         }
         let names = span.conventions.peer_names();
-        if names.iter().any(|name| is_silent(name, settings)) {
+        if names.iter().any(|name| is_silent(name, silent_peers)) {
             continue;
         }
         let peer = names.into_iter().next();
@@ -119,8 +156,8 @@ fn consumed_messages(
     consumed
 }
 
-fn is_silent(name: &str, settings: &Settings) -> bool {
-    settings.silent_peers.iter().any(|pattern| match pattern.strip_prefix('*') {
+fn is_silent(name: &str, silent_peers: &[String]) -> bool {
+    silent_peers.iter().any(|pattern| match pattern.strip_prefix('*') {
         Some(ending) => name.to_ascii_lowercase().ends_with(&ending.to_ascii_lowercase()),
         None => name.eq_ignore_ascii_case(pattern),
     })

@@ -4,35 +4,44 @@
 //! Status messages, exception types and span names are never read. They are the wording of one
 //! library in one version.
 
+use std::borrow::Cow;
+
+/// A string as the item has it. It is copied only if JSON escaped some of it, and may not be UTF-8.
+type Text<'a> = Cow<'a, [u8]>;
+
 /// An attribute's value. Attributes of other types do not matter to the rule.
-#[derive(Clone, Copy, Debug)]
-pub enum Value<'a> {
-    /// A string.
-    Text(&'a str),
-    /// An integer.
+#[derive(Clone, Debug)]
+pub(crate) enum Value<'a> {
+    Text(Text<'a>),
     Integer(i64),
 }
 
 impl<'a> Value<'a> {
-    fn text(self) -> Option<&'a str> {
+    fn into_text(self) -> Option<Text<'a>> {
         match self {
             Self::Text(text) => Some(text),
             Self::Integer(_) => None,
         }
     }
 
+    /// Whether this is one of `words`, in upper or lower case.
+    fn is_one_of(&self, words: &[&str]) -> bool {
+        let Self::Text(text) = self else { return false };
+        words.iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes()))
+    }
+
     /// Some instrumentations, such as Envoy's, write numbers as strings.
-    fn integer(self) -> Option<i64> {
+    fn integer(&self) -> Option<i64> {
         match self {
-            Self::Text(text) => text.parse().ok(),
-            Self::Integer(integer) => Some(integer),
+            Self::Text(text) => str::from_utf8(text).ok()?.parse().ok(),
+            Self::Integer(integer) => Some(*integer),
         }
     }
 }
 
 /// What a client span's attributes say about how its call ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Outcome {
+pub(crate) enum Outcome {
     /// The callee answered, or is a database or a message broker, from which no span is expected.
     Settled,
     /// The caller says that its deadline passed or that it cancelled the call.
@@ -43,9 +52,9 @@ pub(super) enum Outcome {
     Unknown,
 }
 
-/// The attributes of one span that matter to the rule. Collect it from all of the span's attributes.
+/// The attributes of one span that matter to the rule.
 #[derive(Clone, Debug, Default)]
-pub struct Conventions<'a> {
+pub(crate) struct Conventions<'a> {
     is_http: bool,
     is_rpc: bool,
     is_database: bool,
@@ -54,62 +63,55 @@ pub struct Conventions<'a> {
     http_status: Option<i64>,
     has_rpc_status: bool,
     says_abandoned: bool,
-    peer_service: Option<&'a str>,
-    rpc_service: Option<&'a str>,
-    destination: Option<&'a str>,
-    host: Option<&'a str>,
+    peer_service: Option<Text<'a>>,
+    rpc_service: Option<Text<'a>>,
+    destination: Option<Text<'a>>,
+    host: Option<Text<'a>>,
     port: Option<i64>,
-    url: Option<&'a str>,
-    ip_address: Option<&'a str>,
-}
-
-impl<'a> FromIterator<(&'a str, Value<'a>)> for Conventions<'a> {
-    fn from_iter<I: IntoIterator<Item = (&'a str, Value<'a>)>>(attributes: I) -> Self {
-        let mut conventions = Self::default();
-        attributes.into_iter().for_each(|(key, value)| conventions.read(key, value));
-        conventions
-    }
+    url: Option<Text<'a>>,
+    ip_address: Option<Text<'a>>,
 }
 
 impl<'a> Conventions<'a> {
     /// In each arm the current name comes first, and the names that it replaced follow.
-    fn read(&mut self, key: &str, value: Value<'a>) {
+    pub(crate) fn read(&mut self, key: &[u8], value: Value<'a>) {
         match key {
-            "http.request.method" | "http.method" => self.is_http = true,
-            "http.response.status_code" | "http.status_code" => self.http_status = value.integer(),
-            "rpc.system.name" | "rpc.system" => self.is_rpc = true,
-            "rpc.response.status_code"
-            | "rpc.status_code"
-            | "rpc.grpc.status_code"
-            | "rpc.connect_rpc.error_code"
-            | "rpc.jsonrpc.error_code" => {
+            b"http.request.method" | b"http.method" => self.is_http = true,
+            b"http.response.status_code" | b"http.status_code" => {
+                self.http_status = value.integer()
+            }
+            b"rpc.system.name" | b"rpc.system" => self.is_rpc = true,
+            b"rpc.response.status_code"
+            | b"rpc.status_code"
+            | b"rpc.grpc.status_code"
+            | b"rpc.connect_rpc.error_code"
+            | b"rpc.jsonrpc.error_code" => {
                 self.has_rpc_status = true;
-                self.says_abandoned |= is_deadline_or_cancellation(value);
+                self.says_abandoned |= is_deadline_or_cancellation(&value);
             }
             // The only value for a timeout that the conventions themselves give.
-            "error.type" => self.says_abandoned |= value.text() == Some("timeout"),
-            "db.system.name" | "db.system" => self.is_database = true,
-            "messaging.system" => self.is_messaging = true,
-            "messaging.operation.type" | "messaging.operation" => {
-                self.takes_messages |=
-                    matches!(value.text(), Some("receive" | "process" | "deliver"));
+            b"error.type" => self.says_abandoned |= value.is_one_of(&["timeout"]),
+            b"db.system.name" | b"db.system" => self.is_database = true,
+            b"messaging.system" => self.is_messaging = true,
+            b"messaging.operation.type" | b"messaging.operation" => {
+                self.takes_messages |= value.is_one_of(&["receive", "process", "deliver"]);
             }
-            "messaging.destination.name" | "messaging.destination" => {
-                self.destination = value.text()
+            b"messaging.destination.name" | b"messaging.destination" => {
+                self.destination = value.into_text()
             }
-            "service.peer.name" | "peer.service" => self.peer_service = value.text(),
-            "rpc.service" => self.rpc_service = value.text(),
-            "server.address" | "net.peer.name" | "http.host" => self.host = value.text(),
-            "server.port" | "net.peer.port" => self.port = value.integer(),
-            "url.full" | "http.url" => self.url = value.text(),
-            "network.peer.address" | "net.sock.peer.addr" | "net.peer.ip" => {
-                self.ip_address = value.text();
+            b"service.peer.name" | b"peer.service" => self.peer_service = value.into_text(),
+            b"rpc.service" => self.rpc_service = value.into_text(),
+            b"server.address" | b"net.peer.name" | b"http.host" => self.host = value.into_text(),
+            b"server.port" | b"net.peer.port" => self.port = value.integer(),
+            b"url.full" | b"http.url" => self.url = value.into_text(),
+            b"network.peer.address" | b"net.sock.peer.addr" | b"net.peer.ip" => {
+                self.ip_address = value.into_text();
             }
             _ => {}
         }
     }
 
-    pub(super) fn outcome(&self) -> Outcome {
+    pub(crate) fn outcome(&self) -> Outcome {
         if self.is_database || self.is_messaging {
             return Outcome::Settled;
         }
@@ -128,38 +130,44 @@ impl<'a> Conventions<'a> {
     }
 
     /// Whether the span is a request that passes the trace's context on to its callee.
-    pub(super) fn is_request(&self) -> bool {
+    pub(crate) fn is_request(&self) -> bool {
         self.is_http || self.is_rpc
     }
 
-    pub(super) fn takes_messages(&self) -> bool {
+    pub(crate) fn takes_messages(&self) -> bool {
         self.takes_messages
     }
 
     /// All names of the span's peer, beginning with the one that means most to a person.
-    pub(super) fn peer_names(&self) -> Vec<String> {
-        let named = self.host.map(split_port).map(|(host, port)| (host, port.or(self.port)));
-        let in_url = self.url.and_then(authority).map(split_port);
-        let numeric = self.ip_address.map(|address| (address, self.port));
-        let mut names: Vec<String> =
-            [self.destination, self.peer_service].into_iter().flatten().map(Into::into).collect();
+    pub(crate) fn peer_names(&self) -> Vec<String> {
+        let named = utf8(&self.host).map(split_port).map(|(host, port)| (host, port.or(self.port)));
+        let in_url = utf8(&self.url).and_then(authority).map(split_port);
+        let numeric = utf8(&self.ip_address).map(|address| (address, self.port));
+        let mut names: Vec<String> = [&self.destination, &self.peer_service]
+            .into_iter()
+            .filter_map(utf8)
+            .map(Into::into)
+            .collect();
         for (host, port) in [named, in_url, numeric].into_iter().flatten() {
             names.extend(port.map(|port| format!("{host}:{port}")));
             names.push(host.into());
         }
-        names.extend(self.rpc_service.map(Into::into));
+        names.extend(utf8(&self.rpc_service).map(Into::into));
         names
     }
 }
 
+fn utf8<'a>(text: &'a Option<Text>) -> Option<&'a str> {
+    str::from_utf8(text.as_deref()?).ok()
+}
+
 /// gRPC's codes are numbers in the old conventions and names in the new. Connect has the same codes,
 /// in lower case and with the American spelling.
-fn is_deadline_or_cancellation(status: Value) -> bool {
+fn is_deadline_or_cancellation(status: &Value) -> bool {
     const CANCELLED: i64 = 1;
     const DEADLINE_EXCEEDED: i64 = 4;
-    let is_named = |name: &str| status.text().is_some_and(|text| text.eq_ignore_ascii_case(name));
     matches!(status.integer(), Some(CANCELLED | DEADLINE_EXCEEDED))
-        || ["deadline_exceeded", "cancelled", "canceled"].into_iter().any(is_named)
+        || status.is_one_of(&["deadline_exceeded", "cancelled", "canceled"])
 }
 
 /// The host and port of a URL, without any credentials.

@@ -1,12 +1,24 @@
 //! What the rule needs to know about one span.
 
+use std::fmt;
 use std::time::Duration;
 
-use super::conventions::{Conventions, Outcome};
+use crate::conventions::{Conventions, Outcome};
 
 /// A span's ID, which is unique within its trace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct SpanId(pub [u8; 8]);
+
+impl SpanId {
+    /// OpenTelemetry defines an ID of zeros as invalid.
+    pub(crate) const INVALID: Self = Self([0; 8]);
+}
+
+impl fmt::Display for SpanId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", u64::from_be_bytes(self.0))
+    }
+}
 
 /// OpenTelemetry's kinds of span. An unspecified kind counts as internal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +51,7 @@ pub struct SpanFacts<'a> {
     /// From its start to its end, or zero if its host's clock was set back in between.
     pub duration: Duration,
     /// What its attributes say.
-    pub conventions: Conventions<'a>,
+    pub(crate) conventions: Conventions<'a>,
 }
 
 impl SpanFacts<'_> {
@@ -50,7 +62,7 @@ impl SpanFacts<'_> {
     }
 
     /// Whether the trace entered a process with this span, as far as the span tells.
-    pub(super) fn is_entry(&self) -> bool {
+    pub(crate) fn is_entry(&self) -> bool {
         // OTLP's SPAN_FLAGS_CONTEXT_HAS_IS_REMOTE_MASK and SPAN_FLAGS_CONTEXT_IS_REMOTE_MASK.
         const PARENT_IS_REMOTE: u32 = 0x100 | 0x200;
         // The flags can only add entries. SDKs also report a local parent for a context that the
@@ -61,7 +73,7 @@ impl SpanFacts<'_> {
     }
 
     /// Whether this is a call whose caller stopped waiting, so that its callee may still be at work.
-    pub(super) fn is_abandoned_call(&self, duration_min: Duration) -> bool {
+    pub(crate) fn is_abandoned_call(&self, duration_min: Duration) -> bool {
         let may_have_been_sent = self.duration >= duration_min;
         self.kind == SpanKind::Client
             && match self.conventions.outcome() {
@@ -74,7 +86,7 @@ impl SpanFacts<'_> {
     }
 
     /// Whether this span handed a message to a queue.
-    pub(super) fn is_sent_message(&self) -> bool {
+    pub(crate) fn is_sent_message(&self) -> bool {
         self.kind == SpanKind::Producer && !self.is_error
     }
 }

@@ -18,7 +18,7 @@
 //!
 //! # Invariants
 //!
-//! - [`open_ends`] depends only on the *set* of spans: not on their order, nor on copies among them.
+//! - [`open_ends()`] depends only on the *set* of spans: not on their order, nor on copies among them.
 //! - No timestamp of a span is compared with any other span's, or with the time of arrival. The only
 //!   use of a host's clock is a single span's duration, so clock skew cannot change a decision.
 //! - Open ends only ever delay a release. No trace is released sooner than the reach after its first
@@ -30,58 +30,24 @@
 //! the reach. A second consumer of a message. And a caller that is still running and has exported
 //! nothing yet, which looks exactly like a caller from outside. Such spans become late records.
 //!
-//! The module does no I/O, reads no clock and uses only the standard library.
-//! `journal/when-a-real-trace-is-over.md` has the measurements behind each choice.
+//! # Tour
+//!
+//! This crate is the second condition. The engine keeps the time, and so applies the first.
+//!
+//! - [`SpanFacts::of_item`] decodes what the rule needs from one OTLP span.
+//! - [`consumer_links`] lists the messages that a span has consumed, often for other traces.
+//! - [`open_ends()`] takes both, and lists what a trace is still waiting for.
+//!
+//! The crate does no I/O and reads no clock. `journal/when-a-real-trace-is-over.md` has the
+//! measurements behind each choice.
 
 mod conventions;
+mod decode;
 mod open_ends;
-mod settings;
 mod span;
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
-
-pub use conventions::{Conventions, Value};
-pub use open_ends::{OpenEnd, open_ends};
-pub use settings::Settings;
+pub use decode::consumer_links;
+pub use open_ends::{ABANDONED_CALL_DURATION_MIN, OpenEnd, open_ends, open_ends_with_threshold};
 pub use span::{SpanFacts, SpanId, SpanKind};
-
-/// When a trace's spans entered the streams, as the time since any fixed moment. Where that is known
-/// only roughly, it must be rounded up: to the first cut that includes the span.
-#[derive(Clone, Copy, Debug)]
-pub struct Arrivals {
-    /// The arrival of the first error span.
-    pub first_error: Duration,
-    /// The latest arrival of any span. A copy of a span that had arrived before does not count.
-    pub last_span: Duration,
-}
-
-/// When a trace is to be released unless more of its spans arrive first, and why.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Release {
-    /// By then the trace is complete as far as can be known.
-    Complete(Duration),
-    /// By then the hold has run out, and the trace is possibly incomplete.
-    HoldExpired(Duration),
-}
-
-impl Release {
-    /// The time of the release, on the clock of the [`Arrivals`].
-    pub fn time(self) -> Duration {
-        let (Self::Complete(time) | Self::HoldExpired(time)) = self;
-        time
-    }
-}
-
-/// Schedules the release of a trace. The answer can change only when a span of the trace arrives,
-/// or a link to one, so a held trace needs no attention in between.
-pub fn release(arrivals: Arrivals, open_ends: &[OpenEnd], settings: &Settings) -> Release {
-    let quiet = arrivals.last_span + settings.reach;
-    let limit = arrivals.first_error + settings.hold.max(settings.reach);
-    if open_ends.is_empty() && quiet <= limit {
-        Release::Complete(quiet)
-    } else {
-        Release::HoldExpired(limit)
-    }
-}

@@ -1,13 +1,19 @@
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::SpanKind::{Client, Consumer, Internal, Producer, Server};
-use super::Value::{Integer, Text};
+use super::conventions::Value::Integer;
+use super::conventions::{Conventions, Value};
 use super::*;
 
 type Attributes<'a> = &'a [(&'static str, Value<'static>)];
 
-const OLD_GET: (&str, Value) = ("http.method", Text("GET"));
-const NEW_GET: (&str, Value) = ("http.request.method", Text("GET"));
+const OLD_GET: (&str, Value) = ("http.method", text("GET"));
+const NEW_GET: (&str, Value) = ("http.request.method", text("GET"));
+
+const fn text(text: &str) -> Value<'_> {
+    Value::Text(std::borrow::Cow::Borrowed(text.as_bytes()))
+}
 
 fn id(number: u64) -> SpanId {
     SpanId(number.to_be_bytes())
@@ -27,7 +33,9 @@ fn span(number: u64, parent: u64, kind: SpanKind) -> SpanFacts<'static> {
 }
 
 fn with(attributes: Attributes, span: SpanFacts<'static>) -> SpanFacts<'static> {
-    SpanFacts { conventions: attributes.iter().copied().collect(), ..span }
+    let mut conventions = Conventions::default();
+    attributes.iter().for_each(|(key, value)| conventions.read(key.as_bytes(), value.clone()));
+    SpanFacts { conventions, ..span }
 }
 
 /// The root, span 1, as a call that failed after one second.
@@ -36,7 +44,7 @@ fn failed_call(attributes: Attributes) -> SpanFacts<'static> {
 }
 
 fn awaited(spans: &[SpanFacts]) -> Vec<OpenEnd> {
-    open_ends(spans, &BTreeSet::new(), &Settings::default())
+    open_ends(spans, &BTreeSet::new(), &[])
 }
 
 fn parents(numbers: &[u64]) -> Vec<OpenEnd> {
@@ -79,16 +87,16 @@ fn an_entry_span_awaits_its_parent_if_the_trace_began_elsewhere() {
 fn an_abandoned_call_awaits_its_server_span_under_every_convention() {
     let calls: [Attributes; 11] = [
         &[OLD_GET],
-        &[NEW_GET, ("error.type", Text("java.net.SocketTimeoutException"))],
-        &[OLD_GET, ("http.status_code", Text("0"))],
-        &[OLD_GET, ("http.status_code", Text("504"))],
+        &[NEW_GET, ("error.type", text("java.net.SocketTimeoutException"))],
+        &[OLD_GET, ("http.status_code", text("0"))],
+        &[OLD_GET, ("http.status_code", text("504"))],
         &[NEW_GET, ("http.response.status_code", Integer(499))],
         &[("rpc.grpc.status_code", Integer(4))],
         &[("rpc.grpc.status_code", Integer(1))],
-        &[("rpc.response.status_code", Text("DEADLINE_EXCEEDED"))],
-        &[("rpc.connect_rpc.error_code", Text("canceled"))],
+        &[("rpc.response.status_code", text("DEADLINE_EXCEEDED"))],
+        &[("rpc.connect_rpc.error_code", text("canceled"))],
         // gRPC's headers had come, with their 200, when the deadline passed.
-        &[("http.status_code", Integer(200)), ("rpc.grpc.status_code", Text("4"))],
+        &[("http.status_code", Integer(200)), ("rpc.grpc.status_code", text("4"))],
         &[],
     ];
     for attributes in calls {
@@ -103,10 +111,10 @@ fn a_call_that_was_answered_or_went_to_a_database_or_broker_awaits_nothing() {
         &[OLD_GET, ("http.status_code", Integer(503))],
         &[NEW_GET, ("http.response.status_code", Integer(500))],
         &[("rpc.grpc.status_code", Integer(14))],
-        &[("rpc.response.status_code", Text("INTERNAL"))],
-        &[("db.system", Text("redis"))],
-        &[("db.system.name", Text("postgresql")), ("error.type", Text("timeout"))],
-        &[("messaging.system", Text("aws_sqs"))],
+        &[("rpc.response.status_code", text("INTERNAL"))],
+        &[("db.system", text("redis"))],
+        &[("db.system.name", text("postgresql")), ("error.type", text("timeout"))],
+        &[("messaging.system", text("aws_sqs"))],
     ];
     for attributes in calls {
         assert_eq!(awaited(&[failed_call(attributes)]), [], "{attributes:?}");
@@ -115,11 +123,13 @@ fn a_call_that_was_answered_or_went_to_a_database_or_broker_awaits_nothing() {
 
 #[test]
 fn a_call_that_failed_at_once_is_awaited_only_if_it_says_that_it_timed_out() {
-    let quick =
-        |attributes| SpanFacts { duration: Duration::from_millis(5), ..failed_call(attributes) };
+    let quick = |attributes: Attributes| SpanFacts {
+        duration: Duration::from_millis(5),
+        ..failed_call(attributes)
+    };
     assert_eq!(awaited(&[quick(&[NEW_GET])]), []);
     assert_eq!(awaited(&[quick(&[])]), []);
-    assert_eq!(awaited(&[quick(&[NEW_GET, ("error.type", Text("timeout"))])]), callee(1));
+    assert_eq!(awaited(&[quick(&[NEW_GET, ("error.type", text("timeout"))])]), callee(1));
     assert_eq!(awaited(&[quick(&[("rpc.grpc.status_code", Integer(4))])]), callee(1));
 }
 
@@ -131,7 +141,7 @@ fn a_cancelled_http_request_is_awaited_though_it_is_no_error() {
 
 #[test]
 fn a_nested_request_is_judged_in_place_of_its_parent_but_a_handshake_is_not() {
-    let nested = |attributes| [failed_call(&[]), with(attributes, span(2, 1, Client))];
+    let nested = |attributes: Attributes| [failed_call(&[]), with(attributes, span(2, 1, Client))];
     assert_eq!(awaited(&nested(&[NEW_GET])), callee(2));
     assert_eq!(awaited(&nested(&[NEW_GET, ("http.response.status_code", Integer(500))])), []);
     assert_eq!(awaited(&nested(&[])), callee(1));
@@ -156,12 +166,12 @@ fn the_request_to_the_broker_is_no_consumer_but_may_be_the_consumers_parent() {
 #[test]
 fn a_link_settles_only_the_message_that_it_names() {
     let spans = [span(1, 0, Server), span(2, 1, Producer), span(3, 1, Producer)];
-    assert_eq!(open_ends(&spans, &BTreeSet::from([id(2)]), &Settings::default()), consumer(3));
+    assert_eq!(open_ends(&spans, &BTreeSet::from([id(2)]), &[]), consumer(3));
 }
 
 #[test]
 fn a_receive_span_is_a_consumer_and_a_send_span_is_not() {
-    let client = |key, operation| with(&[(key, Text(operation))], span(1, 0, Client));
+    let client = |key, operation| with(&[(key, text(operation))], span(1, 0, Client));
     assert!(client("messaging.operation.type", "receive").is_consumer());
     assert!(client("messaging.operation", "process").is_consumer());
     assert!(!client("messaging.operation.type", "send").is_consumer());
@@ -170,23 +180,22 @@ fn a_receive_span_is_a_consumer_and_a_send_span_is_not() {
 #[test]
 fn a_silent_peer_is_recognized_by_any_of_its_names() {
     let cases: [(&str, Attributes); 10] = [
-        ("pay.example", &[("server.address", Text("Pay.Example")), ("server.port", Integer(443))]),
+        ("pay.example", &[("server.address", text("Pay.Example")), ("server.port", Integer(443))]),
         (
             "pay.example:443",
-            &[("net.peer.name", Text("pay.example")), ("net.peer.port", Integer(443))],
+            &[("net.peer.name", text("pay.example")), ("net.peer.port", Integer(443))],
         ),
-        ("pay.example", &[("http.host", Text("pay.example:8443"))]),
-        ("pay.example", &[("http.url", Text("https://user:secret@pay.example/a@b?c=d"))]),
-        ("*.example", &[("url.full", Text("https://eu.pay.example:8443?c=d"))]),
-        ("::1", &[("url.full", Text("http://[::1]:80/"))]),
-        ("10.0.0.7", &[("net.peer.ip", Text("10.0.0.7"))]),
-        ("bank", &[("peer.service", Text("bank"))]),
-        ("bank", &[("service.peer.name", Text("bank"))]),
-        ("bank.Transfers", &[("rpc.service", Text("bank.Transfers"))]),
+        ("pay.example", &[("http.host", text("pay.example:8443"))]),
+        ("pay.example", &[("http.url", text("https://user:secret@pay.example/a@b?c=d"))]),
+        ("*.example", &[("url.full", text("https://eu.pay.example:8443?c=d"))]),
+        ("::1", &[("url.full", text("http://[::1]:80/"))]),
+        ("10.0.0.7", &[("net.peer.ip", text("10.0.0.7"))]),
+        ("bank", &[("peer.service", text("bank"))]),
+        ("bank", &[("service.peer.name", text("bank"))]),
+        ("bank.Transfers", &[("rpc.service", text("bank.Transfers"))]),
     ];
     let is_awaited = |span: SpanFacts, name: &str| {
-        let settings = Settings { silent_peers: vec![name.into()], ..Settings::default() };
-        !open_ends(&[span], &BTreeSet::new(), &settings).is_empty()
+        !open_ends(&[span], &BTreeSet::new(), &[name.into()]).is_empty()
     };
     for (name, attributes) in cases {
         assert!(!is_awaited(failed_call(attributes), name), "{attributes:?}");
@@ -200,7 +209,7 @@ fn a_silent_peer_is_recognized_by_any_of_its_names() {
         assert!(!is_awaited(failed_call(attributes), reported), "{attributes:?}");
     }
     for key in ["messaging.destination.name", "messaging.destination"] {
-        assert!(!is_awaited(with(&[(key, Text("audits"))], span(1, 0, Producer)), "audits"));
+        assert!(!is_awaited(with(&[(key, text("audits"))], span(1, 0, Producer)), "audits"));
     }
 }
 
@@ -217,21 +226,4 @@ fn order_and_copies_of_spans_make_no_difference() {
 #[test]
 fn a_cycle_of_parents_ends() {
     assert_eq!(awaited(&[span(1, 2, Producer), span(2, 1, Internal), span(3, 1, Consumer)]), []);
-}
-
-#[test]
-fn a_trace_is_released_the_reach_after_its_last_span_and_within_the_hold() {
-    let seconds = Duration::from_secs;
-    let after = |last_span, open_ends: &[OpenEnd], hold| {
-        let arrivals = Arrivals { first_error: seconds(100), last_span: seconds(last_span) };
-        let settings = Settings { reach: seconds(6), hold: seconds(hold), ..Settings::default() };
-        release(arrivals, open_ends, &settings)
-    };
-    assert_eq!(after(100, &[], 60), Release::Complete(seconds(106)));
-    assert_eq!(after(154, &[], 60), Release::Complete(seconds(160)));
-    assert_eq!(after(155, &[], 60), Release::HoldExpired(seconds(160)));
-    assert_eq!(after(100, &callee(1), 60), Release::HoldExpired(seconds(160)));
-    // Without a hold, the reach after the first error is all that counts.
-    assert_eq!(after(100, &[], 0), Release::Complete(seconds(106)));
-    assert_eq!(after(103, &callee(1), 0), Release::HoldExpired(seconds(106)));
 }

@@ -1,0 +1,183 @@
+//! Decodes what the rule needs from an item, which is one OTLP span with its resource and scope.
+//!
+//! The decoders accept what the engine's own walk of a record accepts. A field of the wrong type
+//! counts as absent, and so does whatever follows a malformed field within an attribute.
+
+use std::borrow::Cow;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use etg_core::otlp::protobuf::Fields;
+use etg_core::otlp::{self, Item, json, protobuf};
+use etg_core::{Format, Rules, TraceId};
+
+use crate::conventions::{Conventions, Value};
+use crate::span::{SpanFacts, SpanId, SpanKind};
+
+/// The kinds of span with their names in JSON, in the order of their numbers in OTLP from 2 on.
+const KINDS: [(&[u8], SpanKind); 4] = [
+    (b"SPAN_KIND_SERVER", SpanKind::Server),
+    (b"SPAN_KIND_CLIENT", SpanKind::Client),
+    (b"SPAN_KIND_PRODUCER", SpanKind::Producer),
+    (b"SPAN_KIND_CONSUMER", SpanKind::Consumer),
+];
+
+impl<'a> SpanFacts<'a> {
+    /// Decodes an item. Returns `None` if it is not one OTLP span with a valid span ID.
+    pub fn of_item(format: Format, item: &'a [u8]) -> Option<Self> {
+        // A user's rules choose which traces to keep, and may well match calls that succeeded.
+        // Whether a call failed is therefore judged by the default rules.
+        static DEFAULT_RULES: LazyLock<Rules> = LazyLock::new(|| Rules::new(&[]));
+        let item = Item::parse(format, item, Some(&DEFAULT_RULES))?;
+        Some(decode(format, &item)).filter(|span| span.id != SpanId::INVALID)
+    }
+}
+
+/// The spans whose messages the span of `item` has consumed, in its own trace and in others. These
+/// are its links if it is a consumer ([`SpanFacts::is_consumer`]), and none otherwise.
+pub fn consumer_links(format: Format, item: &[u8]) -> Vec<(TraceId, SpanId)> {
+    // Few spans have links, and searching JSON is much faster than parsing it.
+    if format == Format::OtlpJson && memchr::memmem::find(item, br#""links""#).is_none() {
+        return Vec::new();
+    }
+    let Some(item) = Item::parse(format, item, None) else { return Vec::new() };
+    let links = otlp::links(format, item.span);
+    if links.is_empty() || !decode(format, &item).is_consumer() {
+        return Vec::new();
+    }
+    links.into_iter().map(|(trace_id, span_id)| (trace_id, SpanId(span_id))).collect()
+}
+
+fn decode<'a>(format: Format, item: &Item<'a>) -> SpanFacts<'a> {
+    let mut span = SpanFacts {
+        id: SpanId::INVALID,
+        parent: None,
+        kind: SpanKind::Internal,
+        flags: 0,
+        is_error: item.facts.is_error,
+        duration: Duration::ZERO,
+        conventions: Conventions::default(),
+    };
+    let end_nanos = match format {
+        Format::OtlpJson => read_json(item.span, &mut span),
+        _ => read_protobuf(item.span, &mut span),
+    };
+    span.duration = Duration::from_nanos(end_nanos.saturating_sub(item.facts.start_nanos));
+    span
+}
+
+fn valid_id(bytes: Option<[u8; 8]>) -> Option<SpanId> {
+    bytes.map(SpanId).filter(|&id| id != SpanId::INVALID)
+}
+
+fn kind_by_number(number: u64) -> SpanKind {
+    (2..).zip(KINDS).find(|kind| kind.0 == number).map_or(SpanKind::Internal, |(_, kind)| kind.1)
+}
+
+/// Fills `span` from a `Span` message, and returns its end time.
+fn read_protobuf<'a>(message: &'a [u8], span: &mut SpanFacts<'a>) -> u64 {
+    use protobuf::Value::{Bytes, Fixed32, Fixed64, Varint};
+    const SPAN_ID: u32 = 2;
+    const PARENT_SPAN_ID: u32 = 4;
+    const KIND: u32 = 6;
+    const END_TIME: u32 = 8;
+    const ATTRIBUTE: u32 = 9;
+    const FLAGS: u32 = 16;
+
+    let mut end_nanos = 0;
+    for field in Fields(message).intact() {
+        match field {
+            (SPAN_ID, Bytes(id)) => span.id = id.try_into().map_or(SpanId::INVALID, SpanId),
+            (PARENT_SPAN_ID, Bytes(id)) => span.parent = valid_id(id.try_into().ok()),
+            (KIND, Varint(number)) => span.kind = kind_by_number(number),
+            (END_TIME, Fixed64(nanos)) => end_nanos = nanos,
+            (ATTRIBUTE, Bytes(pair)) => read_protobuf_attribute(pair, &mut span.conventions),
+            (FLAGS, Fixed32(flags)) => span.flags = flags,
+            _ => {}
+        }
+    }
+    end_nanos
+}
+
+fn read_protobuf_attribute<'a>(pair: &'a [u8], conventions: &mut Conventions<'a>) {
+    use protobuf::Value::{Bytes, Varint};
+    const KEY: u32 = 1;
+    const VALUE: u32 = 2;
+    const STRING_VALUE: u32 = 1;
+    const INT_VALUE: u32 = 3;
+
+    let (mut key, mut value) = (&pair[..0], None);
+    for field in Fields(pair).intact() {
+        match field {
+            (KEY, Bytes(bytes)) => key = bytes,
+            (VALUE, Bytes(any_value)) => {
+                value = Fields(any_value).intact().fold(value, |value, choice| match choice {
+                    (STRING_VALUE, Bytes(text)) => Some(Value::Text(Cow::Borrowed(text))),
+                    (INT_VALUE, Varint(number)) => Some(Value::Integer(number as i64)),
+                    _ => value,
+                });
+            }
+            _ => {}
+        }
+    }
+    if let Some(value) = value {
+        conventions.read(key, value);
+    }
+}
+
+/// Fills `span` from a `Span` object, and returns its end time.
+fn read_json<'a>(object: &'a [u8], span: &mut SpanFacts<'a>) -> u64 {
+    let mut end_nanos = 0;
+    json::Reader::new(object).members(|reader, key| {
+        match key {
+            b"spanId" | b"span_id" => {
+                span.id = reader.value()?.hex().map_or(SpanId::INVALID, SpanId);
+            }
+            b"parentSpanId" | b"parent_span_id" => span.parent = valid_id(reader.value()?.hex()),
+            b"kind" => span.kind = json_kind(reader.value()?),
+            b"endTimeUnixNano" | b"end_time_unix_nano" => {
+                end_nanos = reader.value()?.integer().unwrap_or(0);
+            }
+            b"attributes" if reader.peek()? == b'[' => {
+                reader.array(|reader| read_json_attribute(reader, &mut span.conventions))?;
+            }
+            b"flags" => span.flags = reader.value()?.integer().unwrap_or(0),
+            _ => reader.skip()?,
+        }
+        Some(())
+    });
+    end_nanos
+}
+
+fn json_kind(value: json::Value<'_>) -> SpanKind {
+    let is_named = |name: &[u8]| matches!(value, json::Value::Text(it) if *it.unescaped() == *name);
+    let named = KINDS.into_iter().find(|(name, _)| is_named(name));
+    named.map_or_else(|| kind_by_number(value.integer().unwrap_or(0)), |(_, kind)| kind)
+}
+
+fn read_json_attribute<'a>(
+    reader: &mut json::Reader<'a>,
+    conventions: &mut Conventions<'a>,
+) -> Option<()> {
+    let (mut key, mut value) = (json::Value::Null, None);
+    reader.members(|reader, name| match name {
+        b"key" => reader.value().map(|text| key = text),
+        b"value" => reader.members(|reader, choice| {
+            match (choice, reader.value()?) {
+                (b"stringValue" | b"string_value", json::Value::Text(text)) => {
+                    value = Some(Value::Text(text.unescaped()));
+                }
+                (b"intValue" | b"int_value", number) => {
+                    value = number.integer().map(Value::Integer);
+                }
+                _ => {}
+            }
+            Some(())
+        }),
+        _ => reader.skip(),
+    })?;
+    if let (json::Value::Text(key), Some(value)) = (key, value) {
+        conventions.read(&key.unescaped(), value);
+    }
+    Some(())
+}
