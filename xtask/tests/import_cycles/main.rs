@@ -24,7 +24,6 @@ const TEMPORARILY_EXEMPT: &[&str] = &[
     "etg-cluster",
     "etg-core",
     "etg-export",
-    "etg-hold",
     "etg-kafka",
     "etg-otlp",
     "etg-query",
