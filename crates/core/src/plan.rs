@@ -10,7 +10,8 @@ use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CarriedSummary, Counts, Cursor, Doubt, Doubts, Fingerprint, LogicalTime, Offset, Outages, Position, Positions, Settings, Shard,
+    CarriedSummary, Counts, Cursor, Doubt, Doubts, Fingerprint, LogicalTime, Offset, Outages,
+    Position, Positions, Settings, Shard,
 };
 
 /// A window's number, from 0.
@@ -151,8 +152,9 @@ impl Plan {
         };
         self.streams.iter().all(is_sound)
             && self.first_plan_needed.max(self.finished_below) <= self.window
-            && u64::from(self.shards) <= self.errors_max.max(self.carried_parts.into()).min(u16::MAX.into())
-&& self.carried_parts <= if self.window.0 == 0 { 0 } else { u16::MAX.into() }
+            && u64::from(self.shards)
+                <= self.errors_max.max(self.carried_parts.into()).min(u16::MAX.into())
+            && self.carried_parts <= if self.window.0 == 0 { 0 } else { u16::MAX.into() }
             && [self.reads_from, self.indexed_until, self.time].is_sorted()
             && self.time.0 <= i64::MAX as u64
     }

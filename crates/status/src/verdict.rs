@@ -247,7 +247,7 @@ mod tests {
         let settings = Settings::new(Bounds { reach, lookback: None }, vec![]);
         let manifest = &Manifest::new(0, vec!["a".into(), "b".into()], settings.clone());
         let progress = &Progress {
-held: 0,
+            held: 0,
             settings,
             streams: streams.into(),
             output_until: None,

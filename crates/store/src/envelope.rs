@@ -69,11 +69,6 @@ impl Content {
         self.compressor.compress_to_buffer(&self.pending, &mut frames).expect(IN_MEMORY);
         self.pending.clear();
     }
-
-    /// The size of the content before compression.
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
 }
 
 impl Envelope {

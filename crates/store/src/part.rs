@@ -147,7 +147,8 @@ impl PartReader {
         for &section in sections.list() {
             for &checksum in &header.pages[section as usize] {
                 let name = page_name(plan.window, shard, checksum);
-                let (page, start) = (get_page(store, &name, checksum).await?, spool.stream_position()?);
+                let (page, start) =
+                    (get_page(store, &name, checksum).await?, spool.stream_position()?);
                 spool.write_all(&page.bytes())?;
                 pages.push((section, Some((start, spool.stream_position()?))));
             }

@@ -1,6 +1,8 @@
 //! Writes a part, in the format that [`crate::part`] describes.
 
-use etg_core::{CarriedSummary, CarriedTrace, Doubts, Format, PartSummary, Shard, TraceId, WindowId};
+use etg_core::{
+    CarriedSummary, CarriedTrace, Doubts, Format, PartSummary, Shard, TraceId, WindowId,
+};
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 

@@ -61,7 +61,12 @@ fn has_failed(fetch: &mut Fetch) -> bool {
     (&mut *fetch).now_or_never().is_some() && !matches!(fetch, MaybeDone::Done(Ok(Some(_))))
 }
 
-async fn open(store: Store, plan: Arc<StoredPlan>, shard: Shard, sections: Sections) -> Option<PartReader> {
+async fn open(
+    store: Store,
+    plan: Arc<StoredPlan>,
+    shard: Shard,
+    sections: Sections,
+) -> Option<PartReader> {
     let part = PartReader::open(&store, &plan, shard, sections).await.ok()??;
     spawn_blocking(move || part.with_first_pages_decompressed()).await.ok()
 }

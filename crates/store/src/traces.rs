@@ -221,7 +221,7 @@ impl Traces {
             format: self.format,
             plan: self.output.current_part().0.clone(),
             is_arriving: self.output.is_arriving(),
-doubts: self.output.doubts(id),
+            doubts: self.output.doubts(id),
             start: self.at,
             end: self.at,
             spans_before: self.trace_spans,

@@ -184,7 +184,8 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let ((stream, position), plan) = (key.place(), self.puller.plan);
         let ranges = &plan.streams[stream.index()];
         let is_new = position >= ranges.new_from;
-        let entered_by = (position >= ranges.owned.end).then(|| self.arrivals.entered_by(key.place()));
+        let entered_by =
+            (position >= ranges.owned.end).then(|| self.arrivals.entered_by(key.place()));
         let trace = self.trace.as_mut().expect("a span belongs to the current trace");
 
         if std::mem::replace(&mut self.start_time, key.start_time()) != key.start_time()
@@ -197,7 +198,8 @@ impl<'a, 'store> Examiner<'a, 'store> {
         if number != next_number {
             if let Some(place) = number.checked_sub(trace.spans_drained) {
                 let kept = &mut self.spans[place];
-                (kept.is_new, kept.entered_by) = (kept.is_new && is_new, kept.entered_by.min(entered_by));
+                (kept.is_new, kept.entered_by) =
+                    (kept.is_new && is_new, kept.entered_by.min(entered_by));
             }
             return Ok(());
         }
@@ -213,7 +215,8 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let mut trace = self.trace.take().expect("it was just used");
         let is_released = trace.role(plan) == Role::Released;
         let section = if is_released { Section::Late } else { Section::Traces };
-        let could_be_held = plan.settings.reach_and_hold().is_some_and(|(reach, hold)| hold.millis > reach);
+        let could_be_held =
+            plan.settings.reach_and_hold().is_some_and(|(reach, hold)| hold.millis > reach);
         let doubts = self.doubts_by_place(&trace);
         let doubts = doubts.with(Doubt::TooLargeToHold, could_be_held && !plan.is_last());
         self.drain(&mut trace, section, doubts).await?;
@@ -312,7 +315,10 @@ impl<'a, 'store> Examiner<'a, 'store> {
                 None => has_open_ends,
                 Some(_) => self.spans.iter().any(|span| span.is_new),
             };
-            return Verdict::Hold { state: Carried::Held { first_error, due, reads_from }, is_shown };
+            return Verdict::Hold {
+                state: Carried::Held { first_error, due, reads_from },
+                is_shown,
+            };
         }
         let lookback = plan.settings.bounds.lookback.and_then(|it| it.millis).unwrap_or(reach);
         let began_before = facts.iter().any(|span| span.duration > Duration::from_millis(lookback));
@@ -328,7 +334,8 @@ impl<'a, 'store> Examiner<'a, 'store> {
             let reach = plan.settings.bounds.reach.millis;
             reach.is_none_or(|reach| trace.origin(plan).0 <= skipped.plus(reach))
         };
-        Doubts::default().with(Doubt::NearSkippedRecord, self.arrivals.last_skipped.is_some_and(is_near))
+        Doubts::default()
+            .with(Doubt::NearSkippedRecord, self.arrivals.last_skipped.is_some_and(is_near))
     }
 }
 

@@ -6,7 +6,8 @@
 //! records then applies the window rule to each trace in turn.
 
 use etg_core::{
-    BlockEntry, Doubt, Doubts, ErrorSpan, Evidence, FingerprintSet, Position, Positions, StreamPlan, TraceId,
+    BlockEntry, Doubt, Doubts, ErrorSpan, Evidence, FingerprintSet, Position, Positions,
+    StreamPlan, TraceId,
 };
 use etg_store::{PartWriter, Section};
 
@@ -53,7 +54,8 @@ impl<'store> PartMaker<'_, 'store> {
     pub async fn run(mut self) -> Result<PartWriter<'store>, CallError> {
         let (puller, survey) = (&self.puller, Survey::take(&self.puller).await?);
         let mut candidates = set_for(puller, survey.candidates);
-        let mut earlier = puller.plan.settings.bounds.lookback.map(|_| set_for(puller, survey.earlier));
+        let mut earlier =
+            puller.plan.settings.bounds.lookback.map(|_| set_for(puller, survey.earlier));
         self.part.set_part_doubts(survey.doubts);
 
         let errors = &mut self.sorters.errors;
@@ -170,8 +172,9 @@ impl Survey {
                 let block = &entry.indexed.block;
                 let is_read = entry.lines_at(&plan.streams[block.stream.index()].read).is_some();
                 is_near_gap |= is_read && gaps.has_lost(block);
-                let count =
-                    |errors: Errors| block.counts.errors * u64::from(errors.may_be_in(puller, entry));
+                let count = |errors: Errors| {
+                    block.counts.errors * u64::from(errors.may_be_in(puller, entry))
+                };
                 survey.candidates += count(Errors::Candidates);
                 survey.earlier += count(Errors::Earlier);
             }
@@ -222,8 +225,10 @@ pub async fn sort_errors(
                     && choose(&span)
                 {
                     let stream = entry.indexed.block.stream;
-let evidence = Evidence::of_error(plan, stream, position);
-                    sorter.push(SortKey::of_error(span.trace_id(), evidence, stream, position), &[]).await?;
+                    let evidence = Evidence::of_error(plan, stream, position);
+                    sorter
+                        .push(SortKey::of_error(span.trace_id(), evidence, stream, position), &[])
+                        .await?;
                 }
             }
             steps += entry.indexed.block.counts.errors as usize / 16;

@@ -293,7 +293,8 @@ fn read_head(run: &mut BufReader<File>, number: usize) -> io::Result<Option<Reve
     let mut head = [[0; 8]; 6];
     run.read_exact(head.as_flattened_mut())?;
     let [high, low, small, value, position, length] = head.map(u64::from_le_bytes);
-    let record = [Record::Evidence, Record::Carried, Record::Link, Record::Span][small as usize & 3];
+    let record =
+        [Record::Evidence, Record::Carried, Record::Link, Record::Span][small as usize & 3];
     let (digits, stream) = ((small >> 8) as u8, (small >> 32) as u32);
     let key = SortKey { id: [high, low], digits, record, value, stream, position };
     Ok(Some(Reverse((key, number, length as usize))))

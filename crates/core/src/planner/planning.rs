@@ -28,9 +28,9 @@ impl Planner {
     }
 
     pub(super) fn poll_plan(&mut self, now: Instant) -> Option<Action> {
-        let is_blocked =
-            self.storing.is_some() || self.open_windows.len() >= self.setup.pace.unfinished_max
-|| self.open_windows.back().is_some_and(|open| open.plan.may_carry());
+        let is_blocked = self.storing.is_some()
+            || self.open_windows.len() >= self.setup.pace.unfinished_max
+            || self.open_windows.back().is_some_and(|open| open.plan.may_carry());
         if is_blocked || self.stored.as_ref().is_some_and(|plan| plan.is_last()) {
             return None;
         }
@@ -80,7 +80,7 @@ impl Planner {
             lines >= self.window_lines(reach) || is_cut_indexed && lines >= (reach / 2).max(1)
         };
         self.histories.iter().any(is_due_by_time)
-|| self.is_held_trace_due()
+            || self.is_held_trace_due()
             || windows.bounds.reach.lines.is_some_and(is_due_by_lines)
     }
 
@@ -173,10 +173,11 @@ impl Planner {
         let output_spans = range.spans.min(range.errors.saturating_mul(SPANS_PER_ERROR));
         // Most traces that can be held are pulled twice: when their error is owned, and when over.
         let pulls = if self.setup.settings.reach_and_hold().is_some() { 2 } else { 1 };
-        let output_bytes = (range.bytes / range.spans.max(1)).saturating_mul(output_spans.saturating_mul(pulls));
+        let output_bytes =
+            (range.bytes / range.spans.max(1)).saturating_mul(output_spans.saturating_mul(pulls));
         // Where collectors must read the range again, they would do so once for each shard.
         let is_cached = range.spans <= self.capacity.pullable_spans;
-let shards_max = if is_cached { self.shards_max() } else { 1 };
+        let shards_max = if is_cached { self.shards_max() } else { 1 };
         let shards = output_bytes.div_ceil(self.setup.pace.shard_bytes).clamp(1, shards_max);
         shards.min(range.errors) as u32
     }

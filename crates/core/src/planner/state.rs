@@ -10,8 +10,8 @@ use super::intervals::Intervals;
 use super::messages::{Action, Capacity, Task, Wait};
 use super::pace::Pace;
 use crate::{
-    BlockEntry, CarriedSummary, Counts, Cursor, Offset, OutputCounts, PartSummary, Plan, Settings, StreamEnd,
-    StreamPlan, WindowId,
+    BlockEntry, CarriedSummary, Counts, Cursor, Offset, OutputCounts, PartSummary, Plan, Settings,
+    StreamEnd, StreamPlan, WindowId,
 };
 
 /// How many block summaries the planner keeps, over all streams.

@@ -127,7 +127,8 @@ fn check_settings(stored: &Manifest, wanted: &Manifest) -> Result<()> {
         wanted.input
     );
     ensure!(
-        (stored.settings.bounds, &stored.settings.hold) == (wanted.settings.bounds, &wanted.settings.hold),
+        (stored.settings.bounds, &stored.settings.hold)
+            == (wanted.settings.bounds, &wanted.settings.hold),
         "the store was made with {}, not {}; give the same, or start a new store",
         bounds::flags(&stored.settings),
         bounds::flags(&wanted.settings),

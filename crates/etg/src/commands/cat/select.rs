@@ -204,7 +204,7 @@ impl TraceFilter {
     }
 
     fn take(&mut self, piece: TracePiece, out: &mut impl Write) -> std::io::Result<()> {
-        self.buffered.extend(&piece.framed, |_| piece.doubts);
+        self.buffered.extend(&piece.framed);
         if self.passes.is_none() {
             self.passes = self.evaluate(&piece);
             if self.passes == Some(true) && !piece.doubts.is_empty() {

@@ -45,10 +45,7 @@ pub async fn find(
             Err(_) if window < store.low_watermark().await?.window => break,
             read => read?,
         }
-        if let Some(etg_store::TracePiece {
-            plan, start: checkpoint, doubts, ..
-        }) = search.found
-        {
+        if let Some(etg_store::TracePiece { plan, start: checkpoint, doubts, .. }) = search.found {
             let Search { framed, late, spans_left_out, .. } = search;
             return Ok(Some(Stored {
                 framed,
