@@ -60,4 +60,5 @@ was doing other work too. Every answer was right.
 - [A security review](security-review.md): what was attacked, what gave way, and what held.
 - [The lab](lab.md): benchmarks and checkers are a program of their own, on one harness.
 - [The stalls of the first engine](stalls.md): a black-box test for each, and how it failed.
+- [The size of the engine](engine-size.md): what was simplified after the rewrite, and what was not worth it.
 - [Bugs](bugs.md): each one, and what found it.

@@ -117,7 +117,7 @@ impl Output {
     /// skips.
     pub(crate) fn spans_skipped(&self) -> u64 {
         let part = self.part.as_ref().filter(|_| self.sections == Sections::Traces);
-        part.map_or(0, |part| part.counts.late_spans)
+        part.map_or(0, |part| part.header.counts.late_spans)
     }
 
     /// After [`Next::Page`]: the plan and the shard that the page belongs to.
@@ -127,7 +127,7 @@ impl Output {
 
     /// After [`Next::Page`]: whether its traces lie near a gap in the streams, and may lack spans.
     pub fn is_possibly_incomplete(&self) -> bool {
-        self.part.as_ref().is_some_and(|part| part.is_possibly_incomplete)
+        self.part.as_ref().is_some_and(|part| part.header.is_possibly_incomplete)
     }
 
     /// The window and the shard that are read next.
@@ -161,7 +161,7 @@ impl Output {
             if let Some(part) = &mut self.part {
                 match part.next_page(self.sections)? {
                     Some(page) => return Ok(Next::Page(page)),
-                    None => self.counts = self.counts.and(part.counts),
+                    None => self.counts = self.counts.and(part.header.counts),
                 }
                 (self.part, self.shard) = (None, self.shard + 1);
             }

@@ -26,7 +26,7 @@ const SPOOL_BYTES: usize = 4 << 20;
 const TAIL_BYTES: u64 = 64 << 10;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Header {
+pub(crate) struct Header {
     /// The checksum of the plan that the part was made from.
     plan: u64,
     shard: u32,
@@ -34,10 +34,10 @@ struct Header {
     pages: Vec<u64>,
     /// Whether the part's traces may lack spans that were deleted from the streams too early.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_possibly_incomplete: bool,
+    pub is_possibly_incomplete: bool,
     /// The number of pages that hold late records. They precede the pages of traces.
     late_pages: usize,
-    counts: OutputCounts,
+    pub counts: OutputCounts,
     /// A hash of the uncompressed content of all pages.
     digest: u64,
     /// The size of the pages before the last.
@@ -190,9 +190,7 @@ pub(crate) struct PartReader {
     /// The content of the first pages, if a prefetch has decompressed them and they are unread.
     decompressed: [Option<Vec<u8>>; 2],
     pages_read: usize,
-    pub is_possibly_incomplete: bool,
-    late_pages: usize,
-    pub counts: OutputCounts,
+    pub header: Header,
 }
 
 impl PartReader {
@@ -211,7 +209,9 @@ impl PartReader {
             let is_this_part = header.plan == plan.checksum() && header.shard == shard.index();
             is_this_part.then_some((header, last_page))
         };
-        let Some((header, last_page)) = store.get_as(&name, decode).await? else { return Ok(None) };
+        let Some((mut header, last_page)) = store.get_as(&name, decode).await? else {
+            return Ok(None);
+        };
         let (mut spool, mut earlier_pages) = (SpooledTempFile::new(SPOOL_BYTES), Vec::new());
         for &checksum in &header.pages {
             let page = get_page(store, &page_name(plan.window, shard, checksum), checksum).await?;
@@ -219,26 +219,24 @@ impl PartReader {
             spool.write_all(&page.bytes())?;
             earlier_pages.push((start, spool.stream_position()?));
         }
-        let Header { counts, is_possibly_incomplete, .. } = header;
-        let late_pages = header.late_pages.min(header.pages.len());
+        header.late_pages = header.late_pages.min(header.pages.len());
+        let decompressed = Default::default();
         Ok(Some(Self {
             name,
             spool,
             earlier_pages,
             last_page,
-            decompressed: Default::default(),
+            decompressed,
             pages_read: 0,
-            is_possibly_incomplete,
-            late_pages,
-            counts,
+            header,
         }))
     }
 
     /// The next page. After an error, another call tries the same page again.
     pub fn next_page(&mut self, sections: Sections) -> Result<Option<Page>, StoreError> {
         match sections {
-            Sections::Traces => self.pages_read = self.pages_read.max(self.late_pages),
-            Sections::Late if self.pages_read >= self.late_pages => return Ok(None),
+            Sections::Traces => self.pages_read = self.pages_read.max(self.header.late_pages),
+            Sections::Late if self.pages_read >= self.header.late_pages => return Ok(None),
             Sections::Late | Sections::All => {}
         }
         let text = match self.decompressed.get_mut(self.pages_read).and_then(Option::take) {
@@ -271,7 +269,7 @@ impl PartReader {
 
     /// Whether the page just read holds late records.
     pub fn is_late(&self) -> bool {
-        self.pages_read <= self.late_pages
+        self.pages_read <= self.header.late_pages
     }
 }
 

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use super::layout::{CompressedLayout, Layout, heap_bytes};
+use super::layout::{CompressedLayout, Layout};
 use crate::{
     Counts, ErrorSpan, ErrorSpans, Filter, Fingerprint, Format, Framing, Malformed, MalformedLine,
     TraceId,
@@ -74,12 +74,9 @@ impl BlockIndex {
         self.errors.len()
     }
 
-    /// The memory that a finished index holds.
+    /// The memory that a finished index holds. [`Self::finish`] has left it no spare capacity.
     pub fn heap_bytes(&self) -> usize {
-        heap_bytes(&self.fingerprints)
-            + heap_bytes(&self.line_ends)
-            + self.layout.heap_bytes()
-            + self.compressed_layout.as_ref().map_or(0, |layout| layout.heap_bytes())
+        self.bytes() + self.compressed_layout.as_ref().map_or(0, |layout| layout.heap_bytes())
     }
 
     /// Ends indexing. Returns the block's error spans and its first few malformed lines, which the

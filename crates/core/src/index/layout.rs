@@ -6,11 +6,6 @@
 
 use std::ops::Range;
 
-/// The memory that `items` holds, its spare capacity included.
-pub(super) fn heap_bytes<T>(items: &Vec<T>) -> usize {
-    items.capacity() * size_of::<T>()
-}
-
 /// Bytes are counted from the block's start, and spans by their place among its fingerprints.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Layout {
@@ -54,13 +49,6 @@ impl Layout {
         let of_level =
             |level: &Messages| size_of_val(&level.messages[..]) + size_of_val(&level.fields[..]);
         size_of_val(&self.spans[..]) + self.levels.iter().map(of_level).sum::<usize>()
-    }
-
-    /// The memory that it holds.
-    pub(super) fn heap_bytes(&self) -> usize {
-        let levels =
-            self.levels.iter().map(|level| heap_bytes(&level.messages) + heap_bytes(&level.fields));
-        heap_bytes(&self.spans) + levels.sum::<usize>()
     }
 
     pub(super) fn shrink_to_fit(&mut self) {
