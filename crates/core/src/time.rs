@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// A reading of the store's clock, in milliseconds.
 ///
 /// The clock starts at 0 and is handed from planner to planner in the plans. It stands still while
-/// no planner runs and for most of an outage, and it never runs faster than real time. So if it says
+/// no planner runs, and it never runs faster than real time. So if it says
 /// that five seconds lie between two events, at least five seconds did. That is the safe direction
 /// both for waiting and for looking back, and no machine's wall clock has a say in it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -210,8 +210,7 @@ impl Peers {
         if working == 0 {
             // Many silent nodes in a row suggest that it is the caller that is cut off.
             let backoff = self.silence() * ((1 << (attempts.len() / 4).min(8)) - 1);
-            return newest.started.elapsed() >= backoff
-                && (self.is_suspect(newest.node) || self.hedges.allows());
+            return newest.started.elapsed() >= backoff && self.hedges.allows();
         }
         !matches!(call, Call::Assemble { .. })
             && working < SLOW_ATTEMPTS_MAX

@@ -36,9 +36,7 @@ pub struct Timestamp {
 #[derive(Debug)]
 struct Cut {
     ends: Vec<StreamEnd>,
-    /// When the last query that found these ends was requested.
     requested: Timestamp,
-    /// When the first query that found them was answered.
     answered_at: LogicalTime,
 }
 
@@ -68,8 +66,8 @@ pub struct Cuts {
     last_requested_at: LogicalTime,
     /// The times at which recent cuts will have aged by the reach, oldest first.
     deadlines: VecDeque<LogicalTime>,
-    /// The latest time that a cut or a plan has recorded. The clock never goes back before it.
-    pub time: LogicalTime,
+    /// When the newest cut was answered.
+    time: LogicalTime,
     /// Everything that entered any stream before this is indexed.
     pub indexed_until: Timestamp,
     pub outages: Outages,
@@ -135,18 +133,13 @@ impl Cuts {
         let query = self.query.take().expect("ends answer a query");
         let requested_at = self.logical(query.requested);
         let requested = Timestamp { logical: requested_at, instant: Some(query.requested) };
+        self.time = self.time_at(now);
         if query.source_slow_since.is_some_and(|since| now - since >= OUTAGE_MIN) {
-            // The clock stands still for the rest of the outage. It must not stand still for all of
-            // it, or a source that is always slow would stop time.
-            self.clock = (requested_at.plus(OUTAGE_MIN.as_millis() as u64).max(self.time), now);
-            self.outages.record(self.last_requested_at..self.clock.0.plus(1));
+            self.outages.record(self.last_requested_at..self.time);
         }
-        (self.time, self.last_requested_at) = (self.time_at(now), requested_at);
+        self.last_requested_at = requested_at;
 
-        match self.pending.back_mut() {
-            Some(last) if last.ends == ends => last.requested = requested,
-            _ => self.pending.push_back(Cut { ends, requested, answered_at: self.time }),
-        }
+        self.pending.push_back(Cut { ends, requested, answered_at: self.time });
         if self.pending.len() > PENDING_MAX {
             let mut from_newest = self.pending.len();
             self.pending.retain(|_| {
@@ -199,5 +192,23 @@ impl Cuts {
     pub fn limit(&mut self, stream: StreamId, end: StreamEnd) {
         let claimed = self.pending.iter_mut().filter_map(|cut| cut.ends.get_mut(stream.index()));
         claimed.for_each(|claimed| *claimed = end.min(*claimed));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
+    fn cuts_that_wait_to_be_indexed_take_bounded_memory_and_keep_the_newest_end() {
+        let now = Instant::now();
+        let mut cuts = Cuts::resume(LogicalTime(0), LogicalTime(0), Outages::default(), now);
+        for offset in 1..10_000 {
+            cuts.start_query(now);
+            cuts.finish_query(now, vec![StreamEnd::at(offset)], true, Duration::ZERO, None);
+            assert!(cuts.pending.len() <= PENDING_MAX);
+            assert_eq!(cuts.pending_ends(StreamId(0)).next_back(), Some(StreamEnd::at(offset)));
+        }
     }
 }

@@ -481,7 +481,6 @@ impl Planner {
             .outages
             .forget_before(plan.reads_from, plan.settings.bounds.reach.millis.unwrap_or(0));
         (self.stored_bytes, self.output, self.planned_at) = (plan.stored_bytes, plan.output, now);
-        self.cuts.time = plan.time;
         self.finished_parts.clear();
         let Unplanned { entries, error_bytes, .. } = std::mem::take(&mut self.unplanned);
         let plan = Arc::new(plan);
