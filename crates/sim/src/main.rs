@@ -41,7 +41,7 @@ struct Args {
 #[derive(Default)]
 struct Totals {
     passed: u64,
-    failures: Vec<(u64, String)>,
+    failed: usize,
     simulated: Duration,
     calls: u64,
     lost_races: usize,
@@ -75,7 +75,7 @@ fn main() -> ExitCode {
 }
 
 fn try_seeds(args: &Args, next: &AtomicU64, totals: &Mutex<Totals>) {
-    while totals.lock().unwrap().failures.len() < args.failures {
+    while totals.lock().unwrap().failed < args.failures {
         let seed = next.fetch_add(1, Ordering::Relaxed);
         if seed - args.from >= args.seeds {
             return;
@@ -94,7 +94,10 @@ fn try_seeds(args: &Args, next: &AtomicU64, totals: &Mutex<Totals>) {
                 totals.halts += record.halts.len();
                 totals.waits.push((longest_wait(&scenario, &record), seed));
             }
-            Err(failure) => totals.failures.push((seed, failure)),
+            Err(failure) => {
+                println!("{failure}");
+                totals.failed += 1;
+            }
         }
     }
 }
@@ -112,10 +115,8 @@ fn warning_if_slow<T>(seed: u64, work: impl FnOnce() -> T) -> T {
 }
 
 fn report(mut totals: Totals) -> ExitCode {
-    totals.failures.sort();
-    totals.failures.iter().for_each(|(_, failure)| println!("{failure}"));
     let Totals { passed, calls, lost_races, halts, .. } = totals;
-    let (failed, hours) = (totals.failures.len(), totals.simulated.as_secs_f64() / 3600.0);
+    let (failed, hours) = (totals.failed, totals.simulated.as_secs_f64() / 3600.0);
     println!("{passed} seeds passed and {failed} failed");
     println!("{hours:.1} hours, {calls} calls, {lost_races} lost races to write, {halts} halts");
     if let Totals { deleted: deleted @ 1.., recreated, skips, .. } = totals {

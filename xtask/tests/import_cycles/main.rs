@@ -27,7 +27,6 @@ const TEMPORARILY_EXEMPT: &[&str] = &[
     "etg-kafka",
     "etg-otlp",
     "etg-query",
-    "etg-sim",
     "etg-status",
     "etg-store",
     "etg-streams",

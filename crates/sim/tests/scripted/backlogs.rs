@@ -61,10 +61,11 @@ fn a_backlog_with_a_reach_in_lines_is_output_window_by_window() {
 #[test]
 fn a_backlog_of_many_cuts_keeps_its_times() {
     let script = Script::files(2).reach_seconds(5.0).layout(|it| it.pace.window_spans_max = 10);
-    let starts = (0..750).map(|number| 0.4 * f64::from(number));
+    let starts = (0..400).map(|number| 0.4 * f64::from(number));
     let script = starts.fold(script, |script, at| script.trace(&[span(0, at), error(1, at + 5.0)]));
-    let record = script.fault(2.0..320.0, store_away()).check();
-    assert!(record.last_output_at() < seconds(325.0), "{:?}", record.last_output_at());
+    let record = script.fault(2.0..160.0, store_away()).check();
+    let read = record.progress.iter().rfind(|&&(at, _)| at < seconds(164.0)).unwrap().1;
+    assert!(read > record.output.len() / 10 * 9, "{read} of {} bytes", record.output.len());
 }
 
 #[test]

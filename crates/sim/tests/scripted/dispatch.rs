@@ -1,8 +1,9 @@
 //! Node health and hedged requests.
 
+use etg_cluster::protocol::Call;
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{CallKind, Host, Record, Script, error, seconds};
+use etg_sim::{CallKind, Host, Record, Script, Step, Trap, error, seconds};
 
 fn busy() -> Script {
     Script::files(2).nodes(4, 2).traffic(0.0..12.0)
@@ -90,10 +91,9 @@ fn overload_makes_no_node_a_suspect_once_the_latency_is_known() {
 #[test]
 fn a_long_pause_of_an_assembler_does_not_slow_down_its_next_failover() {
     let script = Script::files(2).nodes(4, 1).traffic(0.0..3.0).traffic(63.0..70.0);
-    let pause_in_a_call = etg_sim::Trap {
+    let pause_in_a_call = Trap {
         fault_at: |moment| {
-            let is_reply =
-                matches!(moment.step, etg_sim::Step::Serves(etg_cluster::protocol::Call::Ends(_)));
+            let is_reply = matches!(moment.step, Step::Serves(Call::Ends(_)));
             is_reply.then_some(Pause(Assembler(0)))
         },
         skip: 15,
@@ -114,9 +114,9 @@ fn an_assembler_that_is_cut_off_does_not_call_every_collector() {
 
 #[test]
 fn several_silent_collectors_in_a_row_are_passed_quickly() {
-    let script = Script::files(1).nodes(4, 1).traffic(0.0..8.0);
-    let script = (0..3).fold(script, |it, number| it.fault(3.0.., Pause(Collector(number))));
-    script.waits_at_most(1.5).check();
+    let script = Script::files(1).nodes(4, 1).traffic(0.0..4.0);
+    let script = (0..4).fold(script, |it, number| it.fault(..1.0, Pause(Collector(number))));
+    assert_eq!(script.check().calls_of(CallKind::Ends, 0.0..0.8).count(), 4);
 }
 
 #[test]
@@ -151,4 +151,28 @@ fn a_restarted_collector_is_not_asked_for_its_old_blocks() {
     let restarted = script.fault(5.0..8.0, Crash(Collector(0))).check().bytes_read;
     // Like any collector, it stands in for a quarter of them.
     assert!(restarted - lost < (lost - calm) / 2, "{calm}, {lost} and {restarted} bytes were read");
+}
+
+/// The first loss uses up the hedges that were saved, and time alone would earn too few for the second.
+#[test]
+fn a_large_cluster_gets_past_a_second_mass_failure_as_quickly_as_the_first() {
+    let mut script = Script::files(64).nodes(64, 1).one_trace_fails_in(2).traffic(0.0..12.0);
+    for number in 0..32 {
+        script = script.fault(1.0..4.0, Pause(Collector(2 * number)));
+        script = script.fault(7.0.., Pause(Collector(2 * number + 1)));
+    }
+    let record = script.check();
+    let (last_found_at, _) = record.suspects.last().unwrap();
+    assert!(*last_found_at < seconds(8.5), "{:?}", record.suspects);
+}
+
+/// A collector that waits for its broker is not slow, so its calls say nothing of how long silence lasts.
+#[test]
+fn slow_brokers_do_not_slow_down_a_failover() {
+    let script = Script::topic(16).nodes(16, 1).reach_seconds(1.0).traffic(0.0..12.0);
+    let script = (0..3).fold(script, |it, broker| it.fault(.., BrokerSlow(broker, seconds(0.8))));
+    for at in [4.0, 4.5, 5.0, 5.5] {
+        let record = script.clone().fault(at.., Pause(Collector(5))).check();
+        assert!(record.suspects[0].0 < seconds(at + 1.5), "{:?}", record.suspects);
+    }
 }

@@ -47,18 +47,25 @@ fn a_new_partition_leader_that_does_not_know_of_a_commit_halts_nothing() {
 /// Kafka's own retention deletes everything in the end, however quiet the topic is.
 #[test]
 fn a_quiet_topic_survives_ordinary_retention_and_a_restart() {
-    let script = topic().lookback_seconds(10.0).traffic(0.0..3.0).transaction(1, 30.0..31.0);
-    let script =
-        (0..3).fold(script, |it, partition| it.fault(40.0..40.0, RecordsDeleted(partition)));
-    let record = with_all_nodes_down(script, 41.0..42.0).trace(&[error(0, 45.0)]).check();
-    assert_eq!(record.halts, [""; 0]);
+    let quiet = topic().lookback_seconds(10.0).traffic(0.0..3.0);
+    // A transaction's marker takes an offset, although it adds no record.
+    for script in [quiet.clone(), quiet.transaction(1, 30.0..31.0)] {
+        let script = (0..3).fold(script, |it, number| it.fault(40.0..40.0, RecordsDeleted(number)));
+        let record = with_all_nodes_down(script, 41.0..42.0).trace(&[error(0, 45.0)]).check();
+        assert_eq!(record.halts, [""; 0]);
+    }
 }
 
 /// It wakes up and asks for records that its successor has long released.
 #[test]
 fn a_leader_that_has_fallen_behind_does_not_halt_on_released_records() {
-    let script = topic().reach_seconds(1.0).traffic(0.0..15.0).deletes_released_records();
-    let record = script.fault(3.0..12.0, Pause(Assembler(0))).check();
+    let record = topic()
+        .reach_seconds(1.0)
+        .traffic(5.0..15.0)
+        .deletes_released_records()
+        .fault(3.0..12.0, Pause(Assembler(0)))
+        .fault(3.0.., Cut(vec![Assembler(0)], vec![Assembler(1), Assembler(2)]))
+        .check();
     assert!(record.offsets_released > 0);
 }
 

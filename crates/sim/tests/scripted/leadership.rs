@@ -1,8 +1,11 @@
 //! Which assembler plans, and when another takes over.
 
+use std::time::Duration;
+
+use etg_cluster::protocol::Answer;
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{CallKind, Host, Script, error, seconds};
+use etg_sim::{CallKind, Host, Script, Step, Trap, seconds};
 
 const LEADER: Host = Assembler(0);
 
@@ -17,7 +20,7 @@ fn collectors(numbers: std::ops::Range<usize>) -> Vec<Host> {
 #[test]
 fn the_first_standby_alone_takes_over_from_a_silent_leader() {
     let record = busy().nodes(3, 4).fault(3.0.., Vanish(LEADER)).waits_at_most(1.5).check();
-    assert_eq!(record.leader_ids(), [0, 1]);
+    assert!(record.calls_of(CallKind::Ends, 3.0..11.0).all(|call| call.from == Assembler(1)));
 }
 
 #[test]
@@ -101,24 +104,22 @@ fn a_leader_that_shuts_down_hands_over_at_once() {
 
 #[test]
 fn an_assembler_that_shuts_down_finishes_its_part() {
+    let shutdown_in_a_part = Trap {
+        fault_at: |moment| {
+            let is_pulling = matches!(moment.step, Step::Hears(_, Answer::Spans(_)));
+            (is_pulling && moment.host == Assembler(1)).then_some(Shutdown(moment.host))
+        },
+        skip: 0,
+        lasts: None,
+    };
     let record = Script::files(1)
-        .reach_seconds(1.0)
-        .trace(&[error(0, 0.5)])
-        .layout(|layout| layout.assemblers.truncate(2))
-        .trap(etg_sim::Trap {
-            fault_at: |moment| {
-                let is_pulling = matches!(
-                    moment.step,
-                    etg_sim::Step::Hears(_, etg_cluster::protocol::Answer::Spans(_))
-                );
-                is_pulling.then_some(Shutdown(moment.host))
-            },
-            skip: 0,
-            lasts: None,
-        })
-        .fault(.., StoreSlow(vec![LEADER, Assembler(1)], seconds(0.05)))
-        .layout(|layout| layout.assemblers.iter_mut().for_each(|limits| limits.page_bytes = 1))
+        .one_trace_fails_in(1)
+        .traffic(0.0..4.0)
+        .layout(|layout| layout.assemblers[1].page_bytes = 1)
+        .trap(shutdown_in_a_part)
         .check();
-    assert!(record.trap_has_sprung);
-    assert_eq!(record.calls_of(CallKind::Assemble, 0.0..20.0).count(), 1);
+    let is_unreachable = |&&(_, host): &&(Duration, Host)| host == Assembler(1);
+    let first_part = record.calls_of(CallKind::Assemble, 0.0..4.0).find(|it| it.to == Assembler(1));
+    let (suspected_at, _) = record.suspects.iter().find(is_unreachable).unwrap();
+    assert!(*suspected_at > first_part.unwrap().at + seconds(0.3), "its first part was given up");
 }

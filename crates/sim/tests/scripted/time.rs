@@ -1,10 +1,11 @@
 //! Cuts, the logical clock, and outages of the streams.
 
 use etg_cluster::Retention;
+use etg_cluster::protocol::Call;
 use etg_core::{Bounds, Distance};
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{Fault, Script, error, seconds, span};
+use etg_sim::{Fault, Script, Step, Trap, error, seconds, span};
 
 fn five_seconds() -> Script {
     Script::files(2).reach_seconds(5.0)
@@ -31,7 +32,10 @@ fn spans_that_are_the_whole_reach_apart_come_out_together() {
 #[test]
 fn a_cut_that_takes_long_cuts_no_trace_short() {
     let script = with_tight_traces(Script::topic(2).reach_seconds(5.0));
-    script.fault(.., BrokerSlow(1, seconds(0.8))).check();
+    for during in [0.0..3.0, 5.5..9.0, 0.0..9.0] {
+        script.clone().fault(during.clone(), BrokerSlow(0, seconds(0.8))).check();
+        script.clone().fault(during, BrokerSlow(1, seconds(0.8))).check();
+    }
 }
 
 /// 4.9 s is no multiple of the time between cuts.
@@ -63,13 +67,13 @@ fn an_error_that_is_retried_after_an_outage_finds_its_earlier_spans() {
 /// The span and the error are further apart than the reach, but within the lookback.
 #[test]
 fn an_outage_does_not_use_up_the_lookback() {
-    let script = five_seconds().lookback_seconds(15.0).outage(1, 8.0..60.0).trickle(60.0..70.0);
+    let script = five_seconds().lookback_seconds(15.0).outage(1, 8.0..60.0);
     let record = script.trace(&[error(0, 1.0), span(1, 12.0).retried_at(61.0)]).check();
     assert_eq!(record.counts.late_spans, 1);
 }
 
 #[test]
-fn a_source_that_is_always_slow_does_not_stop_time() {
+fn outages_that_keep_recurring_do_not_stop_the_output() {
     let script = Script::files(1).reach_seconds(5.0).trace(&[error(0, 0.5)]).ends_at(100.0);
     let outages = (0..40).map(|number| 1.0 + 2.0 * f64::from(number));
     let record = outages.fold(script, |script, at| script.outage(0, at..at + 1.9)).check();
@@ -129,8 +133,8 @@ fn retention_counts_a_windows_age_from_when_it_was_finished() {
     let retention = Retention { age: Some(seconds(0.3)), bytes: None, interval: seconds(0.05) };
     Script::files(1)
         .one_trace_fails_in(1)
-        .backlog(400)
-        .ends_at(3.0)
+        .backlog(2_000)
+        .traffic(0.0..3.0)
         .layout(|layout| {
             layout.retention = retention;
             (layout.pace.window_spans_max, layout.pace.cut_interval) = (10, seconds(0.4));
@@ -148,9 +152,9 @@ fn an_end_that_no_copy_reaches_any_more_is_taken_back() {
         .trace(&[error(0, 1.5)])
         .trace(&[span(0, 2.1)])
         .fault(2.0..15.0, CopyLags(Collector(1), 0))
-        .trap(etg_sim::Trap {
+        .trap(Trap {
             fault_at: |moment| {
-                let is_index = matches!(moment.step, etg_sim::Step::Serves(etg_cluster::protocol::Call::Index(it)) if it.requests[0].interval.from.offset > 0);
+                let is_index = matches!(moment.step, Step::Serves(Call::Index(it)) if it.requests[0].interval.from.offset > 0);
                 is_index.then_some(CopyMissing(Collector(0), 0))
             },
             skip: 0,

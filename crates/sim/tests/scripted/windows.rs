@@ -1,9 +1,11 @@
 //! Where windows end, what they read, and which traces they output.
 
+use etg_cluster::Retention;
+use etg_cluster::protocol::Call;
 use etg_core::{Bounds, Distance, Fingerprint, Format, Shard, TraceId};
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{Script, ScriptedSpan, error, span};
+use etg_sim::{Script, ScriptedSpan, Step, Trap, error, seconds, span};
 
 /// Two streams that gain a line every 0.1 s. The trace that starts at a position of the first has its
 /// other span `distance` lines further on in the second.
@@ -124,16 +126,13 @@ fn traces_with_the_same_fingerprint_are_told_apart() {
 fn a_part_is_not_written_while_no_collector_can_read_one_of_its_streams() {
     let script =
         Script::files(2).nodes(1, 1).reach_seconds(2.0).trace(&[error(0, 0.5), span(1, 0.5)]);
-    let trap = etg_sim::Trap {
+    let trap = Trap {
         fault_at: |moment| {
-            let is_pull = matches!(
-                moment.step,
-                etg_sim::Step::Serves(etg_cluster::protocol::Call::Assemble { .. })
-            );
+            let is_pull = matches!(moment.step, Step::Serves(Call::Assemble { .. }));
             is_pull.then_some(CopyMissing(Collector(0), 1))
         },
         skip: 0,
-        lasts: Some(etg_sim::seconds(3.0)),
+        lasts: Some(seconds(3.0)),
     };
     assert!(script.trap(trap).check().trap_has_sprung);
 }
@@ -148,14 +147,31 @@ fn writes_whose_outcome_is_unknown_lose_nothing() {
 
 /// The leader sleeps until retention has deleted the window that it was about to plan.
 #[test]
-fn retention_overtakes_a_paused_leader_and_a_slow_part() {
-    let retention = etg_cluster::Retention {
-        age: Some(etg_sim::seconds(0.001)),
-        bytes: None,
-        interval: etg_sim::seconds(0.05),
-    };
-    let script = Script::files(2).traffic(0.0..12.0).layout(|layout| layout.retention = retention);
+fn a_plan_that_is_created_again_after_retention_does_not_count() {
     let record =
-        script.fault(2.0..8.0, Pause(Assembler(0))).fault(9.0..10.0, Pause(Assembler(2))).check();
+        with_short_retention(Script::files(2).one_trace_fails_in(1_000).traffic(0.0..12.0))
+            .fault(2.0..8.0, Pause(Assembler(0)))
+            .fault(2.0.., Cut(vec![Assembler(0)], vec![Assembler(1), Assembler(2)]))
+            .check();
     assert!(record.deletions.plans_recreated > 0);
+}
+
+#[test]
+fn a_block_with_more_error_spans_than_the_planner_has_memory_for_is_indexed() {
+    let script = Script::files(2).one_trace_fails_in(1).backlog(2_000);
+    script.layout(|layout| layout.pace.error_bytes_max = 20).check();
+}
+
+#[test]
+fn retention_keeps_a_window_whose_part_is_slow_to_come() {
+    let script = with_short_retention(Script::files(2).one_trace_fails_in(1).traffic(0.0..8.0));
+    let script = script.nodes(3, 2).layout(|layout| layout.retention.interval = seconds(1.0));
+    for at in [2.4, 2.6, 2.8] {
+        script.clone().fault(at.., Pause(Assembler(1))).check();
+    }
+}
+
+fn with_short_retention(script: Script) -> Script {
+    let retention = Retention { age: Some(seconds(0.001)), bytes: None, interval: seconds(0.05) };
+    script.layout(|layout| layout.retention = retention)
 }
