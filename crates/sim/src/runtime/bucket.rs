@@ -86,6 +86,9 @@ impl Bucket {
         let is_again = !existed && self.sim.state().record.deletions.note_creation(&name, now);
         if self.sim.scenario.layout.retains() && !name.as_ref().starts_with("low-watermarks") {
             _ = self.sim.archive.put_opts(&name, payload, PutMode::Create.into()).await;
+            if !existed && !is_again && name.extension() == Some("part") {
+                retention::note_new_part(&self.sim, &name).await;
+            }
         }
         let mut state = self.sim.state();
         match (existed, &result) {

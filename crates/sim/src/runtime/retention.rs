@@ -33,6 +33,15 @@ pub async fn note_deletion(sim: &Sim, name: &Path) {
     }
 }
 
+/// Judges the first creation of the part `name`. Below the low watermark, no reader would ever see it.
+pub async fn note_new_part(sim: &Sim, name: &Path) {
+    let low_watermark =
+        Store::new(Arc::new(sim.objects.clone())).low_watermark().await.expect("it is memory");
+    if window_of(name).is_some_and(|window| window < low_watermark.window) {
+        sim.state().record.deletions.offences.push(("only_finished_windows_go", name.to_string()));
+    }
+}
+
 /// Follows the real store, with long naps, and skips when it is told to.
 pub async fn read_slowly(sim: Arc<Sim>, store: Store) {
     let mut output = Output::from_part(store, WindowId(0), 0).with_sections(Sections::All);
