@@ -158,7 +158,9 @@ fn at_least_once_through_kills_and_a_store_that_is_away() {
     }
     assert_same(&taken, &expected);
     let kept = fs::read_dir(world.path("store/exports/grpc")).unwrap().flatten();
-    assert!(kept.filter(|file| file.path().extension() == Some("place".as_ref())).count() <= 2);
+    assert!(
+        kept.filter(|file| file.path().extension() == Some("checkpoint".as_ref())).count() <= 2
+    );
 }
 
 #[test]
@@ -172,7 +174,7 @@ fn a_place_that_retention_has_passed_is_reported_and_the_export_goes_on() {
         add_round(&world, &mut up, &follower, round);
         round += 1;
         let mut files = fs::read_dir(world.path("store/exports/http")).ok()?.flatten();
-        let is_saved = files.any(|file| file.path().extension() == Some("place".as_ref()));
+        let is_saved = files.any(|file| file.path().extension() == Some("checkpoint".as_ref()));
         is_saved.then_some(())
     });
     drop(exporter);
