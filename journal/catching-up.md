@@ -1,5 +1,7 @@
 # Catching up: sightings, and who reads a lost horizon again
 
+*This entry describes the first engine. [Cut, index, plan](cut-index-plan.md) says what has changed since.*
+
 **Problem.** On Kafka with a reach in time, one lost machine of collectors cost the sale 20 to 28 s, and a few faults in a row
 left it behind for good ([the runs](many-machines.md#the-sale-on-kafka)). Answers stayed right.
 

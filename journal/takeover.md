@@ -1,5 +1,7 @@
 # Takeover: ask the next node when one is late
 
+*This entry describes the first engine. [Cut, index, plan](cut-index-plan.md) says what has changed since.*
+
 **Problem.** One node that is dead, paused, slow or cut off may cost a trace 3 s at most. A machine that is merely
 overloaded must not set off a storm of takeovers.
 

@@ -1,5 +1,7 @@
 # Who drives the reading
 
+*This entry describes the first engine. [Cut, index, plan](cut-index-plan.md) says what has changed since.*
+
 **Problem.** Four collectors share each stream, each byte should be read once, and a position is a line number, which
 no one knows without counting all the lines before it.
 

@@ -1,5 +1,7 @@
 # Windows by time
 
+*This entry describes the first engine. [Cut, index, plan](cut-index-plan.md) says what has changed since.*
+
 **Problem.** Real producers cannot promise a distance in lines: partitions drift apart, fall silent at night, and a
 trace's spans arrive over seconds. They can promise that a trace's spans enter the streams within a time T. But whose
 clock says when a span entered?
