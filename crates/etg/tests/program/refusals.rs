@@ -209,3 +209,15 @@ fn a_stream_rewritten_in_place_in_mid_run_stops_the_work() {
         nodes.iter().for_each(|node| node.signal(rustix::process::Signal::CONT));
     });
 }
+
+#[test]
+fn a_store_of_an_older_format_is_refused() {
+    let world = used_world(true);
+    // The whole container of an object: its content, an empty header, and a checksum.
+    let mut object = zstd::encode_all(&br#"{"format":1,"id":7}"#[..], 1).unwrap();
+    let length = (b"null".len() as u32 + 12).to_le_bytes();
+    object.extend([&0x184d_2a5e_u32.to_le_bytes()[..], &length, b"null", &length].concat());
+    object.extend(xxhash_rust::xxh3::xxh3_64(&object).to_le_bytes());
+    fs::write(world.path("store/manifest"), object).unwrap();
+    assert_refused(world.up(FLAGS), "the store has format 1");
+}
