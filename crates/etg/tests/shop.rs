@@ -25,24 +25,26 @@ const FAILING_KINDS: [&str; 16] = [
     "slow-then-error",
 ];
 
-/// `etg` does not hold unfinished traces yet, so this does not assert how many are whole at their
-/// first output: about three in four. `journal/when-a-real-trace-is-over.md` has the figures.
+/// Without the hold, about three traces in four are whole at their first output. With it, only those
+/// with a background thread can be partial, unless the machine is so busy that an SDK exports late.
 #[test]
-fn each_failing_trace_comes_out_once_and_late_records_hold_the_rest() {
+fn failing_traces_come_out_once_and_nearly_all_whole_and_late_records_hold_the_rest() {
     // One round of the shop's 200 orders, with the slow requests cut from 50 s to 12 s.
     let (duration, slow_request) = (Duration::from_secs(10), Duration::from_secs(12));
     let args = Args {
         load: Load { duration, rate: 20, seed: 1, slow_request },
         capture: None,
         otlp_endpoint: None,
-        // Longer than the run on the slowest machine, so every span is within it.
-        etg_flags: vec!["--lookback=10m".into()],
+        // The hold is short, as the traces of the process that crashes wait for all of it.
+        etg_flags: vec!["--hold=20s".into(), "--silent-peer=localhost".into()],
     };
     let report = measure(&args, env!("CARGO_BIN_EXE_etg").as_ref()).unwrap();
     println!("{report}");
 
     assert_eq!(report.violations, [""; 0]);
     assert_eq!(report.spans_lost, 0);
+    let total = report.total();
+    assert!(total.whole * 100 >= total.traces() * 95);
     for kind in FAILING_KINDS {
         assert!(report.kinds.contains_key(kind), "no trace of the kind {kind} failed");
     }

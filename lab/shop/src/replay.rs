@@ -22,7 +22,7 @@ pub struct Args {
     /// Which kind of streams to play it into
     #[arg(long, value_enum, default_value_t = Destination::Files)]
     into: Destination,
-    /// More flags for `etg up`. Files get --reach-time 5s unless it is given here
+    /// More flags for `etg up`. Files get --reach-time 6s unless it is given here
     #[arg(last = true)]
     etg_flags: Vec<String>,
 }
@@ -44,7 +44,7 @@ pub fn run(args: &Args, etg: &Path, output: &mut dyn Write) -> Result<()> {
         Destination::Files => {
             // Files would otherwise have a reach in records.
             if !has_flag(&flags, "--reach-time") {
-                flags.push("--reach-time=5s".into());
+                flags.push("--reach-time=6s".into());
             }
             Box::new(Files::create(folder.path())?)
         }

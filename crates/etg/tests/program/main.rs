@@ -12,6 +12,7 @@ mod bucket;
 mod capture;
 mod chosen_ids;
 mod export;
+mod hold;
 mod hostile;
 mod kafka;
 mod lines;

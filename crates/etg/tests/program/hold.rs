@@ -1,0 +1,247 @@
+//! OTLP traces that do not seem to be over are held, and then output once and whole.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use etg_core::Format;
+use etg_otlp::ExportTraceServiceRequest;
+use etg_otlp::proto::common::v1::{AnyValue, KeyValue, any_value};
+use etg_otlp::proto::trace::v1::span::SpanKind;
+use etg_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
+use prost::Message;
+
+use crate::harness::{Process, SMALL_BUDGET_BYTES, World, linger};
+
+const FLAGS: &str = "--input otlp-proto --collectors 2 --assemblers 2 --reach-time 1s";
+const SECOND_NANOS: u64 = 1_000_000_000;
+
+/// A span that starts at its own number, and whose name is that number too.
+fn span(trace: u128, number: u64, parent: u64, kind: SpanKind) -> Span {
+    Span {
+        trace_id: trace.to_be_bytes().into(),
+        span_id: number.to_be_bytes().into(),
+        parent_span_id: if parent == 0 { Vec::new() } else { parent.to_be_bytes().into() },
+        name: number.to_string(),
+        kind: kind.into(),
+        start_time_unix_nano: number,
+        end_time_unix_nano: SECOND_NANOS,
+        ..Span::default()
+    }
+}
+
+fn failed(span: Span) -> Span {
+    Span { status: Some(Status { code: 2, ..Status::default() }), ..span }
+}
+
+/// A request that failed by itself, and so is over.
+fn exception(trace: u128) -> Span {
+    failed(span(trace, 1, 0, SpanKind::Server))
+}
+
+/// A request, and its call to `host` that got no answer. The callee's span would be [`callee`].
+fn timeout(trace: u128, host: &str) -> [Span; 2] {
+    let text = |(key, value): (&str, &str)| KeyValue {
+        key: key.into(),
+        value: Some(AnyValue { value: Some(any_value::Value::StringValue(value.into())) }),
+        ..KeyValue::default()
+    };
+    let attributes = [("http.request.method", "GET"), ("server.address", host)].map(text).into();
+    let call = Span { attributes, ..failed(span(trace, 2, 1, SpanKind::Client)) };
+    [span(trace, 1, 0, SpanKind::Server), call]
+}
+
+fn callee(trace: u128) -> Span {
+    span(trace, 3, 2, SpanKind::Server)
+}
+
+fn send(world: &World, stream: u64, spans: &[Span]) {
+    let mut records = Vec::new();
+    for batch in spans.chunks(512) {
+        let scope_spans = vec![ScopeSpans { spans: batch.into(), ..ScopeSpans::default() }];
+        let resource_spans = vec![ResourceSpans { scope_spans, ..ResourceSpans::default() }];
+        let record = ExportTraceServiceRequest { resource_spans }.encode_to_vec();
+        Format::OtlpProto.frame(&record, |bytes| records.extend(bytes));
+    }
+    world.append(stream, records);
+}
+
+/// Each trace that `etg cat` prints, as `ID:NAME,NAME`, and its warnings.
+fn cat(world: &World, flags: &str) -> (Vec<String>, String) {
+    let mut cat = world.etg(&format!("cat --store store --format items {flags}"));
+    let (stdout, mut traces, mut spans) = (cat.succeeds().stdout(), Vec::new(), Vec::<Span>::new());
+    for item in Format::OtlpProto.items(&stdout) {
+        let request = ExportTraceServiceRequest::decode(item).unwrap();
+        let scopes = request.resource_spans.into_iter().flat_map(|group| group.scope_spans);
+        spans.extend(scopes.flat_map(|scope| scope.spans));
+        if item.is_empty() {
+            let id = u128::from_be_bytes(spans[0].trace_id[..].try_into().unwrap());
+            let names: Vec<_> = spans.drain(..).map(|span| span.name).collect();
+            traces.push(format!("{id}:{}", names.join(",")));
+        }
+    }
+    (traces, cat.stderr())
+}
+
+/// Sends a trace that is over, and waits for it. Whatever was sent before has then been examined.
+fn await_marker(world: &World, up: &mut Process, marker: u128) -> Vec<String> {
+    send(world, 0, &[exception(marker)]);
+    up.runs_until("the marker", || cat(world, "").0.contains(&format!("{marker}:1")));
+    cat(world, "").0.into_iter().filter(|trace| !trace.starts_with("90")).collect()
+}
+
+fn finish(world: &World, up: &mut Process) {
+    world.end_streams();
+    up.succeeds();
+}
+
+#[test]
+fn a_timeout_is_held_until_its_callee_has_finished_also_through_a_restart_of_everything() {
+    let (world, flags) = (World::new(2), format!("{FLAGS} --hold 1h --lookback 1s"));
+    let mut up = world.up_live(&flags);
+    send(&world, 0, &timeout(1, "seats"));
+    assert_eq!(await_marker(&world, &mut up, 901), [""; 0]);
+    world.kill_everything();
+
+    let mut up = world.up_live(&flags);
+    // The first spans are now much further back than the lookback, and must still be found.
+    linger(3);
+    assert_eq!(await_marker(&world, &mut up, 902), [""; 0]);
+    send(&world, 1, &[callee(1)]);
+    assert_eq!(await_marker(&world, &mut up, 903), ["1:1,2,3"]);
+    assert_eq!((cat(&world, "").1, cat(&world, "--late").0), (String::new(), vec![]));
+}
+
+#[test]
+fn a_trace_whose_awaited_span_never_comes_is_released_on_silent_streams_and_marked() {
+    let world = World::new(2);
+    let (mut up, sent) = (world.up_live(&format!("{FLAGS} --hold 4s")), Instant::now());
+    send(&world, 0, &timeout(1, "seats"));
+    up.runs_until("the trace", || cat(&world, "").0 == ["1:1,2"]);
+    assert!(sent.elapsed() >= Duration::from_secs(4));
+    assert!(cat(&world, "").1.contains("1 is possibly incomplete: the hold ran out"));
+
+    send(&world, 1, &[callee(1)]);
+    finish(&world, &mut up);
+    assert_eq!(
+        (cat(&world, "").0, cat(&world, "--late").0),
+        (vec!["1:1,2".into()], vec!["1:3".into()])
+    );
+}
+
+#[test]
+fn nothing_is_held_for_a_silent_peer_or_with_a_hold_of_zero_or_once_the_streams_have_ended() {
+    let world = World::new(1);
+    let mut up = world.up_live(&format!("{FLAGS} --hold 1h --silent-peer *.bank.example"));
+    send(&world, 0, &[timeout(1, "api.bank.example"), timeout(2, "seats")].concat());
+    assert_eq!(await_marker(&world, &mut up, 901), ["1:1,2"]);
+    assert_eq!(cat(&world, "").1, "");
+    finish(&world, &mut up);
+    assert_eq!(cat(&world, "").0.last().unwrap(), "2:1,2");
+
+    let world = World::new(1);
+    let mut up = world.up_live(&format!("{FLAGS} --hold 0s"));
+    send(&world, 0, &timeout(1, "seats"));
+    assert_eq!(await_marker(&world, &mut up, 901), ["1:1,2"]);
+}
+
+#[test]
+fn identical_spans_count_once_also_when_the_copy_comes_late() {
+    let world = World::new(2);
+    let mut up = world.up_live(FLAGS);
+    let child = span(1, 2, 1, SpanKind::Internal);
+    let renamed = Span { name: "other".into(), ..child.clone() };
+    let spans = [exception(1), child, renamed];
+    send(&world, 0, &spans);
+    send(&world, 1, &spans);
+    assert_eq!(await_marker(&world, &mut up, 901), ["1:1,2,other"]);
+    send(&world, 1, &spans);
+    await_marker(&world, &mut up, 902);
+    assert_eq!(cat(&world, "--late").0, [""; 0]);
+
+    let late = span(1, 4, 1, SpanKind::Internal);
+    for marker in [903, 904] {
+        send(&world, 0, &[late.clone(), exception(1), late.clone()]);
+        assert_eq!(await_marker(&world, &mut up, marker), ["1:1,2,other"]);
+        assert_eq!(cat(&world, "--late").0, ["1:4"]);
+    }
+}
+
+#[test]
+fn a_trace_says_if_it_began_before_the_lookback_or_lies_near_a_skipped_record() {
+    let world = World::new(1);
+    let mut up = world.up_live(&format!("{FLAGS} --lookback 20s"));
+    send(&world, 0, &[Span { end_time_unix_nano: 21 * SECOND_NANOS, ..exception(1) }]);
+    await_marker(&world, &mut up, 901);
+    world.append(0, [0, 0, 0, 1, 0xff]);
+    await_marker(&world, &mut up, 902);
+    let warnings = cat(&world, "").1;
+    let reasons: Vec<_> =
+        warnings.lines().filter_map(|line| line.split("incomplete: ").nth(1)).collect();
+    assert_eq!(
+        reasons,
+        ["it began before the lookback", "it lies near a record that could not be read"]
+    );
+}
+
+#[test]
+fn a_lost_list_of_held_traces_is_rebuilt_and_the_output_stays_the_same() {
+    let world = World::new(2);
+    let mut up = world.up_live(&format!("{FLAGS} --hold 1h"));
+    send(&world, 0, &timeout(1, "seats"));
+    await_marker(&world, &mut up, 901);
+    send(&world, 1, &[callee(1)]);
+    await_marker(&world, &mut up, 902);
+    finish(&world, &mut up);
+    let output = cat(&world, "");
+
+    let pages = world.stored("page");
+    assert!(!pages.is_empty());
+    pages.into_iter().for_each(|page| fs::remove_file(page).unwrap());
+    world.etg("repair --streams streams --store store").succeeds();
+    assert_eq!(cat(&world, ""), output);
+}
+
+#[test]
+fn a_million_held_traces_fit_the_smallest_assemblers() {
+    const TRACES: u128 = 1_000_000;
+    const FIRST: u128 = 1_000;
+    let world = World::new(2);
+    let mut up = world.up_live(&format!("{FLAGS} --hold 1h --assembler-memory 64MiB --no-restart"));
+    let batches = || (FIRST..FIRST + TRACES).step_by(10_000).map(|first| first..first + 10_000);
+    for traces in batches() {
+        send(&world, 0, &Vec::from_iter(traces.flat_map(|trace| timeout(trace, "seats"))));
+    }
+    assert_eq!(await_marker(&world, &mut up, 901), [""; 0]);
+    for traces in batches() {
+        send(&world, 1, &Vec::from_iter(traces.map(callee)));
+    }
+    send(&world, 1, &[exception(902)]);
+    world.await_status("all traces", |status| status["counts"]["traces"] == TRACES as u64 + 2);
+    for assembler in world.assemblers() {
+        assert!(assembler.peak_memory_bytes().unwrap() <= SMALL_BUDGET_BYTES);
+    }
+    let (traces, warnings) = cat(&world, "");
+    let whole = traces.iter().filter(|trace| trace.ends_with(":1,2,3"));
+    assert_eq!((whole.count() as u128, warnings), (TRACES, String::new()));
+}
+
+#[test]
+fn a_leaked_trace_id_is_output_once_and_loses_no_span() {
+    const ROUNDS: u64 = 6;
+    const SPANS: u64 = 50_000;
+    let world = World::new(2);
+    let mut up = world.up_live(&format!("{FLAGS} --hold 1h"));
+    for round in 0..ROUNDS {
+        let orphan = |number| span(1, round * SPANS + number, u64::MAX, SpanKind::Internal);
+        let mut spans = Vec::from_iter((1..=SPANS).map(orphan));
+        spans[0] = failed(spans[0].clone());
+        send(&world, 1, &spans);
+        assert_eq!(await_marker(&world, &mut up, 900 + u128::from(round)).len(), 1);
+    }
+    let ((traces, warnings), (late, _)) = (cat(&world, ""), cat(&world, "--late"));
+    assert!(warnings.contains("too large to be held"));
+    let leaked = traces.iter().chain(&late).filter_map(|trace| trace.strip_prefix("1:"));
+    let numbers =
+        leaked.flat_map(|names| names.split(',')).map(|name| name.parse::<u64>().unwrap());
+    assert!(numbers.eq(1..=ROUNDS * SPANS));
+}
