@@ -27,9 +27,11 @@ plant look-back-to-earliest-entry time::spans_that_are \
 plant read-only-what-surely-entered time::spans_that_are \
     'entered.start <= indexed_until' 'entered.end <= indexed_until'
 plant windows-never-grow later_errors \
-    'half <= searchable_spans' 'true'
+    '2 * half <= spans_max' 'true'
 plant cached-windows-grow-too a_backlog_that_collectors_can_keep \
-    'half <= searchable_spans' 'false'
+    '2 * half <= spans_max' 'false'
+plant only-huge-backlogs-grow only_a_little_too_large \
+    'searchable_spans / 2' 'searchable_spans.saturating_mul(2)'
 plant lone-backlog-grows a_backlog_that_nothing_follows \
     '!is_alone' 'true'
 plant windows-grow-for-ever grow_for_ever \

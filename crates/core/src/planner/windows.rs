@@ -112,22 +112,27 @@ impl Windows<'_> {
     ///
     /// A backlog that built up while no planner ran lies within one cut, so all of it counts as
     /// having entered at once, and it stays within the lookback of every window for the next half
-    /// minute. If it is far more than collectors can keep, each of those windows would read all of it
+    /// minute. If it is more than collectors can keep, each of those windows would read the excess
     /// again. Instead, such a window waits until it leaves at least half of what it reads behind for
     /// good, so the total that is read stays in proportion to the backlog.
+    ///
+    /// `searchable_spans` is only an estimate. A window that owns most of what it reads holds a backlog,
+    /// and errs towards growing, which delays traces once. Any other window errs against it, as steady
+    /// traffic that is near the collectors' capacity would be delayed for ever.
     pub fn should_grow(&self, end: &[Position], searchable_spans: u64) -> bool {
         let Some(reach) = self.bounds.reach.millis else { return false };
         let start = self.start();
         let (read_start, read_end) = (self.read_start(&start), self.read_end(end));
         let half = self.estimate(&read_start, &read_end).spans / 2;
-        if half <= searchable_spans
-            || self.estimate(&read_start, &self.read_start(end)).spans >= half
+        let is_backlog = self.estimate(&start, end).spans >= half;
+        let spans_max =
+            if is_backlog { searchable_spans / 2 } else { searchable_spans.saturating_mul(2) };
+        if 2 * half <= spans_max || self.estimate(&read_start, &self.read_start(end)).spans >= half
         {
             return false;
         }
         // On streams that have fallen silent, no later window may ever need to read it.
-        let is_alone =
-            self.estimate(&start, end).spans >= half && self.estimate(end, &read_end).errors == 0;
+        let is_alone = is_backlog && self.estimate(end, &read_end).errors == 0;
         // A lookback in lines does not shrink with time, so the wait has a limit.
         let lookback = self.bounds.lookback.and_then(|lookback| lookback.millis).unwrap_or(reach);
         let owned_millis = self.earliest_entry(end).since(self.earliest_entry(&start));

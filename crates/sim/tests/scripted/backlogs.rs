@@ -31,6 +31,14 @@ fn later_errors_do_not_each_read_the_backlog_again() {
     backlog(8_000).lookback_seconds(30.0).trickle(0.5..40.0).reads_at_most(3.0).check();
 }
 
+/// Each window would read only the excess again, but there are dozens of windows in a lookback.
+#[test]
+fn nor_is_a_backlog_read_again_that_is_only_a_little_too_large_for_the_collectors() {
+    for lines in (300..1_200).step_by(100) {
+        backlog(lines).lookback_seconds(30.0).trickle(0.5..40.0).reads_at_most(3.0).check();
+    }
+}
+
 #[test]
 fn a_backlog_that_nothing_follows_does_not_wait_for_the_lookback() {
     backlog(4_000).lookback_seconds(60.0).ends_at(100.0).waits_at_most(15.0).check();

@@ -166,9 +166,8 @@ fn a_block_with_more_error_spans_than_the_planner_has_memory_for_is_indexed() {
 fn retention_keeps_a_window_whose_part_is_slow_to_come() {
     let script = with_short_retention(Script::files(2).one_trace_fails_in(1).traffic(0.0..8.0));
     let script = script.nodes(3, 2).layout(|layout| layout.retention.interval = seconds(1.0));
-    for at in [2.4, 2.6, 2.8] {
-        script.clone().fault(at.., Pause(Assembler(1))).check();
-    }
+    let script = script.layout(|layout| layout.assemblers[1].page_bytes = 1);
+    script.fault(2.0..6.0, StoreSlow(vec![Assembler(1)], seconds(0.3))).check();
 }
 
 fn with_short_retention(script: Script) -> Script {
