@@ -9,7 +9,7 @@ use super::violation::{Checker, Violation, ensure, first_violation};
 use crate::random::millis;
 use crate::record::Record;
 use crate::scenario::Scenario;
-use crate::world::{FailingTrace, Time, Timing};
+use crate::world::{FailingTrace, Time, Timing, Transaction};
 
 const ENTERED: Time = |span| span.entered;
 const DUE: Time = |span| span.due;
@@ -133,7 +133,15 @@ impl<'a> Evidence<'a> {
             // opens later is no excuse, or a producer could hold the trace up for ever.
             let due = from + self.scenario.limits.wait_max.unwrap_or(reach);
             let open = self.scenario.world.transactions().filter(|it| it.during.start <= due);
-            let from = open.map(|it| it.during.end.saturating_sub(reach)).fold(from, Duration::max);
+            // The reach passes while a transaction is open. But only the leader knows when the hidden
+            // records entered, so after a fault the reach may have to start from the transaction's end.
+            let has_fault = !self.scenario.episodes.is_empty();
+            let start_of_wait =
+                |it: &Transaction| match has_fault && it.during.start <= from + reach {
+                    true => it.during.end,
+                    false => it.during.end.saturating_sub(reach),
+                };
+            let from = open.map(start_of_wait).fold(from, Duration::max);
             Some(read_at.saturating_sub(from))
         });
         waits.max().unwrap_or_default()

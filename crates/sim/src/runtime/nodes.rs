@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use etg_cluster::{Assembler, Collector, Coordinator, Node};
 use etg_source::Source;
+use tokio::time::timeout;
 
 use super::bucket;
 use super::files::Files;
@@ -13,6 +15,9 @@ use super::process::{Process, Role};
 use super::sim::Sim;
 use super::topic::Topic;
 use crate::fault::Host;
+
+/// The nodes' `--drain`: how long one that shuts down may take to hand its work over.
+const DRAIN_TIME: Duration = Duration::from_secs(10);
 
 /// Starts a process with no state on `host`.
 pub fn start(sim: &Arc<Sim>, host: Host) -> Arc<Process> {
@@ -54,7 +59,7 @@ async fn live(sim: Arc<Sim>, host: Host, process: Arc<Process>) {
     match &process.role {
         Role::Collector(collector) => {
             process.shutdown.notified().await;
-            collector.leave().await;
+            _ = timeout(DRAIN_TIME, collector.leave()).await;
         }
         Role::Assembler(_, coordinator) => {
             let coordinate = async {
@@ -68,7 +73,7 @@ async fn live(sim: Arc<Sim>, host: Host, process: Arc<Process>) {
                 () = process.shutdown.notified() => {}
                 () = coordinate => {}
             }
-            coordinator.leave().await;
+            _ = timeout(DRAIN_TIME, coordinator.leave()).await;
         }
     }
     process.kill();
