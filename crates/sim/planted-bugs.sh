@@ -62,18 +62,16 @@ plant retry-looks-back-no-further 'an_error_that_is_retried use_up_the_lookback'
 file=core/src/planner/machine.rs
 plant any-delay-is-an-outage records_no_outage \
     'failure.cause == Cause::Source' 'true'
+
+file=core/src/planner/planning.rs
 plant outages-are-not-saved passed_on_to_the_next_leader \
     'self.cuts.outages.clone()' 'Default::default()'
 plant silence-is-not-saved time_that_passed_in_silence \
     'is_waiting && has_time_passed' 'false'
 plant plan-has-time-of-last-cut retention_counts \
-    'self.cuts.time_at(now)' 'self.cuts.entered_by(StreamId(0), StreamEnd { offset: u64::MAX, is_final: true })'
+    'self.cuts.time_at(now)' 'self.cuts.entered_by(crate::StreamId(0), crate::StreamEnd { offset: u64::MAX, is_final: true })'
 plant quiet-topic-releases-nothing a_quiet_topic \
     'history.read != stream.read' 'false'
-plant markers-are-not-saved a_quiet_topic \
-    'block.end != history.cursor' 'block.counts.positions > 0'
-plant unfinished-windows-are-released records_are_released_only \
-    'self.open_windows.front().map(|window| &window.plan)' 'None'
 plant time-alone-closes-no-window does_not_delay_what_time \
     'self.histories.iter().any(is_due_by_time)' 'false'
 plant no-early-output a_stalled_stream \
@@ -82,14 +80,22 @@ plant no-part-for-late-spans a_span_within_the_lookback \
     'may_have_late_spans.into()' '0'
 plant uncached-windows-are-sharded at_most_three_times \
     'range.spans <= self.capacity.pullable_spans' 'true'
-plant windows-ignore-capacity window_by_window \
-    'self.capacity.pullable_spans / 8' 'u64::MAX'
+
+file=core/src/planner/indexing.rs
+plant markers-are-not-saved a_quiet_topic \
+    'block.end != history.cursor' 'block.counts.positions > 0'
 plant backlog-skips-its-cuts a_backlog_of_many_cuts \
     'ends.take(CUTS_AHEAD_MAX).find(|&end| end > issued)' 'ends.next_back().filter(|&end| end > issued)'
 plant dense-block-is-never-asked-for more_error_spans_than \
     '!is_idle' 'true'
 plant transaction-is-an-outage commits_every_two_seconds \
     'Some(Failure { cause: Cause::OpenTransaction, reason })' '{ let at = self.cuts.time_at(now); self.cuts.outages.record(at..at); None }'
+
+file=core/src/planner/state.rs
+plant unfinished-windows-are-released records_are_released_only \
+    'self.open_windows.front().map(|window| &window.plan)' 'None'
+plant windows-ignore-capacity window_by_window \
+    'self.capacity.pullable_spans / 8' 'u64::MAX'
 
 file=core/src/planner/intervals.rs
 plant open-transaction-ends-the-interval behind_an_open_transaction \
@@ -99,9 +105,9 @@ plant error-allowance-never-grows more_error_spans_than \
 
 file=core/src/window_rule.rs
 plant earlier-error-is-ignored errors_in_two_windows \
-    '!self.has(Self::EARLIER_ERROR)' 'true'
+    '!self.contains(Self::EARLIER_ERROR)' 'true'
 plant early-traces-are-output-again a_stalled_stream \
-    '!self.has(Self::BEGAN_EARLIER | Self::ERROR_SEEN_EARLIER)' 'true'
+    '!self.contains(Self::BEGAN_EARLIER | Self::ERROR_SEEN_EARLIER)' 'true'
 
 file=core/src/plan.rs
 plant late-from-owned-start does_not_shorten_a_reach \
@@ -129,7 +135,7 @@ plant first-assembler-takes-leadership-back not_handed_back \
 plant no-grace-at-start starts_a_little_later \
     'Instant::now() < grace_until' 'false'
 plant rivals-never-yield of_two_leaders \
-    'claim(id, health) > claim(self.id, self.assembler.health())' 'false'
+    'claim(id, health) > own_claim' 'false'
 plant standby-rushes-in-after-the-store the_leader_goes_on \
     'asked.elapsed() > YIELD_INTERVAL' 'false'
 plant standby-ignores-new-plans yields_to_its_plans \
@@ -191,13 +197,15 @@ plant slow-source-makes-the-leader-stuck 'losing_one_broker a_hung_broker' \
 plant one-collector-is-asked-for-ends a_copy_that_stops_growing \
     'query as usize % 4' '0'
 
-file=cluster/src/coordinator/driver.rs
+file=cluster/src/coordinator/event_loop.rs
 plant adopt-only-the-latest 'assembler_dies_at_each_step planner_dies_at_each_step' \
     'latest.finished_below.0..latest.window.0' 'latest.window.0..latest.window.0'
-plant new-partitions-are-ignored a_partition_that_is_added \
-    'stream_count as usize > known' 'false'
 plant shards-are-not-keyed chosen_trace_ids \
     'xxhash_rust::xxh3::xxh3_64(&manifest.id.to_le_bytes())' '0'
+
+file=cluster/src/coordinator/reading.rs
+plant new-partitions-are-ignored a_partition_that_is_added \
+    'stream_count as usize > known' 'false'
 
 file=cluster/src/assembler/part.rs
 plant nothing-is-marked look_back_on_deleted_records \
