@@ -152,9 +152,12 @@ impl Observer {
                 Counts::new(&status.streams, stored.output, stored.windows, stored.windows_open);
             if stored.has_ended {
                 status.oldest_error_seconds = Some(0.0);
-                if let Some(malformed) = malformed_input(&self.manifest, status.counts) {
-                    status.verdict = malformed;
-                }
+            }
+            match malformed_input(&self.manifest, status.counts) {
+                Some(malformed) if stored.has_ended => status.verdict = malformed,
+                // Whoever gets the cluster going again should learn that this alone will not help.
+                Some(malformed) => status.verdict.sentence += &format!(" {}", malformed.sentence),
+                None => {}
             }
         }
         if !is_running {
@@ -178,7 +181,7 @@ fn without_planner(
         (_, Some(halt)) => Halted.because(format!("The cluster has halted: {halt}.")),
         (Err(error), _) => StoreUnavailable.because(format!("No leader answers, and {error}.")),
         _ if is_running => NoPlanner.because("No assembler is planning, so nothing is being read."),
-        _ if !has_info => {
+        (Ok(stored), _) if !has_info && stored.windows == 0 => {
             Stopped.because("No cluster has worked on this store yet; start `etg up`.")
         }
         _ if lacks_tls => {

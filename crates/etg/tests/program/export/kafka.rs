@@ -170,7 +170,7 @@ fn a_commit_of_unknown_outcome_neither_repeats_nor_loses_a_trace() {
         let traces = count_traces(&world.cat());
         feeder.feed(5);
         world.await_traces(&mut up, traces + 1);
-        proxy.lose(loss);
+        proxy.lose_after_records(loss, "traces");
         exporter.signal(Signal::CONT);
         exporter.runs_until("a fresh start", || proxy.is_done());
         // Twice in a row, so that a term is also hit while it makes up for the last.

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
+const PRODUCE: [u8; 2] = 0_u16.to_be_bytes();
 const INIT_PRODUCER_ID: [u8; 2] = 22_u16.to_be_bytes();
 const END_TXN: [u8; 2] = 26_u16.to_be_bytes();
 
@@ -20,6 +21,8 @@ pub enum Loss {
 struct Plan {
     loss: Option<Loss>,
     has_struck: bool,
+    /// Commits pass until records were sent to this topic.
+    awaited_topic: Option<&'static str>,
 }
 
 #[derive(Clone)]
@@ -46,7 +49,13 @@ impl Proxy {
     }
 
     pub fn lose(&self, loss: Loss) {
-        *self.plan.lock().unwrap() = Plan { loss: Some(loss), has_struck: false };
+        *self.plan.lock().unwrap() = Plan { loss: Some(loss), ..Plan::default() };
+    }
+
+    /// As [`Self::lose`], but it spares the empty commits with which an exporter shows that it is alive.
+    pub fn lose_after_records(&self, loss: Loss, topic: &'static str) {
+        *self.plan.lock().unwrap() =
+            Plan { loss: Some(loss), has_struck: false, awaited_topic: Some(topic) };
     }
 
     /// Whether a commit was hit, and the client has started afresh since.
@@ -77,7 +86,8 @@ impl Proxy {
             if frame[4..6] == INIT_PRODUCER_ID && plan.has_struck {
                 *plan = Plan::default();
             }
-            let loss = plan.loss.filter(|_| frame[4..6] == END_TXN);
+            plan.awaited_topic.take_if(|topic| frame[4..6] == PRODUCE && names(&frame, topic));
+            let loss = plan.loss.filter(|_| frame[4..6] == END_TXN && plan.awaited_topic.is_none());
             plan.has_struck |= loss.is_some();
             drop(plan);
             is_muted.fetch_or(loss.is_some(), SeqCst);
@@ -106,6 +116,13 @@ impl Proxy {
             }
         }
     }
+}
+
+/// Whether `frame` holds `topic` as a whole string. Newer versions of a request add 1 to its length.
+fn names(frame: &[u8], topic: &str) -> bool {
+    let encoded = |length: usize| [&[length as u8], topic.as_bytes()].concat();
+    (topic.len()..=topic.len() + 1)
+        .any(|length| memchr::memmem::find(frame, &encoded(length)).is_some())
 }
 
 /// With its length.
