@@ -8,19 +8,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use crate::api::{ApiError, Parameters};
 use crate::app::App;
+use crate::freshness::CatchUp;
 use crate::jaeger;
 
 /// How long a request waits for the catch-up. It suffices for a small store, and is shorter than
 /// clients' timeouts.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(3);
+/// How often a request is run if the index is replaced each time.
+const ATTEMPTS_MAX: usize = 3;
 const RETRY_AFTER_SECONDS: u16 = 2;
 
 /// The readiness probe. It needs no token, so it reveals no details.
@@ -42,24 +47,42 @@ pub async fn check(
 ) -> Response {
     let route = route.as_str();
     let accepts_partial = route.contains("/traces/{id}") || params.text("incomplete").is_some();
-    let mut catch_up = app.catch_up.subscribe();
-    // A request that accepts a partial answer waits only during the first seconds of the catch-up.
-    let since = if accepts_partial { catch_up.borrow().began.into() } else { Instant::now() };
-    _ = timeout_at(since + CATCH_UP_WAIT, catch_up.wait_for(|it| it.is_done)).await;
-    let before = *catch_up.borrow();
-    if !before.is_done && !accepts_partial {
-        return error_response(&app, route);
+    // No route reads a body or changes anything, so a request can be run more than once.
+    let (head, _) = request.into_parts();
+    let run = || next.clone().run(Request::from_parts(head.clone(), Body::empty()));
+    let response = respond(app.catch_up.subscribe(), accepts_partial, run).await;
+    response.unwrap_or_else(|| error_response(&app, route))
+}
+
+/// Waits briefly for the catch-up, and then runs the request. Returns `None` if there is no response
+/// that can be trusted.
+///
+/// The index may be replaced by an empty one while the request runs. Its response is then discarded,
+/// and the request waits for the new index just as one that had arrived a moment later would.
+async fn respond<F: Future<Output = Response>>(
+    mut catch_up: watch::Receiver<CatchUp>,
+    accepts_partial: bool,
+    run: impl Fn() -> F,
+) -> Option<Response> {
+    for _ in 0..ATTEMPTS_MAX {
+        // A request that accepts a partial answer waits only during the catch-up's first seconds.
+        let since = if accepts_partial { catch_up.borrow().began.into() } else { Instant::now() };
+        _ = timeout_at(since + CATCH_UP_WAIT, catch_up.wait_for(|it| it.is_done)).await;
+        let before = *catch_up.borrow();
+        if !before.is_done && !accepts_partial {
+            return None;
+        }
+        let mut response = run().await;
+        if catch_up.borrow().began != before.began {
+            continue;
+        }
+        if before.is_done {
+            return Some(response);
+        }
+        response.headers_mut().insert("etg-incomplete", HeaderValue::from_static("catching up"));
+        return (response.status() != StatusCode::NOT_FOUND).then_some(response);
     }
-    let mut response = next.run(request).await;
-    // The index may have been replaced by an empty one meanwhile.
-    if before.is_done && before == *catch_up.borrow() {
-        return response;
-    }
-    if !accepts_partial || response.status() == StatusCode::NOT_FOUND {
-        return error_response(&app, route);
-    }
-    response.headers_mut().insert("etg-incomplete", HeaderValue::from_static("catching up"));
-    response
+    None
 }
 
 fn error_response(app: &App, route: &str) -> Response {
@@ -73,4 +96,32 @@ fn error_response(app: &App, route: &str) -> Response {
     let error_response = ApiError { status: StatusCode::SERVICE_UNAVAILABLE, message };
     ([(header::RETRY_AFTER, RETRY_AFTER_SECONDS)], jaeger::to_error_response(route, error_response))
         .into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_during_which_the_index_is_replaced_is_answered_from_the_new_one() {
+        for accepts_partial in [false, true] {
+            let catch_up = watch::Sender::new(CatchUp { is_done: true, ..CatchUp::begin() });
+            let is_replaced = Cell::new(false);
+            let run = || async {
+                if is_replaced.replace(true) {
+                    assert!(catch_up.borrow().is_done);
+                    return StatusCode::OK.into_response();
+                }
+                catch_up.send_replace(CatchUp::begin());
+                let catch_up = catch_up.clone();
+                tokio::spawn(async move { catch_up.send_modify(|it| it.is_done = true) });
+                StatusCode::NOT_FOUND.into_response()
+            };
+            let response = respond(catch_up.subscribe(), accepts_partial, run).await.unwrap();
+            assert_eq!(response.status(), StatusCode::OK);
+            assert!(response.headers().is_empty());
+        }
+    }
 }
