@@ -45,6 +45,12 @@ pub fn draw(seed: u64) -> Scenario {
     scenario.limits.blames_no_node =
         matches!(weather, Weather::Calm | Weather::Stall | Weather::BrokersFail);
     scenario.deletes_released_records = input.is_topic && chance(rng, 60);
+    if kind == Kind::Otlp {
+        // An item is several times as long as a line, and should be split into no more fragments.
+        for limits in &mut scenario.layout.assemblers {
+            limits.replies_bytes = limits.replies_bytes.max(150);
+        }
+    }
     if kind == Kind::Retention {
         scenario.layout.retention = layouts::short_retention(rng);
     }
