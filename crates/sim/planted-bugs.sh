@@ -186,6 +186,8 @@ plant answers-earn-no-hedges second_mass_failure \
     'self.hedges.credit(HEDGES_PER_ANSWER)' '()'
 plant one-copy-halts-all one_short_copy \
     'changed <= silent' 'false'
+plant leaving-collector-is-no-witness other_collector_is_shutting_down \
+    'matches!(error, CallError::Unreachable(_) | CallError::Declined(_))' 'matches!(error, CallError::Unreachable(_))'
 plant restart-goes-unnoticed a_restarted_collector \
     '*known == incarnation' 'true'
 plant short-copy-is-not-reported is_taken_back \

@@ -340,7 +340,10 @@ impl Peers {
 /// The error to report when every node has failed.
 fn most_telling(errors: Vec<CallError>) -> CallError {
     let changed = errors.iter().filter(|error| error.is_change()).count();
-    let silent = errors.iter().filter(|error| matches!(error, CallError::Unreachable(_))).count();
+    // A node that is shutting down has not looked at the stream either.
+    let has_not_looked =
+        |error: &&CallError| matches!(error, CallError::Unreachable(_) | CallError::Declined(_));
+    let silent = errors.iter().filter(has_not_looked).count();
     let rank = |error: &CallError| match error {
         _ if error.is_change() => 4,
         // The caller can act on this one, whatever has kept the other nodes from answering.

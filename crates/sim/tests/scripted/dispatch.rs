@@ -135,6 +135,13 @@ fn one_short_copy_halts_nothing_while_the_other_collector_is_down() {
     script.fault(1.0..7.0, CopyLags(Collector(0), 0)).fault(4.0..6.0, Crash(Collector(1))).check();
 }
 
+#[test]
+fn nor_does_it_halt_anything_while_the_other_collector_is_shutting_down() {
+    let script =
+        Script::files(1).nodes(2, 1).traffic(0.0..8.0).fault(1.0..7.0, CopyLags(Collector(0), 0));
+    script.fault(4.0..6.0, Shutdown(Collector(1))).check();
+}
+
 /// Such a collector goes on answering that there is nothing new.
 #[test]
 fn a_copy_that_stops_growing_holds_up_no_trace() {
