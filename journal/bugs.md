@@ -1,5 +1,31 @@
 # Bugs, and what found them
 
+## Found by the simulation of the engine that cuts, indexes and plans
+
+None of these gave a wrong answer. Each has a scenario in `crates/sim/tests/scripted`, and a planted bug that undoes its fix.
+
+- **Retention deleted windows before their age.** A plan recorded the time of the last cut, not the time at which it was made,
+  so a window could seem older than it was by the time between two cuts. The checker `kept_for_its_age`, in 8 of the first 400 seeds.
+- **A backlog of between one and two times the collectors' memory was fetched 14 times.** A window grew to take in a backlog
+  only beyond twice their capacity. Below that, every window of the lookback read the excess again. A window that holds a
+  backlog now grows from half the capacity on. The checker `reading_is_bounded`, once in about 80 backlogs.
+- **One lagging copy of a file halted the cluster while the other collector was shutting down.** Its refusal was not counted
+  among the collectors that had not looked. The checker `no_needless_halt`, once in 20,000 seeds.
+- **An end that no readable copy reached was taken back only if the short copy was asked last.** Otherwise traces waited until
+  the longer copy was back. Found while writing the scenario for that mechanism.
+
+Checkers and generators that were changed along with that engine, and await a second reader:
+
+- `never_before_the_reach` also accepts a reach in lines that is counted from a trace's first span, if there is no lookback.
+  That is early output, and the same proof that `never_before_proof` has always accepted.
+- `named_reach_covers` and the count of early traces went with the counts that they checked. The count of all traces is now checked.
+- The calm limit on waits went from the reach and 2 s to the reach and 1 s.
+- An open transaction used to be an outage, and waits were counted from its end. Now they are counted from one reach before its end.
+  Only in a run with a fault does one that opened within the trace's reach still count from its end.
+- Three faults of the new generators were mended after seeds had failed, all by slow but steady work: OTLP records of any
+  number of spans (now 8), OTLP items in replies of 25 bytes (now 150), and a shutdown without the time limit of `--drain`. The
+  traffic after a backlog was thinned to one error a second, also after seeds had failed, as it had by itself exceeded the collectors' memory.
+
 ## Found by the simulation and by fuzzing
 
 - **A copy of a stream that stopped growing held up all traces.** Its collector kept answering that nothing was new. After
@@ -250,7 +276,7 @@ The first three are older than that change. Each could cut a trace short, or los
 - **A topic could be ended without a partition that was added during a backlog.**
 - **One frozen copy of a file made every sighting call its stream silent.** Two collectors are now asked.
 
-A second reader found the last three with simulated runs of their own, two of which are now `sim/src/timed/backlogs.rs`. Our first copy of
+A second reader found the last three with simulated runs of their own, two of which are now scripted scenarios. Our first copy of
 one of those failed, as it checked the named reach as if no fault had taken time from the clock. It now checks as that reader's did,
 which another reader found right, and still able to catch its bug.
 The same reader found the corrected test of a halt (above) sound, and made it fail in two ways.
