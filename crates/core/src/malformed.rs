@@ -25,8 +25,8 @@ pub enum Malformed {
     /// A record that the end of its stream cuts off.
     #[error("the stream ends in the middle of it")]
     RecordCutOff,
-    /// A record of so many tiny spans or fields that its index would be larger than itself.
-    #[error("it has too many spans; send at most 100,000 a record")]
+    /// A record of so many tiny spans, links or fields that its index would be larger than itself.
+    #[error("it has too many spans or links; send at most 100,000 a record")]
     RecordTooDense,
     /// A record whose spans cannot be told apart.
     #[error("it is not an OTLP trace request in the encoding that --input names")]

@@ -40,12 +40,12 @@ pub fn consumer_links(format: Format, item: &[u8]) -> Vec<(TraceId, SpanId)> {
     if format == Format::OtlpJson && memchr::memmem::find(item, br#""links""#).is_none() {
         return Vec::new();
     }
-    let Some(item) = Item::parse(format, item, None) else { return Vec::new() };
-    let links = otlp::links(format, item.span);
-    if links.is_empty() || !decode(format, &item).is_consumer() {
-        return Vec::new();
+    let item = Item::parse(format, item, None).filter(|item| item.facts.has_links);
+    let mut links = Vec::new();
+    if let Some(item) = item.filter(|item| decode(format, item).is_consumer()) {
+        otlp::for_each_link(format, item.span, |trace, span| links.push((trace, SpanId(span))));
     }
-    links.into_iter().map(|(trace_id, span_id)| (trace_id, SpanId(span_id))).collect()
+    links
 }
 
 fn decode<'a>(format: Format, item: &Item<'a>) -> SpanFacts<'a> {

@@ -10,14 +10,15 @@ use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
 use kafka_protocol::messages::{
-    FindCoordinatorRequest, GroupId, ListOffsetsRequest, MetadataRequest, OffsetCommitRequest,
-    TopicName,
+    DescribeConfigsRequest, FindCoordinatorRequest, GroupId, ListOffsetsRequest, MetadataRequest,
+    OffsetCommitRequest, TopicName,
 };
 
 use crate::broker::{BACKOFF_MIN, Broker, Wait};
@@ -33,6 +34,7 @@ const ELECTION_MAX: Duration = Duration::from_secs(30);
 const BROKERS_AT_ONCE: usize = 5;
 pub(crate) const READ_COMMITTED: i8 = 1;
 const READ_UNCOMMITTED: i8 = 0;
+const RESOURCE_TYPE_TOPIC: i8 = 2;
 /// The timestamps with which ListOffsets is asked for the two ends of a partition.
 const EARLIEST: i64 = -2;
 const LATEST: i64 = -1;
@@ -79,6 +81,28 @@ impl Client {
         let metadata = self.metadata(Duration::ZERO, Wait::Fully).await?;
         let id = metadata.topic_id.simple().to_string();
         Ok(TopicInfo { id, partitions: metadata.partitions.len() as u32 })
+    }
+
+    /// Whether the topic's `cleanup.policy` includes `compact`. Where there are ACLs, asking takes
+    /// the permission `DescribeConfigs` on the topic.
+    pub async fn is_compacted(&self) -> io::Result<bool> {
+        let resource = DescribeConfigsResource::default()
+            .with_resource_type(RESOURCE_TYPE_TOPIC)
+            .with_resource_name(self.topic_name().0)
+            .with_configuration_keys(Some(vec!["cleanup.policy".into()]));
+        let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
+        let ask = |broker| {
+            let reply = self.broker(&broker).ask(request.clone(), 4, Wait::Fully);
+            Box::pin(async move {
+                let result =
+                    reply.await?.results.pop().ok_or_else(|| failure("no topic was listed"))?;
+                check(result.error_code).map(|()| result.configs)
+            })
+        };
+        let asked = Vec::from_iter(self.known_brokers().into_iter().take(BROKERS_AT_ONCE).map(ask));
+        let (configs, _) = select_ok(asked).await?;
+        let policy = configs.iter().find(|config| &*config.name == "cleanup.policy");
+        Ok(policy.and_then(|policy| policy.value.as_ref()).is_some_and(|it| it.contains("compact")))
     }
 
     /// The offset at one end of every partition. It waits up to 30 s while partitions get their

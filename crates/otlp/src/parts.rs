@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use etg_core::Format;
+use etg_core::otlp::json::Reader;
 use etg_core::otlp::{Item, Level};
 
 use crate::schema;
@@ -19,7 +20,14 @@ type Conversion = fn(&schema::Message, &[u8]) -> Vec<u8>;
 impl<'a> Parts<'a> {
     pub fn of(format: Format, item: &'a [u8]) -> Option<Self> {
         let Item { context, span, .. } = Item::parse(format, item, None)?;
-        Some(Self { context: context.map(Cow::from), span: span.into() })
+        let mut context = context.map(Cow::from);
+        let scope = &mut context[Level::Scope as usize];
+        if format == Format::OtlpJson
+            && let Some(renamed) = with_current_scope_key(scope)
+        {
+            *scope = renamed.into();
+        }
+        Some(Self { context, span: span.into() })
     }
 
     pub fn convert(&self, context: Conversion, span: Conversion) -> Self {
@@ -27,4 +35,22 @@ impl<'a> Parts<'a> {
         let span = span(&schema::SPAN, &self.span).into();
         Self { context: Level::ALL.map(of_level).map(Cow::from), span }
     }
+}
+
+/// Renames the key under which old versions of OTLP JSON have the scope, if `members` has it. Items
+/// hold such spans in `scopeSpans`, where no reader would look for the old key.
+fn with_current_scope_key(members: &[u8]) -> Option<Vec<u8>> {
+    memchr::memmem::find(members, br#""instrumentation"#)?;
+    let (object, mut old_key) = ([b"{", members, b"}"].concat(), None);
+    Reader::new(&object).object(|reader, key, start| {
+        if matches!(&*key.unescaped(), b"instrumentationLibrary" | b"instrumentation_library") {
+            old_key = Some(start..reader.offset());
+        }
+        reader.skip()
+    })?;
+    let old_key = old_key?;
+    Some(
+        [&object[1..old_key.start], br#""scope":"#, &object[old_key.end..object.len() - 1]]
+            .concat(),
+    )
 }

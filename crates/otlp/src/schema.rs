@@ -7,7 +7,8 @@ use etg_core::otlp::Level;
 
 use self::Kind::{Bool, Bytes, Double, Enum, Flags, Id, Int64, List, One, Text, Time, Uint32};
 
-/// Deeper messages are left out. Protobuf decoders stop at 100.
+/// How deep the conversions descend into messages. Protobuf decoders stop at 100, and so do many
+/// parsers of JSON, where a message in a list takes two levels.
 pub const DEPTH_MAX: usize = 64;
 
 pub struct Message {
@@ -128,7 +129,7 @@ static STATUS: Message = message(&[
 
 static KEY_VALUE: Message = message(&[(1, "key", Text), (2, "value", One(&ANY_VALUE))]);
 
-static ANY_VALUE: Message = Message {
+pub static ANY_VALUE: Message = Message {
     fields: &[
         (1, "stringValue", Text),
         (2, "boolValue", Bool),

@@ -1,13 +1,20 @@
 //! Protobuf to OTLP JSON. What is unknown, or cannot be read, is left out.
+//!
+//! Only arrays and maps in attributes can nest without limit. One that lies too deep for parsers of
+//! JSON (a map within 20 others) becomes a string that says so, and that holds all its bytes.
 
 use std::io::Write;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use etg_core::otlp::protobuf::{Fields, Value};
+use etg_core::otlp::protobuf::{Fields, Value, put_header};
 
-use crate::schema::{DEPTH_MAX, Kind, Message};
+use crate::schema::{ANY_VALUE, DEPTH_MAX, Kind, Message};
 
 const IN_MEMORY: &str = "writing to memory cannot fail";
+/// The messages from one `AnyValue` to the next: a `KeyValueList`, a `KeyValue` and that value.
+const MAP_DEPTH: usize = 3;
+const TOO_DEEP: &str =
+    "etg: nested too deeply for JSON; this is the AnyValue as protobuf in base64: ";
 
 /// Converts the protobuf message that `schema` describes to a JSON object.
 pub fn message(schema: &Message, protobuf: &[u8]) -> Vec<u8> {
@@ -28,13 +35,18 @@ fn put_object<'a>(
     depth: usize,
     out: &mut Vec<u8>,
 ) {
-    let known = fields.filter(|_| depth < DEPTH_MAX).filter_map(|(number, value)| {
+    let known = fields.filter_map(|(number, value)| {
         let place = schema.fields.iter().position(|field| field.0 == number)?;
         fits(schema.fields[place].2, value).then_some((place, value))
     });
     let mut known: Vec<_> = known.collect();
     if let Some(&(chosen, _)) = known.last().filter(|_| schema.is_oneof) {
         known.drain(..known.iter().rposition(|field| field.0 != chosen).map_or(0, |last| last + 1));
+    }
+    let is_nested = |&(place, _): &(usize, _)| matches!(schema.fields[place].2, Kind::One(_));
+    let is_too_deep = std::ptr::eq(schema, &ANY_VALUE) && depth + MAP_DEPTH >= DEPTH_MAX;
+    if is_too_deep && known.iter().any(is_nested) {
+        return put_as_text(&known, out);
     }
     known.sort_by_key(|&(place, _)| place);
     out.push(b'{');
@@ -44,6 +56,19 @@ fn put_object<'a>(
         put_field(kind, values, depth, out);
     }
     out.push(b'}');
+}
+
+/// Writes a string in place of the `AnyValue` that has these fields, which hold an array or a map.
+fn put_as_text(fields: &[(usize, Value<'_>)], out: &mut Vec<u8>) {
+    let mut protobuf = Vec::new();
+    for &(place, value) in fields {
+        if let Value::Bytes(content) = value {
+            put_header(ANY_VALUE.fields[place].0, content.len(), &mut protobuf);
+            protobuf.extend(content);
+        }
+    }
+    let base64 = BASE64_STANDARD.encode(protobuf);
+    write!(out, r#"{{"stringValue":"{TOO_DEEP}{base64}"}}"#).expect(IN_MEMORY);
 }
 
 fn fits(kind: Kind, value: Value<'_>) -> bool {

@@ -191,3 +191,33 @@ fn lines_become_spans_and_neighbours_share_their_resource() {
     assert_eq!(decoded.resource_spans.len(), 2);
     assert_eq!(serde_json::from_value::<ExportTraceServiceRequest>(json).unwrap(), decoded);
 }
+
+#[test]
+fn a_value_too_deep_for_json_becomes_a_string_that_says_so_and_loses_nothing() {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+
+    let in_map =
+        |value| Value::KvlistValue(KeyValueList { values: vec![pair("k".into(), Some(value))] });
+    let in_array =
+        |value| Value::ArrayValue(ArrayValue { values: vec![AnyValue { value: Some(value) }] });
+    let nestings: [(&dyn Fn(Value) -> Value, usize); 2] = [(&in_map, 20), (&in_array, 30)];
+    for (wrap, levels_max) in nestings {
+        let nested = |levels| (0..levels).fold(Value::IntValue(7), |value, _| wrap(value));
+        let as_json = |levels| {
+            let attributes = vec![pair("deep".into(), Some(nested(levels)))];
+            let spans = vec![Span { trace_id: vec![1; 16], attributes, ..Span::default() }];
+            let scope_spans = vec![ScopeSpans { spans, ..ScopeSpans::default() }];
+            let resource_spans = vec![ResourceSpans { scope_spans, ..ResourceSpans::default() }];
+            let item = ExportTraceServiceRequest { resource_spans }.encode_to_vec();
+            String::from_utf8(encoder(Format::OtlpProto).json([&item[..]])).unwrap()
+        };
+        assert!(as_json(levels_max).contains(r#"{"intValue":"7"}"#));
+
+        let json = as_json(levels_max + 25);
+        assert!(Format::OtlpJson.sort_key(json.as_bytes()).is_some(), "etg can read it again");
+        let (_, note) = json.split_once("nested too deeply").expect("the string says so");
+        let base64 = note.split('"').next().unwrap().rsplit(' ').next().unwrap();
+        let rest = AnyValue::decode(&BASE64_STANDARD.decode(base64).unwrap()[..]).unwrap();
+        assert_eq!(rest.value, Some(nested(25)));
+    }
+}

@@ -75,9 +75,10 @@ impl Checker<'_> {
     }
 
     fn compare(&mut self, id: TraceId, trace: u32, printed: &Printed) {
-        let wanted = self.expected.spans_of(trace);
+        let with_copies = self.expected.spans_of(trace);
+        let wanted = || with_copies.iter().filter(|span| !span.is_copy);
         let late = self.expected.late.as_ref().map_or(&[][..], |late| late.of(id));
-        if late.is_empty() && wanted.iter().map(|span| &span.digest).eq(&printed.digests) {
+        if late.is_empty() && wanted().map(|span| &span.digest).eq(&printed.digests) {
             return;
         }
         let may_be_late = self.expected.late.is_some()
@@ -86,18 +87,20 @@ impl Checker<'_> {
             return self.report_flaw(Flaw::Healthy, id, "was output without its error span");
         }
         let pieces = || late.iter().chain([&printed.digests]);
+        // The copy that is first in the order may be the one that came late. The span was then
+        // output in the place of another copy.
         let is_sorted = |piece: &Vec<Digest>| {
-            let mut rest = wanted.iter();
+            let mut rest = with_copies.iter().filter(|span| may_be_late || !span.is_copy);
             piece.iter().all(|digest| rest.any(|span| span.digest == *digest))
         };
 
         // Identical lines are separate spans, so we compare how often each one occurs.
         let mut balance: HashMap<Digest, i64> = HashMap::new();
-        wanted.iter().for_each(|span| *balance.entry(span.digest).or_default() -= 1);
+        wanted().for_each(|span| *balance.entry(span.digest).or_default() -= 1);
         pieces().flatten().for_each(|&digest| *balance.entry(digest).or_default() += 1);
         let absent: i64 = balance.values().map(|&n| (-n).max(0)).sum();
         let extra: i64 = balance.values().map(|&n| n.max(0)).sum();
-        let spans = wanted.len();
+        let spans = wanted().count();
         let (flaw, detail) = match (absent, extra) {
             (0, 0) if !late.is_empty() && !may_be_late => {
                 (Flaw::Partial, "kept the reach, but has a late record".to_owned())
@@ -108,6 +111,10 @@ impl Checker<'_> {
             }
             (0, 0) => (Flaw::Misordered, format!("has all {spans} spans, in the wrong order")),
             (_, 0) => (Flaw::Partial, format!("lacks {absent} of its {spans} spans")),
+            (0, _) if spans < with_copies.len() => (
+                Flaw::Foreign,
+                format!("holds {extra} spans more than the streams do, where copies count once"),
+            ),
             (0, _) => (Flaw::Foreign, format!("holds {extra} spans more than the streams do")),
             _ => (
                 Flaw::Altered,

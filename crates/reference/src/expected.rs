@@ -26,6 +26,8 @@ pub(crate) struct FailingSpan {
     /// The span's index among all spans of the stream. It orders the spans within one OTLP record.
     number: u64,
     pub digest: Digest,
+    /// Whether an identical OTLP span comes before it, so that it is not to be output.
+    pub is_copy: bool,
 }
 
 /// What one stream holds.
@@ -132,6 +134,9 @@ impl Expected {
         }
 
         all.failing_spans.par_sort_unstable();
+        if input != Input::Lines {
+            mark_copies(&mut all.failing_spans);
+        }
         for trace in all.failing_spans.chunk_by(|a, b| a.trace == b.trace) {
             all.bounds.push(all.bounds[all.bounds.len() - 1] + trace.len());
         }
@@ -161,30 +166,44 @@ impl Expected {
         self.malformed
     }
 
-    /// The size of all spans of failing traces, each with its newline.
+    /// The size of all spans of failing traces, each with its newline. Copies are included.
     pub fn failing_bytes(&self) -> u64 {
         self.failing_bytes
     }
 
     /// The highest position of a failing trace's spans, or `None` for any other ID.
     pub fn highest_position(&self, trace_id: &[u8]) -> Option<u64> {
-        self.positions(*self.indexes.get(&TraceId::parse(trace_id)?)?).max()
+        self.places(trace_id).map(|(_, position)| position).max()
     }
 
-    /// The stream and position of each span of a failing trace. Any other ID has none.
+    /// The stream and position of each span of a failing trace, without copies. Any other ID has
+    /// none.
     pub fn places(&self, trace_id: &[u8]) -> impl Iterator<Item = (usize, u64)> {
         let trace = TraceId::parse(trace_id).and_then(|id| self.indexes.get(&id));
         let failing_spans = trace.map_or(&[][..], |&trace| self.spans_of(trace));
-        failing_spans.iter().map(|span| (span.stream as usize, span.position))
+        failing_spans
+            .iter()
+            .filter(|span| !span.is_copy)
+            .map(|span| (span.stream as usize, span.position))
     }
 
     pub(crate) fn positions(&self, trace: u32) -> impl Iterator<Item = u64> {
         self.spans_of(trace).iter().map(|span| span.position)
     }
 
+    /// A trace's spans in the order of the output, with their copies.
     pub(crate) fn spans_of(&self, trace: u32) -> &[FailingSpan] {
         &self.failing_spans[self.bounds[trace as usize]..self.bounds[trace as usize + 1]]
     }
+}
+
+/// Marks every span that is identical to an earlier one. Such spans have the same trace and start.
+fn mark_copies(sorted: &mut [FailingSpan]) {
+    let ties = sorted.par_chunk_by_mut(|a, b| (a.trace, a.start) == (b.trace, b.start));
+    ties.filter(|ties| ties.len() > 1).for_each(|ties| {
+        let mut seen = HashSet::new();
+        ties.iter_mut().for_each(|span| span.is_copy = !seen.insert(span.digest));
+    });
 }
 
 /// Each stream's path and length, in order. Both passes stop at that length, even if the file grows.
@@ -234,6 +253,7 @@ fn collect_spans(
                 position,
                 number: found.spans,
                 digest: span.digest(),
+                is_copy: false,
             });
             found.failing_bytes += span.bytes.len() as u64 + 1;
         }

@@ -11,6 +11,9 @@
 //!   a [`Report`] that names each [`Flaw`].
 //! - [`Expected::with_late_records`] is for stores with a lookback.
 //!
+//! OTLP spans that are the same bytes, with the same resource and scope, count as one span. The
+//! first in the output's order stands for all of them. Identical lines are separate spans.
+//!
 //! ```
 //! use etg_reference::{Expected, Flaw, Rules};
 //!

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use etg_reference::{Expected, Flaw, Report, Rules};
+use etg_reference::{Expected, Flaw, Input, Report, Rules};
 
 const A1: &str = "a|09|s|p|1|web|GET|h|";
 const A2: &str = "a|10|s|p|1|pay|POST|h|x=y&error=1";
@@ -187,4 +187,31 @@ fn a_trace_and_its_late_records_hold_each_span_once() {
     }
     let needlessly_late = check(expected().with_reach(2), &a, &format!("{b}{c}\n"));
     assert_eq!(needlessly_late.count(Flaw::Partial), 1);
+}
+
+/// A record in OTLP JSON, and also an item, with one error span of the one trace.
+fn otlp(service: &str, name: &str) -> String {
+    let span = format!(r#"{{"traceId":"{:032}","name":"{name}","status":{{"code":2}}}}"#, 1);
+    format!(
+        r#"{{"resourceSpans":[{{"resource":"{service}","scopeSpans":[{{"spans":[{span}]}}]}}]}}"#
+    ) + "\n"
+}
+
+#[test]
+fn identical_otlp_spans_count_once() {
+    let (a, b, a_elsewhere) = (otlp("web", "a"), otlp("web", "b"), otlp("pay", "a"));
+    let streams = [format!("{a}{b}{a}"), format!("{a_elsewhere}{a}")];
+    let expected = || Expected::from_memory_of(Input::OtlpJson, &streams, &Rules::default());
+    let check =
+        |expected: Expected, trace: String| expected.check((trace + "\n").as_bytes()).unwrap();
+    assert!(check(expected(), format!("{a}{b}{a_elsewhere}")).is_right());
+    assert_eq!(check(expected(), format!("{a}{b}{a}{a_elsewhere}")).count(Flaw::Foreign), 1);
+    assert_eq!(check(expected(), format!("{a}{b}")).count(Flaw::Partial), 1);
+    assert_eq!(check(expected(), format!("{b}{a}{a_elsewhere}")).count(Flaw::Misordered), 1);
+
+    let with_late = |late: &str| expected().with_late_records(late.as_bytes()).unwrap();
+    let only_a_copy = with_late(&format!("{a}\n"));
+    assert_eq!(check(only_a_copy, format!("{a}{b}{a_elsewhere}")).count(Flaw::Foreign), 1);
+    // The first stream came late, so the span was output in the place of its last copy.
+    assert!(check(with_late(&format!("{b}\n")), format!("{a_elsewhere}{a}")).is_right());
 }

@@ -1,7 +1,7 @@
 //! What every node reports about itself: its readiness, its resource usage and the calls it has served.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use async_trait::async_trait;
 use etg_cluster::protocol::{Answer, Call};
@@ -36,6 +36,7 @@ pub struct Monitor {
     is_leaving: AtomicBool,
     is_following: AtomicBool,
     folder: OnceLock<String>,
+    warning: Mutex<Option<String>>,
     pub(crate) watch: OnceLock<Arc<Watch>>,
 }
 
@@ -59,6 +60,7 @@ impl Monitor {
             is_leaving,
             is_following,
             folder,
+            warning: Mutex::default(),
             watch,
         })
     }
@@ -66,6 +68,11 @@ impl Monitor {
     /// The folder that this collector reads, where `etg show` may search too.
     pub fn set_folder(&self, folder: String) {
         _ = self.folder.set(folder);
+    }
+
+    /// Sets or clears the node's entry in [`ClusterStatus::warnings`](crate::ClusterStatus::warnings).
+    pub fn set_warning(&self, warning: Option<String>) {
+        *self.warning.lock().unwrap() = warning;
     }
 
     /// Whether this collector follows its streams.
@@ -118,6 +125,7 @@ impl Monitor {
             is_following: self.is_following.load(Relaxed),
             usage: if is_brief { Usage::default() } else { self.usage() },
             folder: self.folder.get().cloned(),
+            warning: self.warning.lock().unwrap().clone(),
             overview: self.watch.get().and_then(|watch| watch.overview(is_brief)),
         };
         Answer::Report(serde_json::to_vec(&report).expect("a report is plain data").into())

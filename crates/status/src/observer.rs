@@ -1,6 +1,6 @@
 //! Taking a snapshot from outside the cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -105,7 +105,9 @@ impl Observer {
         }
         let no_detail = Detail::default();
         let detail = planner.map_or(&no_detail, |planner| &planner.detail);
+        let warnings = assemblers.iter().flatten().filter_map(|report| report.warning.clone());
         let mut status = ClusterStatus {
+            warnings: Vec::from_iter(BTreeSet::from_iter(warnings)),
             time_millis: now_millis(),
             reach: self.manifest.settings.bounds.reach.to_string(),
             unread_unit: unread_unit(&self.manifest).into(),
@@ -201,7 +203,9 @@ fn sanitized(mut status: ClusterStatus) -> ClusterStatus {
     let names = status.streams.iter_mut().map(|stream| &mut stream.name);
     let of_nodes =
         status.nodes.iter_mut().flat_map(|node| node.problem.iter_mut().chain([&mut node.address]));
-    for text in names.chain(of_nodes).chain([&mut status.verdict.sentence]) {
+    for text in
+        names.chain(of_nodes).chain(&mut status.warnings).chain([&mut status.verdict.sentence])
+    {
         *text = sanitize(text, TEXT_CHARS_MAX);
     }
     status

@@ -25,6 +25,8 @@ pub struct NodeReport {
     pub usage: Usage,
     /// A collector's `--streams`, if that is a folder.
     pub folder: Option<String>,
+    /// A sentence about a setting that may lose spans, although nothing has failed.
+    pub warning: Option<String>,
     /// Present on an assembler, once it has read the cluster info.
     pub overview: Option<Overview>,
 }

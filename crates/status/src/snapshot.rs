@@ -11,6 +11,9 @@ pub struct ClusterStatus {
     pub time_millis: u64,
     /// What is holding output up, if anything is.
     pub verdict: Verdict,
+    /// A sentence for each setting that may lose spans, although nothing has failed.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     /// An upper bound on the age of the oldest error span that is not yet output, whether or not it
     /// has been read. Unknown if no cluster has run yet.
     pub oldest_error_seconds: Option<f64>,

@@ -126,6 +126,7 @@ mod tests {
     const A_ERROR: Span = (0xa1, 7, "pay", true);
     const B_ERROR: Span = (0xb2, 6, "pay", true);
     const HEALTHY: Span = (0xc3, 6, "web", false);
+    const HEALTHY_LATER: Span = (0xc3, 8, "web", false);
     /// Stands for what ends a trace.
     const END: Span = (0, 0, "", false);
     const INPUTS: [Input; 2] = [Input::Lines, Input::OtlpProto];
@@ -165,7 +166,7 @@ mod tests {
         };
         let streams = [
             [record(input, &[A_ERROR]), record(input, &[B_ERROR])].concat(),
-            [record(input, &[HEALTHY, HEALTHY]), record(input, &[A_EARLY])].concat(),
+            [record(input, &[HEALTHY, HEALTHY_LATER]), record(input, &[A_EARLY])].concat(),
         ];
         let length = if input == Input::Lines { 3 } else { 2 };
         let timelines = Timelines([(0, vec![(1, 100), (2, 200)]), (1, vec![(length, 50)])].into());
@@ -195,6 +196,15 @@ mod tests {
     }
 
     #[test]
+    fn a_resent_otlp_span_counts_once_but_a_repeated_line_twice() {
+        for (input, spans) in INPUTS.into_iter().zip([2, 1]) {
+            let stream = record(input, &[A_ERROR]).repeat(2);
+            let sums = checksum(input, 0, &stream[..], &HashSet::new()).unwrap();
+            assert_eq!(sums.traces[0].sum.spans, spans);
+        }
+    }
+
+    #[test]
     fn each_stream_must_be_tallied_once() {
         for tallied in [&[0][..], &[0, 1, 1]] {
             assert!(judged(Input::Lines, &[A_ERROR, END, B_ERROR, END], &[], tallied).is_err());
@@ -215,7 +225,7 @@ mod tests {
             assert_eq!(flaws(&[&[A_ERROR, END], b]), [Flaw::Partial]);
             assert_eq!(flaws(&[&[A_EARLY], a, b]), [Flaw::Partial]);
             assert_eq!(flaws(&[&[(0xa1, 5, "wed", false), A_ERROR, END], b]), [Flaw::Partial]);
-            assert_eq!(flaws(&[a, b, &[HEALTHY, HEALTHY, END]]), [Flaw::Healthy]);
+            assert_eq!(flaws(&[a, b, &[HEALTHY, HEALTHY_LATER, END]]), [Flaw::Healthy]);
             assert_eq!(flaws(&[&[A_ERROR, A_EARLY, END], b]), [Flaw::Malformed]);
             assert_eq!(flaws(&[a, &[B_ERROR]]), [Flaw::Malformed]);
         }

@@ -26,9 +26,11 @@ pub struct BlockIndex {
     pub(super) digest: u64,
     /// The block ends the stream with a line that has no newline.
     pub(super) lacks_last_newline: bool,
-    /// One for each line, or for each span of the records.
+    /// One for each line, or for each span of the records and each other trace that it links to.
     pub(super) fingerprints: Vec<Fingerprint>,
-    /// For each line, the byte after its newline. For each record, the number of spans up to its end.
+    /// For each span that links to other traces, its fingerprints: its own, and then theirs.
+    pub(super) linking_spans: Vec<Range<u32>>,
+    /// For each line, the byte after its newline. For each record, the number of fingerprints up to its end.
     pub(super) line_ends: Vec<u32>,
     /// Where the spans of records lie. Empty for lines, and while it is compressed.
     pub(super) layout: Layout,
@@ -66,7 +68,10 @@ impl BlockIndex {
 
     /// The memory that the index needs, error spans aside. It depends only on the block's bytes.
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.fingerprints[..]) + size_of_val(&self.line_ends[..]) + self.layout.bytes()
+        size_of_val(&self.fingerprints[..])
+            + size_of_val(&self.linking_spans[..])
+            + size_of_val(&self.line_ends[..])
+            + self.layout.bytes()
     }
 
     /// The size of the list that [`Self::finish`] will return.
@@ -83,6 +88,7 @@ impl BlockIndex {
     /// index itself has no further use for.
     pub fn finish(&mut self) -> (ErrorSpans, Vec<MalformedLine>) {
         self.fingerprints.shrink_to_fit();
+        self.linking_spans.shrink_to_fit();
         self.line_ends.shrink_to_fit();
         self.layout.shrink_to_fit();
         let errors = ErrorSpans::from_packed(std::mem::take(&mut self.errors));
@@ -109,14 +115,14 @@ impl BlockIndex {
         }
     }
 
-    /// The fingerprints of the spans in `lines`.
+    /// The fingerprints of the spans in `lines`, and of the traces that they link to.
     pub fn fingerprints(&self, lines: &Range<u32>) -> impl Iterator<Item = Fingerprint> {
         let all = self.fingerprints[self.spans_in(lines)].iter().copied();
         all.filter(|&fingerprint| fingerprint != Fingerprint::NONE)
     }
 
-    /// The spans in `lines` that pass `filter`, in order: the line or record of each, and its
-    /// number for [`Self::item`].
+    /// The spans in `lines` whose trace passes `filter`, or that link to a trace that does. Each
+    /// comes once and in order, as its line or record and its number for [`Self::item`].
     pub fn find<'a>(
         &'a self,
         lines: &Range<u32>,
@@ -124,13 +130,22 @@ impl BlockIndex {
     ) -> impl Iterator<Item = (u32, u32)> + use<'a> {
         let spans = self.spans_in(lines);
         let found = filter.find(&self.fingerprints[spans.clone()]).map(move |at| spans.start + at);
-        found.filter(|&span| self.fingerprints[span] != Fingerprint::NONE).map(|span| {
+        let found = found.filter(|&entry| self.fingerprints[entry] != Fingerprint::NONE);
+        let mut previous = None;
+        let found = found.map(|entry| self.span_of(entry));
+        found.filter(move |&span| previous.replace(span) != Some(span)).map(|span| {
             let line = match self.format {
                 Format::Lines => span,
                 _ => self.line_ends.partition_point(|&end| end as usize <= span),
             };
             (line as u32, span as u32)
         })
+    }
+
+    /// The span that a fingerprint belongs to, as its own or as that of one of its links.
+    fn span_of(&self, entry: usize) -> usize {
+        let next = self.linking_spans.partition_point(|entries| entries.end as usize <= entry);
+        self.linking_spans.get(next).map_or(entry, |entries| entry.min(entries.start as usize))
     }
 
     /// The entry of `line_ends` before that of `line`.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::block_index::BlockIndex;
 use crate::otlp::{self, Facts, Level, RECORD_BYTES_MAX, Visitor};
-use crate::{Format, Framing, Malformed, Rules};
+use crate::{Format, Framing, Malformed, Rules, TraceId};
 
 /// The size of the length before each protobuf record.
 const LENGTH_BYTES: usize = 4;
@@ -98,14 +98,15 @@ impl BlockIndex {
         let (counts, digest) = (self.counts, self.digest);
         let (spans, errors, malformed) =
             (self.fingerprints.len(), self.errors.len(), self.malformed.len());
-        let format = self.format;
+        let (format, linking_spans) = (self.format, self.linking_spans.len());
         let offset = counts.bytes as u32;
-        let mut indexer = Indexer { index: self, offset, first_spans: [spans as u32; 3] };
+        let mut indexer = Indexer { index: self, record, offset, first_spans: [spans as u32; 3] };
         if otlp::walk(format, record, Some(rules), &mut indexer).is_some() {
             return Ok(());
         }
         (self.counts, self.digest) = (counts, digest);
         self.fingerprints.truncate(spans);
+        self.linking_spans.truncate(linking_spans);
         self.errors.truncate(errors);
         self.malformed.truncate(malformed);
         self.layout.spans.truncate(spans);
@@ -117,6 +118,7 @@ impl BlockIndex {
 /// Adds what the walk of one record finds.
 struct Indexer<'a> {
     index: &'a mut BlockIndex,
+    record: &'a [u8],
     /// Of the record in the block.
     offset: u32,
     /// Of the open message of each level.
@@ -128,14 +130,37 @@ impl Indexer<'_> {
     fn in_block(&self, bytes: Range<usize>) -> Range<u32> {
         self.offset + bytes.start as u32..self.offset + bytes.end as u32
     }
+
+    /// Adds an entry for each other trace that the span at `bytes` links to. It was just indexed.
+    ///
+    /// Whether the span is a consumer is left to those who find it, as that takes its attributes.
+    #[cold]
+    fn push_links(&mut self, bytes: Range<usize>, own_trace: TraceId) {
+        let end = self.in_block(bytes.clone()).end;
+        let BlockIndex { format, fingerprints, linking_spans, layout, .. } = &mut *self.index;
+        let first = fingerprints.len();
+        otlp::for_each_link(*format, &self.record[bytes], |trace_id, _| {
+            if trace_id != own_trace {
+                fingerprints.push(trace_id.fingerprint());
+            }
+        });
+        let mut linked = fingerprints.split_off(first);
+        linked.sort_unstable();
+        linked.dedup();
+        if !linked.is_empty() {
+            fingerprints.extend(linked);
+            layout.spans.resize(fingerprints.len(), end..end);
+            linking_spans.push(first as u32 - 1..fingerprints.len() as u32);
+        }
+    }
 }
 
 impl Visitor for Indexer<'_> {
     #[inline(always)]
     fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, Malformed>) {
-        let bytes = self.in_block(bytes);
+        let in_block = self.in_block(bytes.clone());
         let index = &mut *self.index;
-        let Facts { trace_id, is_error, .. } = match facts {
+        let Facts { trace_id, is_error, has_links, .. } = match facts {
             Ok(facts) => facts,
             Err(defect) => return index.record_malformed(defect),
         };
@@ -145,9 +170,12 @@ impl Visitor for Indexer<'_> {
         let fingerprint = trace_id.fingerprint();
         index.counts.spans += 1;
         index.digest = (index.digest.rotate_left(7) ^ u64::from(fingerprint.0))
-            .wrapping_add((bytes.len() as u64) << 32);
+            .wrapping_add((in_block.len() as u64) << 32);
         index.fingerprints.push(fingerprint);
-        index.layout.spans.push(bytes);
+        index.layout.spans.push(in_block);
+        if has_links {
+            self.push_links(bytes, trace_id);
+        }
     }
 
     #[inline(always)]

@@ -16,7 +16,7 @@ mod walk_protobuf;
 
 use std::ops::Range;
 
-pub use self::links::links;
+pub use self::links::for_each_link;
 pub(crate) use self::visitor::Visitor;
 pub use self::visitor::{Facts, Level};
 pub use crate::format::OTLP_RECORD_BYTES_MAX as RECORD_BYTES_MAX;

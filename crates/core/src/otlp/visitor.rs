@@ -29,7 +29,18 @@ impl Level {
         }
     }
 
-    /// The JSON text that opens that field: its key and the opening bracket.
+    /// Whether the field with this number holds the next level, or the spans.
+    ///
+    /// Before OTLP 0.19, a resource could hold its spans in `instrumentation_library_spans`. That
+    /// message has the same fields as `ScopeSpans`, and is read as one.
+    #[inline(always)]
+    pub(super) fn holds_children(self, number: u32) -> bool {
+        const INSTRUMENTATION_LIBRARY_SPANS: u32 = 1000;
+        number == self.children_number()
+            || (self, number) == (Self::Resource, INSTRUMENTATION_LIBRARY_SPANS)
+    }
+
+    /// The JSON text that opens the field for the children: its key and the opening bracket.
     pub const fn children_opening(self) -> &'static [u8] {
         match self {
             Self::Request => br#""resourceSpans":["#,
@@ -52,6 +63,8 @@ pub struct Facts {
     pub start_nanos: u64,
     /// Whether the span is an error: by its status, or by an attribute if the walk was given rules.
     pub is_error: bool,
+    /// Whether it has links, which [`for_each_link`](super::for_each_link) reads.
+    pub has_links: bool,
 }
 
 /// Receives what a walk finds, in the record's order. Ranges are offsets from the record's start.

@@ -56,19 +56,24 @@ fn holds_children(level: Level, key: &[u8]) -> bool {
         (level, key),
         (Level::Request, b"resourceSpans" | b"resource_spans")
             | (Level::Resource, b"scopeSpans" | b"scope_spans")
+            | (Level::Resource, b"instrumentationLibrarySpans" | b"instrumentation_library_spans")
             | (Level::Scope, b"spans")
     )
 }
 
 fn span(reader: &mut Reader<'_>, rules: Option<&Rules>) -> Option<Result<Facts, Malformed>> {
     let (mut id, mut start, mut code) = (Value::Null, Value::Null, Value::Null);
-    let mut is_error = false;
+    let (mut is_error, mut has_links) = (false, false);
     reader.members(|reader, key| {
         match (key, rules) {
             (b"traceId" | b"trace_id", _) => id = reader.value()?,
             (b"startTimeUnixNano" | b"start_time_unix_nano", _) => start = reader.value()?,
             (b"attributes", Some(rules)) if reader.peek()? == b'[' => {
                 reader.array(|reader| matches(reader, rules).map(|matches| is_error |= matches))?;
+            }
+            // Some SDKs write an empty list on every span.
+            (b"links", _) if reader.peek()? == b'[' => {
+                reader.array(|reader| reader.skip().map(|()| has_links = true))?;
             }
             (b"status", _) => reader.members(|reader, key| match key {
                 b"code" => reader.value().map(|value| code = value),
@@ -85,6 +90,7 @@ fn span(reader: &mut Reader<'_>, rules: Option<&Rules>) -> Option<Result<Facts, 
         trace_id,
         start_nanos,
         is_error,
+        has_links,
     });
     Some(facts.ok_or(Malformed::SpanTraceId))
 }

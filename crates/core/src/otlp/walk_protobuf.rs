@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use super::links::SPAN_LINK;
 use super::protobuf::{Fields, Value};
 use super::visitor::{Facts, Level, STATUS_CODE_ERROR, Visitor};
 use crate::rules::Attribute;
@@ -38,7 +39,7 @@ fn message(
         let field = fields.read()?;
         let end = bytes.end - fields.0.len();
         match field {
-            (number, Value::Bytes(child)) if number == level.children_number() => {
+            (number, Value::Bytes(child)) if level.holds_children(number) => {
                 if !others.is_empty() {
                     visitor.fields(level, others);
                 }
@@ -71,7 +72,7 @@ fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, Malformed> {
     fields.varint_if(SPAN_KIND);
     let mut start_nanos = fields.fixed64_if(SPAN_START_TIME).unwrap_or(0);
     fields.fixed64_if(SPAN_END_TIME);
-    let (mut code, mut is_error) = (0, false);
+    let (mut code, mut is_error, mut has_links) = (0, false, false);
     while let Some(pair) = fields.bytes_if(SPAN_ATTRIBUTE) {
         is_error |= is_match(pair);
     }
@@ -81,6 +82,7 @@ fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, Malformed> {
             (SPAN_ATTRIBUTE, Value::Bytes(pair)) => is_error |= is_match(pair),
             (SPAN_TRACE_ID, Value::Bytes(bytes)) => id = bytes,
             (SPAN_START_TIME, Value::Fixed64(nanos)) => start_nanos = nanos,
+            (SPAN_LINK, _) => has_links = true,
             (SPAN_STATUS, Value::Bytes(status)) => {
                 code = status_code(status, code).ok_or(Malformed::Span)?;
             }
@@ -88,7 +90,7 @@ fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, Malformed> {
         }
     }
     let trace_id = id.try_into().ok().and_then(TraceId::of_otlp).ok_or(Malformed::SpanTraceId)?;
-    Ok(Facts { trace_id, start_nanos, is_error: is_error || code == STATUS_CODE_ERROR })
+    Ok(Facts { trace_id, start_nanos, is_error: is_error || code == STATUS_CODE_ERROR, has_links })
 }
 
 #[inline(always)]

@@ -83,7 +83,8 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         biased;
         served = args.node.serve(monitor.serve(assembler.clone()), CallLimits::ASSEMBLER, &store, &manifest) => served,
         planned = plan => planned,
-        never = topic::publish(&assembler, client, &args.group) => match never {},
+        never = topic::publish(&assembler, client.as_ref(), &args.group) => match never {},
+        never = topic::watch_compaction(&assembler, client.as_ref(), &monitor) => match never {},
     }
 }
 

@@ -138,6 +138,42 @@ fn unknown_fields_are_kept_at_every_level() {
 }
 
 #[test]
+fn spans_in_the_field_of_old_versions_are_read_like_any_others() {
+    use prost::encoding::{bytes, message};
+
+    let mut scope = Vec::new();
+    bytes::encode(1, &b"\x0a\x03lib".to_vec(), &mut scope);
+    message::encode(2, &span(0xab, 1, "old", true), &mut scope);
+    let (mut resource, mut protobuf) = (Vec::new(), Vec::new());
+    bytes::encode(1000, &scope, &mut resource);
+    bytes::encode(1, &resource, &mut protobuf);
+    let json = json!({"resourceSpans": [{"instrumentationLibrarySpans": [{
+        "instrumentationLibrary": {"name": "lib"},
+        "spans": [{"traceId": format!("{:032x}", 0xab), "name": "old", "status": {"code": 2}}],
+    }]}]});
+    for (format, old) in BOTH.into_iter().zip([protobuf, json.to_string().into()]) {
+        let world = World::new(1);
+        world.append(0, framed(format, &old));
+        world.up(&format!("--input {format} --collectors 1")).succeeds();
+        let traces = verified(&world);
+        assert_eq!(traces.iter().map(names).collect::<Vec<_>>(), [["old"]]);
+        assert_eq!(traces[0]["resourceSpans"][0]["scopeSpans"][0]["scope"]["name"], "lib");
+    }
+}
+
+#[test]
+fn a_span_that_was_sent_again_is_output_once() {
+    for format in BOTH {
+        let world = World::new(2);
+        let [a, b] = ["a", "b"].map(|name| span(1, 1, name, true));
+        world.append(0, record(format, &[a.clone(), b.clone(), a.clone()]));
+        world.append(1, record(format, &[b, a]));
+        world.up(&format!("--input {format} --collectors 2")).succeeds();
+        assert_eq!(verified(&world).iter().map(names).collect::<Vec<_>>(), [["a", "b"]]);
+    }
+}
+
+#[test]
 fn what_is_bad_is_reported_and_stops_nothing() {
     for format in BOTH {
         let world = World::new(1);

@@ -9,8 +9,11 @@ use serde_json::value::RawValue;
 use crate::decoded::{Decoded, Value};
 
 const DEPTH_MAX: i32 = 100;
-const CHILDREN: [&[&str]; 3] =
-    [&["resourceSpans", "resource_spans"], &["scopeSpans", "scope_spans"], &["spans"]];
+const CHILDREN: [&[&str]; 3] = [
+    &["resourceSpans", "resource_spans"],
+    &["scopeSpans", "scope_spans", "instrumentationLibrarySpans", "instrumentation_library_spans"],
+    &["spans"],
+];
 
 /// An object's keys and values as they are written. A key may be repeated.
 #[derive(Default)]
@@ -86,13 +89,20 @@ pub fn readable(record: &[u8]) -> Option<Cow<'_, str>> {
     (depth <= DEPTH_MAX).then(|| String::from_utf8_lossy(record))
 }
 
+/// An item keeps the white space within a run of other members, and spans are copies only if their
+/// items are the same bytes. So the other members are returned with that white space.
 pub fn split(message: &[u8], depth: usize) -> Option<(Vec<&[u8]>, Vec<u8>)> {
+    let offset = |part: &RawValue| part.get().as_ptr().addr() - message.as_ptr().addr();
+    let holds_children = |key| is_one_of(key, CHILDREN[depth]);
     let (mut children, mut others) = (Vec::new(), Vec::new());
-    for (key, value) in Object::parse(message)?.0 {
-        if is_one_of(key, CHILDREN[depth]) {
+    let members = Object::parse(message)?.0;
+    for run in members.chunk_by(|a, b| !holds_children(a.0) && !holds_children(b.0)) {
+        let ((key, _), (_, value)) = (run[0], run[run.len() - 1]);
+        if holds_children(key) {
             children.extend(elements(value)?.into_iter().map(|child| child.get().as_bytes()));
         } else {
-            others.extend([key.get(), ":", value.get(), ","].concat().bytes());
+            others.extend(&message[offset(key)..offset(value) + value.get().len()]);
+            others.push(b',');
         }
     }
     Some((children, others))

@@ -10,6 +10,9 @@ const GROUP_START: u64 = 3;
 const GROUP_END: u64 = 4;
 const FIXED32: u64 = 5;
 
+/// The fields that hold the next level. 1000 is the deprecated `instrumentation_library_spans`.
+const CHILDREN: [&[u64]; 3] = [&[1], &[2, 1000], &[2]];
+
 struct Field<'a> {
     /// Its number and wire type.
     kind: (u64, u64),
@@ -73,7 +76,7 @@ fn merged<'a>(outer: &[Field<'a>], number: u64) -> Option<Vec<Field<'a>>> {
 pub fn split(message: &[u8], depth: usize) -> Option<(Vec<&[u8]>, Vec<u8>)> {
     let (mut children, mut others) = (Vec::new(), Vec::new());
     for field in fields(message)? {
-        if field.kind == ([1, 2, 2][depth], BYTES) {
+        if field.kind.1 == BYTES && CHILDREN[depth].contains(&field.kind.0) {
             children.push(field.payload);
         } else {
             others.extend(field.whole);

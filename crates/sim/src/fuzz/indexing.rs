@@ -42,6 +42,9 @@ pub fn trace(format: Format, stream: &[u8], index: &BlockIndex, id: TraceId) -> 
     let mut items: Vec<_> = format.items(&framed).map(<[u8]>::to_vec).collect();
     items.retain(|item| format.sort_key(item).expect("it was indexed").0 == id);
     items.sort_by_key(|item| format.sort_key(item));
+    // Identical OTLP spans count once.
+    let mut seen = std::collections::BTreeSet::new();
+    items.retain(|item| format == Format::Lines || seen.insert(item.clone()));
     items
 }
 

@@ -22,6 +22,7 @@ pub fn protobuf(input: &mut Unstructured, depth: usize) -> Vec<u8> {
     let (mut out, children) = (Vec::new(), [1, 2, 2][depth]);
     for _ in 0..=choose(input, 4) {
         match choose(input, 8) {
+            4 if depth == 1 => bytes::encode(1000, &protobuf(input, depth + 1), &mut out),
             0..5 => bytes::encode(children, &protobuf(input, depth + 1), &mut out),
             5 => bytes::encode(3 - children, &vec![0x10, choose(input, 3) as u8], &mut out),
             _ => unknown_field(input, children, &mut out),
@@ -85,10 +86,10 @@ fn unknown_field(input: &mut Unstructured, known: u32, out: &mut Vec<u8>) {
 
 /// Likewise.
 pub fn json(input: &mut Unstructured, depth: usize) -> String {
-    const CHILDREN: [[&str; 2]; 3] = [
-        ["resourceSpans", "resource_spans"],
-        ["scopeSpans", "scope_spans"],
-        ["spans", r"sp\u0061ns"],
+    const CHILDREN: [&[&str]; 3] = [
+        &["resourceSpans", "resource_spans"],
+        &["scopeSpans", "scope_spans", "instrumentationLibrarySpans"],
+        &["spans", r"sp\u0061ns"],
     ];
     if depth == SPAN_DEPTH {
         return json_span(input);
@@ -96,7 +97,7 @@ pub fn json(input: &mut Unstructured, depth: usize) -> String {
     let members = (0..=choose(input, 3)).map(|_| match choose(input, 12) {
         0..8 => {
             let children: Vec<_> = (0..=choose(input, 2)).map(|_| json(input, depth + 1)).collect();
-            format!(r#""{}":[{}]"#, pick(input, &CHILDREN[depth]), children.join(" ,"))
+            format!(r#""{}":[{}]"#, pick(input, CHILDREN[depth]), children.join(" ,"))
         }
         8 => format!(r#""{}":null"#, CHILDREN[depth][0]),
         _ => unknown_member(input),

@@ -61,6 +61,9 @@ fn describe(status: &ClusterStatus, all: bool, width: usize) -> Result<String, s
     let (mark, tone) = tables::mark(status.verdict.condition);
     let (style, verdict) = (tone.style().bold(), format!("{mark} {}", status.verdict.sentence));
     writeln!(text, "{style}{}{style:#}\n", wrap(&verdict, width, "  "))?;
+    for warning in &status.warnings {
+        writeln!(text, "{BOLD}{}{BOLD:#}\n", wrap(&format!("! {warning}"), width, "  "))?;
+    }
     let mut figures = tables::figures(status);
     figures.extend(wait_plot(status, width).map(|plot| ("Wait", plot)));
     for (name, value) in figures {

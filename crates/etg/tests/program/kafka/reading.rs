@@ -295,3 +295,21 @@ fn generated_otlp_is_right_with_and_without_its_bytes_at_hand() {
         );
     }
 }
+
+#[test]
+fn a_compacted_topic_gets_a_warning_in_the_log_and_in_the_status() {
+    for (policy, warnings) in [("delete", 0), ("[compact,delete]", 1)] {
+        let site = Site::new(1);
+        site.kafka.configure("--topic", TOPIC, &format!("cleanup.policy={policy}")).unwrap();
+        let mut up = site.up_live(BY_LINES);
+        // The leader has long asked for the policy when it first publishes its offsets.
+        wait_for("published offsets", || site.group("etg").pop());
+        site.world.await_status("the warnings", |status| {
+            status["warnings"].as_array().unwrap().len() == warnings
+        });
+        for text in [up.stderr(), site.world.status_text()] {
+            assert_eq!(text.matches("The topic is compacted").count(), warnings, "{text}");
+        }
+        site.finish(&mut up);
+    }
+}

@@ -1,0 +1,221 @@
+//! Spans as `opentelemetry-proto` encodes them: what the rule reads from their items, and how an
+//! index finds them by their links.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use etg_core::{BlockIndex, Filter, Format, Framing, Malformed, Rules, TraceId};
+use etg_hold::{SpanFacts, SpanId, SpanKind, consumer_links, open_ends};
+use opentelemetry_proto::tonic::common::v1::any_value::Value;
+use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue};
+use opentelemetry_proto::tonic::trace::v1::span::{Link, SpanKind as Kind};
+use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, TracesData};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use prost::Message;
+
+const BOTH: [Format; 2] = [Format::OtlpProto, Format::OtlpJson];
+
+fn trace_id(number: u128) -> TraceId {
+    TraceId::new(number, 32)
+}
+
+/// A span that links to span 7 of each of the `linked` traces.
+fn span(trace: u128, kind: Kind, linked: impl IntoIterator<Item = u128>) -> Span {
+    let link = |trace: u128| Link {
+        trace_id: trace.to_be_bytes().into(),
+        span_id: vec![7; 8],
+        ..Link::default()
+    };
+    Span {
+        trace_id: trace.to_be_bytes().into(),
+        span_id: vec![1; 8],
+        kind: kind.into(),
+        links: linked.into_iter().map(link).collect(),
+        ..Span::default()
+    }
+}
+
+fn attribute(key: &str, value: Value) -> KeyValue {
+    KeyValue {
+        key: key.into(),
+        value: Some(AnyValue { value: Some(value) }),
+        ..KeyValue::default()
+    }
+}
+
+/// A request with a resource for every two spans. That of one span is also its item.
+fn request(format: Format, spans: &[Span]) -> Vec<u8> {
+    let resources = spans.chunks(2).map(|spans| ResourceSpans {
+        scope_spans: vec![ScopeSpans { spans: spans.into(), ..ScopeSpans::default() }],
+        schema_url: "v1".into(),
+        resource: None,
+    });
+    let request = TracesData { resource_spans: resources.collect() };
+    match format {
+        Format::OtlpJson => serde_json::to_vec(&request).unwrap(),
+        _ => request.encode_to_vec(),
+    }
+}
+
+fn index(format: Format, records: &[Vec<u8>]) -> (BlockIndex, Vec<u8>) {
+    let mut stream = Vec::new();
+    records.iter().for_each(|record| format.frame(record, |bytes| stream.extend(bytes)));
+    let mut index = BlockIndex::new(format, Framing::LineStart);
+    assert_eq!(index.feed(&stream, &Rules::new(&[])), stream.len());
+    (index, stream)
+}
+
+/// The record and the item of each span that a search for `traces` finds.
+fn find(
+    format: Format,
+    index: &BlockIndex,
+    stream: &[u8],
+    traces: &[TraceId],
+) -> Vec<(u32, Vec<u8>)> {
+    let filter =
+        Filter::decode(&Filter::encode(32, traces.iter().map(|id| id.fingerprint()))).unwrap();
+    let layout = index.layout();
+    let items = index.find(&(0..u32::MAX), &filter).map(|(record, span)| {
+        let (item, mut framed) = (index.item(&layout, span), Vec::new());
+        item.write(&mut framed, |at, out| out.extend(&stream[at.start as usize..at.end as usize]));
+        assert!(item.recognises(&framed));
+        (record, format.split_first(&framed).unwrap().0.to_vec())
+    });
+    items.collect()
+}
+
+#[test]
+fn a_call_is_decoded_from_both_encodings() {
+    let call = Span {
+        parent_span_id: vec![0xab; 8],
+        flags: 0x101,
+        start_time_unix_nano: 1_000_000_000,
+        end_time_unix_nano: 3_000_000_000,
+        attributes: vec![
+            attribute("error", Value::BoolValue(true)),
+            attribute("server.address", Value::StringValue("bank".into())),
+            attribute("server.port", Value::IntValue(443)),
+        ],
+        ..span(1, Kind::Client, [])
+    };
+    for format in BOTH {
+        let item = request(format, std::slice::from_ref(&call));
+        let facts = SpanFacts::of_item(format, &item).unwrap();
+        assert_eq!(
+            (facts.id, facts.kind, facts.flags, facts.duration),
+            (SpanId([1; 8]), SpanKind::Client, 0x101, Duration::from_secs(2))
+        );
+        let awaited = open_ends(&[facts], &BTreeSet::new(), &[]);
+        assert_eq!(
+            Vec::from_iter(awaited.iter().map(ToString::to_string)),
+            ["the parent span abababababababab", "the server span of a call to bank:443"]
+        );
+        for span_id in [vec![], vec![0; 8], vec![1; 7]] {
+            let item = request(format, &[Span { span_id, ..call.clone() }]);
+            assert!(SpanFacts::of_item(format, &item).is_none());
+        }
+    }
+}
+
+#[test]
+fn json_may_use_snake_case_names_of_kinds_and_escapes() {
+    let item = br#"{"resource_spans":[{"scope_spans":[{"spans":[{"kind":"SPAN_KIND_CLIENT",
+        "trace_id":"000000000000000000000000000000AB","span_id":"00000000000000CD",
+        "parent_span_id":"0000000000000000","end_time_unix_nano":1e9,"attributes":[7,
+        {"value":{"string_value":"https:\/\/bank\/pay"},"key":"http.url"},
+        {"key":"http.method","value":{"stringValue":"GET"}}]}]}]}]}"#;
+    let facts = SpanFacts::of_item(Format::OtlpJson, item).unwrap();
+    let [awaited] = &open_ends(&[facts], &BTreeSet::new(), &[])[..] else { panic!("not one") };
+    assert_eq!(awaited.to_string(), "the server span of a call to bank");
+}
+
+#[test]
+fn only_the_links_of_consumers_count() {
+    let receive = attribute("messaging.operation", Value::StringValue("receive".into()));
+    for format in BOTH {
+        let links = |span| consumer_links(format, &request(format, &[span]));
+        let both = [1, 2].map(|trace| (trace_id(trace), SpanId([7; 8])));
+        assert_eq!(links(span(1, Kind::Consumer, [1, 0, 2])), both);
+        let client = span(1, Kind::Client, [1, 2]);
+        assert_eq!(links(Span { attributes: vec![receive.clone()], ..client.clone() }), both);
+        assert_eq!(links(client), []);
+    }
+}
+
+#[test]
+fn a_record_with_more_links_than_an_index_may_hold_is_refused() {
+    let indexed = |links: u128| {
+        let record = request(Format::OtlpProto, &[span(1, Kind::Consumer, 2..2 + links)]);
+        let (mut index, _) = index(Format::OtlpProto, &[record]);
+        (index.counts().spans, index.finish().1.pop().map(|line| line.defect))
+    };
+    assert_eq!(indexed(299_999), (1, None));
+    assert_eq!(indexed(300_000), (0, Some(Malformed::RecordTooDense)));
+}
+
+/// Consumers of few traces, so that links often repeat, or point into the span's own trace.
+fn consumers() -> impl Strategy<Value = Vec<Span>> {
+    let consumer = (1..8u128, vec(1..8u128, 0..4));
+    vec(consumer.prop_map(|(trace, linked)| span(trace, Kind::Consumer, linked)), 1..6)
+}
+
+proptest! {
+    #[test]
+    fn a_search_finds_the_spans_of_its_traces_and_those_that_link_to_them_once_each(
+        records in vec((consumers(), proptest::bool::weighted(0.2)), 1..5),
+        wanted in vec((1..8u128).prop_map(trace_id), 1..3),
+        compresses: bool,
+    ) {
+        for format in BOTH {
+            let (mut encoded, mut expected, mut spans) = (Vec::new(), Vec::new(), 0);
+            for (number, (consumers, is_broken)) in (0..).zip(&records) {
+                encoded.push(request(format, consumers));
+                if *is_broken {
+                    // The defect is found after all spans were indexed, which must be undone.
+                    encoded[number as usize].push(0x0f);
+                    continue;
+                }
+                spans += consumers.len() as u64;
+                for item in consumers.chunks(1).map(|span| request(format, span)) {
+                    let own = format.sort_key(&item).unwrap().0;
+                    let linked = consumer_links(format, &item).into_iter().map(|link| link.0);
+                    if linked.chain([own]).any(|trace| wanted.contains(&trace)) {
+                        expected.push((number, item));
+                    }
+                }
+            }
+            let (mut index, stream) = index(format, &encoded);
+            index.finish();
+            if compresses {
+                index.compress();
+            }
+            prop_assert_eq!(index.counts().spans, spans);
+            // In JSON, an item has the members of a resource in another order than its record.
+            let describe = |(record, item): &(u32, Vec<u8>)| {
+                let item = etg_core::otlp::Item::parse(format, item, None).unwrap();
+                (*record, item.span.to_vec(), item.context[1].is_empty())
+            };
+            let found = find(format, &index, &stream, &wanted);
+            prop_assert!(found.iter().map(describe).eq(expected.iter().map(describe)));
+            // A collector lists these, so that an assembler asks only for what it holds.
+            let listed = BTreeSet::from_iter(index.fingerprints(&(0..u32::MAX)));
+            for (_, item) in &expected {
+                let links = consumer_links(format, item);
+                prop_assert!(links.iter().all(|link| listed.contains(&link.0.fingerprint())));
+            }
+        }
+    }
+
+    #[test]
+    fn damaged_items_do_not_panic(damage in vec(any::<(usize, u8)>(), 1..4)) {
+        let attributes = vec![attribute("url.full", Value::StringValue("http://[::1]:8/".into()))];
+        for (format, kind) in BOTH.into_iter().flat_map(|it| [(it, Kind::Producer), (it, Kind::Consumer)]) {
+            let mut item = request(format, &[Span { attributes: attributes.clone(), ..span(1, kind, [2]) }]);
+            let length = item.len();
+            damage.iter().for_each(|&(at, byte)| item[at % length] = byte);
+            open_ends(SpanFacts::of_item(format, &item).as_slice(), &BTreeSet::new(), &[]);
+            consumer_links(format, &item);
+        }
+    }
+}
