@@ -144,8 +144,18 @@ new trace, with a link back. From within the trace, neither can be told from a s
 
 A shorter bound for consumers still misses the 8 s, and gives up on slow queues. So the rule takes the set of spans that
 consumers link to, and also accepts a queue as a silent peer. **To meet the target without the user's help, the engine
-must find a consumer span by the trace that it links to**, and not only by its own. What that costs in the index has not
-been measured. Until it does, such queues have to be named, and `etg` can suggest them from the holds that expire.
+must find a consumer span by the trace that it links to**, and not only by its own.
+
+So the index has a further entry for each other trace that a span links to: 12 bytes each, and 8 for the span. It does this
+for every span with links, because a consumer may be marked only by an attribute, and reading those would slow all spans
+down. A search returns such a span once, however many of its links match. Returning it for each link would have been simpler,
+but one large span with many links could then fill every reply. The time to index a span, from
+`cargo run --release -p etg-core --example index_speed FORMAT FILE` on 100,000 generated spans:
+
+| | Protobuf, before | After | JSON, before | After |
+|---|---|---|---|---|
+| No span has links | 80 ns | 80 ns | 926 ns | 937 ns |
+| 3.9% of the spans have links | 80 ns | 86 ns | 925 ns | 995 ns |
 
 ### The default reach
 

@@ -48,9 +48,10 @@ fn record(format: Format, spans: &[Span]) -> Vec<u8> {
 }
 
 /// A record of exactly `bytes`, nearly all in the name of one failing span, and hard to compress.
-fn giant_record(format: Format, trace: u128, bytes: usize) -> Vec<u8> {
+/// The name depends on `seed`.
+fn giant_record(format: Format, trace: u128, seed: u64, bytes: usize) -> Vec<u8> {
     let mut name: String =
-        (0..bytes as u64 / 16).map(|n| format!("{:016x}", noise(n, 1))).collect();
+        (0..bytes as u64 / 16).map(|n| format!("{:016x}", noise(n, seed))).collect();
     let excess = request(format, &[span(trace, 1, &name, true)]).len() - bytes;
     name.truncate(name.len() - excess);
     record(format, &[span(trace, 1, &name, true)])
@@ -180,7 +181,7 @@ fn what_is_bad_is_reported_and_stops_nothing() {
         let whole = request(format, &[span(1, 1, "in a broken record", true)]);
         world.append(0, framed(format, &[&whole[..], b"\x0f"].concat()));
         world.append(0, record(format, &[span(0, 1, "no ID", true), span(1, 2, "good", true)]));
-        world.append(0, giant_record(format, 1, RECORD_BYTES_MAX + 1));
+        world.append(0, giant_record(format, 1, 1, RECORD_BYTES_MAX + 1));
         world.append(0, record(format, &[span(1, 3, "after", false)]));
         world.append(0, &framed(format, &whole)[..20]);
         let log = world.up(&format!("--input {format} --collectors 2")).succeeds().stderr();
@@ -219,8 +220,11 @@ fn spans_of_16_mib_within_the_smallest_budget() {
     for format in BOTH {
         let world = World::new(2);
         for (stream, trace) in [(0, 1), (1, 1), (0, 2)] {
-            world.append(stream, record(format, &[span(trace, 0, "small", false)]));
-            world.append(stream, giant_record(format, trace, RECORD_BYTES_MAX));
+            world.append(
+                stream,
+                record(format, &[span(trace, 0, &format!("small {stream}"), false)]),
+            );
+            world.append(stream, giant_record(format, trace, stream, RECORD_BYTES_MAX));
         }
         finish_within_budget(&world, &mut up_small(&world, format));
         assert_eq!(verified(&world).iter().map(|trace| names(trace).len()).sum::<usize>(), 6);
@@ -228,10 +232,20 @@ fn spans_of_16_mib_within_the_smallest_budget() {
 }
 
 #[test]
+fn a_span_of_16_mib_that_was_sent_again_is_output_once_within_the_smallest_budget() {
+    let (world, format) = (World::new(2), Format::OtlpProto);
+    for (stream, seed) in [(0, 1), (0, 2), (1, 1)] {
+        world.append(stream, giant_record(format, 1, seed, RECORD_BYTES_MAX));
+    }
+    finish_within_budget(&world, &mut up_small(&world, format));
+    assert_eq!(names(&verified(&world)[0]).len(), 2);
+}
+
+#[test]
 fn giant_spans_one_after_another_in_a_part_within_the_smallest_budget() {
     let (world, format) = (World::new(4), Format::OtlpJson);
     for (stream, trace) in (0..4).flat_map(|stream| [1, 2, 3].map(|trace| (stream, trace))) {
-        world.append(stream, giant_record(format, trace, 15 << 20));
+        world.append(stream, giant_record(format, trace, stream, 15 << 20));
     }
     finish_within_budget(&world, &mut up_small(&world, format));
     world.etg("verify --streams streams --store store").succeeds();

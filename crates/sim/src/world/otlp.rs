@@ -5,6 +5,7 @@ use prost::Message;
 use serde_json::{Value, json};
 
 const STATUS_CODE_ERROR: i32 = 2;
+pub const SPANS_PER_RESOURCE: usize = 2;
 
 #[derive(Message)]
 struct Request {
@@ -63,8 +64,10 @@ pub fn encode(format: Format, lines: &[String]) -> Vec<u8> {
         [line] if format == Format::Lines || parse(line).0 == 0 => return line.clone().into(),
         _ => assert_ne!(format, Format::Lines, "a line holds one span"),
     }
-    let resources =
-        lines.chunks(2).enumerate().map(|(number, lines)| (format!("v{number}"), lines));
+    let resources = lines
+        .chunks(SPANS_PER_RESOURCE)
+        .enumerate()
+        .map(|(number, lines)| (format!("v{number}"), lines));
     if format == Format::OtlpJson {
         let span = |line: &String| {
             let (id, start_time, code) = parse(line);

@@ -1,11 +1,12 @@
 //! All streams together, and what their producers have promised.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use etg_core::{Bounds, Format};
 
+use super::otlp::SPANS_PER_RESOURCE;
 use super::partition::Transaction;
 use super::promise::FailingTrace;
 use super::stream::Stream;
@@ -92,7 +93,18 @@ impl World {
     }
 
     /// Each stream's spans as lines of text, for the reference.
-    pub(crate) fn texts(&self) -> Vec<&[u8]> {
-        self.streams.iter().map(|stream| &stream.text[..]).collect()
+    ///
+    /// Identical lines are separate spans, but identical OTLP spans are one. So in OTLP, a line is
+    /// left out if it came before with the same resource, which depends on its place in its record.
+    pub(crate) fn texts(&self) -> Vec<String> {
+        let (mut texts, mut seen) = (Vec::new(), BTreeSet::new());
+        for stream in &self.streams {
+            let lines = stream.lines.iter().flat_map(|record| record.iter().enumerate());
+            let kept = lines.filter(|&(place, line)| {
+                self.format == Format::Lines || seen.insert((place / SPANS_PER_RESOURCE, line))
+            });
+            texts.push(kept.flat_map(|(_, line)| [line, "\n"]).collect());
+        }
+        texts
     }
 }

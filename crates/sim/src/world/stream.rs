@@ -16,8 +16,8 @@ pub type Lines = Vec<String>;
 pub struct Stream {
     /// All that it will hold, in the store's format.
     pub bytes: Vec<u8>,
-    /// The same spans as lines of text.
-    pub text: Vec<u8>,
+    /// The same spans as lines of text, by position.
+    pub lines: Vec<Lines>,
     /// For each position, the offset in `bytes` just after it.
     pub record_ends: Vec<usize>,
     /// From when on how many of the bytes can be read.
@@ -30,13 +30,13 @@ pub struct Stream {
 impl Stream {
     /// A file that will hold `records`. The caller has yet to say when.
     pub fn unscheduled(format: Format, records: impl IntoIterator<Item = Lines>) -> Self {
-        let (bytes, text, record_ends, ends_at, partition) = Default::default();
+        let (bytes, lines, record_ends, ends_at, partition) = Default::default();
         let growth = vec![(Duration::ZERO, 0)];
-        let mut stream = Self { bytes, text, record_ends, growth, ends_at, partition };
+        let mut stream = Self { bytes, lines, record_ends, growth, ends_at, partition };
         for lines in records {
             format.frame(&otlp::encode(format, &lines), |bytes| stream.bytes.extend(bytes));
             stream.record_ends.push(stream.bytes.len());
-            stream.text.extend(lines.into_iter().flat_map(|line| (line + "\n").into_bytes()));
+            stream.lines.push(lines);
         }
         stream
     }
