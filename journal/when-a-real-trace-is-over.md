@@ -13,8 +13,8 @@ Holding traces is a large change to the engine, so the rule for releasing them w
 
 **Decision.** A trace is released when none of its spans has arrived for **6 s** and it has no **open end**: no missing
 parent, no abandoned call without its server span, and no message without its consumer. It is released in any case 60 s
-after its first error. The rule is in [`crates/hold`](../crates/hold/src/lib.rs). The engine does not
-use it yet, so all figures for it below are the model's.
+after its first error. The rule is in [`crates/hold`](../crates/hold/src/lib.rs). All figures for it
+below are the model's. [Where to hold a trace](where-to-hold.md) describes how the engine applies it.
 
 ## The data
 
