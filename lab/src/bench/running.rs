@@ -5,15 +5,17 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use etg_harness::{Cluster, Followed, Follower, Keep, Lan, Meter, Node, interrupt, sample};
+use etg_harness::{ASSEMBLER, COLLECTOR, Cluster, Followed, Follower, Keep, Lan, Meter, Node};
+use etg_harness::{interrupt, sample};
 use etg_traffic::{Feed, Streams, Timeline};
 use indicatif::ProgressBar;
+use serde_json::Value;
 
 use super::bucket::Requests;
 use super::figures::{Check, Figures, Folder, Role};
 use super::progress::{show_spans, show_step};
 use super::scratch::Scratch;
-use super::setup::{Load, Setup};
+use super::setup::{Load, Setup, Victim};
 use super::{launch, output};
 
 const POLL: Duration = Duration::from_millis(10);
@@ -53,6 +55,8 @@ pub struct Running<'a> {
     /// When the first span was there for a cluster to read.
     pub began: Instant,
     pub findings: Findings,
+    /// The assembler that [`Self::victim`] has chosen.
+    victim_assembler: Option<u32>,
 }
 
 impl<'a> Running<'a> {
@@ -99,6 +103,7 @@ impl<'a> Running<'a> {
             follower,
             began,
             findings: Findings::default(),
+            victim_assembler: None,
         };
         if let Some(streams) = unwritten {
             running.start_feed(streams)?;
@@ -154,9 +159,29 @@ impl<'a> Running<'a> {
         found.pop().with_context(|| format!("there is no {role} {id}"))
     }
 
-    pub fn victim(&self) -> Result<Node> {
-        let (role, id) = self.setup.fault.victim;
-        self.node(role, id)
+    /// The newest process of the node that the fault strikes. Any assembler may be the leader, so the
+    /// first call asks the cluster which one is. Later calls keep to that choice.
+    pub fn victim(&mut self) -> Result<Node> {
+        let id = match (self.setup.fault.victim, self.victim_assembler) {
+            (Victim::Collector(id), _) => return self.node(COLLECTOR, id),
+            (_, Some(id)) => id,
+            (Victim::Leader, None) => self.first_assembler_in_state("planning")?,
+            (Victim::FirstStandby, None) => self.first_assembler_in_state("standing_by")?,
+        };
+        self.victim_assembler = Some(id);
+        self.node(ASSEMBLER, id)
+    }
+
+    /// The ID of the first assembler that `etg status` shows in `state`.
+    fn first_assembler_in_state(&self, state: &str) -> Result<u32> {
+        // Its exit code tells of the cluster's health, which is not the question here.
+        let output = self.cluster.command(&["status", "--json"])?.output()?;
+        let status: Value =
+            serde_json::from_slice(&output.stdout).context("`etg status` failed")?;
+        let mut nodes = status["nodes"].as_array().into_iter().flatten();
+        let node = nodes.find(|node| node["role"] == ASSEMBLER && node["state"] == state);
+        let id = node.and_then(|node| node["id"].as_u64());
+        Ok(id.with_context(|| format!("`etg status` shows no assembler that is {state}"))? as u32)
     }
 
     /// Runs `fault`, during which no output can be expected.

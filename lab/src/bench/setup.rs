@@ -3,17 +3,27 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use etg_harness::COLLECTOR;
 use etg_traffic::Settings;
 
 /// The memory budget of a node that is given none.
 pub const BUDGET_BYTES_DEFAULT: u64 = 512_000_000;
 
+/// The one node that a fault strikes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Victim {
+    /// The collector with this ID.
+    Collector(u32),
+    /// The assembler that plans when the fault begins.
+    Leader,
+    /// The assembler that would take over from the leader: the first of those that stand by.
+    FirstStandby,
+}
+
 /// What a scenario's fault strikes, and what it needs.
 #[derive(Clone, Debug)]
 pub struct Fault {
-    /// A role and an ID, where one node is struck.
-    pub victim: (&'static str, u32),
+    /// Used by the faults that strike one node.
+    pub victim: Victim,
     /// By default, long enough for silent connections to be given up.
     pub length: Duration,
     pub needs_lan: bool,
@@ -25,7 +35,7 @@ pub struct Fault {
 
 impl Default for Fault {
     fn default() -> Self {
-        let (victim, length) = ((COLLECTOR, 0), Duration::from_secs(8));
+        let (victim, length) = (Victim::Collector(0), Duration::from_secs(8));
         Self { victim, length, needs_lan: false, needs_volume: false, reads_max: None }
     }
 }

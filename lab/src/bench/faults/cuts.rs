@@ -15,36 +15,38 @@ enum Lost {
 }
 
 pub fn both_ways(running: &mut Running) -> Result<()> {
-    cut(running, Lost::Both, |_| true)
+    cut(running, Lost::Both, |_, _| true)
 }
 
 pub fn incoming(running: &mut Running) -> Result<()> {
-    cut(running, Lost::Incoming, |_| true)
+    cut(running, Lost::Incoming, |_, _| true)
 }
 
 pub fn outgoing(running: &mut Running) -> Result<()> {
-    cut(running, Lost::Outgoing, |_| true)
+    cut(running, Lost::Outgoing, |_, _| true)
 }
 
 /// Cuts the victim off from every second assembler. Among those is the planner or its first standby.
 pub fn from_some_assemblers(running: &mut Running) -> Result<()> {
-    let victim = running.victim()?;
-    cut(running, Lost::Both, |other| other.role == ASSEMBLER && other.id % 2 != victim.id % 2)
+    cut(running, Lost::Both, |victim, other| {
+        other.role == ASSEMBLER && other.id % 2 != victim.id % 2
+    })
 }
 
 pub fn from_collectors(running: &mut Running) -> Result<()> {
-    cut(running, Lost::Both, |other| other.role == COLLECTOR)
+    cut(running, Lost::Both, |_, other| other.role == COLLECTOR)
 }
 
-fn cut(running: &mut Running, lost: Lost, from: impl Fn(&Node) -> bool) -> Result<()> {
+/// Cuts the victim off from each other node for which `from(victim, other)` holds.
+fn cut(running: &mut Running, lost: Lost, from: impl Fn(&Node, &Node) -> bool) -> Result<()> {
+    running.pass(LEAD)?;
     let victim = running.victim()?;
-    let others = running.nodes(|other| *other != victim && from(other));
+    let others = running.nodes(|other| *other != victim && from(&victim, other));
     let mut pairs = Vec::new();
     for other in &others {
         pairs.extend((lost != Lost::Outgoing).then_some((other, &victim)));
         pairs.extend((lost != Lost::Incoming).then_some((&victim, other)));
     }
-    running.pass(LEAD)?;
     drop_only(running, &pairs)?;
     running.pass_fault()?;
     drop_only(running, &[])?;

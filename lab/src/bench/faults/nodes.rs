@@ -32,13 +32,15 @@ pub fn kill(running: &mut Running) -> Result<()> {
 pub fn kill_and_run_by_hand(running: &mut Running) -> Result<()> {
     kill(running)?;
     running.pass_fault()?;
-    running.cluster.run_by_hand(&running.victim()?)?;
+    let victim = running.victim()?;
+    running.cluster.run_by_hand(&victim)?;
     checks::share_is_back(running)
 }
 
 pub fn pause(running: &mut Running) -> Result<()> {
     running.pass(LEAD)?;
-    hold(running, &[running.victim()?])?;
+    let victim = running.victim()?;
+    hold(running, &[victim])?;
     checks::share_is_back(running)
 }
 

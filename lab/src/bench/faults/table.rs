@@ -2,20 +2,16 @@
 
 use std::time::Duration;
 
-use etg_harness::{ASSEMBLER, COLLECTOR};
 use etg_traffic::Burst;
 
 use super::{LEAD, checks, cuts, nodes, surroundings};
 use crate::bench::running::Script;
 use crate::bench::scenario::Scenario;
-use crate::bench::setup::Setup;
+use crate::bench::setup::{Setup, Victim};
 
-type Victim = (&'static str, u32);
-
-const A_COLLECTOR: Victim = (COLLECTOR, 1);
-/// The planner's first standby.
-const AN_ASSEMBLER: Victim = (ASSEMBLER, 1);
-const THE_PLANNER: Victim = (ASSEMBLER, 0);
+const A_COLLECTOR: Victim = Victim::Collector(1);
+const AN_ASSEMBLER: Victim = Victim::FirstStandby;
+const THE_PLANNER: Victim = Victim::Leader;
 /// The longest wait that the loss of one node may cause.
 const TAKEOVER_WAIT_LIMIT: Duration = Duration::from_secs(3);
 /// Counted from the end of a stream's stall. With the usual stall of 8 s, that makes the 10 s that
@@ -163,7 +159,7 @@ fn many(setup: &mut Setup) {
 /// A fault of one node, which the others must make up for within the takeover limit.
 fn one(setup: &mut Setup, victim: Victim) {
     many(setup);
-    if victim.0 == COLLECTOR {
+    if matches!(victim, Victim::Collector(_)) {
         setup.seconds += checks::MORE_FOR_A_COLLECTOR.as_secs();
     }
     (setup.fault.victim, setup.wait_limit) = (victim, TAKEOVER_WAIT_LIMIT);
