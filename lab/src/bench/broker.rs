@@ -22,7 +22,9 @@ impl Broker {
     /// Starts one with an empty topic, and its data under `folder`.
     pub fn start(folder: &Path, partitions: usize) -> Result<Self> {
         std::fs::create_dir_all(folder)?;
-        let properties = "num.network.threads=8".into();
+        // Where the generator batches a partition's spans by time, the busiest partitions get records
+        // beyond Kafka's default limit of 1 MB.
+        let properties = "num.network.threads=8\nmessage.max.bytes=100000000".into();
         let options = KafkaOptions { properties, scratch: folder.into(), ..Default::default() };
         let kafka = Kafka::start_with(&options)?;
         kafka.create_topic(TOPIC, partitions as u32, &[])?;
