@@ -25,6 +25,7 @@ was doing other work too. Every answer was right.
 
 ## Reading
 
+- [Cut, index, plan](cut-index-plan.md): why the engine was rebuilt, and the choices within it. Older entries describe the first engine.
 - [Who drives the reading](who-drives-the-reading.md): the planner asks, and collectors do nothing unasked.
 - [OTLP in place](otlp-in-place.md): records are walked, never decoded, and wanted spans are copied out as items.
 - [Kafka](kafka.md): our own fetch requests, as a consumer library reads ahead by itself.
@@ -60,4 +61,5 @@ was doing other work too. Every answer was right.
 - [A security review](security-review.md): what was attacked, what gave way, and what held.
 - [The lab](lab.md): benchmarks and checkers are a program of their own, on one harness.
 - [The stalls of the first engine](stalls.md): a black-box test for each, and how it failed.
+- [The size of the engine](engine-size.md): what was simplified after the rewrite, and what was not worth it.
 - [Bugs](bugs.md): each one, and what found it.

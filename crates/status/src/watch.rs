@@ -33,14 +33,10 @@ const TICKS_TO_CLEAR_HALT: u32 = 5;
 /// The cluster's nodes, as one assembler knows them.
 #[derive(Clone, Default)]
 pub struct Members {
-    /// The collectors' addresses.
-    pub collectors: Vec<String>,
-    /// The assemblers' addresses.
-    pub assemblers: Vec<String>,
-    /// Whether the nodes are called with TLS.
-    pub uses_tls: bool,
+    /// Where they are called.
+    pub addresses: Addresses,
     /// The assemblers other than this one.
-    pub colleagues: Vec<Arc<dyn Node>>,
+    pub peers: Vec<Arc<dyn Node>>,
 }
 
 /// Tracks the age of the oldest error that is not yet output, and what that error is waiting for.
@@ -158,7 +154,7 @@ impl Watch {
     }
 
     async fn ask_peers(&self, only: Option<usize>, is_brief: bool) -> Vec<(usize, Overview)> {
-        let peers = self.state.lock().unwrap().members.colleagues.clone();
+        let peers = self.state.lock().unwrap().members.peers.clone();
         let ask = async |peer: usize| {
             Some((peer, report::ask(&*peers[peer], is_brief).await.ok()?.overview?))
         };
@@ -226,15 +222,12 @@ impl Watch {
             (None, Some((at, verdict))) if at.elapsed() < LEADER_VERDICT_TTL => verdict.clone(),
             (None, _) => Condition::NoPlanner.because("No assembler is planning."),
         };
-        let detail = (!is_brief).then(|| {
-            let Members { collectors, assemblers, uses_tls, .. } = state.members.clone();
-            Detail {
-                addresses: Addresses { collectors, assemblers, uses_tls },
-                suspected_collectors: self.assembler.suspected_collectors(),
-                suspected_assemblers: state.suspected_assemblers.clone(),
-                streams,
-                history: tracker.history.clone().into(),
-            }
+        let detail = (!is_brief).then(|| Detail {
+            addresses: state.members.addresses.clone(),
+            suspected_collectors: self.assembler.suspected_collectors(),
+            suspected_assemblers: state.suspected_assemblers.clone(),
+            streams,
+            history: tracker.history.clone().into(),
         });
         Some(Overview {
             is_planning: progress.is_some(),

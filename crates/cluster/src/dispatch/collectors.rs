@@ -8,12 +8,12 @@ use etg_core::{Block, NodeIncarnation, StreamId};
 use etg_source::SourceError;
 use etg_store::Manifest;
 
-use super::peers::{Peers, Sign};
+use super::peers::{CallStatus, Peers};
 use super::placement::{Placement, Readable};
 use crate::protocol::{Answer, Call, CallError, Node};
 use crate::watchdog::Step;
 
-/// Ten times what a call takes under the sale's load, and a tenth of the wait that a fault may cost.
+/// Ten times what a call takes at peak load, and a tenth of the wait that a fault may cost.
 const SILENCE_MIN: Duration = Duration::from_millis(300);
 
 /// One list of collectors. It is replaced as a whole when collectors are added or removed.
@@ -90,11 +90,8 @@ impl Collectors {
     /// first, and the group of streams whose collectors would stand in for it.
     pub fn destination(&self, route: Route) -> (Option<usize>, usize) {
         let is_healthy = |&node: &usize| !self.peers.is_suspect(node);
-        let first = self
-            .preferred(route)
-            .0
-            .filter(is_healthy)
-            .or_else(|| self.order(route).find(is_healthy));
+        let preferred = self.preferred(route).0.filter(is_healthy);
+        let first = preferred.or_else(|| self.order(route).find(is_healthy));
         (first, self.placement.group(route.stream()))
     }
 
@@ -107,28 +104,28 @@ impl Collectors {
         &self,
         route: Route<'_>,
         call: &Call,
-        step: &Step<'_>,
+        step: &Step,
         on_delay: impl Fn(Failure) + Send + Sync,
     ) -> Result<(usize, Answer), CallError> {
         let name = || self.manifest.stream_name(route.stream());
-        let on_sign = |sign: Sign| {
-            let failure = match sign {
-                Sign::Working => Failure {
+        let on_status = |status: CallStatus| {
+            let failure = match status {
+                CallStatus::Working => Failure {
                     cause: Cause::Source,
                     reason: format!("stream {} is slow to be read", name()),
                 },
-                Sign::Silent => Failure {
+                CallStatus::Silent => Failure {
                     cause: Cause::Collectors,
                     reason: format!("no collector answers for stream {}", name()),
                 },
-                Sign::Failed(error) => self.explain(route, error),
+                CallStatus::Failed(error) => self.explain(route, error),
             };
             if failure.cause == Cause::Source {
                 step.refresh();
             }
             on_delay(failure);
         };
-        self.peers.ask(self.order(route), call, on_sign).await.map_err(|error| match error {
+        self.peers.ask(self.order(route), call, on_status).await.map_err(|error| match error {
             CallError::Source(stream, SourceError::Changed(change)) => CallError::StreamChanged(
                 format!("stream {} {}", self.manifest.stream_name(stream), change.with_remedy()),
             ),

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use super::layout::{CompressedLayout, Layout, heap_bytes};
+use super::layout::{CompressedLayout, Layout};
 use crate::{
     Counts, ErrorSpan, ErrorSpans, Filter, Fingerprint, Format, Framing, Malformed, MalformedLine,
     TraceId,
@@ -17,7 +17,7 @@ const COMPRESSED_LAYOUT_BYTES_MAX: usize = 4 << 20;
 /// The index of one block, built by feeding it the block's bytes in pieces of any size.
 ///
 /// Lines and records are numbered from the block's start, and so are bytes.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct BlockIndex {
     pub(super) format: Format,
     /// How the next byte that is fed is to be read.
@@ -41,21 +41,7 @@ pub struct BlockIndex {
 impl BlockIndex {
     /// The index of an empty block whose first byte is to be read according to `framing`.
     pub fn new(format: Format, framing: Framing) -> Self {
-        let (counts, digest, fingerprints, line_ends, layout, errors, malformed) =
-            Default::default();
-        Self {
-            format,
-            framing,
-            counts,
-            digest,
-            fingerprints,
-            line_ends,
-            layout,
-            lacks_last_newline: false,
-            compressed_layout: None,
-            errors,
-            malformed,
-        }
+        Self { format, framing, ..Self::default() }
     }
 
     /// What was indexed so far.
@@ -88,12 +74,9 @@ impl BlockIndex {
         self.errors.len()
     }
 
-    /// The memory that a finished index holds.
+    /// The memory that a finished index holds. [`Self::finish`] has left it no spare capacity.
     pub fn heap_bytes(&self) -> usize {
-        heap_bytes(&self.fingerprints)
-            + heap_bytes(&self.line_ends)
-            + self.layout.heap_bytes()
-            + self.compressed_layout.as_ref().map_or(0, |layout| layout.heap_bytes())
+        self.bytes() + self.compressed_layout.as_ref().map_or(0, |layout| layout.heap_bytes())
     }
 
     /// Ends indexing. Returns the block's error spans and its first few malformed lines, which the
