@@ -96,8 +96,11 @@ impl Assembler {
         let next_window = |planner: &Option<Planner>| {
             planner.as_ref().map_or(WindowId(0), Planner::stored_windows)
         };
+        // Once others have taken its parts, an assembler that has lost all collectors has no step that
+        // is stuck. If it called itself healthy then, it would be given parts and delay them again.
+        let is_cut_off = self.collectors().peers.is_cut_off(limit);
         Health {
-            is_stuck: self.watchdog.is_stuck(limit) || self.is_leaving.load(Relaxed),
+            is_stuck: self.watchdog.is_stuck(limit) || is_cut_off || self.is_leaving.load(Relaxed),
             planning: self.leadership.lock().unwrap().as_ref().map(next_window),
             ..Health::default()
         }

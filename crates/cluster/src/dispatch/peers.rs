@@ -54,6 +54,8 @@ pub struct Peers {
     /// A moving average of how long nodes take to give a first sign of life.
     latency: Mutex<Duration>,
     states: Mutex<Vec<NodeState>>,
+    /// When a node was first found silent, if no node at all has answered since.
+    unanswered_since: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone, Copy)]
@@ -105,6 +107,7 @@ impl Peers {
             silence_min,
             hedges: Throttle::new(8 + nodes.len() / 2, HEDGE_INTERVAL),
             latency: Mutex::default(),
+            unanswered_since: Mutex::default(),
             states: Mutex::new(vec![state; nodes.len()]),
             nodes,
         }
@@ -117,6 +120,13 @@ impl Peers {
     /// How long a node may give no sign of life before it counts as silent.
     pub fn silence(&self) -> Duration {
         self.silence_min.max(*self.latency.lock().unwrap() * SILENT_FACTOR)
+    }
+
+    /// Whether it seems to be the caller that is cut off, as it has tried for `limit` and no node has
+    /// answered. This outlasts the calls that showed it, and ends with the first answer of any node.
+    pub fn is_cut_off(&self, limit: Duration) -> bool {
+        let since = *self.unanswered_since.lock().unwrap();
+        since.is_some_and(|since| since.elapsed() + self.silence() > limit)
     }
 
     fn record_latency(&self, started: Instant) {
@@ -184,7 +194,10 @@ impl Peers {
                     (attempts[place].is_silent, attempts[place].has_answered_probe) = (false, true);
                     on_status(CallStatus::Working);
                 }
-                Update::Silent => attempts[place].is_silent = true,
+                Update::Silent => {
+                    attempts[place].is_silent = true;
+                    self.unanswered_since.lock().unwrap().get_or_insert_with(Instant::now);
+                }
             }
             if attempts.iter().all(|attempt| attempt.is_silent) {
                 on_status(CallStatus::Silent);
@@ -199,6 +212,7 @@ impl Peers {
         if !winner.has_answered_probe {
             self.record_latency(winner.started);
         }
+        *self.unanswered_since.lock().unwrap() = None;
         self.hedges.credit(HEDGES_PER_ANSWER);
         for silent in earlier.iter().filter(|attempt| attempt.is_silent) {
             self.suspect(silent.node, "it is silent or stuck");
@@ -255,6 +269,7 @@ impl Peers {
             return None;
         };
         self.record_latency(started);
+        *self.unanswered_since.lock().unwrap() = None;
         self.states.lock().unwrap()[node].incarnation = health.incarnation;
         Some(health)
     }
@@ -317,10 +332,16 @@ impl Peers {
         *known == incarnation
     }
 
-    /// Gives suspects their work back when they answer again. Healthy nodes are never polled.
+    /// Gives suspects their work back when they answer again. Other nodes are polled only while none
+    /// answers, a few at a time, so that a caller that was cut off and has no work learns of the end.
     pub async fn watch_suspects(&self) -> Infallible {
+        let mut all = (0..self.count()).cycle();
         loop {
             sleep(SUSPECT_PROBE_INTERVAL).await;
+            if self.unanswered_since.lock().unwrap().is_some() {
+                let some = all.by_ref().take(CONNECTS_AT_ONCE.min(self.count()));
+                join_all(some.map(|node| self.probe(node))).await;
+            }
             let states = self.states.lock().unwrap().clone();
             let is_due = |it: &NodeState| it.is_suspect && it.since.elapsed() >= it.backoff;
             let due = (0..states.len()).filter(|&node| is_due(&states[node]));
