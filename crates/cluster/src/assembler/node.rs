@@ -20,6 +20,8 @@ use crate::watchdog::Watchdog;
 /// An assembler is stuck after this many times as long as it takes a collector to count as silent,
 /// which is enough to get past a few silent ones.
 const STUCK_FACTOR: u32 = 3;
+/// It is stuck sooner if, in all that time, no collector has answered any of its calls or probes.
+const CUT_OFF_FACTOR: u32 = 2;
 
 /// Writes parts. It keeps only caches from one to the next, so any assembler can write any part.
 pub struct Assembler {
@@ -92,13 +94,14 @@ impl Assembler {
 
     /// What it tells those who probe it.
     pub fn health(&self) -> Health {
-        let limit = self.collectors().peers.silence() * STUCK_FACTOR;
+        let collectors = &self.collectors().peers;
+        let limit = collectors.silence() * STUCK_FACTOR;
         let next_window = |planner: &Option<Planner>| {
             planner.as_ref().map_or(WindowId(0), Planner::stored_windows)
         };
         // Once others have taken its parts, an assembler that has lost all collectors has no step that
         // is stuck. If it called itself healthy then, it would be given parts and delay them again.
-        let is_cut_off = self.collectors().peers.is_cut_off(limit);
+        let is_cut_off = collectors.is_cut_off(collectors.silence() * CUT_OFF_FACTOR);
         Health {
             is_stuck: self.watchdog.is_stuck(limit) || is_cut_off || self.is_leaving.load(Relaxed),
             planning: self.leadership.lock().unwrap().as_ref().map(next_window),

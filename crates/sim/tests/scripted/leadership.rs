@@ -123,3 +123,12 @@ fn an_assembler_that_shuts_down_finishes_its_part() {
     let (suspected_at, _) = record.suspects.iter().find(is_unreachable).unwrap();
     assert!(*suspected_at > first_part.unwrap().at + seconds(0.3), "its first part was given up");
 }
+
+/// Once its part was taken over it has nothing to do, and so nothing that is stuck.
+#[test]
+fn an_assembler_that_has_lost_all_collectors_gets_no_more_parts() {
+    let script = busy().nodes(3, 4).fault(2.0..11.0, Cut(vec![Assembler(1)], collectors(0..3)));
+    let record = script.check();
+    assert!(record.calls_of(CallKind::Assemble, 2.0..5.0).any(|call| call.to == Assembler(1)));
+    assert!(record.calls_of(CallKind::Assemble, 5.0..11.0).all(|call| call.to != Assembler(1)));
+}
