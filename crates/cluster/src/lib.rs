@@ -22,6 +22,7 @@ pub mod grpc;
 mod limits;
 mod plan_log;
 pub mod protocol;
+mod segment;
 mod throttle;
 mod watchdog;
 

@@ -17,6 +17,9 @@ const GIANT_RECORD_BYTES: usize = 20 << 20;
 const FETCH_BYTES: usize = 6 << 20;
 /// With a longer reach, a topic's bytes have left the cache by the time their spans are pulled.
 const CACHED_MILLIS_MAX: u64 = 60_000;
+/// About 13 s on busy streams. Until its segment is complete, a plan is searched span by span, and a
+/// collector that is lost has saved no index of it. Shorter segments would make more objects in the store.
+const SEGMENT_PLANS: u64 = 32;
 
 /// What a budget leaves for data, after the program itself, its connections, the messages on their
 /// way, and the allocator's waste.
@@ -44,7 +47,11 @@ impl CollectorLimits {
         Self {
             index_bytes: data_bytes / 2,
             reply_bytes: (data_bytes / 128).min(REPLY_BYTES_MAX),
-            reading: ReaderLimits { readers, cached_bytes: data_bytes / 2 - readers * FETCH_BYTES },
+            reading: ReaderLimits {
+                readers,
+                cached_bytes: data_bytes / 2 - readers * FETCH_BYTES,
+                item_bytes: 0,
+            },
         }
     }
 
@@ -61,7 +68,15 @@ impl CollectorLimits {
             limits.reading.cached_bytes -= spare_bytes;
         }
         let record_bytes = if manifest.input == Format::Lines { 0 } else { GIANT_RECORD_BYTES };
-        Self { index_bytes: limits.index_bytes.min(data_bytes - record_bytes), ..limits }
+        limits.index_bytes = limits.index_bytes.min(data_bytes - record_bytes);
+        // Only OTLP's traces are held, and so pulled more than once.
+        let bounds = manifest.settings.bounds;
+        if manifest.topic.is_some() && manifest.input != Format::Lines && bounds.lookback.is_some()
+        {
+            limits.reading.item_bytes = limits.index_bytes / 4;
+            limits.index_bytes -= limits.reading.item_bytes;
+        }
+        limits
     }
 }
 
@@ -70,6 +85,9 @@ impl CollectorLimits {
 pub struct AssemblerLimits {
     /// For the blocks and error spans of recent plans. Older ones are read from the store again.
     pub plan_cache_bytes: usize,
+    /// How many plans make a segment of a long lookback. All assemblers should agree on it, or
+    /// collectors keep a merged index for each size. Only tests use another than the default.
+    pub segment_plans: u64,
     /// How many parts it works on at once. The limits below are for each of them.
     pub parts: usize,
     /// For the replies of all pulls that are under way.
@@ -91,6 +109,7 @@ impl AssemblerLimits {
         let part_bytes = ((data_bytes - plan_cache_bytes) / parts).min(1 << 30);
         Self {
             plan_cache_bytes,
+            segment_plans: SEGMENT_PLANS,
             parts,
             // Each reply is held twice for a moment.
             replies_bytes: part_bytes / 8,

@@ -9,7 +9,10 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 use etg_core::planner::{Capacity, Cause, Failure, IndexOutcome, IndexRequest};
-use etg_core::{Block, DecodeError, PartSummary, Rule, StreamId, WindowId};
+use etg_core::{
+    Block, BlockEntry, DecodeError, NodeIncarnation, PartSummary, Position, Positions, Rule,
+    StreamId, WindowId,
+};
 use etg_source::{Ends, SourceError};
 use etg_store::StoreError;
 use serde::{Deserialize, Serialize};
@@ -52,6 +55,8 @@ pub enum Call {
         /// Which of the window's parts.
         shard: u32,
     },
+    /// Assembler to collector. Answered with [`Answer::Found`].
+    Search(Search),
 }
 
 impl Call {
@@ -85,6 +90,53 @@ pub struct Slice {
     pub listed_in: WindowId,
     /// The window only looks back on the block, so few of its spans will be wanted.
     pub is_lookback: bool,
+}
+
+/// A block, with all that an assembler needs to know to pull from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedBlock {
+    /// The block.
+    pub block: Block,
+    /// The position of its first line or record.
+    pub first: Position,
+    /// The plan that lists it.
+    pub listed_in: WindowId,
+    /// The collector that indexed it.
+    pub indexed_by: NodeIncarnation,
+}
+
+impl ListedBlock {
+    /// The block of `entry`, which the plan `listed_in` has.
+    pub fn new(entry: &BlockEntry, listed_in: WindowId) -> Self {
+        let (block, indexed_by) = (entry.indexed.block, entry.indexed.indexed_by);
+        Self { block, first: entry.first, listed_in, indexed_by }
+    }
+
+    /// Its lines or records that lie at `positions`, if any do.
+    pub fn slice_at(&self, positions: &Positions, is_lookback: bool) -> Option<Slice> {
+        let lines = self.block.lines_at(self.first, positions)?;
+        Some(Slice { block: self.block, lines, listed_in: self.listed_in, is_lookback })
+    }
+}
+
+/// Names a list of [`ListedBlock`]s, and so their merged index, without spelling it out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlockListId {
+    /// No later plan than this lists any of the blocks. It tells when the index can be dropped.
+    pub last_plan: WindowId,
+    /// A hash of the list.
+    pub digest: u128,
+}
+
+/// Find the blocks in these lists that have spans with certain fingerprints.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Search {
+    /// Where to look.
+    pub lists: Vec<BlockListId>,
+    /// Empty, or the blocks of the first list, for a collector that has no merged index of them.
+    pub first_list: Vec<ListedBlock>,
+    /// An encoded [`etg_core::Filter`] that has all 32 bits of each fingerprint.
+    pub filter: Bytes,
 }
 
 /// List the fingerprints of one shard's spans in these slices.
@@ -133,6 +185,9 @@ pub enum Answer {
     Spans(Spans),
     /// The part that is in the store, whoever has written it.
     Assembled(PartSummary),
+    /// The blocks that match in the first so many lists. If those are none, then the collector has no
+    /// merged index of the first list yet, and is to be asked again with that list's blocks.
+    Found(Vec<ListedBlock>, usize),
 }
 
 /// How a node is.

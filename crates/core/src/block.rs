@@ -63,6 +63,12 @@ impl Block {
         Interval { stream: self.stream, from: self.start, until: self.end.end() }
     }
 
+    /// Which of its lines or records lie at `positions`, if any do, given that it starts at `first`.
+    pub fn lines_at(&self, first: Position, positions: &Positions) -> Option<Range<u32>> {
+        let line = |at: Position| (at - first).min(self.counts.positions) as u32;
+        Some(line(positions.start)..line(positions.end)).filter(|lines| !lines.is_empty())
+    }
+
     /// Whether indexing could have made this block. What passes is safe to compute with.
     pub fn is_plausible(&self) -> bool {
         let Counts { positions, bytes, spans, errors, .. } = self.counts;
@@ -126,7 +132,6 @@ impl BlockEntry {
 
     /// Which of the block's lines or records, numbered from 0, lie at `positions`, if any do.
     pub fn lines_at(&self, positions: &Positions) -> Option<Range<u32>> {
-        let line = |at: Position| (at - self.first).min(self.indexed.block.counts.positions) as u32;
-        Some(line(positions.start)..line(positions.end)).filter(|lines| !lines.is_empty())
+        self.indexed.block.lines_at(self.first, positions)
     }
 }

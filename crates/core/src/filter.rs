@@ -107,7 +107,7 @@ impl Filter {
 
     /// The fingerprints in a message that [`Self::encode`] has made with so many `bits`. Their
     /// dropped bits are zero.
-    pub(crate) fn list(message: &[u8], bits: u32) -> Result<Vec<Fingerprint>, DecodeError> {
+    pub fn list(message: &[u8], bits: u32) -> Result<Vec<Fingerprint>, DecodeError> {
         let (_, values) = decode_values(message).filter(|list| list.0 == bits).ok_or(MALFORMED)?;
         Ok(values.into_iter().map(Fingerprint).collect())
     }

@@ -41,7 +41,9 @@ pub use fingerprint_set::FingerprintSet;
 pub use format::Format;
 pub use gap::{Gap, Gaps};
 pub use id::{Fingerprint, Shard, TraceId};
-pub use index::{BlockIndex, Item, Layout, RECORD_INDEX_BYTES_MAX};
+pub use index::{
+    BlockIndex, Item, Layout, MergedIndex, MergedIndexBuilder, PackedIndex, RECORD_INDEX_BYTES_MAX,
+};
 pub use malformed::{Malformed, MalformedLine};
 pub use plan::{OutputCounts, PartSummary, Plan, RestartPoint, StreamPlan, WindowId};
 pub use rules::{Rule, RuleError, Rules};

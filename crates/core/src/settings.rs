@@ -56,6 +56,10 @@ pub struct Bounds {
 }
 
 impl Bounds {
+    /// Collectors search a lookback of up to this long span by span. In a longer one they search the
+    /// older blocks through merged indexes, which take a tenth of the memory and are kept in the store.
+    pub const SCANNED_MILLIS_MAX: u64 = 30_000;
+
     /// A reach in lines, and no lookback.
     pub fn lines(reach: u64) -> Self {
         Self { reach: Distance::lines(reach), lookback: None }

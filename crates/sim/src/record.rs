@@ -130,7 +130,7 @@ impl CallKind {
             Call::Probe { .. } | Call::Report { .. } => Self::Probe,
             Call::Ends(_) => Self::Ends,
             Call::Index(_) => Self::Index,
-            Call::ListSpans(_) | Call::Pull(_) => Self::Pull,
+            Call::Search(_) | Call::ListSpans(_) | Call::Pull(_) => Self::Pull,
             Call::Assemble { .. } => Self::Assemble,
         }
     }

@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::byte_cache::ByteCache;
 use crate::cached_block::{CachedBlock, Copy};
 use crate::indexer::{Indexer, Tools};
+use crate::item_cache::ItemCache;
 use crate::source::{Change, Source, SourceError, open_one};
 
 /// Once it has one block, [`BlockReader::index`] starts on no other after this long. A slow server, or
@@ -25,6 +26,8 @@ pub struct ReaderLimits {
     pub readers: usize,
     /// How many of the newest bytes of a remote source are kept.
     pub cached_bytes: usize,
+    /// The memory for the items that were last pulled from a remote source, if they may be pulled again.
+    pub item_bytes: usize,
 }
 
 /// A block that was just indexed.
@@ -45,6 +48,7 @@ pub struct BlockReader {
     source: Box<dyn Source>,
     format: Format,
     cache: Option<ByteCache>,
+    pulled: Option<ItemCache>,
     /// One permit for each of the `scratches`.
     readers: Semaphore,
     scratches: Vec<Mutex<Vec<u8>>>,
@@ -56,6 +60,8 @@ impl BlockReader {
     pub fn new(source: Box<dyn Source>, format: Format, limits: ReaderLimits) -> Self {
         Self {
             cache: source.is_remote().then(|| ByteCache::new(limits.cached_bytes)),
+            pulled: (source.is_remote() && limits.item_bytes > 0)
+                .then(|| ItemCache::new(limits.item_bytes)),
             source,
             format,
             readers: Semaphore::new(limits.readers),
@@ -168,7 +174,17 @@ impl BlockReader {
         // First the items are laid out with blanks, which are then filled in the order of the block.
         let (mut copies, start) = (Vec::with_capacity(items.len()), out.len());
         out.reserve(items.iter().map(Item::framed_bytes).sum());
+        let mut uncached = Vec::new();
         for item in items {
+            if let Some(pulled) = &self.pulled {
+                let at = out.len();
+                out.resize(at + item.framed_bytes(), 0);
+                if pulled.read(&block.block, item, &mut out[at..]) {
+                    continue;
+                }
+                uncached.push((item, at..out.len()));
+                out.truncate(at);
+            }
             item.write(out, |from: Range<u32>, out| {
                 let to = out.len();
                 out.resize(to + from.len(), 0);
@@ -187,10 +203,13 @@ impl BlockReader {
         let is_unchanged = |item: &Item| {
             rest.split_off(..item.framed_bytes()).is_some_and(|it| item.recognises(it))
         };
-        match items.iter().all(is_unchanged) {
-            true => Ok(self.cache.is_some() && !copies.is_empty()),
-            false => Err(Change::Replaced.into()),
+        if !items.iter().all(is_unchanged) {
+            return Err(Change::Replaced.into());
         }
+        if let Some(pulled) = &self.pulled {
+            uncached.into_iter().for_each(|(item, at)| pulled.insert(&block.block, item, &out[at]));
+        }
+        Ok(self.cache.is_some() && !copies.is_empty())
     }
 
     async fn copy_from_source(

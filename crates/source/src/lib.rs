@@ -12,6 +12,7 @@ mod byte_cache;
 mod cached_block;
 mod files;
 mod indexer;
+mod item_cache;
 mod source;
 
 pub use block_reader::{BlockReader, NewBlock, ReaderLimits};

@@ -25,7 +25,7 @@ impl Rig {
     fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
         let files = Box::new(Files::new(dir.path(), &["a.log".into()], true));
-        let limits = ReaderLimits { readers: 1, cached_bytes: 0 };
+        let limits = ReaderLimits { readers: 1, cached_bytes: 0, item_bytes: 0 };
         Self { dir, reader: BlockReader::new(files, Format::Lines, limits) }
     }
 

@@ -8,6 +8,7 @@
 //! | `windows/G/N-S.HASH.page` | Earlier pages of a part that is too large for one object |
 //! | `gaps/N` | A [`Gap`](etg_core::Gap) in a topic that an operator has accepted |
 //! | `low-watermarks/N` | The Nth [`LowWatermark`]: where the output starts, once retention has deleted some |
+//! | `merged-indexes/N-DIGEST` | A collector's index of some blocks that plans up to N list. It is only a cache |
 //! | `exports/NAME/...` | An exporter's [`CheckpointLog`] |
 //! | `cluster-info`, `halt` | The cluster info and the reason for a halt. Only these are replaced, and no output depends on them |
 //! | `end` | Says that the streams have ended and every part is there |
@@ -26,6 +27,7 @@ mod gaps;
 mod location;
 mod low_watermark;
 mod manifest;
+mod merged_indexes;
 mod names;
 mod output;
 mod part;

@@ -2,10 +2,12 @@
 //!
 //! `part` applies the window rule, `pull` gets the spans from the collectors, and `sorter` puts them in
 //! order. Each works in bounded memory, so a part can be of any size, whatever IDs producers choose.
+//! `search` tells `pull` which of the old blocks in a long lookback are worth asking about.
 
 mod node;
 mod part;
 mod pull;
+mod search;
 mod sorter;
 
 pub use self::node::Assembler;

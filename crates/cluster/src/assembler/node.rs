@@ -135,7 +135,10 @@ impl Assembler {
         drop(stored);
         let gaps = &watchdog.during(store.gaps(manifest)).await?;
         let (collectors, format) = (&*self.collectors(), manifest.input);
-        let puller = Puller { collectors, plans, plan: &plan, shard, gaps, format, limits };
+        let group = |stream| collectors.group(stream);
+        let segments = &plans.segments(&plan, gaps, limits.segment_plans, group).await?;
+        let puller =
+            Puller { collectors, plans, plan: &plan, segments, shard, gaps, format, limits };
         let spare = self.spare_sorters.lock().unwrap().pop();
         let mut sorters = spare.unwrap_or_else(|| Sorters::new(limits.sort_bytes));
         let part = PartMaker { puller, sorters: &mut sorters, part }.run().await?;

@@ -6,9 +6,10 @@
 //! records then applies the window rule to each trace in turn.
 
 use etg_core::{
-    BlockEntry, ErrorSpan, Evidence, FingerprintSet, Position, Positions, StreamPlan, TraceId,
+    BlockEntry, Evidence, Fingerprint, FingerprintSet, Position, Positions, StreamPlan, TraceId,
 };
 use etg_store::PartWriter;
+use futures::{StreamExt, TryStreamExt};
 
 use super::pull::Puller;
 use super::sorter::{Record, SortKey, Sorter};
@@ -56,14 +57,14 @@ impl<'store> PartMaker<'_, 'store> {
         self.part.set_possibly_incomplete(has_lost_blocks || gaps.are_near(plan));
 
         let errors = &mut self.sorters.errors;
-        sort_errors(&self.puller, Errors::Candidates, errors, |span| {
-            candidates.insert(span.fingerprint);
+        sort_errors(&self.puller, Errors::Candidates, errors, |fingerprint| {
+            candidates.insert(fingerprint);
             true
         })
         .await?;
-        sort_errors(&self.puller, Errors::Earlier, errors, |span| {
-            earlier.iter_mut().for_each(|earlier| earlier.insert(span.fingerprint));
-            candidates.may_contain(span.fingerprint)
+        sort_errors(&self.puller, Errors::Earlier, errors, |fingerprint| {
+            earlier.iter_mut().for_each(|earlier| earlier.insert(fingerprint));
+            candidates.may_contain(fingerprint)
         })
         .await?;
 
@@ -78,9 +79,10 @@ impl<'store> PartMaker<'_, 'store> {
     /// Empty sets for the candidates and, if there can be late spans, for the traces with an earlier
     /// error. Also says whether a gap has taken any block that the window reads.
     async fn size_sets(&self) -> Result<(FingerprintSet, Option<FingerprintSet>, bool), CallError> {
-        let Puller { plans, plan, gaps, limits, .. } = self.puller;
-        let (mut candidates, mut earlier, mut has_lost_blocks) = (0, 0, false);
-        let mut blocks = plans.blocks(plan);
+        let Puller { plans, plan, segments, gaps, limits, .. } = self.puller;
+        let (mut candidates, mut has_lost_blocks) = (0, false);
+        let mut earlier: u64 = segments.iter().map(|segment| segment.errors).sum();
+        let mut blocks = plans.blocks_outside(plan, segments);
         while let Some((_, entries)) = blocks.next().await? {
             for entry in entries.iter() {
                 let block = &entry.indexed.block;
@@ -107,7 +109,7 @@ impl<'store> PartMaker<'_, 'store> {
         };
         self.puller.pull(&earlier, StreamPlan::new_range, &mut self.sorters.spans, on_span).await?;
         if !pulled.is_empty() {
-            let is_pulled = |span: &ErrorSpan| pulled.may_contain(span.fingerprint);
+            let is_pulled = |fingerprint| pulled.may_contain(fingerprint);
             sort_errors(&self.puller, Errors::Earlier, &mut self.sorters.spans, is_pulled).await?;
             self.write_sorted(Evidence::is_late).await?;
         }
@@ -188,23 +190,42 @@ impl Errors {
     }
 }
 
-/// Shows `choose` each of the shard's `errors`, and gives `sorter` the evidence of those it chooses.
+/// Shows `choose` the fingerprint of each of the shard's `errors`, and gives `sorter` the evidence of
+/// those it chooses.
+///
+/// A segment knows only the fingerprints of each plan's error spans, and the plan is read only if one
+/// of them is chosen. So `choose` may be shown a fingerprint twice, and also some of error spans that
+/// have just left the lookback range. The evidence is exact all the same.
 async fn sort_errors(
     puller: &Puller<'_>,
     errors: Errors,
     sorter: &mut Sorter,
-    mut choose: impl FnMut(&ErrorSpan) -> bool + Send,
+    mut choose: impl FnMut(Fingerprint) -> bool + Send,
 ) -> Result<(), CallError> {
-    let (plan, mut blocks, mut steps) = (puller.plan, puller.plans.blocks(puller.plan), 0);
-    while let Some((_, entries)) = blocks.next().await? {
+    let Puller { plans, plan, segments, shard, .. } = *puller;
+    let mut choose = |fingerprint| plan.shard_of(fingerprint) == Some(shard) && choose(fingerprint);
+    let (mut chosen_windows, mut steps) = (Vec::new(), 0);
+    for segment in segments.iter().filter(|_| matches!(errors, Errors::Earlier)) {
+        for (window, fingerprints) in segment.error_fingerprints() {
+            let is_chosen =
+                fingerprints.is_none_or(|all| all.iter().filter(|&&it| choose(it)).count() > 0);
+            chosen_windows
+                .extend((is_chosen && window >= plan.first_plan_needed).then_some(window.0));
+            steps += fingerprints.map_or(0, <[_]>::len) / 64;
+            yield_now_and_then(&mut steps).await;
+        }
+    }
+    let mut chosen = plans.read_all(plan, chosen_windows.into_iter()).fuse();
+    let mut others = plans.blocks_outside(plan, segments);
+    while let Some((_, entries)) = match chosen.try_next().await? {
+        None => others.next().await?,
+        next => next,
+    } {
         for entry in entries.iter().filter(|entry| errors.may_be_in(puller, entry)) {
             let positions = errors.positions(puller, entry);
             for span in entry.indexed.errors.iter() {
                 let position = entry.first + span.line.into();
-                if positions.contains(&position)
-                    && plan.shard_of(span.fingerprint) == Some(puller.shard)
-                    && choose(&span)
-                {
+                if positions.contains(&position) && choose(span.fingerprint) {
                     let evidence = Evidence::of_error(plan, entry.indexed.block.stream, position);
                     sorter.push(SortKey::of_evidence(span.trace_id(), evidence), &[]).await?;
                 }

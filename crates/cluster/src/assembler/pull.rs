@@ -4,8 +4,11 @@
 //! sent a filter of them. In a burst on a large cluster, or in a backlog, there are more wanted traces
 //! than one collector has spans. That collector is then first asked for its own fingerprints, and is
 //! sent a filter of just those among them that are wanted.
+//!
+//! Of the blocks in the segments of a long lookback, only those are pulled from that a search has found.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use etg_core::{
@@ -16,13 +19,15 @@ use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, MutexGuard};
 
+use super::search::Searcher;
 use super::sorter::{SortKey, Sorter};
 use crate::dispatch::{Collectors, Route};
 use crate::limits::AssemblerLimits;
 use crate::plan_log::PlanLog;
 use crate::protocol::{
-    Answer, Call, CallError, ListSpans, Place, Pull, REPLY_BYTES_MAX, Slice, Spans,
+    Answer, Call, CallError, ListSpans, ListedBlock, Place, Pull, REPLY_BYTES_MAX, Slice, Spans,
 };
+use crate::segment::Segment;
 
 /// A call names no more slices than this, nor many more spans, so that it stays small and short.
 const CALL_SLICES_MAX: usize = 2048;
@@ -36,6 +41,8 @@ pub struct Puller<'a> {
     pub collectors: &'a Collectors,
     pub plans: &'a PlanLog,
     pub plan: &'a Plan,
+    /// These stand for most of the plans of a long lookback.
+    pub segments: &'a [Arc<Segment>],
     pub shard: Shard,
     pub gaps: &'a Gaps,
     pub format: Format,
@@ -99,23 +106,44 @@ impl Puller<'_> {
         let (sink, giant) = (Mutex::new((sorter, on_span as OnSpan)), Mutex::default());
         let mut pulling =
             Pulling { puller: self, wanted, sink, giant, filter: None, reply_bytes: 0 };
-        let (mut blocks, mut targets) = (self.plans.blocks(self.plan), Vec::new());
-        while let Some((listed_in, entries)) = blocks.next().await? {
-            for entry in entries.iter().filter(|entry| !self.gaps.has_lost(&entry.indexed.block)) {
-                let (block, indexed_by) = (entry.indexed.block, entry.indexed.indexed_by);
-                let ranges = &self.plan.streams[block.stream.index()];
-                let is_lookback = entry.positions().end <= ranges.owned.start;
-                if let Some(lines) = entry.lines_at(&range(ranges)) {
-                    let slice = Slice { block, lines, listed_in, is_lookback };
-                    targets.push(Target { slice, first: entry.first, indexed_by });
+        let (mut skipped, mut targets) = (self.segments, Vec::new());
+        // Segments lie before the owned range.
+        if !skipped.is_empty()
+            && self.plan.streams.iter().any(|it| range(it).start < it.owned.start)
+        {
+            if let Some(wanted) = wanted.listed() {
+                let Self { collectors, plans, plan, segments, .. } = *self;
+                let mut searcher = Searcher::new(collectors, plans, plan, segments, wanted);
+                while let Some(found) = searcher.next(self.limits.replies_bytes).await? {
+                    targets.extend(found.iter().filter_map(|listed| self.target(listed, range)));
+                    if size_of_val(&targets[..]) > self.limits.set_bytes {
+                        pulling.pull_batch(std::mem::take(&mut targets)).await?;
+                    }
                 }
+            } else {
+                // Too many traces are wanted to send them, so every block must be asked about.
+                skipped = &[];
             }
+        }
+        let mut blocks = self.plans.blocks_outside(self.plan, skipped);
+        while let Some((listed_in, entries)) = blocks.next().await? {
+            let listed = entries.iter().map(|entry| ListedBlock::new(entry, listed_in));
+            targets.extend(listed.filter_map(|listed| self.target(&listed, range)));
             if size_of_val(&targets[..]) > self.limits.set_bytes {
                 drop(entries);
                 pulling.pull_batch(std::mem::take(&mut targets)).await?;
             }
         }
         pulling.pull_batch(targets).await
+    }
+
+    /// What is to be pulled from a block, if any of it lies in the `range` of its stream.
+    fn target(&self, listed: &ListedBlock, range: fn(&StreamPlan) -> Positions) -> Option<Target> {
+        let ListedBlock { block, first, indexed_by, .. } = *listed;
+        let ranges = &self.plan.streams[block.stream.index()];
+        let is_lookback = first + block.counts.positions <= ranges.owned.start;
+        let slice = listed.slice_at(&range(ranges), is_lookback)?;
+        (!self.gaps.has_lost(&block)).then_some(Target { slice, first, indexed_by })
     }
 }
 

@@ -8,6 +8,8 @@ use etg_core::{Block, Offset, StreamId, WindowId};
 use etg_source::CachedBlock;
 use tracing::warn;
 
+use super::merging::MergedList;
+use crate::protocol::BlockListId;
 use crate::throttle::Throttle;
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
@@ -24,6 +26,10 @@ fn key(block: &Block) -> Key {
 /// Blocks are ordered by the plan that lists them, and the oldest go first. Every window goes through
 /// its lookback from the start, so evicting the least recently used would always drop the very block
 /// that is needed next.
+///
+/// When memory is short, what is cheapest to do without goes first. That is the index of a block that
+/// has been merged, as such a block is asked about only if it matches. Next are the merged indexes,
+/// which can be loaded from the store. The other blocks would have to be read again by every window.
 pub struct Cache {
     bytes_max: usize,
     bytes: usize,
@@ -31,14 +37,26 @@ pub struct Cache {
     by_age: BTreeSet<(WindowId, Key)>,
     /// Those of `by_age` that can be made smaller, which is tried before any is dropped.
     compressible: BTreeSet<(WindowId, Key)>,
+    merged: BTreeMap<BlockListId, Arc<MergedList>>,
+    /// The last plan that any merged index so far was for.
+    merged_until: Option<WindowId>,
     warnings: Throttle,
 }
 
 impl Cache {
     pub fn new(bytes_max: usize) -> Self {
-        let (blocks, by_age, compressible) = Default::default();
+        let (blocks, by_age, compressible, merged) = Default::default();
         let warnings = Throttle::new(1, WARNING_INTERVAL);
-        Self { bytes_max, bytes: 0, blocks, by_age, compressible, warnings }
+        Self {
+            bytes_max,
+            bytes: 0,
+            blocks,
+            by_age,
+            compressible,
+            merged,
+            merged_until: None,
+            warnings,
+        }
     }
 
     /// The memory that `cached` takes in the cache.
@@ -63,12 +81,33 @@ impl Cache {
         self.link(listed_in, cached);
     }
 
+    /// The merged index of a list of blocks, if it is held.
+    pub fn merged(&self, id: BlockListId) -> Option<Arc<MergedList>> {
+        self.merged.get(&id).cloned()
+    }
+
+    /// Keeps a merged index, unless there is room only for newer ones.
+    pub fn insert_merged(&mut self, list: Arc<MergedList>) {
+        self.merged_until = self.merged_until.max(Some(list.id.last_plan));
+        self.bytes += list.bytes();
+        self.bytes -= self.merged.insert(list.id, list).map_or(0, |old| old.bytes());
+        self.shrink_to(self.bytes_max);
+    }
+
+    fn drop_oldest_merged(&mut self) {
+        self.bytes -= self.merged.pop_first().map_or(0, |(_, list)| list.bytes());
+    }
+
     /// Drops the blocks that only plans before `first_plan_needed` list, and any excess over the limit.
     pub fn forget_before(&mut self, first_plan_needed: WindowId) {
         while let Some(&(_, key)) =
             self.by_age.first().filter(|oldest| oldest.0 < first_plan_needed)
         {
             self.unlink(key);
+        }
+        while self.merged.first_key_value().is_some_and(|(id, _)| id.last_plan < first_plan_needed)
+        {
+            self.drop_oldest_merged();
         }
         self.shrink_to(self.bytes_max);
     }
@@ -83,8 +122,15 @@ impl Cache {
                 self.compressible.remove(&(listed_in, key));
                 continue;
             }
-            let Some(&(_, oldest)) = self.by_age.first() else { return };
-            self.unlink(oldest);
+            match self.by_age.first().copied() {
+                Some((listed_in, key)) if Some(listed_in) <= self.merged_until => {
+                    self.unlink(key);
+                    continue;
+                }
+                _ if !self.merged.is_empty() => self.drop_oldest_merged(),
+                Some((_, key)) => drop(self.unlink(key)),
+                None => return,
+            }
             if self.warnings.allows() {
                 warn!(
                     "what windows look back on does not fit this collector's memory, so blocks are \

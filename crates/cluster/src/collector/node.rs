@@ -12,17 +12,20 @@ use std::time::Duration;
 use async_trait::async_trait;
 use etg_core::planner::{Capacity, IndexOutcome};
 use etg_core::{
-    Counts, DecodeError, Filter, Format, IndexedBlock, NodeIncarnation, Rules, Shard, StreamId,
-    WindowId,
+    Counts, DecodeError, Filter, Format, IndexedBlock, MergedIndex, NodeIncarnation, Rules, Shard,
+    StreamId, WindowId,
 };
 use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError};
+use etg_store::Store;
 use tokio::time::{Instant, sleep};
 
 use super::cache::Cache;
+use super::merging::{Merge, MergedList, SavedIndexes};
 use super::reply::Reply;
 use crate::limits::CollectorLimits;
 use crate::protocol::{
-    Answer, Call, CallError, Health, Index, ListSpans, Node, Place, Pull, Slice,
+    Answer, BlockListId, Call, CallError, Health, Index, ListSpans, ListedBlock, Node, Place, Pull,
+    Search, Slice,
 };
 
 /// A call that makes the collector read again is answered in part after this long. If the collector is
@@ -43,6 +46,10 @@ pub struct Collector {
     /// Held while a block is read again. Several parts may want the same block, and then wait for
     /// one reading instead of making one each.
     rereading: tokio::sync::Mutex<()>,
+    /// Held while a merged index is made or loaded, as there is memory for only one of those at a
+    /// time. It keeps a merge that has had to stop, for the next call to go on with.
+    merging: tokio::sync::Mutex<Option<Merge>>,
+    saved: SavedIndexes,
     /// All that it has indexed, and the memory that this took, for estimating its capacity.
     indexed: Mutex<(Counts, u64)>,
     /// It reads nothing more, and only answers from its cache.
@@ -61,9 +68,26 @@ impl Collector {
         incarnation: u64,
     ) -> Self {
         let reader = BlockReader::new(source, format, limits.reading);
-        let (rereading, indexed, is_leaving, blocks_served) = Default::default();
+        let (rereading, merging, indexed, is_leaving, blocks_served) = Default::default();
         let cache = Mutex::new(Cache::new(limits.index_bytes));
-        Self { reader, incarnation, limits, cache, rereading, indexed, is_leaving, blocks_served }
+        let saved = SavedIndexes::new(None);
+        Self {
+            reader,
+            incarnation,
+            limits,
+            cache,
+            rereading,
+            merging,
+            saved,
+            indexed,
+            is_leaving,
+            blocks_served,
+        }
+    }
+
+    /// Makes it save its merged indexes in `store`, and look there for those of other collectors.
+    pub fn saving_indexes_in(self, store: Store) -> Self {
+        Self { saved: SavedIndexes::new(Some(store)), ..self }
     }
 
     /// Leaves new blocks to others, and returns once its own are no longer asked about. No one then
@@ -196,6 +220,77 @@ impl Collector {
         Ok(Some(cached))
     }
 
+    async fn search(&self, search: Search) -> Result<Answer, CallError> {
+        let (wanted, started) = (Filter::list(&search.filter, u32::BITS)?, Instant::now());
+        let (mut found, mut searched) = (Vec::new(), 0);
+        for &id in &search.lists {
+            let held = self.cache.lock().unwrap().merged(id);
+            let merged = match held {
+                Some(merged) => Some(merged),
+                None if searched == 0 && !search.first_list.is_empty() => {
+                    self.merge(id, &search.first_list).await?
+                }
+                None if searched == 0 || started.elapsed() <= REREAD_TIME_MAX => {
+                    self.load(id).await
+                }
+                None => None,
+            };
+            let Some(merged) = merged else { break };
+            found.extend(merged.find(&wanted));
+            searched += 1;
+            if found.len() >= MergedIndex::BLOCKS_MAX {
+                break;
+            }
+        }
+        Ok(Answer::Found(found, searched))
+    }
+
+    /// The merged index of a list, if some collector has saved it.
+    async fn load(&self, id: BlockListId) -> Option<Arc<MergedList>> {
+        let _one_at_a_time = self.merging.lock().await;
+        if let Some(merged) = self.cache.lock().unwrap().merged(id) {
+            return Some(merged);
+        }
+        let merged = self.saved.load(id).await?;
+        self.cache.lock().unwrap().insert_merged(merged.clone());
+        Some(merged)
+    }
+
+    /// Works on the merged index of `blocks`, and returns it if it is then complete.
+    ///
+    /// A merge that has had to stop is finished first, even if it is of another list. Otherwise two
+    /// assemblers could make the collector drop each other's work for ever.
+    async fn merge(
+        &self,
+        id: BlockListId,
+        blocks: &[ListedBlock],
+    ) -> Result<Option<Arc<MergedList>>, CallError> {
+        let mut unfinished = self.merging.lock().await;
+        if let Some(merged) = self.cache.lock().unwrap().merged(id) {
+            return Ok(Some(merged));
+        }
+        let merge = match &mut *unfinished {
+            Some(merge) => merge,
+            None => unfinished.insert(Merge::new(id, blocks)?),
+        };
+        let (started, mut is_first) = (Instant::now(), true);
+        while let Some(ListedBlock { block, listed_in, .. }) = merge.next_block() {
+            let slice = Slice { block, lines: 0..0, listed_in, is_lookback: true };
+            match self.block(&slice, std::mem::take(&mut is_first), started).await {
+                Ok(Some(cached)) => merge.add(&cached),
+                Ok(None) => return Ok(None),
+                Err(error) => {
+                    *unfinished = None;
+                    return Err(error);
+                }
+            }
+        }
+        let (merged, content) = unfinished.take().expect("it was just completed").finish();
+        self.cache.lock().unwrap().insert_merged(merged.clone());
+        self.saved.save(merged.id, &content).await;
+        Ok(Some(merged).filter(|merged| merged.id == id))
+    }
+
     async fn list_spans(&self, list: ListSpans) -> Result<Answer, CallError> {
         let ListSpans { slices, shard, shards, shard_key, bits } = list;
         let (started, shard) = (Instant::now(), Shard::new(shard, shards));
@@ -257,6 +352,7 @@ impl Node for Collector {
             }
             Call::Ends(streams) => self.ends(&streams).await,
             Call::Index(index) => self.index(index).await,
+            Call::Search(search) => self.search(search).await,
             Call::ListSpans(list) => self.list_spans(list).await,
             Call::Pull(pull) => self.pull(pull).await,
             Call::Assemble { .. } | Call::Report { .. } => {

@@ -22,7 +22,7 @@ use tracing::{info, warn};
 
 use super::driver::{Driver, Outcome};
 use super::halt::{Halt, retry};
-use super::retention::{Retainer, Retention};
+use super::retention::{Retainer, Retention, delete_merged_indexes};
 use super::wait_log::WaitLog;
 use crate::assembler::Assembler;
 use crate::dispatch::Peers;
@@ -207,6 +207,7 @@ impl Coordinator {
             result = driver.run(self.pace, &mut known, |failure| self.warn(&failure.reason)) => result,
             () = self.await_rival() => Ok(Outcome::Overtaken),
             never = self.retainer.run(&self.assembler.store) => match never {},
+            never = delete_merged_indexes(&self.assembler) => match never {},
             never = WaitLog::default().run(&self.assembler) => match never {},
         };
         // A leader that has fallen behind another may find its windows deleted, or the records that they

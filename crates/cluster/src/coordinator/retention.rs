@@ -12,6 +12,10 @@ use etg_store::{LowWatermark, Store, StoreError, StoredPlan};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
+use crate::assembler::Assembler;
+
+/// How often the merged indexes that are no longer needed are deleted.
+const MERGED_INDEXES_INTERVAL: Duration = Duration::from_secs(30);
 /// The low watermark moves in steps of this share of a limit, as every low watermark is kept for good.
 const STEP_DIVISOR: u32 = 32;
 
@@ -118,6 +122,25 @@ impl Retainer {
         let mut newest = self.newest.lock().unwrap();
         newest.take_if(|(window, _)| *window != latest);
         newest.get_or_insert((latest, Instant::now())).1
+    }
+}
+
+/// Deletes the merged indexes that the lookback has passed, for ever. They are larger than the output
+/// and of no further use, so this does not depend on any [`Retention`].
+pub async fn delete_merged_indexes(assembler: &Assembler) -> Infallible {
+    let mut deleted_before = WindowId(0);
+    loop {
+        sleep(MERGED_INDEXES_INTERVAL).await;
+        let first_plan_needed = assembler.leadership.lock().unwrap().as_ref().and_then(|planner| {
+            let plan = planner.as_ref()?.oldest_plan()?;
+            plan.settings.bounds.lookback.map(|_| plan.first_plan_needed)
+        });
+        if let Some(first) = first_plan_needed.filter(|&first| first > deleted_before) {
+            match assembler.store.delete_merged_indexes_before(first).await {
+                Ok(()) => deleted_before = first,
+                Err(error) => warn!("cannot delete old merged indexes from the store: {error}"),
+            }
+        }
     }
 }
 

@@ -119,9 +119,12 @@ impl Driver<'_> {
     }
 
     pub async fn finish(&self, last: WindowId, part_summaries: Vec<PartSummary>) -> Performed {
-        let Assembler { store, watchdog, .. } = self.assembler;
+        let Assembler { store, manifest, watchdog, .. } = self.assembler;
         // Best effort, and before the end is recorded, at which the nodes stop.
         _ = watchdog.during(self.retainer.enforce(store)).await;
+        if manifest.settings.bounds.lookback.is_some() {
+            _ = watchdog.during(store.delete_merged_indexes_before(last.next())).await;
+        }
         self.with_store(Task::CreatePlan, || store.end(last, &part_summaries)).await?;
         Ok(Some(Outcome::AllDone))
     }

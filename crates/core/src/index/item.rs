@@ -45,6 +45,11 @@ impl Item<'_> {
         self.context.iter().copied().flatten().chain([&self.span]).cloned()
     }
 
+    /// Where in the block the span starts, which tells it from the block's other spans.
+    pub fn span_start(&self) -> u32 {
+        self.span.start
+    }
+
     /// The item's size, with its framing.
     #[inline]
     pub fn framed_bytes(&self) -> usize {

@@ -26,6 +26,8 @@ pub struct Summary {
     pub entered_after: Option<Instant>,
     /// The first plan that lists any of it.
     listed_in: WindowId,
+    /// How many blocks it stands for.
+    blocks: usize,
 }
 
 impl Summary {
@@ -44,6 +46,7 @@ impl Summary {
     fn absorb(&mut self, next: &Self) {
         (self.positions.end, self.offsets.end) = (next.positions.end, next.offsets.end);
         (self.totals.end, self.entered.end) = (next.totals.end, next.entered.end);
+        self.blocks += next.blocks;
         match (self.errors.is_empty(), next.errors.is_empty()) {
             (_, true) => {}
             (true, false) => self.errors = next.errors.clone(),
@@ -112,16 +115,33 @@ impl History {
             entered: entry.entered.clone(),
             entered_after,
             listed_in,
+            blocks: 1,
         });
-        if self.summaries.len() > summaries_max.max(4 * UNMERGED) {
-            let newest = self.summaries.split_off(self.summaries.len() - UNMERGED);
-            let merged = self.summaries.make_contiguous().chunks(2).map(|pair| {
-                let mut merged = pair[0].clone();
-                pair[1..].iter().for_each(|next| merged.absorb(next));
-                merged
-            });
-            self.summaries = merged.chain(newest).collect();
+        if self.summaries.len() >= summaries_max.max(2 * UNMERGED) {
+            self.merge_older();
         }
+    }
+
+    /// Merges all but the newest summaries into at most two thirds as many, of about equal size.
+    ///
+    /// A summary is forgotten only once all of it has left the lookback. If the oldest were merged
+    /// with its neighbour every time, its end would move forward faster than a long lookback does,
+    /// and windows would go on reading from its start for ever.
+    fn merge_older(&mut self) {
+        let older = self.summaries.len() - UNMERGED;
+        let blocks: usize = self.summaries.range(..older).map(|summary| summary.blocks).sum();
+        let blocks_max = (3 * blocks).div_ceil(older);
+        let mut last = 0;
+        for place in 1..older {
+            let next = self.summaries[place].clone();
+            if self.summaries[last].blocks + next.blocks <= blocks_max {
+                self.summaries[last].absorb(&next);
+            } else {
+                last += 1;
+                self.summaries[last] = next;
+            }
+        }
+        self.summaries.drain(last + 1..older);
     }
 
     pub fn forget_before(&mut self, position: Position) {

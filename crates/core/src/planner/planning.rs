@@ -20,6 +20,11 @@ impl Planner {
         self.open(plan, true, now);
     }
 
+    /// The plan of the oldest window that is not finished, or else the newest plan.
+    pub fn oldest_plan(&self) -> Option<&Plan> {
+        self.open_windows.front().map(|open| &*open.plan).or(self.stored.as_deref())
+    }
+
     fn windows(&self) -> Windows<'_> {
         Windows { streams: &self.histories, cuts: &self.cuts, bounds: self.setup.settings.bounds }
     }

@@ -115,8 +115,20 @@ impl Windows<'_> {
     /// minute. If it is far more than collectors can keep, each of those windows would read all of it
     /// again. Instead, such a window waits until it leaves at least half of what it reads behind for
     /// good, so the total that is read stays in proportion to the backlog.
+    ///
+    /// Only the last [`Bounds::SCANNED_MILLIS_MAX`] of a longer lookback count. What is older is read
+    /// just once more, to make merged indexes of it. So a lookback of minutes never makes a window
+    /// wait longer than one of half a minute would.
     pub fn should_grow(&self, end: &[Position], searchable_spans: u64) -> bool {
         let Some(reach) = self.bounds.reach.millis else { return false };
+        let mut bounds = self.bounds;
+        if let Some(Distance { millis: Some(millis), .. }) = &mut bounds.lookback {
+            *millis = Bounds::SCANNED_MILLIS_MAX.max(reach).min(*millis);
+        }
+        Windows { bounds, ..*self }.would_read_much_again(end, searchable_spans, reach)
+    }
+
+    fn would_read_much_again(&self, end: &[Position], searchable_spans: u64, reach: u64) -> bool {
         let start = self.start();
         let (read_start, read_end) = (self.read_start(&start), self.read_end(end));
         let half = self.estimate(&read_start, &read_end).spans / 2;

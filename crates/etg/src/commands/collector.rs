@@ -51,7 +51,8 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let source = args.streams.open(&manifest, &args.end, args.node.memory)?;
     let limits = CollectorLimits::for_store(args.node.memory, &manifest);
     let started = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    let collector = Collector::new(source, manifest.input, limits, started.as_millis() as u64);
+    let collector = Collector::new(source, manifest.input, limits, started.as_millis() as u64)
+        .saving_indexes_in(store.clone());
     let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);
     let leave = async {
         terminated.await;

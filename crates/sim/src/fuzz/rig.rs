@@ -66,7 +66,7 @@ pub fn store(memory: &InMemory) -> Store {
 }
 
 pub fn collector() -> Collector {
-    let reading = ReaderLimits { readers: 1, cached_bytes: 0 };
+    let reading = ReaderLimits { readers: 1, cached_bytes: 0, item_bytes: 0 };
     let limits = CollectorLimits { index_bytes: 4 << 10, reply_bytes: 40, reading };
     Collector::new(Box::new(Texts), Format::Lines, limits, 1)
 }

@@ -16,6 +16,7 @@ pub fn roomy(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
     let mut layout = Layout::new(streams, collectors, rng.usize(2..=4));
     // The smaller size makes a shard for about every eight error spans.
     layout.pace.shard_bytes = pick(rng, &[1_200, layout.pace.shard_bytes]);
+    layout.assemblers.iter_mut().for_each(|limits| limits.segment_plans = 4);
     let shape = Shape {
         streams,
         reach: rng.u64(1..=5),
@@ -30,7 +31,7 @@ pub fn roomy(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
 /// Limits so small that every boundary is hit all the time.
 pub fn cramped(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
     let has_overlong_line = chance(rng, 1);
-    let collectors = (0..rng.usize(1..=6)).map(|_| CollectorLimits {
+    let collectors = (0..rng.usize(1..=6)).map(|id| CollectorLimits {
         index_bytes: pick(rng, &[0, 2_000, 1 << 20, 1 << 20]),
         reply_bytes: pick(rng, &[1, 100, 1 << 20]),
         reading: ReaderLimits {
@@ -40,10 +41,12 @@ pub fn cramped(rng: &mut Rng, streams: usize) -> (Layout, Shape) {
             } else {
                 pick(rng, &[60, 2_000, 1 << 20])
             },
+            item_bytes: [0, 4_000, 1 << 20][id % 3],
         },
     });
     let collectors = collectors.collect();
-    let assemblers = (0..rng.usize(1..=4)).map(|_| AssemblerLimits {
+    let assemblers = (0..rng.usize(1..=4)).map(|id| AssemblerLimits {
+        segment_plans: [2, 2, 1, 5][(streams + id / 2) % 4],
         plan_cache_bytes: pick(rng, &[1_000, 1 << 20, 1 << 20]),
         parts: rng.usize(1..=2),
         replies_bytes: pick(rng, &[25, 300, 1 << 20, 1 << 24]),

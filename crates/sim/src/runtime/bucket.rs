@@ -82,6 +82,9 @@ impl Bucket {
     ) -> Result<(PutResult, bool)> {
         let existed = self.sim.objects.head(&name).await.is_ok();
         let result = self.sim.objects.put_opts(&name, payload.clone(), how).await;
+        if is_merged_index(&name) {
+            return Ok((result?, false));
+        }
         let now = self.sim.now();
         let is_again = !existed && self.sim.state().record.deletions.note_creation(&name, now);
         if self.sim.scenario.layout.retains() && !name.as_ref().starts_with("low-watermarks") {
@@ -104,11 +107,14 @@ impl Bucket {
     }
 
     async fn delete_one(self, name: Path) -> Result<Path> {
-        if !self.sim.scenario.layout.retains() {
+        let is_cache = is_merged_index(&name);
+        if !is_cache && !self.sim.scenario.layout.retains() {
             self.sim.state().record.changed_objects.push(name.to_string());
         }
         self.start(Operation::Write, &name).await?;
-        retention::note_deletion(&self.sim, &name).await;
+        if !is_cache {
+            retention::note_deletion(&self.sim, &name).await;
+        }
         self.sim.objects.delete(&name).await?;
         self.learn(Operation::Write, &name).await;
         Ok(name)
@@ -190,6 +196,11 @@ impl ObjectStore for Bucket {
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
         Err(failure("objects are never copied"))
     }
+}
+
+/// Such an object is a cache, which any node may delete and create again at any time.
+fn is_merged_index(name: &Path) -> bool {
+    name.as_ref().starts_with("merged-indexes/")
 }
 
 fn failure(reason: &'static str) -> Error {

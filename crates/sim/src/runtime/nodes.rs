@@ -30,7 +30,8 @@ pub fn start(sim: &Arc<Sim>, host: Host) -> Arc<Process> {
             };
             sim.state().incarnations += 1;
             let (limits, incarnation) = (layout.collectors[id], sim.state().incarnations);
-            Role::Collector(Arc::new(Collector::new(source, manifest.input, limits, incarnation)))
+            let collector = Collector::new(source, manifest.input, limits, incarnation);
+            Role::Collector(Arc::new(collector.saving_indexes_in(bucket::store(sim, host))))
         }
         Host::Assembler(id) => {
             let collectors = links(Host::Collector, layout.collectors.len());

@@ -8,6 +8,7 @@ mod backlogs;
 mod dispatch;
 mod kafka;
 mod leadership;
+mod lookback;
 mod moments;
 mod time;
 mod windows;

@@ -1,0 +1,58 @@
+//! A lookback of minutes, most of which is searched through merged indexes.
+
+use etg_sim::Fault::*;
+use etg_sim::Host::Collector;
+use etg_sim::{Script, error, span};
+
+/// Two minutes of traffic. The first trace has a span long before its error, and the second a span
+/// and another error long after it.
+fn two_minutes(script: Script) -> Script {
+    script
+        .nodes(4, 2)
+        .reach_seconds(5.0)
+        .lookback_seconds(300.0)
+        .layout(|layout| layout.pace.block_bytes = 4 << 10)
+        .trace(&[span(0, 1.0), span(1, 30.0), error(1, 115.0)])
+        .trace(&[error(0, 2.0), span(1, 112.0), error(0, 114.0)])
+        .traffic(0.0..120.0)
+}
+
+#[test]
+fn the_lookback_of_lost_collectors_is_not_read_again() {
+    let script = two_minutes(Script::topic(2));
+    let script = script.fault(100.0.., Crash(Collector(0))).fault(100.0.., Crash(Collector(1)));
+    assert!(!script.reads_at_most(1.15).check().late.is_empty());
+}
+
+#[test]
+fn the_output_does_not_depend_on_saved_indexes() {
+    let collectors = (0..4).map(Collector).collect();
+    let script = two_minutes(Script::topic(2)).fault(0.0.., StoreAway(collectors));
+    script.fault(100.0.., Crash(Collector(0))).reads_at_most(1.5).check();
+}
+
+#[test]
+fn a_lookback_that_collectors_cannot_keep_neither_stalls_nor_is_read_by_every_window() {
+    let script = two_minutes(Script::topic(2)).layout(|layout| {
+        layout.collectors.iter_mut().for_each(|limits| limits.index_bytes = 48 << 10);
+    });
+    script.waits_at_most(8.0).reads_at_most(1.2).check();
+}
+
+#[test]
+fn a_backlog_waits_no_longer_than_with_a_short_lookback() {
+    let script = Script::topic(2).nodes(2, 2).small_collectors().reach_seconds(5.0);
+    let script = script.lookback_seconds(300.0).one_trace_fails_in(5).backlog(8_000);
+    script.trickle(0.5..200.0).waits_at_most(50.0).reads_at_most(4.0).check();
+}
+
+/// The planner can keep only a few summaries of each stream's blocks, and has to merge them.
+#[test]
+fn with_many_partitions_windows_read_little_more_than_the_lookback() {
+    let script = Script::topic(256).nodes(2, 1).reach_seconds(1.0).lookback_seconds(120.0);
+    let times = (0..1_000).map(|number| 0.4 * f64::from(number));
+    let record =
+        times.fold(script, |script, at| script.trace(&[span(0, at)])).trickle(0.0..1.0).check();
+    let read_millis = record.plans.iter().map(|plan| plan.time.since(plan.reads_from));
+    assert!(read_millis.clone().max() < Some(135_000), "{:?}", read_millis.max());
+}
