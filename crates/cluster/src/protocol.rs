@@ -185,7 +185,8 @@ pub enum Answer {
     Spans(Spans),
     /// The part that is in the store, whoever has written it.
     Assembled(PartSummary),
-    /// The blocks that match in the first so many lists. If those are none, then the collector has no
+    /// The blocks, or pieces of blocks, that match in the first so many lists. If those are
+    /// none, then the collector has no
     /// merged index of the first list yet, and is to be asked again with that list's blocks.
     Found(Vec<ListedBlock>, usize),
 }

@@ -6,15 +6,15 @@
 //! once, and all assemblers arrive at the same summary without talking to each other.
 //!
 //! The blocks of a segment are divided into lists, one for each collector that indexed some of them.
-//! That collector merges their indexes into one [`MergedIndex`], which is known by the list's digest.
+//! That collector merges their indexes into one [`MergedIndex`](etg_core::MergedIndex), which is known by the list's digest.
 //! A window then sends a few digests where it would have sent thousands of blocks.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use etg_core::{
-    Block, BlockEntry, Fingerprint, Gaps, MergedIndex, NodeIncarnation, Offset, Plan, Positions,
-    StreamId, WindowId,
+    Block, BlockEntry, Fingerprint, Gaps, LogicalTime, NodeIncarnation, Offset, Plan, Position,
+    Positions, StreamId, WindowId,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -22,6 +22,8 @@ use crate::protocol::{BlockListId, ListedBlock, encode};
 
 /// A list takes no further block once it has this many spans. That bounds the memory for merging.
 const LIST_SPANS_MAX: u64 = 512 << 10;
+/// Nor has it more blocks than this, so that it fits a request.
+pub const LIST_BLOCKS_MAX: usize = 512;
 
 /// The summary of some consecutive plans.
 pub struct Segment {
@@ -33,6 +35,8 @@ pub struct Segment {
     pub errors: u64,
     /// All blocks are in exactly one of these.
     pub lists: Vec<BlockList>,
+    /// For each stream with skipped spans: where the last such block ends, and by when it had entered.
+    skipped: BTreeMap<StreamId, (Position, LogicalTime)>,
     /// One for each plan.
     plans: Vec<PlanSummary>,
 }
@@ -61,7 +65,8 @@ impl Segment {
         };
         self.plans.iter().map(of_plan).sum::<usize>()
             + size_of_val(&self.lists[..])
-            + 2 * self.streams.len() * size_of::<(StreamId, Offset, Positions)>()
+            + 2 * (self.streams.len() + self.skipped.len())
+                * size_of::<(StreamId, Offset, Positions)>()
     }
 
     /// Whether the window of `plan` may use the segment in place of its plans. That takes all of its
@@ -80,6 +85,15 @@ impl Segment {
             plan.streams[stream.index()].read.start <= positions.start
         };
         plan.first_plan_needed.0 <= self.windows.start && self.streams.iter().all(is_read)
+    }
+
+    /// By when the last block with skipped spans had entered, of those that the window of `plan` reads.
+    pub fn last_skipped(&self, plan: &Plan) -> Option<LogicalTime> {
+        let read = self
+            .skipped
+            .iter()
+            .filter(|(stream, (end, _))| plan.streams[stream.index()].read.start < *end);
+        read.map(|(_, &(_, entered))| entered).max()
     }
 
     /// Each plan's window, and the fingerprints of its error spans if they are known.
@@ -123,7 +137,7 @@ impl ListDigest {
     }
 
     fn is_full(&self) -> bool {
-        self.blocks == MergedIndex::BLOCKS_MAX || self.spans >= LIST_SPANS_MAX
+        self.blocks == LIST_BLOCKS_MAX || self.spans >= LIST_SPANS_MAX
     }
 }
 
@@ -139,8 +153,8 @@ pub struct SegmentBuilder {
 impl SegmentBuilder {
     /// Starts the segment of `windows`, with so much memory for the fingerprints of its error spans.
     pub fn new(windows: Range<u64>, error_bytes_max: usize) -> Self {
-        let (streams, errors, lists, plans) = Default::default();
-        let segment = Segment { windows, streams, errors, lists, plans };
+        let (streams, errors, lists, skipped, plans) = Default::default();
+        let segment = Segment { windows, streams, errors, lists, skipped, plans };
         Self { segment, open: BTreeMap::new(), error_bytes_left: error_bytes_max }
     }
 
@@ -156,6 +170,11 @@ impl SegmentBuilder {
             let (_, positions) = self.segment.streams.entry(block.stream).or_insert(empty);
             if std::mem::replace(&mut positions.end, entry.positions().end) != entry.first {
                 return false;
+            }
+            if entry.indexed.has_skipped_spans() {
+                self.segment
+                    .skipped
+                    .insert(block.stream, (entry.positions().end, entry.entered.end));
             }
             self.segment.errors += block.counts.errors;
             lists.push(self.add_to_list(&ListedBlock::new(entry, window), group(block.stream)));

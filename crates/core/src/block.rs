@@ -5,7 +5,8 @@ use std::ops::{AddAssign, Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursor, ErrorSpans, Interval, LogicalTime, MalformedLine, Position, Positions, StreamId,
+    Cursor, ErrorSpans, Interval, LogicalTime, Malformed, MalformedLine, Position, Positions,
+    StreamId,
 };
 
 /// What a range of a stream holds.
@@ -48,7 +49,8 @@ pub struct Block {
     pub end: Cursor,
     /// What it holds.
     pub counts: Counts,
-    /// A hash of the trace ID and the length of each span. Error rules have no part in it.
+    /// A hash of the trace ID and the length of each span. Error rules have no part in it. A
+    /// block that was cut out of a larger one has a [`piece_digest`](crate::BlockIndex::piece_digest).
     pub digest: u64,
 }
 
@@ -110,6 +112,13 @@ impl IndexedBlock {
     pub fn is_plausible(&self) -> bool {
         let Counts { positions, errors, .. } = self.block.counts;
         self.block.is_plausible() && self.errors.fits(positions, errors)
+    }
+
+    /// Whether spans of some trace may have been skipped. A span without a valid trace ID belongs to
+    /// no trace, but anything else that was malformed may have.
+    pub fn has_skipped_spans(&self) -> bool {
+        let harmless = self.malformed.iter().filter(|it| it.defect == Malformed::SpanTraceId);
+        (harmless.count() as u64) < self.block.counts.malformed
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use etg_core::{Block, BlockIndex, Cursor};
+use etg_core::{Block, BlockIndex, Counts, Cursor};
 
 use crate::byte_cache::ByteCache;
 use crate::source::{Change, Filled, More, Reader, SourceError};
@@ -31,6 +31,8 @@ pub struct CachedBlock {
 pub(crate) struct Chunk {
     /// Counted from the block's start.
     pub bytes: Range<u32>,
+    /// The number in the block of its first line or record.
+    pub first_line: u32,
     /// Where the source has it.
     pub cursor: Cursor,
     /// Where it was last put in the [`ByteCache`].
@@ -60,6 +62,35 @@ impl CachedBlock {
     /// The memory that it holds.
     pub fn heap_bytes(&self) -> usize {
         self.index.heap_bytes() + size_of_val(&self.chunks[..])
+    }
+
+    /// Divides the block into at most `count_max` consecutive pieces, and returns the lines of each.
+    ///
+    /// A piece is a [`Block`] in its own right, so a collector that has no index of this block can read
+    /// just the piece with a wanted span. Pieces are made of whole chunks. A block of a local source
+    /// has none, and is its own only piece.
+    pub fn pieces(&self, count_max: usize) -> Vec<(Range<u32>, Block)> {
+        let Block { stream, end, counts, .. } = self.block;
+        if self.chunks.len() <= 1 {
+            return vec![(0..counts.positions as u32, self.block)];
+        }
+        let firsts = self.chunks.iter().step_by(self.chunks.len().div_ceil(count_max));
+        let starts = firsts.map(|chunk| (chunk.cursor, chunk.first_line, chunk.bytes.start));
+        let ends =
+            starts.clone().skip(1).chain([(end, counts.positions as u32, counts.bytes as u32)]);
+        let piece =
+            |((start, first_line, first_byte), (end, end_line, end_byte)): (_, (_, _, u32))| {
+                let lines: Range<u32> = first_line..end_line;
+                let counts = Counts {
+                    positions: lines.len() as u64,
+                    bytes: u64::from(end_byte - first_byte),
+                    spans: self.index.fingerprints(&lines).count() as u64,
+                    ..Counts::default()
+                };
+                let digest = self.index.piece_digest(&lines);
+                (lines, Block { stream, start, end, counts, digest })
+            };
+        starts.zip(ends).map(piece).collect()
     }
 
     fn chunk_of(&self, copy: &Copy) -> usize {

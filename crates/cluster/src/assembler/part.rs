@@ -1,4 +1,4 @@
-//! The making of one part: its late records, and then its traces.
+//! The making of one part of span lines, and the passes over error spans that OTLP shares with it.
 //!
 //! No set of trace IDs is ever held in memory. Fingerprints choose which spans to pull, and may choose
 //! too many. The exact decision is made by sorting: each piece of [`Evidence`] goes into the sorter
@@ -6,9 +6,10 @@
 //! records then applies the window rule to each trace in turn.
 
 use etg_core::{
-    BlockEntry, Evidence, Fingerprint, FingerprintSet, Position, Positions, StreamPlan, TraceId,
+    BlockEntry, Doubt, Doubts, ErrorSpan, Evidence, Fingerprint, FingerprintSet, Position,
+    Positions, StreamPlan, TraceId,
 };
-use etg_store::PartWriter;
+use etg_store::{PartWriter, Section};
 use futures::{StreamExt, TryStreamExt};
 
 use super::pull::Puller;
@@ -18,14 +19,14 @@ use crate::protocol::CallError;
 /// The planner and the probes share the thread, so long loops let them in every few milliseconds.
 const STEPS_BETWEEN_YIELDS: usize = 4096;
 /// Late spans are rare, so the set of their fingerprints is sized for no more than this.
-const LATE_TRACES_EXPECTED: u64 = 16 << 10;
+pub const LATE_TRACES_EXPECTED: u64 = 16 << 10;
 
 /// The sorters of one part.
 pub struct Sorters {
     /// The evidence of error spans, which shows which traces are worth pulling.
     errors: Sorter,
     /// The spans that were pulled, and the evidence that decides on them.
-    spans: Sorter,
+    pub spans: Sorter,
 }
 
 impl Sorters {
@@ -42,7 +43,7 @@ pub struct PartMaker<'a, 'store> {
 
 /// Which error spans a pass over the plans is for.
 #[derive(Clone, Copy)]
-enum Errors {
+pub enum Errors {
     /// Those that can make a trace this window's business.
     Candidates,
     /// Those in the lookback range.
@@ -52,19 +53,21 @@ enum Errors {
 impl<'store> PartMaker<'_, 'store> {
     /// The part, ready to be published.
     pub async fn run(mut self) -> Result<PartWriter<'store>, CallError> {
-        let Puller { plan, gaps, .. } = self.puller;
-        let (mut candidates, mut earlier, has_lost_blocks) = self.size_sets().await?;
-        self.part.set_possibly_incomplete(has_lost_blocks || gaps.are_near(plan));
+        let (puller, survey) = (&self.puller, Survey::take(&self.puller).await?);
+        let mut candidates = set_for(puller, survey.candidates);
+        let mut earlier =
+            puller.plan.settings.bounds.lookback.map(|_| set_for(puller, survey.earlier));
+        self.part.set_part_doubts(survey.doubts);
 
         let errors = &mut self.sorters.errors;
-        sort_errors(&self.puller, Errors::Candidates, errors, |fingerprint| {
-            candidates.insert(fingerprint);
+        sort_errors(&self.puller, Errors::Candidates, errors, |span| {
+            candidates.insert(span.fingerprint);
             true
         })
         .await?;
-        sort_errors(&self.puller, Errors::Earlier, errors, |fingerprint| {
-            earlier.iter_mut().for_each(|earlier| earlier.insert(fingerprint));
-            candidates.may_contain(fingerprint)
+        sort_errors(&self.puller, Errors::Earlier, errors, |span| {
+            earlier.iter_mut().for_each(|earlier| earlier.insert(span.fingerprint));
+            candidates.may_contain(span.fingerprint)
         })
         .await?;
 
@@ -76,30 +79,6 @@ impl<'store> PartMaker<'_, 'store> {
         Ok(self.part)
     }
 
-    /// Empty sets for the candidates and, if there can be late spans, for the traces with an earlier
-    /// error. Also says whether a gap has taken any block that the window reads.
-    async fn size_sets(&self) -> Result<(FingerprintSet, Option<FingerprintSet>, bool), CallError> {
-        let Puller { plans, plan, segments, gaps, limits, .. } = self.puller;
-        let (mut candidates, mut has_lost_blocks) = (0, false);
-        let mut earlier: u64 = segments.iter().map(|segment| segment.errors).sum();
-        let mut blocks = plans.blocks_outside(plan, segments);
-        while let Some((_, entries)) = blocks.next().await? {
-            for entry in entries.iter() {
-                let block = &entry.indexed.block;
-                let is_read = entry.lines_at(&plan.streams[block.stream.index()].read).is_some();
-                has_lost_blocks |= is_read && gaps.has_lost(block);
-                let count = |errors: Errors| {
-                    block.counts.errors * u64::from(errors.may_be_in(&self.puller, entry))
-                };
-                candidates += count(Errors::Candidates);
-                earlier += count(Errors::Earlier);
-            }
-        }
-        let set = |errors| FingerprintSet::new(errors / u64::from(plan.shards), limits.set_bytes);
-        let earlier = plan.settings.bounds.lookback.map(|_| set(earlier));
-        Ok((set(candidates), earlier, has_lost_blocks))
-    }
-
     /// Writes the spans in the new range whose traces have an error span in the lookback range.
     async fn add_late_records(&mut self, earlier: FingerprintSet) -> Result<(), CallError> {
         let mut pulled = FingerprintSet::new(LATE_TRACES_EXPECTED, self.puller.limits.set_bytes);
@@ -109,11 +88,13 @@ impl<'store> PartMaker<'_, 'store> {
         };
         self.puller.pull(&earlier, StreamPlan::new_range, &mut self.sorters.spans, on_span).await?;
         if !pulled.is_empty() {
-            let is_pulled = |fingerprint| pulled.may_contain(fingerprint);
+            let is_pulled = |span: &SeenError| pulled.may_contain(span.fingerprint);
             sort_errors(&self.puller, Errors::Earlier, &mut self.sorters.spans, is_pulled).await?;
+            self.part.select(Section::Late);
             self.write_sorted(Evidence::is_late).await?;
         }
-        Ok(self.puller.plans.watchdog.during(self.part.end_late_records()).await?)
+        self.part.select(Section::Traces);
+        Ok(())
     }
 
     /// Writes the window's traces. `wanted` is an empty set of the right size for them.
@@ -157,7 +138,7 @@ impl<'store> PartMaker<'_, 'store> {
             } else if is_open || rule(evidence) {
                 is_open = true;
                 if self.part.push_span(item) {
-                    self.puller.plans.watchdog.during(self.part.flush_page()).await?;
+                    self.puller.plans.watchdog.during(self.part.flush_pages()).await?;
                 }
             }
             yield_now_and_then(&mut steps).await;
@@ -169,6 +150,44 @@ impl<'store> PartMaker<'_, 'store> {
         self.sorters.spans.clear();
         Ok(())
     }
+}
+
+/// What the list of a window's blocks tells before anything is pulled.
+#[derive(Default)]
+pub struct Survey {
+    /// At most so many error spans are [`Errors::Candidates`], in all shards together.
+    pub candidates: u64,
+    /// The same for [`Errors::Earlier`].
+    pub earlier: u64,
+    /// The doubts about every trace of the window.
+    pub doubts: Doubts,
+}
+
+impl Survey {
+    pub async fn take(puller: &Puller<'_>) -> Result<Self, CallError> {
+        let Puller { plans, plan, segments, gaps, .. } = puller;
+        let (mut survey, mut is_near_gap) = (Self::default(), gaps.are_near(plan));
+        survey.earlier = segments.iter().map(|segment| segment.errors).sum();
+        let mut blocks = plans.blocks_outside(plan, segments);
+        while let Some((_, entries)) = blocks.next().await? {
+            for entry in entries.iter() {
+                let block = &entry.indexed.block;
+                let is_read = entry.lines_at(&plan.streams[block.stream.index()].read).is_some();
+                is_near_gap |= is_read && gaps.has_lost(block);
+                let count = |errors: Errors| {
+                    block.counts.errors * u64::from(errors.may_be_in(puller, entry))
+                };
+                survey.candidates += count(Errors::Candidates);
+                survey.earlier += count(Errors::Earlier);
+            }
+        }
+        Ok(Self { doubts: Doubts::default().with(Doubt::NearGap, is_near_gap), ..survey })
+    }
+}
+
+/// An empty set that is sized for one shard's share of so many `traces`.
+pub fn set_for(puller: &Puller, traces: u64) -> FingerprintSet {
+    FingerprintSet::new(traces / u64::from(puller.plan.shards), puller.limits.set_bytes)
 }
 
 impl Errors {
@@ -190,25 +209,33 @@ impl Errors {
     }
 }
 
-/// Shows `choose` the fingerprint of each of the shard's `errors`, and gives `sorter` the evidence of
-/// those it chooses.
+/// An error span, as [`sort_errors`] shows it.
+pub struct SeenError<'a> {
+    pub fingerprint: Fingerprint,
+    /// `None` if only a segment's summary has been looked at so far.
+    pub span: Option<ErrorSpan<'a>>,
+}
+
+/// Shows `choose` each of the shard's `errors`, and gives `sorter` the evidence of those it chooses.
 ///
-/// A segment knows only the fingerprints of each plan's error spans, and the plan is read only if one
-/// of them is chosen. So `choose` may be shown a fingerprint twice, and also some of error spans that
-/// have just left the lookback range. The evidence is exact all the same.
-async fn sort_errors(
+/// A segment knows only the fingerprints of each plan's error spans, so `choose` is first shown those
+/// alone, including some that have just left the lookback range. If it chooses any, their plan is read,
+/// and it is shown that plan's error spans in full. Only that second choice decides on the evidence.
+pub async fn sort_errors(
     puller: &Puller<'_>,
     errors: Errors,
     sorter: &mut Sorter,
-    mut choose: impl FnMut(Fingerprint) -> bool + Send,
+    mut choose: impl FnMut(&SeenError) -> bool + Send,
 ) -> Result<(), CallError> {
     let Puller { plans, plan, segments, shard, .. } = *puller;
-    let mut choose = |fingerprint| plan.shard_of(fingerprint) == Some(shard) && choose(fingerprint);
+    let mut choose = |fingerprint, span: Option<ErrorSpan>| {
+        plan.shard_of(fingerprint) == Some(shard) && choose(&SeenError { fingerprint, span })
+    };
     let (mut chosen_windows, mut steps) = (Vec::new(), 0);
     for segment in segments.iter().filter(|_| matches!(errors, Errors::Earlier)) {
         for (window, fingerprints) in segment.error_fingerprints() {
-            let is_chosen =
-                fingerprints.is_none_or(|all| all.iter().filter(|&&it| choose(it)).count() > 0);
+            let is_chosen = fingerprints
+                .is_none_or(|all| all.iter().filter(|&&it| choose(it, None)).count() > 0);
             chosen_windows
                 .extend((is_chosen && window >= plan.first_plan_needed).then_some(window.0));
             steps += fingerprints.map_or(0, <[_]>::len) / 64;
@@ -225,9 +252,12 @@ async fn sort_errors(
             let positions = errors.positions(puller, entry);
             for span in entry.indexed.errors.iter() {
                 let position = entry.first + span.line.into();
-                if positions.contains(&position) && choose(span.fingerprint) {
-                    let evidence = Evidence::of_error(plan, entry.indexed.block.stream, position);
-                    sorter.push(SortKey::of_evidence(span.trace_id(), evidence), &[]).await?;
+                if positions.contains(&position) && choose(span.fingerprint, Some(span)) {
+                    let stream = entry.indexed.block.stream;
+                    let evidence = Evidence::of_error(plan, stream, position);
+                    sorter
+                        .push(SortKey::of_error(span.trace_id(), evidence, stream, position), &[])
+                        .await?;
                 }
             }
             steps += entry.indexed.block.counts.errors as usize / 16;
@@ -237,7 +267,7 @@ async fn sort_errors(
     Ok(())
 }
 
-async fn yield_now_and_then(steps: &mut usize) {
+pub async fn yield_now_and_then(steps: &mut usize) {
     *steps += 1;
     if *steps >= STEPS_BETWEEN_YIELDS {
         *steps = 0;

@@ -10,19 +10,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use etg_core::{DecodeError, Filter, Fingerprint, MergedIndex, Plan, WindowId};
+use etg_core::{DecodeError, Filter, Fingerprint, Plan, WindowId};
 use futures::future::try_join_all;
 use tokio::sync::Mutex;
 
 use crate::dispatch::{Collectors, Route};
 use crate::plan_log::PlanLog;
 use crate::protocol::{Answer, Call, CallError, ListedBlock, Search};
-use crate::segment::{BlockList, Segment};
+use crate::segment::{BlockList, LIST_BLOCKS_MAX, Segment};
 
 /// A call names no more lists than this, so that it stays small and short.
 const CALL_LISTS_MAX: usize = 256;
 /// The memory for the blocks of the largest answer.
-const ANSWER_BYTES_MAX: usize = 2 * MergedIndex::BLOCKS_MAX * size_of::<ListedBlock>();
+const ANSWER_BYTES_MAX: usize = 3 * LIST_BLOCKS_MAX * size_of::<ListedBlock>();
 
 /// A list of blocks, by its segment and its number there.
 #[derive(Clone, Copy)]

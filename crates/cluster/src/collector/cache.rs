@@ -81,6 +81,11 @@ impl Cache {
         self.link(listed_in, cached);
     }
 
+    /// Whether the index of `block` is held.
+    pub fn has(&self, block: &Block) -> bool {
+        self.blocks.contains_key(&key(block))
+    }
+
     /// The merged index of a list of blocks, if it is held.
     pub fn merged(&self, id: BlockListId) -> Option<Arc<MergedList>> {
         self.merged.get(&id).cloned()

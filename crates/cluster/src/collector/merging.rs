@@ -7,41 +7,89 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_core::{DecodeError, Fingerprint, MergedIndex, MergedIndexBuilder, PackedIndex};
+use etg_core::{Block, DecodeError, Fingerprint, MergedIndex, MergedIndexBuilder, PackedIndex};
 use etg_source::CachedBlock;
 use etg_store::Store;
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use tracing::warn;
 
 use crate::protocol::{BlockListId, ListedBlock, decode, encode};
-use crate::segment::ListDigest;
+use crate::segment::{LIST_BLOCKS_MAX, ListDigest};
 use crate::throttle::Throttle;
 
 /// A window waits for this, so it is short. It is still several times what a bucket usually takes.
 const STORE_TIME_MAX: Duration = Duration::from_millis(700);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+/// A block is divided into at most this many pieces, which makes them half a megabyte at most.
+const PIECES_PER_BLOCK: usize = MergedIndex::BLOCKS_MAX / LIST_BLOCKS_MAX;
+/// If more pieces of one block match than this, the block is read whole.
+const PIECES_FOUND_MAX: usize = 2;
+
+/// A range of a block that can be read again by itself.
+#[derive(Serialize, Deserialize)]
+struct Piece {
+    /// The place in the list of the block that it is part of.
+    parent: usize,
+    /// The number in that block of its first line or record.
+    first_line: u32,
+    block: Block,
+}
 
 /// A list of blocks, and their merged index.
+///
+/// The index is of the blocks' pieces. Among the tens of millions of traces in a long lookback, about
+/// one wanted fingerprint in a hundred matches some other trace. A collector that stands in has no
+/// index of the matching blocks, and in a burst of errors it would soon have read them all again.
 pub struct MergedList {
     pub id: BlockListId,
     blocks: Vec<ListedBlock>,
+    pieces: Vec<Piece>,
     index: MergedIndex,
 }
 
+/// What the store has of a [`MergedList`].
+type Saved = (Vec<ListedBlock>, Vec<Piece>, PackedIndex);
+
 impl MergedList {
-    fn new(id: BlockListId, mut blocks: Vec<ListedBlock>, packed: &PackedIndex) -> Option<Self> {
+    fn new(id: BlockListId, (mut blocks, mut pieces, packed): Saved) -> Option<Self> {
         blocks.shrink_to_fit();
-        Some(Self { id, index: MergedIndex::unpack(packed, blocks.len())?, blocks })
+        pieces.shrink_to_fit();
+        let is_sound = pieces.iter().all(|piece| piece.parent < blocks.len());
+        let index = MergedIndex::unpack(&packed, pieces.len()).filter(|_| is_sound)?;
+        Some(Self { id, blocks, pieces, index })
     }
 
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&self.blocks[..]) + self.index.heap_bytes()
+        size_of::<Self>()
+            + size_of_val(&self.blocks[..])
+            + size_of_val(&self.pieces[..])
+            + self.index.heap_bytes()
     }
 
-    /// The blocks that have a span with any of the `wanted` fingerprints.
-    pub fn find(&self, wanted: &[Fingerprint]) -> impl Iterator<Item = ListedBlock> {
-        self.index.find(wanted).into_iter().map(|number| self.blocks[number])
+    /// The blocks that have a span with any of the `wanted` fingerprints. Unless a block
+    /// `is_indexed` in this collector, only its matching pieces are returned.
+    pub fn find(
+        &self,
+        wanted: &[Fingerprint],
+        is_indexed: impl Fn(&Block) -> bool,
+    ) -> Vec<ListedBlock> {
+        let matching =
+            Vec::from_iter(self.index.find(wanted).into_iter().map(|it| &self.pieces[it]));
+        let mut found = Vec::new();
+        for pieces in matching.chunk_by(|a, b| a.parent == b.parent) {
+            let parent = self.blocks[pieces[0].parent];
+            if pieces.len() > PIECES_FOUND_MAX || is_indexed(&parent.block) {
+                found.push(parent);
+                continue;
+            }
+            found.extend(pieces.iter().map(|piece| {
+                let first = parent.first + piece.first_line.into();
+                ListedBlock { block: piece.block, first, ..parent }
+            }));
+        }
+        found
     }
 }
 
@@ -49,6 +97,8 @@ impl MergedList {
 pub struct Merge {
     id: BlockListId,
     blocks: Vec<ListedBlock>,
+    /// Those of the blocks that were added so far, each of which has at least one.
+    pieces: Vec<Piece>,
     builder: MergedIndexBuilder,
 }
 
@@ -59,24 +109,37 @@ impl Merge {
         if ListDigest::of(blocks) != Some(id.digest) {
             return Err(DecodeError("list of blocks"));
         }
-        Ok(Self { id, blocks: blocks.to_vec(), builder: MergedIndexBuilder::default() })
+        Ok(Self {
+            id,
+            blocks: blocks.to_vec(),
+            pieces: Vec::new(),
+            builder: MergedIndexBuilder::default(),
+        })
     }
 
     /// The block whose index is to be added next, unless all were.
     pub fn next_block(&self) -> Option<ListedBlock> {
-        self.blocks.get(self.builder.blocks()).copied()
+        self.blocks.get(self.blocks_added()).copied()
+    }
+
+    fn blocks_added(&self) -> usize {
+        self.pieces.last().map_or(0, |piece| piece.parent + 1)
     }
 
     /// Adds the index of [`Self::next_block`].
     pub fn add(&mut self, cached: &CachedBlock) {
-        self.builder.add(&cached.index);
+        let parent = self.blocks_added();
+        for (lines, block) in cached.pieces(PIECES_PER_BLOCK) {
+            self.builder.add(cached.index.fingerprints(&lines));
+            self.pieces.push(Piece { parent, first_line: lines.start, block });
+        }
     }
 
     /// The merged index, and the content of its copy in the store.
     pub fn finish(self) -> (Arc<MergedList>, Vec<u8>) {
-        let packed = self.builder.finish();
-        let content = encode(&(&self.blocks, &packed));
-        let merged = MergedList::new(self.id, self.blocks, &packed).expect("it was just made");
+        let saved: Saved = (self.blocks, self.pieces, self.builder.finish());
+        let content = encode(&saved);
+        let merged = MergedList::new(self.id, saved).expect("it was just made");
         (Arc::new(merged), content)
     }
 }
@@ -111,8 +174,8 @@ impl SavedIndexes {
     pub async fn load(&self, id: BlockListId) -> Option<Arc<MergedList>> {
         let load = self.store.as_ref()?.merged_index(id.last_plan, id.digest);
         let content = timeout(STORE_TIME_MAX, load).await.ok()?.ok()??;
-        let (blocks, packed): (Vec<ListedBlock>, PackedIndex) = decode(&content).ok()?;
-        let is_right_list = ListDigest::of(&blocks) == Some(id.digest);
-        is_right_list.then(|| MergedList::new(id, blocks, &packed))?.map(Arc::new)
+        let saved: Saved = decode(&content).ok()?;
+        let is_right_list = ListDigest::of(&saved.0) == Some(id.digest);
+        is_right_list.then(|| MergedList::new(id, saved))?.map(Arc::new)
     }
 }

@@ -12,8 +12,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use etg_core::planner::{Capacity, IndexOutcome};
 use etg_core::{
-    Counts, DecodeError, Filter, Format, IndexedBlock, MergedIndex, NodeIncarnation, Rules, Shard,
-    StreamId, WindowId,
+    Counts, DecodeError, Filter, Format, IndexedBlock, NodeIncarnation, Rules, Shard, StreamId,
+    WindowId,
 };
 use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError};
 use etg_store::Store;
@@ -27,6 +27,7 @@ use crate::protocol::{
     Answer, BlockListId, Call, CallError, Health, Index, ListSpans, ListedBlock, Node, Place, Pull,
     Search, Slice,
 };
+use crate::segment::LIST_BLOCKS_MAX;
 
 /// A call that makes the collector read again is answered in part after this long. If the collector is
 /// only standing in, the caller can then spread the rest over others.
@@ -236,9 +237,9 @@ impl Collector {
                 None => None,
             };
             let Some(merged) = merged else { break };
-            found.extend(merged.find(&wanted));
+            found.extend(merged.find(&wanted, |block| self.cache.lock().unwrap().has(block)));
             searched += 1;
-            if found.len() >= MergedIndex::BLOCKS_MAX {
+            if found.len() >= LIST_BLOCKS_MAX {
                 break;
             }
         }

@@ -59,6 +59,15 @@ impl BlockIndex {
         self.digest
     }
 
+    /// A hash of the fingerprints in `lines`. Unlike [`Self::digest`], it can be had for any range
+    /// afterwards, so it serves as the digest of a block that is a piece of this one.
+    pub fn piece_digest(&self, lines: &Range<u32>) -> u64 {
+        let mix = |digest: u64, it: Fingerprint| {
+            (digest ^ u64::from(it.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
+        };
+        self.fingerprints(lines).fold(0, mix)
+    }
+
     /// How the bytes after the indexed ones are to be read.
     pub fn framing(&self) -> Framing {
         self.framing

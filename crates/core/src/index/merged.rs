@@ -1,13 +1,14 @@
 //! One small index for many old blocks, which says only which of them hold a trace.
 //!
-//! A [`BlockIndex`] is searched by testing each of its spans. That suits the last few seconds, where
+//! A [`BlockIndex`](crate::BlockIndex) is searched by testing each of its spans. That suits the last few seconds, where
 //! most wanted spans are. But a lookback of five minutes has a hundred times as many spans, and next
 //! to none of them is wanted. A merged index is searched by the wanted fingerprints instead, at two
 //! memory accesses each, so the cost of a search does not depend on how many spans it covers.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use super::block_index::BlockIndex;
 use crate::Fingerprint;
 
 /// How many entries a bucket has on average, at most. These fill about one cache line.
@@ -44,17 +45,8 @@ pub struct MergedIndexBuilder {
 pub struct PackedIndex(Vec<u64>);
 
 impl MergedIndexBuilder {
-    /// How many blocks were added.
-    pub fn blocks(&self) -> usize {
-        self.blocks
-    }
-
-    /// Adds the next block.
-    pub fn add(&mut self, index: &BlockIndex) {
-        self.add_fingerprints(index.fingerprints(&(0..u32::MAX)));
-    }
-
-    fn add_fingerprints(&mut self, fingerprints: impl Iterator<Item = Fingerprint>) {
+    /// Adds the next block, whose spans have these `fingerprints`.
+    pub fn add(&mut self, fingerprints: impl Iterator<Item = Fingerprint>) {
         assert!(self.blocks < MergedIndex::BLOCKS_MAX, "a block's number must fit its bits");
         let mut distinct = Vec::from_iter(fingerprints);
         // The spans of a trace are often neighbours, and those need not be sorted.
@@ -79,7 +71,7 @@ impl MergedIndexBuilder {
 
 impl MergedIndex {
     /// The most blocks that one index covers.
-    pub const BLOCKS_MAX: usize = 512;
+    pub const BLOCKS_MAX: usize = 8192;
 
     /// The index that `packed` describes. `None` unless it is a well-formed one of so many `blocks`.
     pub fn unpack(packed: &PackedIndex, blocks: usize) -> Option<Self> {
@@ -103,9 +95,9 @@ impl MergedIndex {
         size_of_val(&self.starts[..]) + size_of_val(&self.entries[..])
     }
 
-    /// The numbers of the blocks that have a span with any of the `wanted` fingerprints, in order.
-    pub fn find(&self, wanted: &[Fingerprint]) -> Vec<usize> {
-        let mut is_found = [false; Self::BLOCKS_MAX];
+    /// The numbers of the blocks that have a span with any of the `wanted` fingerprints.
+    pub fn find(&self, wanted: &[Fingerprint]) -> BTreeSet<usize> {
+        let mut found = BTreeSet::new();
         for fingerprint in wanted {
             let bucket = (fingerprint.0 >> (32 - self.bucket_bits)) as usize;
             let bucket = self.starts[bucket] as usize..self.starts[bucket + 1] as usize;
@@ -113,11 +105,11 @@ impl MergedIndex {
                 // If the rest of the fingerprint is the same, only the block's number is left.
                 let block = entry ^ fingerprint.0 << self.bucket_bits;
                 if block >> self.bucket_bits == 0 {
-                    is_found[block as usize] = true;
+                    found.insert(block as usize);
                 }
             }
         }
-        (0..Self::BLOCKS_MAX).filter(|&block| is_found[block]).collect()
+        found
     }
 }
 
@@ -139,10 +131,10 @@ mod tests {
             blocks in vec(fingerprints(), 0..40), wanted in fingerprints(),
         ) {
             let mut builder = MergedIndexBuilder::default();
-            blocks.iter().for_each(|block| builder.add_fingerprints(block.iter().copied()));
+            blocks.iter().for_each(|block| builder.add(block.iter().copied()));
             let index = MergedIndex::unpack(&builder.finish(), blocks.len()).unwrap();
             let has_wanted = |&block: &usize| blocks[block].iter().any(|it| wanted.contains(it));
-            prop_assert_eq!(index.find(&wanted), Vec::from_iter((0..blocks.len()).filter(has_wanted)));
+            prop_assert_eq!(index.find(&wanted), BTreeSet::from_iter((0..blocks.len()).filter(has_wanted)));
         }
 
         #[test]

@@ -1,5 +1,6 @@
 //! A lookback of minutes, most of which is searched through merged indexes.
 
+use etg_core::Format;
 use etg_sim::Fault::*;
 use etg_sim::Host::Collector;
 use etg_sim::{Script, error, span};
@@ -22,6 +23,23 @@ fn the_lookback_of_lost_collectors_is_not_read_again() {
     let script = two_minutes(Script::topic(2));
     let script = script.fault(100.0.., Crash(Collector(0))).fault(100.0.., Crash(Collector(1)));
     assert!(!script.reads_at_most(1.15).check().late.is_empty());
+}
+
+/// Blocks are larger than a step of reading here, so that they have several pieces.
+#[test]
+fn a_stand_in_reads_only_the_pieces_of_old_blocks_that_have_wanted_spans() {
+    for format in [Format::Lines, Format::OtlpProto, Format::OtlpJson] {
+        let script = Script::topic(1).format(format).nodes(2, 1).reach_seconds(1.0);
+        let mut script = script.lookback_seconds(300.0).one_trace_fails_in(50).layout(|layout| {
+            layout.pace.block_bytes = 1 << 20;
+            layout.assemblers[0].segment_plans = 4;
+        });
+        for _ in 0..4 {
+            script = script.backlog(8_000).trace(&[span(0, 0.0), error(0, 50.0)]).backlog(8_000);
+        }
+        let script = script.trickle(0.5..60.0).fault(40.0..41.0, Crash(Collector(0)));
+        script.fault(40.0..41.0, Crash(Collector(1))).reads_at_most(1.01).check();
+    }
 }
 
 #[test]

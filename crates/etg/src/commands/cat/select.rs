@@ -207,8 +207,8 @@ impl TraceFilter {
         self.buffered.extend(&piece.framed);
         if self.passes.is_none() {
             self.passes = self.evaluate(&piece);
-            if self.passes == Some(true) && piece.is_possibly_incomplete {
-                warn_possibly_incomplete(piece.format, &piece.framed);
+            if self.passes == Some(true) && !piece.doubts.is_empty() {
+                warn_possibly_incomplete(piece.format, &piece.framed, |_| piece.doubts);
             }
         }
         if piece.is_last {

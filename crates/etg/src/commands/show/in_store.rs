@@ -45,10 +45,7 @@ pub async fn find(
             Err(_) if window < store.low_watermark().await?.window => break,
             read => read?,
         }
-        if let Some(etg_store::TracePiece {
-            plan, start: checkpoint, is_possibly_incomplete, ..
-        }) = search.found
-        {
+        if let Some(etg_store::TracePiece { plan, start: checkpoint, doubts, .. }) = search.found {
             let Search { framed, late, spans_left_out, .. } = search;
             return Ok(Some(Stored {
                 framed,
@@ -56,7 +53,7 @@ pub async fn find(
                 spans_left_out,
                 plan,
                 checkpoint,
-                is_possibly_incomplete,
+                is_possibly_incomplete: !doubts.is_empty(),
             }));
         }
         bar.inc(1);
