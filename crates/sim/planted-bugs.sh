@@ -242,3 +242,27 @@ plant unfinished-window-goes slow_to_come \
     'plan.finished_below.min(plan.window)' 'plan.window'
 plant needed-plan-goes created_again_after_retention \
     'oldest.first_plan_needed' 'window'
+
+file=cluster/src/collector/merging.rs
+plant saved-indexes-are-not-loaded the_lookback_of_lost_collectors \
+    'ListDigest::of(&saved.0) == Some(id.digest)' 'false'
+plant whole-blocks-are-read-again a_stand_in_reads_only \
+    'pieces.len() > PIECES_FOUND_MAX' 'true'
+plant merged-index-finds-nothing does_not_depend_on_saved_indexes \
+    'self.builder.add(cached.index.fingerprints(&lines))' 'self.builder.add(std::iter::empty())'
+
+file=cluster/src/plan_log.rs
+plant no-segments a_lookback_that_collectors_cannot_keep \
+    'segment.is_usable(plan, gaps)' 'false'
+
+file=source/src/block_reader.rs
+plant pulled-items-are-not-kept spans_that_were_pulled_before \
+    'limits.item_bytes > 0' 'false'
+
+file=core/src/planner/windows.rs
+plant windows-grow-with-the-whole-lookback a_backlog_waits_no_longer \
+    'Bounds::SCANNED_MILLIS_MAX.max(reach).min(*millis)' '*millis'
+
+file=core/src/planner/history.rs
+plant oldest-summary-grows-for-ever with_many_partitions \
+    'self.summaries[last].blocks + next.blocks <= blocks_max' 'place % 2 == 1'

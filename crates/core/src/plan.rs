@@ -174,7 +174,7 @@ pub struct PartSummary {
     /// What it holds.
     pub output: OutputCounts,
     /// The traces that it hands on to the next window.
-    #[serde(default, skip_serializing_if = "CarriedSummary::is_empty")]
+    #[serde(default)]
     pub carried: CarriedSummary,
 }
 

@@ -115,7 +115,11 @@ impl Puller<'_> {
                 let Self { collectors, plans, plan, segments, .. } = *self;
                 let mut searcher = Searcher::new(collectors, plans, plan, segments, wanted);
                 while let Some(found) = searcher.next(self.limits.replies_bytes).await? {
-                    targets.extend(found.iter().filter_map(|listed| self.target(listed, range)));
+                    for mut target in found.iter().filter_map(|it| self.target(it, range)) {
+                        // If the block has to be read again, its bytes are about to be wanted.
+                        target.slice.is_lookback = false;
+                        targets.push(target);
+                    }
                     if size_of_val(&targets[..]) > self.limits.set_bytes {
                         pulling.pull_batch(std::mem::take(&mut targets)).await?;
                     }

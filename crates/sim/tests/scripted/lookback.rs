@@ -25,7 +25,8 @@ fn the_lookback_of_lost_collectors_is_not_read_again() {
     assert!(!script.reads_at_most(1.15).check().late.is_empty());
 }
 
-/// Blocks are larger than a step of reading here, so that they have several pieces.
+/// As lines, the backlog is two blocks and about twelve pieces, of which four have a wanted span. So
+/// a third of it is read again, where whole blocks would be all of it.
 #[test]
 fn a_stand_in_reads_only_the_pieces_of_old_blocks_that_have_wanted_spans() {
     for format in [Format::Lines, Format::OtlpProto, Format::OtlpJson] {
@@ -38,7 +39,7 @@ fn a_stand_in_reads_only_the_pieces_of_old_blocks_that_have_wanted_spans() {
             script = script.backlog(8_000).trace(&[span(0, 0.0), error(0, 50.0)]).backlog(8_000);
         }
         let script = script.trickle(0.5..60.0).fault(40.0..41.0, Crash(Collector(0)));
-        script.fault(40.0..41.0, Crash(Collector(1))).reads_at_most(1.01).check();
+        script.fault(40.0..41.0, Crash(Collector(1))).reads_at_most(1.5).check();
     }
 }
 
@@ -62,6 +63,19 @@ fn a_backlog_waits_no_longer_than_with_a_short_lookback() {
     let script = Script::topic(2).nodes(2, 2).small_collectors().reach_seconds(5.0);
     let script = script.lookback_seconds(300.0).one_trace_fails_in(5).backlog(8_000);
     script.trickle(0.5..200.0).waits_at_most(50.0).reads_at_most(4.0).check();
+}
+
+/// A trace is pulled again whenever it gets another span, long after its bytes have left the cache.
+#[test]
+fn spans_that_were_pulled_before_are_not_fetched_again() {
+    let script = Script::topic(1).format(Format::OtlpProto).nodes(1, 1).reach_seconds(1.0);
+    let script = script.lookback_seconds(300.0).one_trace_fails_in(10_000).layout(|layout| {
+        layout.pace.block_bytes = 4 << 10;
+        layout.collectors[0].reading.cached_bytes = 16 << 10;
+        layout.collectors[0].reading.item_bytes = 1 << 20;
+    });
+    let spans = (1..60).map(|second| span(0, f64::from(second))).chain([error(0, 0.0)]);
+    script.traffic(0.0..60.0).trace(&Vec::from_iter(spans)).reads_at_most(1.1).check();
 }
 
 /// The planner can keep only a few summaries of each stream's blocks, and has to merge them.
