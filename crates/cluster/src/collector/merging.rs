@@ -25,6 +25,9 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const PIECES_PER_BLOCK: usize = MergedIndex::BLOCKS_MAX / LIST_BLOCKS_MAX;
 /// If more pieces of one block match than this, the block is read whole.
 const PIECES_FOUND_MAX: usize = 2;
+/// A list's spans are bounded, but not their links, each of which is indexed too. So a merge ends once
+/// it has this size, and the list's remaining blocks then match every search.
+const MERGE_BYTES_MAX: usize = 5 << 20;
 
 /// A range of a block that can be read again by itself.
 #[derive(Serialize, Deserialize)]
@@ -34,6 +37,11 @@ struct Piece {
     /// The number in that block of its first line or record.
     first_line: u32,
     block: Block,
+}
+
+/// How many of a list's blocks `pieces` cover. Each block has at least one.
+fn blocks_in(pieces: &[Piece]) -> usize {
+    pieces.last().map_or(0, |piece| piece.parent + 1)
 }
 
 /// A list of blocks, and their merged index.
@@ -89,6 +97,7 @@ impl MergedList {
                 ListedBlock { block: piece.block, first, ..parent }
             }));
         }
+        found.extend(&self.blocks[blocks_in(&self.pieces)..]);
         found
     }
 }
@@ -97,7 +106,7 @@ impl MergedList {
 pub struct Merge {
     id: BlockListId,
     blocks: Vec<ListedBlock>,
-    /// Those of the blocks that were added so far, each of which has at least one.
+    /// Those of the blocks that were added so far.
     pieces: Vec<Piece>,
     builder: MergedIndexBuilder,
 }
@@ -117,18 +126,17 @@ impl Merge {
         })
     }
 
-    /// The block whose index is to be added next, unless all were.
+    /// The block whose index is to be added next, unless the merge is complete.
     pub fn next_block(&self) -> Option<ListedBlock> {
-        self.blocks.get(self.blocks_added()).copied()
-    }
-
-    fn blocks_added(&self) -> usize {
-        self.pieces.last().map_or(0, |piece| piece.parent + 1)
+        self.blocks
+            .get(blocks_in(&self.pieces))
+            .copied()
+            .filter(|_| self.builder.bytes() < MERGE_BYTES_MAX)
     }
 
     /// Adds the index of [`Self::next_block`].
     pub fn add(&mut self, cached: &CachedBlock) {
-        let parent = self.blocks_added();
+        let parent = blocks_in(&self.pieces);
         for (lines, block) in cached.pieces(PIECES_PER_BLOCK) {
             self.builder.add(cached.index.fingerprints(&lines));
             self.pieces.push(Piece { parent, first_line: lines.start, block });

@@ -45,6 +45,11 @@ pub struct MergedIndexBuilder {
 pub struct PackedIndex(Vec<u64>);
 
 impl MergedIndexBuilder {
+    /// The memory that it needs so far.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.pairs[..])
+    }
+
     /// Adds the next block, whose spans have these `fingerprints`.
     pub fn add(&mut self, fingerprints: impl Iterator<Item = Fingerprint>) {
         assert!(self.blocks < MergedIndex::BLOCKS_MAX, "a block's number must fit its bits");
