@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::grpc::{CallLimits, Credentials};
 use etg_cluster::protocol::Call;
 use etg_cluster::{CollectorLimits, Placement};
-use etg_core::{Format, StreamId};
+use etg_core::{Bounds, Format, StreamId};
 use etg_store::Manifest;
 use futures::future::join_all;
 
