@@ -48,6 +48,8 @@ pub struct Indexer<'a, 'b> {
     chunks: Vec<Chunk>,
     /// Where the next chunk starts.
     cursor: Cursor,
+    /// The number of the next chunk's first line or record.
+    line: u32,
     /// What the scratch memory holds that is not indexed yet: the beginning of a line or record.
     rest: Range<usize>,
     giant: Option<MutexGuard<'b, ()>>,
@@ -64,6 +66,7 @@ impl<'a, 'b> Indexer<'a, 'b> {
             index,
             chunks: Vec::new(),
             cursor: interval.from,
+            line: 0,
             rest: 0..0,
             giant: None,
         }
@@ -126,9 +129,9 @@ impl<'a, 'b> Indexer<'a, 'b> {
             self.end_stream()?;
         }
         let (found, expected) = (self.index.counts(), block.counts);
-        if (found.positions, found.bytes, self.index.digest())
-            != (expected.positions, expected.bytes, block.digest)
-        {
+        let has_digest = block.digest == self.index.digest()
+            || block.digest == self.index.piece_digest(&(0..u32::MAX));
+        if (found.positions, found.bytes) != (expected.positions, expected.bytes) || !has_digest {
             return Err(Change::Replaced.into());
         }
         Ok(CachedBlock { block, index: self.index, chunks: self.chunks })
@@ -161,9 +164,12 @@ impl<'a, 'b> Indexer<'a, 'b> {
         if self.tools.is_remote && bytes > 0 {
             let (end, chunk) = (self.index.counts().bytes as u32, &self.tools.scratch[consumed]);
             let address = self.tools.cache.map_or(ByteCache::NOWHERE, |cache| cache.push(chunk));
-            let cursor = std::mem::replace(&mut self.cursor, self.reader.cursor(self.rest.len())?);
+            let next =
+                Cursor { framing: self.index.framing(), ..self.reader.cursor(self.rest.len())? };
+            let cursor = std::mem::replace(&mut self.cursor, next);
             self.chunks.push(Chunk {
                 bytes: end - bytes as u32..end,
+                first_line: std::mem::replace(&mut self.line, self.index.counts().positions as u32),
                 cursor,
                 address: address.into(),
             });

@@ -6,10 +6,11 @@
 //! records then applies the window rule to each trace in turn.
 
 use etg_core::{
-    BlockEntry, Doubt, Doubts, ErrorSpan, Evidence, FingerprintSet, Position, Positions,
-    StreamPlan, TraceId,
+    BlockEntry, Doubt, Doubts, ErrorSpan, Evidence, Fingerprint, FingerprintSet, Position,
+    Positions, StreamPlan, TraceId,
 };
 use etg_store::{PartWriter, Section};
+use futures::{StreamExt, TryStreamExt};
 
 use super::pull::Puller;
 use super::sorter::{Record, SortKey, Sorter};
@@ -87,7 +88,7 @@ impl<'store> PartMaker<'_, 'store> {
         };
         self.puller.pull(&earlier, StreamPlan::new_range, &mut self.sorters.spans, on_span).await?;
         if !pulled.is_empty() {
-            let is_pulled = |span: &ErrorSpan| pulled.may_contain(span.fingerprint);
+            let is_pulled = |span: &SeenError| pulled.may_contain(span.fingerprint);
             sort_errors(&self.puller, Errors::Earlier, &mut self.sorters.spans, is_pulled).await?;
             self.part.select(Section::Late);
             self.write_sorted(Evidence::is_late).await?;
@@ -164,9 +165,10 @@ pub struct Survey {
 
 impl Survey {
     pub async fn take(puller: &Puller<'_>) -> Result<Self, CallError> {
-        let Puller { plans, plan, gaps, .. } = puller;
+        let Puller { plans, plan, segments, gaps, .. } = puller;
         let (mut survey, mut is_near_gap) = (Self::default(), gaps.are_near(plan));
-        let mut blocks = plans.blocks(plan);
+        survey.earlier = segments.iter().map(|segment| segment.errors).sum();
+        let mut blocks = plans.blocks_outside(plan, segments);
         while let Some((_, entries)) = blocks.next().await? {
             for entry in entries.iter() {
                 let block = &entry.indexed.block;
@@ -207,23 +209,50 @@ impl Errors {
     }
 }
 
+/// An error span, as [`sort_errors`] shows it.
+pub struct SeenError<'a> {
+    pub fingerprint: Fingerprint,
+    /// `None` if only a segment's summary has been looked at so far.
+    pub span: Option<ErrorSpan<'a>>,
+}
+
 /// Shows `choose` each of the shard's `errors`, and gives `sorter` the evidence of those it chooses.
+///
+/// A segment knows only the fingerprints of each plan's error spans, so `choose` is first shown those
+/// alone, including some that have just left the lookback range. If it chooses any, their plan is read,
+/// and it is shown that plan's error spans in full. Only that second choice decides on the evidence.
 pub async fn sort_errors(
     puller: &Puller<'_>,
     errors: Errors,
     sorter: &mut Sorter,
-    mut choose: impl FnMut(&ErrorSpan) -> bool + Send,
+    mut choose: impl FnMut(&SeenError) -> bool + Send,
 ) -> Result<(), CallError> {
-    let (plan, mut blocks, mut steps) = (puller.plan, puller.plans.blocks(puller.plan), 0);
-    while let Some((_, entries)) = blocks.next().await? {
+    let Puller { plans, plan, segments, shard, .. } = *puller;
+    let mut choose = |fingerprint, span: Option<ErrorSpan>| {
+        plan.shard_of(fingerprint) == Some(shard) && choose(&SeenError { fingerprint, span })
+    };
+    let (mut chosen_windows, mut steps) = (Vec::new(), 0);
+    for segment in segments.iter().filter(|_| matches!(errors, Errors::Earlier)) {
+        for (window, fingerprints) in segment.error_fingerprints() {
+            let is_chosen = fingerprints
+                .is_none_or(|all| all.iter().filter(|&&it| choose(it, None)).count() > 0);
+            chosen_windows
+                .extend((is_chosen && window >= plan.first_plan_needed).then_some(window.0));
+            steps += fingerprints.map_or(0, <[_]>::len) / 64;
+            yield_now_and_then(&mut steps).await;
+        }
+    }
+    let mut chosen = plans.read_all(plan, chosen_windows.into_iter()).fuse();
+    let mut others = plans.blocks_outside(plan, segments);
+    while let Some((_, entries)) = match chosen.try_next().await? {
+        None => others.next().await?,
+        next => next,
+    } {
         for entry in entries.iter().filter(|entry| errors.may_be_in(puller, entry)) {
             let positions = errors.positions(puller, entry);
             for span in entry.indexed.errors.iter() {
                 let position = entry.first + span.line.into();
-                if positions.contains(&position)
-                    && plan.shard_of(span.fingerprint) == Some(puller.shard)
-                    && choose(&span)
-                {
+                if positions.contains(&position) && choose(span.fingerprint, Some(span)) {
                     let stream = entry.indexed.block.stream;
                     let evidence = Evidence::of_error(plan, stream, position);
                     sorter

@@ -123,8 +123,20 @@ impl Windows<'_> {
     /// `searchable_spans` is only an estimate. A window that owns most of what it reads holds a backlog,
     /// and errs towards growing, which delays traces once. Any other window errs against it, as steady
     /// traffic that is near the collectors' capacity would be delayed for ever.
+    ///
+    /// Only the last [`Bounds::SCANNED_MILLIS_MAX`] of a longer lookback count. What is older is read
+    /// just once more, to make merged indexes of it. So a lookback of minutes never makes a window
+    /// wait longer than one of half a minute would.
     pub fn should_grow(&self, end: &[Position], searchable_spans: u64) -> bool {
         let Some(reach) = self.bounds.reach.millis else { return false };
+        let mut bounds = self.bounds;
+        if let Some(Distance { millis: Some(millis), .. }) = &mut bounds.lookback {
+            *millis = Bounds::SCANNED_MILLIS_MAX.max(reach).min(*millis);
+        }
+        Windows { bounds, ..*self }.would_read_much_again(end, searchable_spans, reach)
+    }
+
+    fn would_read_much_again(&self, end: &[Position], searchable_spans: u64, reach: u64) -> bool {
         let start = self.start();
         let (read_start, read_end) = (self.read_start(&start), self.read_end(end));
         let half = self.estimate(&read_start, &read_end).spans / 2;
