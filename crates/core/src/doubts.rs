@@ -76,6 +76,11 @@ impl Doubts {
         self.0 == 0
     }
 
+    /// The [names](Doubt::name) of the reasons, separated by commas.
+    pub fn names(self) -> String {
+        self.iter().map(Doubt::name).collect::<Vec<_>>().join(",")
+    }
+
     /// The reasons in the set.
     pub fn iter(self) -> impl Iterator<Item = Doubt> {
         Doubt::ALL.into_iter().filter(move |&doubt| self.0 & 1 << doubt as u8 != 0)

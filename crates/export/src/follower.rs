@@ -15,6 +15,8 @@ const BATCH_TIME: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How often an idle follower checks that the part it is waiting for has not been lost.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// The resource attribute that lists the reasons for which a trace is possibly incomplete.
+const DOUBTS_ATTRIBUTE: &str = "etg.possibly_incomplete";
 
 /// A trace, a late record or a piece of a large trace, with the means to encode it for export.
 pub struct ExportedTrace {
@@ -37,6 +39,16 @@ impl ExportedTrace {
             Format::OtlpJson => self.encoder.json(items),
             Format::Lines => items.flat_map(|line| [line, b"\n"]).collect::<Vec<_>>().concat(),
         }
+    }
+
+    /// Encodes a range of the spans for an OTLP endpoint. A request has no headers for single traces,
+    /// so a possibly incomplete trace is marked by a resource attribute. No other trace is altered.
+    pub fn encode_with_doubts(&self, spans: Range<usize>) -> Vec<u8> {
+        if self.piece.doubts.is_empty() {
+            return self.encode(spans, Format::OtlpProto);
+        }
+        let items = self.piece.items().skip(spans.start).take(spans.len());
+        self.encoder.protobuf_with_attribute(items, DOUBTS_ATTRIBUTE, &self.piece.doubts.names())
     }
 }
 

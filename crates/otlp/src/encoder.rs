@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use etg_core::otlp::Item;
 use etg_core::{Format, Rules};
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
-use opentelemetry_proto::tonic::common::v1::InstrumentationScope;
+use opentelemetry_proto::tonic::common::v1::{AnyValue, InstrumentationScope, KeyValue, any_value};
 use opentelemetry_proto::tonic::resource::v1::Resource;
 use opentelemetry_proto::tonic::trace::v1::Span;
 use prost::Message;
@@ -35,6 +35,23 @@ impl Encoder {
             .into_iter()
             .flat_map(|item| self.as_protobuf(item))
             .for_each(|item| request.push(item));
+        request.finish()
+    }
+
+    /// Like [`Self::protobuf`], with one more attribute on the resource of every span.
+    pub fn protobuf_with_attribute<'a>(
+        &self,
+        items: impl IntoIterator<Item = &'a [u8]>,
+        key: &str,
+        text: &str,
+    ) -> Vec<u8> {
+        let value = Some(AnyValue { value: Some(any_value::Value::StringValue(text.into())) });
+        let attributes = vec![KeyValue { key: key.into(), value, ..KeyValue::default() }];
+        let addition = Resource { attributes, ..Resource::default() }.encode_to_vec();
+        let mut request = ProtobufWriter::default();
+        for item in items.into_iter().flat_map(|item| self.as_protobuf(item)) {
+            request.push(item.with_resource_fields(&addition));
+        }
         request.finish()
     }
 

@@ -1,5 +1,6 @@
 // The cluster view: what is delaying the output, the latency over time, and each stream and node.
 
+import { get, link } from './api.js';
 import { empty, figure, fill, h, refill } from './dom.js';
 import { age, bytes, compact, count, plural } from './format.js';
 import { createPlot } from './plot.js';
@@ -49,10 +50,25 @@ function headline({ cluster, tone }) {
       figure('Oldest error waiting', oldest == null ? '—' : seconds(oldest)),
       figure('Spans read', compact(counts.spans)),
       figure('Traces output', compact(counts.traces)),
+      figure('Still arriving', compact(counts.arriving)),
+      figure('Possibly incomplete', compact(counts.possibly_incomplete)),
       figure('Late spans', compact(counts.late_spans)),
       figure('Malformed', compact(counts.malformed)),
     ),
   ];
+}
+
+/** The peers for which traces waited until their hold ran out. */
+function unansweredPeers(peers) {
+  return (
+    peers.length > 0 &&
+    table(
+      ['Peer that sent no span', 'If it never does, add', 'Recent traces'],
+      peers.map(({ peer, flag, traces, example }) =>
+        cells(peer, h('code', flag), h('a', { href: link(`/trace/${example}`) }, count(traces))),
+      ),
+    )
+  );
 }
 
 function streams({ streams, unread_unit: unit }) {
@@ -143,8 +159,10 @@ export function createCluster() {
       });
     }
     refill(words, headline(status));
-    refill(left, streams(status.cluster));
     refill(right, nodes(status.cluster));
+    // The cluster must be shown also while the index cannot be read.
+    const peers = await get('/etg/unanswered-peers').catch(() => []);
+    refill(left, unansweredPeers(peers), streams(status.cluster));
   }
   return { title: 'Cluster', element, refresh, keys: {}, needsCluster: true };
 }

@@ -188,6 +188,7 @@ export function createFailures() {
         overview.groups.map((it) => groupRow(it, overview.newest_ms)),
       );
     await choose(false);
+    await trace.update();
   }
 
   /** Until the user picks a group, keeps the current selection, or moves to a group that starts to surge. */

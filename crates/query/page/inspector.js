@@ -36,7 +36,8 @@ function some(items, describe) {
   ];
 }
 
-export function describeSpan(span, isOrigin) {
+export function describeSpan(span, trace) {
+  const isOrigin = span === trace.spans[trace.origin];
   const service = h(
     'a',
     { href: link('/traces', { q: `service:${quoted(span.service)}` }) },
@@ -67,10 +68,11 @@ export function describeSpan(span, isOrigin) {
         'p.callout.warn',
         'Its parent ',
         h('code', span.missing_parent),
-        ' is not in the trace. It was never sent, or lies beyond the reach.',
+        trace.completeness.state === 'still_arriving'
+          ? ' has not arrived yet.'
+          : ' is not in the trace. It was never sent, or lies beyond the reach.',
       ),
-    span.is_late &&
-      h('p.callout.warn', 'This span came after its trace was output: its producer broke the reach.'),
+    span.is_late && h('p.callout.warn', 'This span came after its trace was output.'),
     tagTable([...span.tags, ...span.context]),
     span.events.length > 0 && [
       h('h3', plural(span.events.length, 'event')),
@@ -91,25 +93,26 @@ export function describeSpan(span, isOrigin) {
   ];
 }
 
-export function describeEvidence({ evidence, spans, is_possibly_incomplete: isPossiblyIncomplete }) {
+function explain(completeness, { window, reach, streams }) {
+  const searched = 'All of these positions were searched';
+  if (!completeness.is_end_inferred)
+    return `Producers promise that a trace's spans lie within ${reach} of each other. Window ${count(window)}, which holds its first error, was closed only after each of the ${plural(streams.length, 'stream')} had ended or passed it by that much. ${searched}.`;
+  return `OpenTelemetry does not mark the end of a trace. A trace is held until none of its spans points to a missing one and no span has come for ${reach}, or until the hold runs out. Work that no span announces may still come later, and is then shown as late. ${searched}, in window ${count(window)}.`;
+}
+
+export function describeEvidence({ evidence, completeness }) {
   if (evidence.trouble)
     return [h('h2', 'The evidence cannot be read'), h('p.callout.warn', evidence.trouble)];
-  const { window, reach, streams } = evidence;
-  const isLate = spans.some((span) => span.is_late);
+  const { streams } = evidence;
   const range = ([start, end]) => (start < end ? `${count(start)} – ${count(end - 1)}` : '—');
   return [
-    h('h2', isPossiblyIncomplete || isLate ? 'What was searched for this trace' : 'Why this trace is whole'),
-    isPossiblyIncomplete &&
-      h(
-        'p.callout.warn',
-        'Records near it were lost from a stream before they were read, so spans may be missing.',
-      ),
-    isLate &&
-      h('p.callout.warn', 'Some spans came later than producers promise. They are shown, marked late.'),
     h(
-      'p',
-      `Producers promise that a trace's spans lie within ${reach} of each other. Window ${count(window)}, which holds its first error, was closed only after each of the ${plural(streams.length, 'stream')} had ended or passed it by that much. All of these positions were searched.`,
+      'h2',
+      completeness.is_noteworthy
+        ? 'What was searched for this trace'
+        : `Why this trace is ${completeness.headline.toLowerCase()}`,
     ),
+    h('p', explain(completeness, evidence)),
     h(
       'table',
       h('tr', h('th', 'Stream'), h('th.number', 'The window'), h('th.number', 'Searched')),

@@ -1,25 +1,22 @@
-// One trace: a heading, the waterfall, and beside it one span or the evidence that it is whole.
+// One trace: a heading, the waterfall, and beside it one span or the evidence for its state.
 
-import { back, link, newestOnly, parameters, remember } from './api.js';
+import { back, get, link, newestOnly, parameters, remember } from './api.js';
 import { empty, fill, h } from './dom.js';
 import { count, date, duration, plural } from './format.js';
 import { describeEvidence, describeSpan } from './inspector.js';
 import { createWaterfall } from './waterfall.js';
 
-function wholeness(trace, onclick) {
-  const late = trace.spans.filter((span) => span.is_late).length;
+const toneOf = ({ state, is_noteworthy: isNoteworthy }) =>
+  state === 'still_arriving' ? 'info' : isNoteworthy ? 'warn' : 'good';
+
+function badges(trace, onclick) {
+  const { completeness } = trace;
   const orphans = trace.spans.filter((span) => span.missing_parent).length;
-  const {
-    evidence: { trouble },
-    is_possibly_incomplete: isPossiblyIncomplete,
-  } = trace;
-  const [tone, words] = late
-    ? ['warn', plural(late, 'late span')]
-    : isPossiblyIncomplete
-      ? ['warn', 'Possibly incomplete']
-      : trouble
-        ? ['warn', 'No evidence at hand']
-        : ['good', '✓ Whole'];
+  const [tone, words] = completeness.is_noteworthy
+    ? [toneOf(completeness), completeness.headline]
+    : trace.evidence.trouble
+      ? ['warn', 'No evidence at hand']
+      : ['good', `✓ ${completeness.headline}`];
   return [
     h(`button.badge.${tone}`, { onclick, title: 'Show the evidence (w)' }, words),
     orphans > 0 && h('span.badge.warn', plural(orphans, 'missing parent')),
@@ -27,6 +24,9 @@ function wholeness(trace, onclick) {
       h('span.badge.warn', `${count(trace.spans_left_out)} more spans in the download`),
   ];
 }
+
+/** Sets what stands between backticks as code. */
+const withCode = (text) => text.split('`').map((piece, at) => (at % 2 ? h('code', piece) : piece));
 
 /** `extras` are added to the heading. `onSpan` is called whenever a span is selected. */
 export function createTrace({ extras, onSpan } = {}) {
@@ -36,10 +36,11 @@ export function createTrace({ extras, onSpan } = {}) {
   ];
   const getTrace = newestOnly();
   let trace, waterfall, finder, download, showsEvidence;
+  let loading = 0;
 
   function inspect(span) {
     showsEvidence = !span;
-    fill(inspector, span ? describeSpan(span, span === trace.spans[trace.origin]) : describeEvidence(trace));
+    fill(inspector, span ? describeSpan(span, trace) : describeEvidence(trace));
     inspector.scrollTop = 0;
     if (span) onSpan?.(span);
   }
@@ -63,7 +64,7 @@ export function createTrace({ extras, onSpan } = {}) {
       h(
         '.line',
         h('h2.cut', h('b', spans[0].service), ' ', spans[0].operation),
-        wholeness(trace, toggleEvidence),
+        badges(trace, toggleEvidence),
         h('.tools', extras ?? finder, download, trace.format === 'lines' && file('lines', '↓ Lines')),
       ),
       h(
@@ -77,11 +78,14 @@ export function createTrace({ extras, onSpan } = {}) {
         ].map((fact) => h('span', fact)),
         h('span.bad', plural(spans.filter((span) => span.is_error).length, 'error')),
       ),
+      trace.completeness.is_noteworthy &&
+        h(`p.callout.state.${toneOf(trace.completeness)}`, withCode(trace.completeness.sentences.join(' '))),
     );
   }
 
   /** Loads and shows a trace. Returns whether it was found. */
   async function show(id, spanId) {
+    loading++;
     try {
       const fresh = await getTrace(`/etg/traces/${encodeURIComponent(id)}`);
       if (!fresh) return true;
@@ -91,12 +95,39 @@ export function createTrace({ extras, onSpan } = {}) {
       const explain = { 404: notFound, 503: notIndexed }[error.status];
       fill(element, explain?.(id) ?? empty('The trace cannot be shown', error.message));
       return false;
+    } finally {
+      loading--;
     }
+    draw(spanId);
+    return true;
+  }
+
+  /** Shows the trace anew if it has gained spans or was released, and keeps the selection. */
+  async function update() {
+    if (!waterfall || loading > 0) return;
+    const shown = trace;
+    let fresh;
+    try {
+      fresh = await get(`/etg/traces/${shown.id}`, { unless: shown.version });
+    } catch (error) {
+      // A trace that has expired may stay on the screen. One that was given up is no longer arriving.
+      const isGivenUp = error.status === 404 && shown.completeness.state === 'still_arriving';
+      if (isGivenUp && trace === shown && loading === 0) await show(shown.id);
+      return;
+    }
+    if (!fresh || trace !== shown || loading > 0 || !waterfall) return;
+    const [chosen, showedEvidence] = [waterfall.chosen(), showsEvidence];
+    const followsOrigin = chosen === shown.spans[shown.origin];
+    trace = fresh;
+    draw(followsOrigin ? null : chosen.id);
+    if (showedEvidence) inspect(null);
+  }
+
+  function draw(spanId) {
     waterfall = createWaterfall(trace, inspect);
     fill(element, heading(), h('.body', waterfall.element, inspector));
     const asked = trace.spans.findIndex((span) => span.id === spanId);
     waterfall.jumpTo(asked < 0 ? trace.origin : asked);
-    return true;
   }
 
   const actions = {
@@ -119,7 +150,7 @@ export function createTrace({ extras, onSpan } = {}) {
   const keys = Object.fromEntries(
     Object.entries(actions).map(([key, act]) => [key, () => waterfall && act()]),
   );
-  return { element, show, keys };
+  return { element, show, update, keys };
 }
 
 function notFound(id) {
@@ -146,15 +177,13 @@ export function createTraceView(id) {
   const trace = createTrace({
     onSpan: (span) => location.pathname.startsWith('/trace/') && remember({ span: span.id }),
   });
-  let isShown = false,
-    isFinal = false;
+  let isShown = false;
   return {
     title: `Trace ${id}`,
     element: h('.view', trace.element),
-    refresh: async (status) => {
-      // Reload once the index has caught up, to get any late spans.
-      if (status.has_caught_up && !isFinal) [isShown, isFinal] = [false, true];
-      isShown ||= await trace.show(id, parameters().span);
+    refresh: async () => {
+      if (isShown) await trace.update();
+      else isShown = await trace.show(id, parameters().span);
     },
     keys: { ...trace.keys, j: trace.keys.J, k: trace.keys.K, Escape: back },
   };

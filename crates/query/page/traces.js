@@ -6,6 +6,12 @@ import { createCountPlot, timeOf } from './failures.js';
 import { clock, count, date, duration, plural } from './format.js';
 import { createTrace } from './trace.js';
 
+function stateBadge({ state, late_spans: lateSpans }) {
+  if (state === 'still_arriving') return h('span.badge.info', 'still arriving');
+  if (state === 'possibly_incomplete') return h('span.badge.warn', 'possibly incomplete');
+  return lateSpans > 0 && h('span.badge.warn', plural(lateSpans, 'late span'));
+}
+
 function traceRow(trace) {
   return row(
     '',
@@ -17,7 +23,7 @@ function traceRow(trace) {
     ),
     h(
       '.what',
-      h('.cut', h('b', trace.entry_service), ' ', trace.entry_operation),
+      h('.line', h('span.cut', h('b', trace.entry_service), ' ', trace.entry_operation), stateBadge(trace)),
       h('.cut.quiet', h('span.bad', trace.origin_service), ' ', trace.message || trace.origin_operation),
     ),
     h('.number', h('div', duration(trace.duration_us)), h('.quiet', plural(trace.spans, 'span'))),
@@ -59,6 +65,7 @@ export function createTraces() {
       asked = { q, group, ...(isAnyTime ? {} : timeOf(overview)) };
       await load(null);
     }
+    await trace.update();
     refill(
       heads,
       h(
@@ -67,7 +74,7 @@ export function createTraces() {
         group && ` that began in ${ofGroup?.service ?? 'one group'}`,
         ', newest first',
       ),
-      isStill && h('a', { href: location.pathname + location.search }, 'Held. Show the newest'),
+      isStill && h('a', { href: location.pathname + location.search }, 'Paused. Show the newest'),
     );
   }
 
@@ -101,6 +108,8 @@ export function createTraces() {
     );
     const first = traces.find((it) => it.id === parameters().trace) ?? traces[0];
     if (!chosen && first) await choose(first, false);
+    // A trace that is still arriving gets a new row whenever it changes.
+    if (chosen?.state === 'still_arriving') chosen = traces.find((it) => it.id === chosen.id) ?? chosen;
     markRow(list, chosen?.row, false);
   }
 

@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use etg_core::WindowId;
+use etg_core::{LogicalTime, WindowId};
 use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, Traces};
 use tracing::{info, warn};
 
@@ -36,6 +36,8 @@ fn mark_caught_up(app: &App) {
 enum Work {
     Add(Box<Batch>),
     DropBelow(WindowId),
+    /// See [`Writer::drop_snapshots`].
+    DropSnapshots(WindowId, LogicalTime),
     /// Everything that the store held at the start was sent before this message.
     CaughtUp,
     /// Everything that the store held at time `at` was sent before this message.
@@ -117,25 +119,35 @@ fn follow(app: &App, source: &Source) -> Result<()> {
     let progress = source.index.reader()?.progress()?;
     let batcher = Batcher::new(&source.index, progress, app.limits.trace_bytes)?;
     let (sender, receiver) = mpsc::sync_channel(1);
+    let (low_watermark, goal, snapshots_checked) = Default::default();
     let mut follower =
-        Follower { app, source, batcher, sender, low_watermark: WindowId(0), goal: None };
+        Follower { app, source, batcher, sender, low_watermark, goal, snapshots_checked };
     follower.check_history(progress)?;
     thread::scope(|scope| {
-        let writing = scope.spawn(|| write(app, writer, receiver));
+        let writing = scope.spawn(|| write(app, source, writer, receiver));
         let read = follower.read(progress.checkpoint);
         drop(follower);
         writing.join().expect("a panic ends the process").and(read)
     })
 }
 
-fn write(app: &App, mut writer: Writer, work: mpsc::Receiver<Work>) -> Result<()> {
+fn write(app: &App, source: &Source, mut writer: Writer, work: mpsc::Receiver<Work>) -> Result<()> {
+    let merge_late_records = |writer: &mut Writer| {
+        let input = (source.manifest.input, &source.decoder);
+        writer.merge_late_records(&source.index.reader()?, input, app.limits.trace_bytes)
+    };
+    merge_late_records(&mut writer)?;
     for work in work {
         match work {
             Work::Add(batch) => {
                 writer.add(&batch)?;
+                if batch.rows.iter().any(|row| row.group.is_none()) {
+                    merge_late_records(&mut writer)?;
+                }
                 app.freshness.lock().unwrap().trouble = None;
             }
             Work::DropBelow(low_watermark) => writer.drop_below(low_watermark)?,
+            Work::DropSnapshots(window, time) => writer.drop_snapshots(window, time)?,
             Work::CaughtUp => mark_caught_up(app),
             Work::Complete { at, has_ended } => {
                 mark_caught_up(app);
@@ -156,6 +168,8 @@ struct Follower<'a> {
     /// The newest window at the start, until the follower has passed it. Catching up is measured
     /// against this fixed goal, because during a burst the end of the output keeps moving away.
     goal: Option<WindowId>,
+    /// The last window after which the follower looked for traces that were given up.
+    snapshots_checked: Option<WindowId>,
 }
 
 impl Follower<'_> {
@@ -182,9 +196,10 @@ impl Follower<'_> {
     fn read(&mut self, mut at: Checkpoint) -> Result<()> {
         let Source { store, manifest, .. } = self.source;
         let mut traces =
-            Traces::new(store.clone(), manifest.input, at).with_sections(Sections::All);
+            Traces::new(store.clone(), manifest.input, at).with_sections(Sections::WithArriving);
         let (mut checked, mut committed) = (None::<Instant>, Instant::now());
-        let mut is_idle = false;
+        // An idle follower has also read the empty windows after `at`.
+        let (mut is_idle, mut read_below) = (false, at.window);
         self.goal = self.app.runtime.block_on(store.latest_plan())?.map(|plan| plan.window);
         let check_interval = STORE_CHECK_INTERVAL * if store.is_billed() { 10 } else { 1 };
         loop {
@@ -194,6 +209,7 @@ impl Follower<'_> {
                 if !self.check_store(at.window, is_idle)? {
                     return Ok(());
                 }
+                self.drop_given_up(read_below.max(at.window))?;
             }
             let next = self.app.runtime.block_on(async {
                 let next = traces.next().await?;
@@ -224,6 +240,8 @@ impl Follower<'_> {
                 next => {
                     self.commit()?;
                     let has_ended = matches!(next?, NextTrace::End);
+                    let awaited = traces.awaited().window;
+                    read_below = if has_ended { awaited.next() } else { awaited };
                     self.sender.send(Work::Complete { at: polled_at, has_ended })?;
                     thread::sleep(POLL_INTERVAL.max(traces.output().poll_interval()));
                     committed = Instant::now();
@@ -236,6 +254,31 @@ impl Follower<'_> {
         if let Some(batch) = self.batcher.take()? {
             self.sender.send(Work::Add(Box::new(batch)))?;
         }
+        Ok(())
+    }
+
+    /// Removes the snapshots of traces that are no longer held, and yet were never released. That
+    /// happens when an accepted gap takes a held trace's error spans.
+    ///
+    /// The store does not list such traces. But every window before `reading` has been read, so a
+    /// snapshot in the index is left over if the last of those windows holds no trace at all, or if
+    /// the snapshot's hold had run out by then. The hold may have been lengthened since the snapshot,
+    /// so the present one is allowed for as well.
+    fn drop_given_up(&mut self, reading: WindowId) -> Result<()> {
+        let Source { store, index, .. } = self.source;
+        let Some(window) = reading.0.checked_sub(1).map(WindowId) else { return Ok(()) };
+        if self.snapshots_checked == Some(window) || !index.reader()?.has_snapshots()? {
+            return Ok(());
+        }
+        let Some(plan) = self.app.runtime.block_on(store.plan(window))? else { return Ok(()) };
+        let hold_millis = plan.settings.hold.as_ref().map_or(0, |hold| hold.millis);
+        let time = match self.app.runtime.block_on(store.count_held(&plan))? {
+            Some(0) => LogicalTime(u64::MAX),
+            _ => LogicalTime(plan.indexed_until.0.saturating_sub(hold_millis)),
+        };
+        self.commit()?;
+        self.sender.send(Work::DropSnapshots(window, time))?;
+        self.snapshots_checked = Some(window);
         Ok(())
     }
 

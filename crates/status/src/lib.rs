@@ -38,7 +38,7 @@ pub use monitor::Monitor;
 pub use observer::Observer;
 pub use report::Addresses;
 pub use snapshot::{
-    ClusterStatus, Condition, Counts, NodeState, NodeStatus, Role, Sample, StreamState,
+    ClusterStatus, Condition, Counts, NodeState, NodeStatus, Reasons, Role, Sample, StreamState,
     StreamStatus, Usage, Verdict,
 };
 pub use stored::StoredProgress;

@@ -109,6 +109,13 @@ fn add_leader(scrape: &mut Scrape, overview: &Overview) {
     let (counts, Detail { suspected_collectors, suspected_assemblers, .. }) =
         (overview.counts, &overview.detail);
     scrape.counter("etg_traces", "Traces output", counts.traces as f64);
+    let complete = counts.traces.saturating_sub(counts.possibly_incomplete) as f64;
+    scrape.counter("etg_traces_complete", "Those complete as far as can be known", complete);
+    let others = counts.possibly_incomplete as f64;
+    scrape.counter("etg_traces_possibly_incomplete", "Those possibly incomplete", others);
+    let reasons = counts.reasons.iter().map(|(it, n)| (label("reason", it.name()), n as f64));
+    scrape.counters("etg_incomplete_reasons", "Possibly incomplete traces by reason", reasons);
+    scrape.gauge("etg_traces_arriving", "Traces held as still arriving", counts.arriving as f64);
     let late_spans = counts.late_spans as f64;
     scrape.counter("etg_late_spans", "Spans that came after their trace was output", late_spans);
     scrape.counter("etg_windows", "Windows with a plan", counts.windows as f64);

@@ -148,8 +148,13 @@ impl Observer {
         if let Ok(stored) = stored {
             status.reach = stored.settings.bounds.reach.to_string();
             status.streams = stored.stream_statuses(&self.manifest);
-            status.counts =
-                Counts::new(&status.streams, stored.output, stored.windows, stored.windows_open);
+            status.counts = Counts::new(
+                &status.streams,
+                stored.output,
+                stored.held,
+                stored.windows,
+                stored.windows_open,
+            );
             if stored.has_ended {
                 status.oldest_error_seconds = Some(0.0);
                 if let Some(malformed) = malformed_input(&self.manifest, status.counts) {

@@ -1,6 +1,8 @@
 //! The snapshot. Its JSON is what `etg status --json` prints, so fields are added but not changed.
 
-use etg_core::{Offset, OutputCounts, Position};
+use std::collections::BTreeMap;
+
+use etg_core::{Doubt, Offset, OutputCounts, Position};
 use etg_store::Manifest;
 use serde::{Deserialize, Serialize};
 
@@ -108,6 +110,7 @@ impl Condition {
 
 /// Totals since the store was made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Counts {
     /// Spans read. In a stream of lines, empty lines count too.
     pub spans: u64,
@@ -117,6 +120,12 @@ pub struct Counts {
     pub malformed: u64,
     /// Traces output, also those that retention has deleted since.
     pub traces: u64,
+    /// Those among them that are possibly incomplete.
+    pub possibly_incomplete: u64,
+    /// The same by reason. One trace may have several.
+    pub reasons: Reasons,
+    /// Traces that are held now because they are still arriving. This is not a total.
+    pub arriving: u64,
     /// Spans that came after their trace was output.
     pub late_spans: u64,
     /// Windows with a plan.
@@ -129,14 +138,50 @@ impl Counts {
     pub(crate) fn new(
         streams: &[StreamStatus],
         output: OutputCounts,
+        arriving: u64,
         windows: u64,
         windows_open: u64,
     ) -> Self {
         let sum =
             |of: fn(&StreamStatus) -> u64| streams.iter().map(of).fold(0, u64::saturating_add);
         let (spans, errors) = (sum(|stream| stream.spans), sum(|stream| stream.errors));
-        let (malformed, OutputCounts { traces, late_spans, .. }) = (sum(|it| it.malformed), output);
-        Self { spans, errors, malformed, traces, late_spans, windows, windows_open }
+        let OutputCounts { traces, possibly_incomplete, by_doubt, late_spans, .. } = output;
+        Self {
+            spans,
+            errors,
+            malformed: sum(|stream| stream.malformed),
+            traces,
+            possibly_incomplete,
+            reasons: Reasons(by_doubt),
+            arriving,
+            late_spans,
+            windows,
+            windows_open,
+        }
+    }
+}
+
+/// The number of traces for each reason in [`Doubt::ALL`]. In JSON it is an object by their names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "BTreeMap<String, u64>", into = "BTreeMap<String, u64>")]
+pub struct Reasons(pub [u64; Doubt::ALL.len()]);
+
+impl Reasons {
+    /// Each reason with its number of traces.
+    pub fn iter(self) -> impl Iterator<Item = (Doubt, u64)> {
+        Doubt::ALL.into_iter().zip(self.0)
+    }
+}
+
+impl From<BTreeMap<String, u64>> for Reasons {
+    fn from(by_name: BTreeMap<String, u64>) -> Self {
+        Self(Doubt::ALL.map(|doubt| by_name.get(doubt.name()).copied().unwrap_or(0)))
+    }
+}
+
+impl From<Reasons> for BTreeMap<String, u64> {
+    fn from(reasons: Reasons) -> Self {
+        reasons.iter().map(|(doubt, traces)| (doubt.name().into(), traces)).collect()
     }
 }
 

@@ -1,6 +1,6 @@
 //! How far the work has got according to the store alone, for when no leader can be asked.
 
-use etg_core::{OutputCounts, Position, Settings, StreamId, StreamPlan, WindowId};
+use etg_core::{OutputCounts, PartSummary, Position, Settings, StreamId, StreamPlan, WindowId};
 use etg_store::{Manifest, PartStatus, Store, StoreError};
 
 use crate::snapshot::{StreamState, StreamStatus, set_leads};
@@ -20,6 +20,8 @@ pub struct StoredProgress {
     pub windows_open: u64,
     /// What the finished windows have output.
     pub output: OutputCounts,
+    /// How many traces the last of those windows has left held.
+    pub held: u64,
     /// Whether the streams have ended and everything is output.
     pub has_ended: bool,
 }
@@ -34,6 +36,7 @@ impl StoredProgress {
             windows: 0,
             windows_open: 0,
             output: OutputCounts::default(),
+            held: 0,
             has_ended: store.has_ended().await?,
         };
         let Some(latest) = store.latest_plan().await? else { return Ok(progress) };
@@ -42,6 +45,9 @@ impl StoredProgress {
         progress.output_until = latest.streams.iter().map(|stream| stream.owned.end).collect();
         for window in (latest.finished_below.0..progress.windows).map(WindowId) {
             let plan = store.existing_plan(window).await?;
+            // A window that may hold traces is finished before the next one is planned, so that
+            // plan has its parts.
+            progress.held = held_by(&plan.part_summaries, window.0.checked_sub(1));
             let mut parts = Vec::new();
             for shard in plan.shards() {
                 match store.part_status(window, shard).await? {
@@ -57,6 +63,7 @@ impl StoredProgress {
                 }
             }
             progress.output = progress.output.plus(&parts);
+            progress.held = held_by(&parts, Some(window.0));
         }
         Ok(progress)
     }
@@ -69,4 +76,10 @@ impl StoredProgress {
             ..StreamStatus::new(manifest.stream_name(id), *totals, indexed.offset, output)
         }))
     }
+}
+
+/// How many traces those of `parts` that belong to `window` have left held.
+fn held_by(parts: &[PartSummary], window: Option<u64>) -> u64 {
+    let parts = parts.iter().filter(|part| Some(part.window.0) == window);
+    parts.map(|part| part.carried.held).fold(0, u64::saturating_add)
 }

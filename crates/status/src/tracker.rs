@@ -18,7 +18,7 @@ use etg_core::planner::Progress;
 use tokio::time::Instant;
 
 use crate::report::{Overview, now_millis};
-use crate::snapshot::{Counts, Sample, StreamStatus};
+use crate::snapshot::{Counts, Reasons, Sample, StreamStatus};
 
 const HISTORY_SAMPLES: usize = 300;
 
@@ -65,6 +65,8 @@ impl Tracker {
             errors: own.errors.max(other.errors),
             malformed: own.malformed.max(other.malformed),
             traces: own.traces.max(other.traces),
+            possibly_incomplete: own.possibly_incomplete.max(other.possibly_incomplete),
+            reasons: Reasons(std::array::from_fn(|n| own.reasons.0[n].max(other.reasons.0[n]))),
             late_spans: own.late_spans.max(other.late_spans),
             ..if other.windows >= own.windows { other } else { own }
         };
@@ -75,8 +77,8 @@ impl Tracker {
         if let Some(output_until) = progress.output_until {
             self.merge_age(output_until.into(), 0.0);
         }
-        let Progress { output, windows, windows_open, .. } = *progress;
-        self.merge_counts(Counts::new(streams, output, windows, windows_open));
+        let Progress { output, held, windows, windows_open, .. } = *progress;
+        self.merge_counts(Counts::new(streams, output, held, windows, windows_open));
     }
 
     /// Merges the answer of another assembler, which was asked at `asked_at`.

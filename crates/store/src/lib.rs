@@ -23,6 +23,7 @@ mod envelope;
 mod error;
 mod folder;
 mod gaps;
+mod held;
 mod location;
 mod low_watermark;
 mod manifest;

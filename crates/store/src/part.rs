@@ -267,8 +267,24 @@ impl<'a> CarriedPages<'a> {
             let [.., carried] = header.ok_or_else(|| StoreError::damaged(&name, "missing"))?.pages;
             carried
         };
+        Ok(Self::of_pages(store, window, shard, checksums))
+    }
+
+    /// Opens any part, unless it is not written yet.
+    pub(crate) async fn of_part(
+        store: &'a Store,
+        window: WindowId,
+        shard: Shard,
+    ) -> Result<Option<Self>, StoreError> {
+        let header = store.get_as(&part_name(window, shard), |part| part.header()).await?;
+        Ok(header.map(|Header { pages: [.., carried], .. }| {
+            Self::of_pages(store, window, shard, carried)
+        }))
+    }
+
+    fn of_pages(store: &'a Store, window: WindowId, shard: Shard, checksums: Vec<u64>) -> Self {
         let pages = checksums.into_iter().map(|sum| (page_name(window, shard, sum), sum));
-        Ok(Self { store, unread: Vec::from_iter(pages).into_iter() })
+        Self { store, unread: Vec::from_iter(pages).into_iter() }
     }
 
     /// The traces of the next page.

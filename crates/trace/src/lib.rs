@@ -2,6 +2,7 @@
 //!
 //! A [`Decoder`] turns stored items into [`Span`]s. A [`Trace`] puts them in call order, and knows
 //! its entry point and its origin: the span in which the failure began. [`Criteria`] pick traces.
+//! [`Completeness`] says whether a trace has all its spans, in the words that every reader uses.
 //!
 //! ```
 //! use etg_core::{Format, Rules};
@@ -16,12 +17,14 @@
 //!
 //! All text in a span is untrusted input. Code that displays it must escape it.
 
+mod completeness;
 mod criteria;
 mod decode;
 pub mod from_otlp;
 mod span;
 mod tree;
 
+pub use completeness::{Completeness, State, silent_peer_flag};
 pub use criteria::{Criteria, CriteriaError, parse_duration_nanos};
 pub use decode::Decoder;
 pub use span::{Event, Link, Span, Tag, Value, without_ids};

@@ -42,14 +42,15 @@ impl<'a> RecordWriter<'a> {
         let number = self.pieces_sent + 1;
         self.pieces_sent = if is_last { 0 } else { number };
 
+        let has_doubts = !trace.piece.doubts.is_empty();
         let is_split = number > 1 || !is_last;
         let fragments = piece.chunks(value_bytes_max);
         let fragment_count = fragments.len();
         for (fragment, value) in (1..).zip(fragments) {
             let headers = [
                 trace.piece.is_late.then(|| ("etg-late", "true".to_owned())),
-                (!trace.piece.doubts.is_empty())
-                    .then(|| ("etg-possibly-incomplete", "true".to_owned())),
+                has_doubts.then(|| ("etg-possibly-incomplete", "true".to_owned())),
+                has_doubts.then(|| ("etg-reasons", trace.piece.doubts.names())),
                 is_split.then(|| ("etg-piece", number.to_string())),
                 (is_split && is_last).then(|| ("etg-last-piece", "true".to_owned())),
                 (fragment_count > 1)

@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use etg_core::Format;
-
 use crate::follower::{ExportedTrace, halve};
 
 pub struct Request<'a>(Vec<(&'a ExportedTrace, Range<usize>)>);
@@ -17,7 +15,7 @@ impl<'a> Request<'a> {
     pub fn encode(&self) -> Vec<u8> {
         let mut body = Vec::new();
         for (trace, spans) in &self.0 {
-            body.append(&mut trace.encode(spans.clone(), Format::OtlpProto));
+            body.append(&mut trace.encode_with_doubts(spans.clone()));
         }
         body
     }

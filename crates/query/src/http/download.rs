@@ -69,7 +69,7 @@ async fn send(
     let mut json = JsonWriter::default();
     for checkpoint in checkpoints {
         let traces = Traces::of_part(source.store.clone(), source.manifest.input, checkpoint);
-        let mut traces = traces.with_sections(Sections::All);
+        let mut traces = traces.with_sections(Sections::WithArriving);
         let mut is_last = false;
         while !is_last {
             let piece = match traces.next().await? {

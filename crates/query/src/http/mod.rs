@@ -61,6 +61,7 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
     let from_index = Router::new()
         .route("/api/etg/groups", get(page::groups))
         .route("/api/etg/groups/{id}", get(page::group))
+        .route("/api/etg/unanswered-peers", get(page::unanswered_peers))
         .route("/api/etg/traces", get(page::traces))
         .route("/api/etg/traces/{id}", get(trace::trace))
         .route("/api/etg/traces/{id}/download", get(download::download))

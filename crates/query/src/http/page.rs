@@ -68,6 +68,10 @@ pub async fn group(
     Ok(Json(app.read(move |_, reader| reader.detail(id, criteria)).await?))
 }
 
+pub async fn unanswered_peers(State(app): State<Arc<App>>) -> Result<impl IntoResponse, ApiError> {
+    Ok(Json(app.read(|_, reader| reader.unanswered_peers()).await?))
+}
+
 pub async fn traces(
     State(app): State<Arc<App>>,
     params: Parameters,

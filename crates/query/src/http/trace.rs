@@ -1,4 +1,4 @@
-//! One trace for the page: its spans in call order, and the evidence that it is whole.
+//! One trace for the page: its spans in call order, whether it is complete, and the evidence.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::extract::{Path, State};
 use axum::response::Response;
-use etg_core::{StreamId, WindowId};
+use etg_core::{Doubt, StreamId, WindowId};
 use etg_trace::{Span, Tag, Trace, TreeNode};
 use serde_json::{Value, json};
 
-use crate::api::{ApiError, json_bytes, trace_id};
+use crate::api::{ApiError, Parameters, json_bytes, trace_id};
 use crate::app::{App, Source};
 use crate::index::Loaded;
 
@@ -18,11 +18,21 @@ use crate::index::Loaded;
 /// long.
 const PLAN_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The page polls the trace that it shows. It gives that trace's `version` as the parameter `unless`,
+/// and gets `null` as long as the trace has not changed.
 pub async fn trace(
     State(app): State<Arc<App>>,
     Path(id): Path<String>,
+    params: Parameters,
 ) -> Result<Response, ApiError> {
     let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
+    if let Some(known) = params.parsed::<i64>("unless")? {
+        let without_spans =
+            app.read(move |source, reader| reader.load(source.manifest.input, id, 0));
+        if without_spans.await?.is_some_and(|loaded| loaded.version() == known) {
+            return Ok(json_bytes(b"null".into()));
+        }
+    }
     let found = app.read(move |source, reader| {
         let Some(loaded) = reader.load(source.manifest.input, id, bytes_max)? else {
             return Ok(None);
@@ -45,16 +55,25 @@ fn open_json_object(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
     let trace =
         source.decoder.trace(loaded.items(format)).context("the trace has no readable span")?;
     let is_late: Vec<bool> = (loaded.records.iter())
-        .flat_map(|record| format.items(&record.framed).map(|_| record.is_late))
+        .flat_map(|record| format.items(&record.framed).map(|_| record.is_late()))
         .collect();
-    let start_nanos = trace.start_nanos();
+    let (start_nanos, completeness) = (trace.start_nanos(), loaded.completeness(format));
     let mut json = serde_json::to_vec(&json!({
         "id": trace.id.to_string(),
         "format": format,
         "start_ms": start_nanos as f64 / 1e6,
         "duration_us": trace.duration_nanos() as f64 / 1e3,
         "origin": trace.call_order().iter().position(|place| place.span == trace.origin_index()),
-        "is_possibly_incomplete": loaded.is_possibly_incomplete,
+        "version": loaded.version(),
+        "completeness": {
+            "state": completeness.state().name(),
+            "reasons": completeness.doubts.iter().map(Doubt::name).collect::<Value>(),
+            "is_end_inferred": completeness.is_end_inferred,
+            "is_noteworthy": completeness.is_noteworthy(),
+            "late_spans": completeness.late_spans,
+            "headline": completeness.headline(),
+            "sentences": completeness.sentences(),
+        },
         "spans_left_out": loaded.spans_left_out(format),
     }))?;
     json.pop();

@@ -5,8 +5,9 @@ use std::mem;
 use std::sync::Arc;
 
 use anyhow::Result;
-use etg_store::{Checkpoint, StoredPlan};
-use etg_trace::{Decoder, Span, Trace, without_ids};
+use etg_core::Hold;
+use etg_store::{Checkpoint, StoredPlan, TracePiece};
+use etg_trace::{Completeness, Decoder, Span, Trace, without_ids};
 use foldhash::HashSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -85,7 +86,7 @@ impl Batcher {
 
     /// Adds a piece of a trace. Spans beyond the weight limit are counted but not indexed, except
     /// that error spans may exceed the limit by an eighth.
-    pub fn push(&mut self, piece: etg_store::TracePiece, decoder: &Decoder) -> Result<()> {
+    pub fn push(&mut self, piece: TracePiece, decoder: &Decoder) -> Result<()> {
         let checkpoint = *self.pending.checkpoint.get_or_insert(piece.start);
         for item in piece.items() {
             let weighted_bytes = etg_otlp::weighted_bytes(piece.format, item);
@@ -110,10 +111,15 @@ impl Batcher {
         let PendingTrace { framed, left_out, .. } = mem::take(&mut self.pending);
         if let Some(trace) = decoder.trace(piece.format.items(&framed)) {
             let mut row = self.row(&trace, checkpoint, &piece);
+            if let Some((_, hold)) = piece.plan.settings.reach_and_hold() {
+                add_hold(&mut row, hold, &piece, &framed)?;
+            }
             (row.spans, row.errors) = (row.spans + left_out.0, row.errors + left_out.1);
             (row.copy_offset, row.copy_bytes) = (self.copy.len(), framed.len());
             self.copy.extend(&framed);
             self.batch.bytes += ENTRY_BYTES + row.terms.len() + row.message.len();
+            self.batch.bytes += row.silent_peers.as_ref().map_or(0, String::len)
+                + ENTRY_BYTES * row.unanswered_peers.len();
             self.batch.rows.push(row);
         }
         (self.progress.checkpoint, self.plan) = (piece.end, Some(piece.plan));
@@ -140,21 +146,23 @@ impl Batcher {
         Ok(())
     }
 
-    fn row(&mut self, trace: &Trace, checkpoint: Checkpoint, piece: &etg_store::TracePiece) -> Row {
+    fn row(&mut self, trace: &Trace, checkpoint: Checkpoint, piece: &TracePiece) -> Row {
         let group = (!piece.is_late).then(|| self.group(trace.origin()));
         let terms = match group {
             Some(group) => self.terms.of_trace(trace, group),
             None => self.terms.text([Fact::Id(trace.id)]),
         };
-        if !piece.is_late {
-            self.record_names(trace);
-        }
+        // A snapshot's calls are counted when its trace is output, or they would count twice.
+        self.record_names(trace, !piece.is_late && !piece.is_arriving);
         self.progress.rows += 1;
         Row {
             number: self.progress.rows,
             id: trace.id,
             checkpoint,
-            is_possibly_incomplete: !piece.doubts.is_empty(),
+            held_until: None,
+            doubts: piece.doubts,
+            silent_peers: None,
+            unanswered_peers: Vec::new(),
             copy_offset: 0,
             copy_bytes: 0,
             start_nanos: signed(trace.start_nanos()),
@@ -195,7 +203,7 @@ impl Batcher {
         id
     }
 
-    fn record_names(&mut self, trace: &Trace) {
+    fn record_names(&mut self, trace: &Trace, counts_calls: bool) {
         let Batch { operations, calls, bytes, .. } = &mut self.batch;
         let slot = signed(trace.start_nanos()) / CALLS_SLOT_NANOS;
         let hash = |a, b| self.terms.hash(Fact::ServiceOperation(a, b));
@@ -207,9 +215,8 @@ impl Batcher {
                 *bytes += ENTRY_BYTES + service.len() + operation.len();
                 (service.into(), operation.into(), span.kind)
             });
-            if let Some(caller) =
-                place.parent.map(|parent| truncated(&trace.spans()[parent].service))
-            {
+            if let Some(parent) = place.parent.filter(|_| counts_calls) {
+                let caller = truncated(&trace.spans()[parent].service);
                 let call = calls.entry((slot, hash(caller, service))).or_insert_with(|| {
                     *bytes += ENTRY_BYTES + caller.len() + service.len();
                     (caller.into(), service.into(), 0)
@@ -218,6 +225,23 @@ impl Batcher {
             }
         }
     }
+}
+
+/// Completes the row of a trace that was examined for open ends.
+fn add_hold(row: &mut Row, hold: &Hold, piece: &TracePiece, framed: &[u8]) -> Result<()> {
+    let marks =
+        Completeness { is_arriving: piece.is_arriving, doubts: piece.doubts, ..<_>::default() };
+    // Most traces have no open ends, and need no copy of the list.
+    let silent_peers = if marks.may_have_open_ends() { &hold.silent_peers[..] } else { &[] };
+    row.silent_peers = Some(serde_json::to_string(silent_peers)?);
+    if piece.is_arriving {
+        // The hold began with the trace's first error, which had entered when the plan was made.
+        row.held_until = Some(piece.plan.time.plus(hold.millis));
+    } else {
+        let expired = marks.with_open_ends(piece.format, piece.format.items(framed), silent_peers);
+        row.unanswered_peers = expired.unanswered_peers().into_iter().map(Into::into).collect();
+    }
+    Ok(())
 }
 
 fn truncated(text: &str) -> &str {

@@ -1,10 +1,12 @@
 //! Loads a trace's spans from the index's own compressed copy.
 
 use std::fmt;
+use std::ops::Range;
 
 use anyhow::{Context, Result};
-use etg_core::{Format, TraceId, WindowId};
+use etg_core::{Doubts, Format, TraceId, WindowId};
 use etg_store::Checkpoint;
+use etg_trace::Completeness;
 
 use super::reader::Reader;
 use super::schema::weight;
@@ -13,28 +15,59 @@ use super::terms::Fact;
 /// At most this many records (a trace and its late records) are loaded for one ID.
 const RECORDS_MAX: usize = 1_000;
 
-/// All that was output under one ID: the trace, and any late records.
+/// All that is known under one ID: the trace and any late records, or the snapshot of a held trace.
 #[derive(Debug, Default)]
 pub struct Loaded {
-    /// In the order of the output.
+    /// In the order of the output. There is at least one.
     pub records: Vec<Stored>,
-    /// Whether the trace lies near a gap in the streams, and so may lack spans.
-    pub is_possibly_incomplete: bool,
     weight: usize,
 }
 
 #[derive(Debug)]
 pub struct Stored {
+    /// Its number in the table `traces`.
+    pub row: i64,
     pub checkpoint: Checkpoint,
-    pub is_late: bool,
+    /// `None` for a late record.
+    pub group: Option<i64>,
+    is_arriving: bool,
+    doubts: Doubts,
+    /// `None` if the trace is of a kind that is never held.
+    silent_peers: Option<Vec<String>>,
     /// The number of spans in the store. For a very large trace, `framed` holds fewer.
     pub spans: usize,
+    /// Where its spans lie in their row of the table `copies`.
+    pub(super) copy: Range<usize>,
     pub framed: Vec<u8>,
+}
+
+impl Stored {
+    pub fn is_late(&self) -> bool {
+        self.group.is_none()
+    }
 }
 
 impl Loaded {
     pub fn items(&self, format: Format) -> impl Iterator<Item = &[u8]> {
         self.records.iter().flat_map(move |record| format.items(&record.framed))
+    }
+
+    /// A number that changes whenever the trace gains spans or is released.
+    pub fn version(&self) -> i64 {
+        self.records.last().map_or(0, |record| record.row)
+    }
+
+    pub fn completeness(&self, format: Format) -> Completeness {
+        let records = || self.records.iter();
+        let silent_peers = records().find_map(|record| record.silent_peers.as_deref());
+        let marks = Completeness {
+            is_arriving: records().any(|record| record.is_arriving),
+            doubts: records().map(|record| record.doubts).fold(Doubts::default(), Doubts::and),
+            is_end_inferred: silent_peers.is_some(),
+            late_spans: records().filter(|it| it.is_late()).map(|it| it.spans as u64).sum(),
+            open_ends: Vec::new(),
+        };
+        marks.with_open_ends(format, self.items(format), silent_peers.unwrap_or_default())
     }
 
     /// The weight of the loaded spans, which is what counts against the memory limit.
@@ -63,53 +96,63 @@ impl Reader {
     /// also matches, because Jaeger's clients add and drop them. Once `bytes_max` have been loaded,
     /// further records are returned without their spans.
     pub fn load(&self, format: Format, id: TraceId, bytes_max: usize) -> Result<Option<Loaded>> {
-        type Row = (String, i64, u64, u32, u64, bool, bool, usize, usize, usize);
-        let rows: Vec<Row> = self.rows(
-            "SELECT id, row, window, shard, spans_before, grp IS NULL, is_possibly_incomplete, spans,
-                    copy_offset, copy_bytes
-             FROM terms CROSS JOIN traces ON row = terms.rowid
-             WHERE terms MATCH ? ORDER BY terms.rowid LIMIT ?",
-            (self.terms.text([Fact::Id(id)]), RECORDS_MAX),
-        )?;
-        let ids = || rows.iter().filter_map(|row| TraceId::parse(row.0.as_bytes()));
-        let padded = || ids().find(|other| other.equals_padded(id));
-        let Some(id) = ids().find(|&other| other == id).or_else(padded) else { return Ok(None) };
-
-        let (id, mut loaded) = (id.to_string(), Loaded::default());
-        for row in rows.iter().filter(|row| row.0 == id) {
-            let &(
-                _,
-                row,
-                window,
-                shard,
-                spans_before,
-                is_late,
-                is_possibly_incomplete,
-                spans,
-                offset,
-                bytes,
-            ) = row;
-            let checkpoint = Checkpoint { window: WindowId(window), shard, spans: spans_before };
-            let mut framed = Vec::new();
-            if loaded.bytes() < bytes_max {
-                self.memory.add(weight(bytes, spans), bytes_max);
-                framed = self.copy(row, offset, bytes)?;
+        let mut loaded = Loaded { records: self.records(id)?, weight: 0 };
+        for record in &mut loaded.records {
+            let bytes = record.copy.len();
+            if loaded.weight < bytes_max {
+                self.memory.add(weight(bytes, record.spans), bytes_max);
+                record.framed = self.copy(record.row, record.copy.clone())?;
             }
-            let bulks = format.items(&framed).map(|item| etg_otlp::weighted_bytes(format, item));
-            let weighted_bytes: usize = bulks.sum();
+            let items = format.items(&record.framed);
+            let weighted_bytes: usize =
+                items.map(|item| etg_otlp::weighted_bytes(format, item)).sum();
             self.memory.add(weighted_bytes.saturating_sub(bytes), bytes_max);
-            loaded.weight += weight(weighted_bytes, spans);
-            loaded.is_possibly_incomplete |= is_possibly_incomplete;
-            loaded.records.push(Stored { checkpoint, is_late, spans, framed });
+            loaded.weight += weight(weighted_bytes, record.spans);
         }
-        Ok(Some(loaded))
+        Ok((!loaded.records.is_empty()).then_some(loaded))
     }
 
-    fn copy(&self, row: i64, offset: usize, bytes: usize) -> Result<Vec<u8>> {
+    /// The records that [`Self::load`] returns, without their spans.
+    pub(super) fn records(&self, id: TraceId) -> Result<Vec<Stored>> {
+        let mut statement = self.sql.prepare_cached(
+            "SELECT id, row, window, shard, spans_before, grp, is_arriving, doubts, silent_peers,
+                    spans, copy_offset, copy_bytes
+             FROM terms CROSS JOIN traces ON row = terms.rowid
+             WHERE terms MATCH ? ORDER BY terms.rowid LIMIT ?",
+        )?;
+        let rows =
+            statement.query_and_then((self.terms.text([Fact::Id(id)]), RECORDS_MAX), record)?;
+        let rows: Vec<(TraceId, Stored)> = rows.collect::<Result<_>>()?;
+        let ids = || rows.iter().map(|row| row.0);
+        let padded = || ids().find(|other| other.equals_padded(id));
+        let id = ids().find(|&other| other == id).or_else(padded);
+        Ok(rows.into_iter().filter(|row| Some(row.0) == id).map(|row| row.1).collect())
+    }
+
+    fn copy(&self, row: i64, range: Range<usize>) -> Result<Vec<u8>> {
         let query = "SELECT bytes, zstd FROM copies WHERE last_row >= ? ORDER BY last_row LIMIT 1";
         let (all_bytes, compressed): (usize, Vec<u8>) =
             self.rows(query, [row])?.pop().context(DamagedCopy)?;
         let all = zstd::bulk::decompress(&compressed, all_bytes).context(DamagedCopy)?;
-        Ok(all.get(offset..offset + bytes).context(DamagedCopy)?.into())
+        Ok(all.get(range).context(DamagedCopy)?.into())
     }
+}
+
+fn record(row: &rusqlite::Row) -> Result<(TraceId, Stored)> {
+    let id = TraceId::parse(row.get::<_, String>(0)?.as_bytes()).context(DamagedCopy)?;
+    let silent_peers = row.get::<_, Option<String>>(8)?.map(|json| serde_json::from_str(&json));
+    let (offset, bytes): (usize, usize) = (row.get(10)?, row.get(11)?);
+    let window = WindowId(row.get(2)?);
+    let record = Stored {
+        row: row.get(1)?,
+        checkpoint: Checkpoint { window, shard: row.get(3)?, spans: row.get(4)? },
+        group: row.get(5)?,
+        is_arriving: row.get(6)?,
+        doubts: Doubts(row.get(7)?),
+        silent_peers: silent_peers.transpose().context(DamagedCopy)?,
+        spans: row.get(9)?,
+        copy: offset..offset + bytes,
+        framed: Vec::new(),
+    };
+    Ok((id, record))
 }

@@ -2,11 +2,17 @@
 //! `schema.sql` describes its tables.
 //!
 //! A [`Batcher`] prepares the batches that a [`Writer`] commits. A [`Reader`] sees one snapshot.
+//!
+//! A held trace has a row like any other, made from its newest snapshot in the store. The transaction
+//! that adds a newer snapshot, or the released trace, also removes that row and takes it out of the
+//! counts. So at no moment is a trace listed or counted twice.
 
 mod batch;
 mod database;
 mod folder;
 mod groups;
+mod held;
+mod late;
 mod load;
 mod reader;
 mod rows;

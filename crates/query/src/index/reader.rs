@@ -1,4 +1,4 @@
-//! A read-only snapshot of the index. `groups`, `load` and `search` add its queries.
+//! A read-only snapshot of the index. `groups`, `held`, `load` and `search` add its queries.
 
 use std::cell::{Cell, OnceCell};
 use std::sync::{Mutex, MutexGuard};
@@ -42,7 +42,7 @@ impl Reader {
     }
 }
 
-/// PendingTrace by the one reader that may load more than an eighth of the limit.
+/// Held by the one reader that may load more than an eighth of the limit.
 static LARGE_REQUEST: Mutex<()> = Mutex::new(());
 
 /// Accounts for the memory that a reader has loaded. Readers with little loaded run concurrently.

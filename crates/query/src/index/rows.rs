@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use etg_core::TraceId;
+use etg_core::{Doubts, LogicalTime, TraceId};
 use etg_store::Checkpoint;
 use foldhash::HashMap;
 
@@ -13,7 +13,11 @@ pub struct Row {
     pub number: i64,
     pub id: TraceId,
     pub checkpoint: Checkpoint,
-    pub is_possibly_incomplete: bool,
+    /// For a snapshot of a held trace: the time by which its hold has run out.
+    pub held_until: Option<LogicalTime>,
+    pub doubts: Doubts,
+    pub silent_peers: Option<String>,
+    pub unanswered_peers: Vec<String>,
     pub copy_offset: usize,
     pub copy_bytes: usize,
     pub start_nanos: i64,

@@ -4,14 +4,18 @@
 CREATE TABLE progress (checkpoint TEXT NOT NULL, plan_hash INTEGER NOT NULL, rows INTEGER NOT NULL);
 INSERT INTO progress VALUES ('0-0-0', 0, 0);
 
--- Traces and late records, numbered in the order of the output. A late record has no group.
+-- Traces, late records and snapshots of held traces, numbered in the order in which they were read.
+-- A late record has no group. `silent_peers` is a JSON list, or NULL if the trace is of a kind that is
+-- never held. `late_spans` counts the spans in a trace's late records, and `spans` does not.
 CREATE TABLE traces (
     row INTEGER PRIMARY KEY,
     id TEXT NOT NULL,
     window INTEGER NOT NULL,
     shard INTEGER NOT NULL,
     spans_before INTEGER NOT NULL,
-    is_possibly_incomplete INTEGER NOT NULL,
+    is_arriving INTEGER NOT NULL,
+    doubts INTEGER NOT NULL,
+    silent_peers TEXT,
     copy_offset INTEGER NOT NULL,
     copy_bytes INTEGER NOT NULL,
     start INTEGER NOT NULL,
@@ -21,8 +25,19 @@ CREATE TABLE traces (
     grp INTEGER,
     entry_service TEXT NOT NULL,
     entry_operation TEXT NOT NULL,
-    message TEXT NOT NULL
+    message TEXT NOT NULL,
+    late_spans INTEGER NOT NULL
 );
+
+-- The one snapshot of each held trace, and the store's logical time by which its hold has run out.
+CREATE TABLE arriving (id TEXT PRIMARY KEY, row INTEGER NOT NULL, held_until INTEGER NOT NULL)
+WITHOUT ROWID;
+
+-- The traces with late records that search does not see yet, and the first such record of each.
+CREATE TABLE unmerged (id TEXT PRIMARY KEY, first_row INTEGER NOT NULL) WITHOUT ROWID;
+
+-- The peers that had sent no span when a trace's hold ran out.
+CREATE TABLE unanswered_peers (row INTEGER, peer TEXT, PRIMARY KEY (row, peer)) WITHOUT ROWID;
 
 -- The spans of consecutive rows, compressed together.
 CREATE TABLE copies (last_row INTEGER PRIMARY KEY, bytes INTEGER NOT NULL, zstd BLOB NOT NULL);

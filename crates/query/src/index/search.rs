@@ -4,7 +4,8 @@ use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use etg_trace::Criteria;
+use etg_core::Doubts;
+use etg_trace::{Criteria, State};
 use rusqlite::named_params;
 use serde::Serialize;
 
@@ -52,6 +53,10 @@ pub struct Summary {
     pub origin_service: String,
     pub origin_operation: String,
     pub message: String,
+    /// The name of its [`State`].
+    pub state: &'static str,
+    /// How many of its spans came late.
+    pub late_spans: u64,
 }
 
 impl Reader {
@@ -174,8 +179,8 @@ fn statement(scope: Scope, has_terms: bool) -> String {
     };
     let earliest = if scope == Scope::Span { ":since - duration" } else { ":since" };
     format!(
-        "SELECT row, id, start, duration, spans, errors, entry_service, entry_operation,
-                service, operation, traces.message
+        "SELECT row, id, start, duration, spans + late_spans, errors, entry_service, entry_operation,
+                service, operation, traces.message, is_arriving, doubts, late_spans
          FROM {tables} CROSS JOIN groups USING (grp)
          WHERE {matching} AND {row} BETWEEN :low AND :high
            AND start BETWEEN {earliest} AND :until AND duration BETWEEN :shortest AND :longest
@@ -196,5 +201,7 @@ fn summary(row: &rusqlite::Row) -> rusqlite::Result<Summary> {
         origin_service: row.get(8)?,
         origin_operation: row.get(9)?,
         message: row.get(10)?,
+        state: State::new(row.get(11)?, Doubts(row.get(12)?)).name(),
+        late_spans: row.get(13)?,
     })
 }

@@ -1,10 +1,10 @@
 //! The transactions that change the index.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use etg_core::WindowId;
-use rusqlite::{Connection, Transaction, params};
+use etg_core::{LogicalTime, WindowId};
+use rusqlite::{Connection, OptionalExtension, Transaction, params};
 
 use super::rows::Batch;
 use super::schema::{COUNT_WIDTHS, NANOS_PER_SECOND, TIME_RANGE_NANOS, signed};
@@ -14,7 +14,7 @@ const DROP_ROWS_MAX: usize = 20_000;
 
 /// The one connection that writes.
 pub struct Writer {
-    sql: Connection,
+    pub(super) sql: Connection,
 }
 
 impl Writer {
@@ -40,6 +40,8 @@ impl Writer {
         add_groups(&sql, batch)?;
         add_names(&sql, batch)?;
         count(&sql, batch.rows.iter().filter_map(|row| Some((row.group?, row.start_nanos))), 1)?;
+        let replaced = replace_snapshots(&sql, batch)?;
+        remove_snapshots(&sql, &replaced)?;
         let progress = params![
             batch.progress.checkpoint.to_string(),
             batch.progress.plan_hash,
@@ -48,10 +50,24 @@ impl Writer {
         sql.execute("UPDATE progress SET checkpoint = ?, plan_hash = ?, rows = ?", progress)?;
         // Insert the terms last, because other statements can make FTS5 flush its buffer early.
         let mut insert = sql.prepare_cached("INSERT INTO terms (rowid, text) VALUES (?, ?)")?;
-        for row in &batch.rows {
+        for row in batch.rows.iter().filter(|row| !replaced.contains(&row.number)) {
             insert.execute(params![row.number, row.terms])?;
         }
         drop(insert);
+        Ok(sql.commit()?)
+    }
+
+    /// Forgets the snapshots, up to those of `window`, whose hold had run out by `time`.
+    pub fn drop_snapshots(&mut self, window: WindowId, time: LogicalTime) -> Result<()> {
+        let sql = self.sql.transaction()?;
+        let mut delete = sql.prepare_cached(
+            "DELETE FROM arriving
+             WHERE held_until <= ? AND (SELECT window FROM traces WHERE row = arriving.row) <= ?
+             RETURNING row",
+        )?;
+        let rows = delete.query_map([signed(time.0), signed(window.0)], |row| row.get(0))?;
+        remove_snapshots(&sql, &rows.collect::<Result<_, _>>()?)?;
+        drop(delete);
         Ok(sql.commit()?)
     }
 
@@ -73,7 +89,9 @@ impl Writer {
             for table in ["copies", "time_ranges", "operations", "calls"] {
                 sql.execute(&format!("DELETE FROM {table} WHERE last_row <= ?"), [last_row])?;
             }
-            sql.execute("DELETE FROM traces WHERE row <= ?", [last_row])?;
+            for table in ["traces", "arriving", "unanswered_peers"] {
+                sql.execute(&format!("DELETE FROM {table} WHERE row <= ?"), [last_row])?;
+            }
             let mut delete = sql.prepare_cached("DELETE FROM terms WHERE rowid = ?")?;
             rows.iter().try_for_each(|row| delete.execute([row.1]).map(drop))?;
             drop(delete);
@@ -84,8 +102,10 @@ impl Writer {
 
 fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
     let mut insert = sql.prepare_cached(
-        "INSERT INTO traces VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+        "INSERT INTO traces VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0)",
     )?;
+    let mut insert_peer = sql.prepare_cached("INSERT INTO unanswered_peers VALUES (?, ?)")?;
+    let mut insert_unmerged = sql.prepare_cached("INSERT OR IGNORE INTO unmerged VALUES (?, ?)")?;
     let mut time_ranges = BTreeMap::new();
     for row in &batch.rows {
         insert.execute(params![
@@ -94,7 +114,9 @@ fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
             row.checkpoint.window.0,
             row.checkpoint.shard,
             row.checkpoint.spans,
-            row.is_possibly_incomplete,
+            row.held_until.is_some(),
+            row.doubts.0,
+            row.silent_peers,
             row.copy_offset,
             row.copy_bytes,
             row.start_nanos,
@@ -106,6 +128,12 @@ fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
             row.entry.1,
             row.message,
         ])?;
+        for peer in &row.unanswered_peers {
+            insert_peer.execute((row.number, peer))?;
+        }
+        if row.group.is_none() {
+            insert_unmerged.execute((row.id.to_string(), row.number))?;
+        }
         let range =
             time_ranges.entry(row.start_nanos / TIME_RANGE_NANOS).or_insert((row.number, 0, 0));
         let end_nanos = row.start_nanos.saturating_add(row.duration_nanos);
@@ -123,6 +151,40 @@ fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
         insert.execute(params![last_row, bytes, compressed])?;
     }
     Ok(())
+}
+
+/// Records the batch's snapshots, and returns the rows of those that the batch replaces, with a newer
+/// snapshot or with the trace itself. They may be rows of the same batch.
+fn replace_snapshots(sql: &Transaction, batch: &Batch) -> Result<BTreeSet<i64>> {
+    let mut replaced = BTreeSet::new();
+    let mut delete = sql.prepare_cached("DELETE FROM arriving WHERE id = ? RETURNING row")?;
+    let mut insert = sql.prepare_cached("INSERT INTO arriving VALUES (?, ?, ?)")?;
+    let mut has_any: bool =
+        sql.query_row("SELECT EXISTS (SELECT * FROM arriving)", [], |row| row.get(0))?;
+    for row in batch.rows.iter().filter(|row| row.group.is_some()) {
+        if has_any {
+            let older = delete.query_row([row.id.to_string()], |row| row.get::<_, i64>(0));
+            replaced.extend(older.optional()?);
+        }
+        if let Some(held_until) = row.held_until {
+            insert.execute((row.id.to_string(), row.number, signed(held_until.0)))?;
+            has_any = true;
+        }
+    }
+    Ok(replaced)
+}
+
+/// Takes snapshots out of the lists, the counts and the search. A snapshot's group and start need not
+/// be those of the trace that replaces it. Its spans stay in `copies` until retention deletes them.
+fn remove_snapshots(sql: &Transaction, rows: &BTreeSet<i64>) -> Result<()> {
+    let mut delete = sql.prepare_cached("DELETE FROM traces WHERE row = ? RETURNING grp, start")?;
+    let removed = rows.iter().map(|row| delete.query_row([row], |row| row.try_into()));
+    let removed: Vec<(i64, i64)> = removed.collect::<Result<_, _>>()?;
+    count(sql, removed.iter().copied(), -1)?;
+    let mut delete = sql.prepare_cached("DELETE FROM groups WHERE grp = ? AND traces = 0")?;
+    removed.iter().try_for_each(|(group, _)| delete.execute([group]).map(drop))?;
+    let mut delete = sql.prepare_cached("DELETE FROM terms WHERE rowid = ?")?;
+    Ok(rows.iter().try_for_each(|row| delete.execute([row]).map(drop))?)
 }
 
 fn add_groups(sql: &Transaction, batch: &Batch) -> Result<()> {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io::Write;
 
 use anyhow::Result;
-use etg_core::TraceId;
+use etg_core::{Format, TraceId};
 use etg_otlp::proto::common::v1::InstrumentationScope;
 use etg_otlp::proto::resource::v1::Resource;
 use etg_otlp::proto::trace::v1::{Span, span::Event, span::Link};
@@ -41,7 +41,7 @@ struct JaegerSpan<'a> {
     logs: Vec<Value>,
     #[serde(rename = "processID")]
     process_id: &'a str,
-    warnings: (),
+    warnings: Option<&'a [String]>,
 }
 
 /// Formats a trace ID as Jaeger does: 16 hex digits if it fits, and otherwise 32.
@@ -64,7 +64,10 @@ pub fn write_trace(
     let first = loaded.items(format).next().and_then(|item| format.sort_key(item));
     let trace_id = first.map(|(first, _)| id(first)).unwrap_or_default();
     write!(json, r#"{{"traceID":"{trace_id}","spans":["#)?;
-    let mut processes = HashMap::new();
+    let warnings = warnings(loaded, format, is_behind);
+    let warnings = (!warnings.is_empty()).then_some(&warnings[..]);
+    // Clients display the warnings of spans rather than the trace's, so the first span repeats them.
+    let (mut processes, mut span_warnings) = (HashMap::new(), warnings);
     for item in loaded.items(format) {
         let Some((resource, scope, span)) = source.encoder.decoded_span(item) else { continue };
         json.extend((!processes.is_empty()).then_some(b','));
@@ -72,18 +75,26 @@ pub fn write_trace(
         let number = processes.len() + 1;
         let process_id = processes.entry(process).or_insert_with(|| format!("p{number}"));
         let is_error = source.encoder.is_error(item);
-        serde_json::to_writer(&mut *json, &convert(span, scope, is_error, &trace_id, process_id))?;
+        let span = convert(span, scope, is_error, &trace_id, process_id);
+        serde_json::to_writer(&mut *json, &JaegerSpan { warnings: span_warnings.take(), ..span })?;
     }
     json.extend(br#"],"processes":{"#);
     for (number, (process, id)) in processes.iter().enumerate() {
         write!(json, r#"{}"{id}":{process}"#, if number > 0 { "," } else { "" })?;
     }
-    let left_out = loaded.spans_left_out(format);
-    let warning =
-        format!("{left_out} more spans are not shown. `etg query --memory` sets how many.");
-    let warnings = [(left_out > 0).then_some(&*warning), is_behind.then_some(BEHIND)];
-    let warnings: Vec<_> = warnings.into_iter().flatten().collect();
-    Ok(write!(json, r#"}},"warnings":{}}}"#, json!((!warnings.is_empty()).then_some(warnings)))?)
+    Ok(write!(json, r#"}},"warnings":{}}}"#, json!(warnings))?)
+}
+
+/// Why the trace, as it is returned, may lack spans. A complete trace has no warning.
+pub fn warnings(loaded: &Loaded, format: Format, is_behind: bool) -> Vec<String> {
+    let (completeness, left_out) = (loaded.completeness(format), loaded.spans_left_out(format));
+    let mut warnings =
+        if completeness.is_noteworthy() { completeness.sentences() } else { Vec::new() };
+    warnings.extend((left_out > 0).then(|| {
+        format!("{left_out} more spans are not shown. `etg query --memory` sets how many.")
+    }));
+    warnings.extend(is_behind.then(|| BEHIND.into()));
+    warnings
 }
 
 /// Encodes a resource as a Jaeger process, in JSON.
@@ -133,7 +144,7 @@ fn convert<'a>(
         tags: fields(tags),
         logs: span.events.into_iter().map(log).collect(),
         process_id,
-        warnings: (),
+        warnings: None,
     }
 }
 

@@ -8,13 +8,18 @@ use anyhow::{Context, Result};
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::{IntoResponse, Response};
+use etg_core::Format;
+use etg_otlp::{Encoder, JsonWriter};
 use etg_trace::{Criteria, Trace};
 use serde_json::{Value, json};
 
+use super::model;
 use super::query::{Query, parse_duration_nanos, parse_tags};
 use crate::api::{ApiError, Pairs, Parameters, json_bytes, trace_id};
 use crate::app::{App, Source};
 use crate::index::Loaded;
+
+const WARNINGS_ATTRIBUTE: &str = "etg.warnings";
 
 /// An error response in the format of the v3 API.
 pub struct Failure(ApiError);
@@ -85,9 +90,27 @@ fn found(json: Option<Vec<u8>>) -> Result<Response, Failure> {
     Ok(json.map(json_bytes).ok_or_else(|| ApiError::not_found("No traces found"))?)
 }
 
+/// OTLP has no field for warnings, so the first span of a trace that has any carries them in an
+/// attribute of its resource.
 fn otlp(source: &Source, traces: &[Loaded]) -> Option<Vec<u8>> {
-    let items = traces.iter().flat_map(|loaded| loaded.items(source.manifest.input));
-    (!traces.is_empty()).then(|| [br#"{"result":"#, &source.encoder.json(items)[..], b"}"].concat())
+    let Source { manifest, encoder, .. } = source;
+    let (mut writer, mut json) = (JsonWriter::default(), br#"{"result":"#.to_vec());
+    for loaded in traces {
+        let warnings = model::warnings(loaded, manifest.input, false);
+        let mut items = loaded.items(manifest.input);
+        if !warnings.is_empty() {
+            let first = encoder.protobuf_with_attribute(
+                items.next(),
+                WARNINGS_ATTRIBUTE,
+                &warnings.join(" "),
+            );
+            writer.push(&Encoder::new(Format::OtlpProto, manifest.rules()), &first, &mut json);
+        }
+        items.for_each(|item| writer.push(encoder, item, &mut json));
+    }
+    writer.finish(&mut json);
+    json.push(b'}');
+    (!traces.is_empty()).then_some(json)
 }
 
 fn summary(trace: &Trace) -> Value {

@@ -19,7 +19,7 @@ use self::printer::{Lines, Printer};
 use self::retry::RetryPolicy;
 use self::select::Selection;
 use self::tree::Tree;
-use self::warnings::warn_possibly_incomplete;
+use self::warnings::Warnings;
 use crate::flags::StoreFlag;
 use crate::{log, terminal};
 
@@ -61,6 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
         if args.follow { args.store.wait().await? } else { args.store.open().await? };
     let (input, out) = (manifest.input, terminal::raw_stdout());
     let encoder = Encoder::new(input, manifest.rules());
+    let warnings = Warnings::new(input, matches!(args.format, Format::Tree));
     let mut out: Box<dyn Write> = match (args.format, input) {
         (Format::Items, _) | (Format::Lines, etg_core::Format::Lines) => Box::new(out),
         (Format::Lines, _) => Box::new(Printer { input, encoder, style: Lines, out }),
@@ -69,18 +70,21 @@ pub async fn run(args: Args) -> Result<()> {
         }
         (Format::Tree, _) => {
             let out = anstream::stdout().lock();
-            Box::new(Printer { input, encoder, style: Tree::default(), out })
+            let is_end_inferred = manifest.settings.reach_and_hold().is_some();
+            let style = Tree::new(warnings.clone(), is_end_inferred, args.late);
+            Box::new(Printer { input, encoder, style, out })
         }
     };
     let sections = if args.late { Sections::Late } else { Sections::Traces };
     if !args.selection.is_everything() {
-        let copy = args.selection.copy((store, manifest), sections, args.follow, &mut out);
+        let copy =
+            args.selection.copy((store, manifest), sections, args.follow, &mut out, warnings);
         return terminal::ignore_closed(copy.await);
     }
     // Late records are a small share of their parts, so prefetching would mostly be wasted.
     let parts_ahead = if store.is_billed() && !args.late { PREFETCH_PARTS } else { 0 };
     let mut output = Output::new(store).with_sections(sections).with_prefetch(parts_ahead);
-    let printed = copy_with_warnings(&mut output, args.follow, &mut out, Some(input)).await;
+    let printed = copy_with_warnings(&mut output, args.follow, &mut out, Some(&warnings)).await;
     if let OutputCounts { late_records: late_records @ 1.., late_spans, .. } = output.counts() {
         warn!(
             "producers broke the reach of {}: `etg cat --late` prints {} with {} that came after \
@@ -99,13 +103,13 @@ pub async fn copy(output: &mut Output, out: &mut impl Write) -> Result<bool> {
     copy_with_warnings(output, false, out, None).await
 }
 
-/// Like [`copy`], but waits for further output if `follow` is set. Given the store's `input`
-/// format, it also warns about each trace that is possibly incomplete.
+/// Like [`copy`], but waits for further output if `follow` is set. It also reports each trace
+/// that is possibly incomplete to `warnings`.
 async fn copy_with_warnings(
     output: &mut Output,
     follow: bool,
     out: &mut impl Write,
-    input: Option<etg_core::Format>,
+    warnings: Option<&Warnings>,
 ) -> Result<bool> {
     let mut retry = RetryPolicy::new(follow);
     loop {
@@ -115,8 +119,8 @@ async fn copy_with_warnings(
         }
         match next {
             Ok(Next::Page(Page(text))) => {
-                if let Some(input) = input.filter(|_| output.has_doubts()) {
-                    warn_possibly_incomplete(input, &text, |id| output.doubts(id));
+                if let Some(warnings) = warnings.filter(|_| output.has_doubts()) {
+                    warnings.report(&text, |id| output.doubts(id));
                 }
                 out.write_all(&text)?;
                 out.flush()?;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::retry::RetryPolicy;
-use super::warnings::warn_possibly_incomplete;
+use super::warnings::Warnings;
 
 /// A very large trace is matched against the criteria by this much of its beginning, and is then
 /// printed either whole or not at all.
@@ -125,10 +125,11 @@ impl Selection {
         sections: Sections,
         follow: bool,
         out: &mut impl Write,
+        warnings: Warnings,
     ) -> Result<()> {
         let mut at = self.start(&store, &manifest).await?;
         let mut traces = Traces::new(store, manifest.input, at).with_sections(sections);
-        let mut filter = TraceFilter::new(self.criteria(), &manifest);
+        let mut filter = TraceFilter::new(self.criteria(), &manifest, warnings);
         let (mut saved, mut retry) = ((None, Instant::now()), RetryPolicy::new(follow));
         loop {
             let mut next = traces.next().await;
@@ -192,15 +193,16 @@ impl Selection {
 struct TraceFilter {
     criteria: Criteria,
     decoder: Decoder,
+    warnings: Warnings,
     /// The pieces of the current trace, buffered until it is known whether the trace matches.
     buffered: Vec<u8>,
     passes: Option<bool>,
 }
 
 impl TraceFilter {
-    fn new(criteria: Criteria, manifest: &Manifest) -> Self {
+    fn new(criteria: Criteria, manifest: &Manifest, warnings: Warnings) -> Self {
         let decoder = Decoder::new(manifest.input, manifest.rules());
-        Self { criteria, decoder, buffered: Vec::new(), passes: None }
+        Self { criteria, decoder, warnings, buffered: Vec::new(), passes: None }
     }
 
     fn take(&mut self, piece: TracePiece, out: &mut impl Write) -> std::io::Result<()> {
@@ -208,7 +210,7 @@ impl TraceFilter {
         if self.passes.is_none() {
             self.passes = self.evaluate(&piece);
             if self.passes == Some(true) && !piece.doubts.is_empty() {
-                warn_possibly_incomplete(piece.format, &piece.framed, |_| piece.doubts);
+                self.warnings.report(&piece.framed, |_| piece.doubts);
             }
         }
         if piece.is_last {

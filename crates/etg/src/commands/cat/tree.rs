@@ -3,22 +3,35 @@
 use std::collections::HashMap;
 use std::fmt::{self, Write as _};
 
+use etg_core::TraceId;
 use etg_core::line::{self, LINE_BYTES_MAX, Span};
 use etg_otlp::Encoder;
 use etg_status::words::{sanitize, several};
-use etg_trace::{TreeNode, call_order};
+use etg_trace::{Completeness, TreeNode, call_order};
 
 use super::printer;
-use crate::terminal::{BOLD, DIM, RED, time};
+use super::warnings::Warnings;
+use crate::terminal::{BOLD, DIM, RED, YELLOW, time};
 
 /// At most this much of a trace is drawn. Error spans are drawn up to twice this limit.
 const DRAWN_BYTES_MAX: usize = 1 << 20;
 const INDENT_MAX: usize = 24;
 const FIELD_CHARS_MAX: usize = 240;
 
-/// Draws each trace as a tree once it is complete.
-#[derive(Default)]
+/// Draws each trace as a tree once all its spans were given.
 pub struct Tree {
+    warnings: Warnings,
+    /// See [`Completeness::is_end_inferred`].
+    is_end_inferred: bool,
+    /// Whether it is given late records instead of traces.
+    is_late: bool,
+    trace: Undrawn,
+}
+
+/// The spans of the current trace so far.
+#[derive(Default)]
+struct Undrawn {
+    id: Option<TraceId>,
     /// The lines to draw, and whether each is an error.
     held: Vec<(Vec<u8>, bool)>,
     held_bytes: usize,
@@ -26,26 +39,40 @@ pub struct Tree {
     errors: usize,
 }
 
+impl Tree {
+    pub fn new(warnings: Warnings, is_end_inferred: bool, is_late: bool) -> Self {
+        Self { warnings, is_end_inferred, is_late, trace: Undrawn::default() }
+    }
+}
+
 impl printer::Style for Tree {
     fn span(&mut self, encoder: &Encoder, item: &[u8], _: &mut Vec<u8>) {
-        let is_error = encoder.is_error(item);
-        self.spans += 1;
-        self.errors += usize::from(is_error);
-        if self.held_bytes < DRAWN_BYTES_MAX * (1 + usize::from(is_error)) {
+        let (trace, is_error) = (&mut self.trace, encoder.is_error(item));
+        trace.id = trace.id.or_else(|| self.warnings.id_of(item));
+        trace.spans += 1;
+        trace.errors += usize::from(is_error);
+        if trace.held_bytes < DRAWN_BYTES_MAX * (1 + usize::from(is_error)) {
             let line = encoder.line(item);
             let line = &line[..line.len().min(LINE_BYTES_MAX)];
-            self.held_bytes += line.len() + 1;
-            self.held.push((line.into(), is_error));
+            trace.held_bytes += line.len() + 1;
+            trace.held.push((line.into(), is_error));
         }
     }
 
     fn end_trace(&mut self, out: &mut Vec<u8>) {
-        out.extend(std::mem::take(self).draw().expect("a string can grow").into_bytes());
+        let trace = std::mem::take(&mut self.trace);
+        let completeness = Completeness {
+            doubts: trace.id.map(|id| self.warnings.take(id)).unwrap_or_default(),
+            is_end_inferred: self.is_end_inferred,
+            late_spans: if self.is_late { trace.spans as u64 } else { 0 },
+            ..Completeness::default()
+        };
+        out.extend(trace.draw(&completeness).expect("a string can grow").into_bytes());
     }
 }
 
-impl Tree {
-    fn draw(&self) -> Result<String, fmt::Error> {
+impl Undrawn {
+    fn draw(&self, completeness: &Completeness) -> Result<String, fmt::Error> {
         let held = self
             .held
             .iter()
@@ -60,6 +87,11 @@ impl Tree {
             several(self.errors as u64, "error")
         );
         writeln!(text, "{BOLD}trace {id}{BOLD:#}  {time}  {counts}")?;
+        if completeness.is_noteworthy() {
+            writeln!(text, "{YELLOW}▲ {}{YELLOW:#}", completeness.sentences().join(" "))?;
+        } else if completeness.is_end_inferred {
+            writeln!(text, "{DIM}✓ {}{DIM:#}", completeness.headline())?;
+        }
         for TreeNode { span: number, depth, .. } in call_order(&parents(&spans), |_| false) {
             let span = &spans[number];
             let start = millis(span.start_micros.saturating_sub(first.start_micros));
@@ -126,7 +158,8 @@ mod tests {
     fn draws_callers_first_and_escapes_control_characters() {
         let (input, out) = (Format::Lines, anstream::StripStream::new(Vec::new()));
         let encoder = Encoder::new(input, Rules::new(&[]));
-        let mut printer = Printer { input, encoder, style: Tree::default(), out };
+        let style = Tree::new(Warnings::new(input, true), false, false);
+        let mut printer = Printer { input, encoder, style, out };
         let trace = "a|1000|2|1|500|db|get\x1b[2J|h|error=1&error.message=no\na|1200|1|0|2000|web|GET /|h|\n\
                      a|1300|3|3|x|loop|self|h|\n\n";
         printer.write_all(trace.as_bytes()).unwrap();

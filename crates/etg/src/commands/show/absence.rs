@@ -8,11 +8,12 @@ use etg_core::{StreamId, TraceId};
 use etg_status::words::{count, sanitize, several};
 use etg_status::{ClusterStatus, StoredProgress, Verdict};
 use etg_store::{Manifest, Store};
+use etg_trace::Completeness;
 use serde::Serialize;
 
 use super::args::Args;
 use super::display::NAME_CHARS_MAX;
-use super::in_plans::find_waiting_error;
+use super::in_plans::{find_waiting_error, is_held};
 use super::in_streams::{self, TraceInStreams};
 use crate::flags::{KafkaConfigFlag, Source, StreamsFlags};
 use crate::terminal::{BOLD, DIM, GREEN, RED, YELLOW, wrap};
@@ -65,6 +66,7 @@ pub async fn explain(
     let observer = args.cluster.observer(store.clone(), manifest.clone())?;
     let status = observer.status().await;
     let waiting_error = find_waiting_error(store, ids, progress).await?;
+    let is_held = is_held(store, ids, progress).await?;
     let name = |stream| sanitize(&manifest.stream_name(stream), NAME_CHARS_MAX);
     let search = async |source| {
         let config = KafkaConfigFlag { kafka_config: args.kafka.kafka_config.clone() };
@@ -73,7 +75,7 @@ pub async fn explain(
     let folders = observer.stream_folders().await;
     let own_folder = folders.iter().map(PathBuf::from).find(|folder| folder.is_dir());
     let found = match (args.streams.clone(), own_folder) {
-        _ if waiting_error.is_some() => None,
+        _ if is_held || waiting_error.is_some() => None,
         (Some(source), _) => Some(search(source).await.context("cannot search the streams")?),
         // This machine's folder of that name may hold only some of the streams, or others.
         (None, Some(folder)) => search(Source::Folder(folder)).await.ok(),
@@ -91,6 +93,7 @@ pub async fn explain(
             .collect(),
     };
     let (state, sentence) = match (waiting_error, found) {
+        _ if is_held => held(&status),
         (Some((stream, position)), _) => waiting(&place(&name(stream), position.0), &status),
         (None, Some(found)) if found.errors.is_empty() => without_error(&found, progress),
         (None, Some(found)) => with_error(&found, &kept_from, progress, &status, name),
@@ -119,6 +122,15 @@ fn waiting(place: &str, status: &ClusterStatus) -> (State, String) {
         false => &status.verdict.sentence,
     };
     (State::Waiting, format!("It has an error span {place}. {why}"))
+}
+
+/// A held trace without a snapshot has no open end.
+fn held(status: &ClusterStatus) -> (State, String) {
+    let held = Completeness { is_arriving: true, ..Completeness::default() };
+    let mut sentences = held.sentences();
+    sentences
+        .extend((!status.verdict.condition.is_well()).then(|| status.verdict.sentence.clone()));
+    (State::Waiting, sentences.join(" "))
 }
 
 fn with_error(

@@ -1,4 +1,5 @@
-//! Finds a trace's error span among those that the plans list but no window has output yet.
+//! Finds a trace that is still to be output: among the error spans that the plans list, or among the
+//! held traces.
 
 use std::collections::BTreeSet;
 
@@ -32,4 +33,20 @@ pub async fn find_waiting_error(
         }
     }
     Ok(None)
+}
+
+/// Whether the last finished window has left a trace with one of `ids` held.
+pub async fn is_held(
+    store: &Store,
+    ids: &BTreeSet<TraceId>,
+    progress: &StoredProgress,
+) -> Result<bool, StoreError> {
+    let last_finished = (progress.windows - progress.windows_open).checked_sub(1);
+    let Some(window) = last_finished.filter(|_| progress.held > 0) else { return Ok(false) };
+    // Only OTLP is held, whose IDs all have 32 digits.
+    let Some(id) = ids.first().and_then(|id| TraceId::of_otlp(id.to_otlp())) else {
+        return Ok(false);
+    };
+    let Some(plan) = store.plan(WindowId(window)).await? else { return Ok(false) };
+    store.is_held(&plan, id).await
 }

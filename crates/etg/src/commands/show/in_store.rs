@@ -4,8 +4,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use etg_core::{TraceId, WindowId};
-use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, StoredPlan, Traces};
+use etg_core::{Doubts, Format, TraceId, WindowId};
+use etg_store::{
+    Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, StoredPlan, TracePiece, Traces,
+};
+use etg_trace::Completeness;
 
 /// Of a giant trace, about this much is held.
 const HELD_BYTES_MAX: usize = 32 << 20;
@@ -18,7 +21,24 @@ pub struct Stored {
     pub spans_left_out: u64,
     pub plan: Arc<StoredPlan>,
     pub checkpoint: Checkpoint,
-    pub is_possibly_incomplete: bool,
+    /// Whether this is only the newest snapshot of a held trace.
+    pub is_arriving: bool,
+    pub doubts: Doubts,
+}
+
+impl Stored {
+    pub fn completeness(&self, format: Format) -> Completeness {
+        let hold = self.plan.settings.reach_and_hold().map(|(_, hold)| hold);
+        let marks = Completeness {
+            is_arriving: self.is_arriving,
+            doubts: self.doubts,
+            is_end_inferred: hold.is_some(),
+            late_spans: format.items(&self.late).count() as u64,
+            open_ends: Vec::new(),
+        };
+        let items = format.items(&self.framed).chain(format.items(&self.late));
+        marks.with_open_ends(format, items, hold.map_or(&[], |hold| &hold.silent_peers))
+    }
 }
 
 #[derive(Default)]
@@ -26,10 +46,10 @@ struct Search {
     framed: Vec<u8>,
     late: Vec<u8>,
     spans_left_out: u64,
-    found: Option<etg_store::TracePiece>,
+    found: Option<TracePiece>,
 }
 
-/// The trace with one of `ids`, if it is in window `oldest` or a later one.
+/// The trace with one of `ids`, or else its newest snapshot, if it is in window `oldest` or a later one.
 pub async fn find(
     store: &Store,
     manifest: &Manifest,
@@ -45,7 +65,8 @@ pub async fn find(
             Err(_) if window < store.low_watermark().await?.window => break,
             read => read?,
         }
-        if let Some(etg_store::TracePiece { plan, start: checkpoint, doubts, .. }) = search.found {
+        if let Some(TracePiece { plan, start: checkpoint, is_arriving, doubts, .. }) = search.found
+        {
             let Search { framed, late, spans_left_out, .. } = search;
             return Ok(Some(Stored {
                 framed,
@@ -53,7 +74,8 @@ pub async fn find(
                 spans_left_out,
                 plan,
                 checkpoint,
-                is_possibly_incomplete: !doubts.is_empty(),
+                is_arriving,
+                doubts,
             }));
         }
         bar.inc(1);
@@ -75,7 +97,7 @@ impl Search {
         for shard in plan.shards().filter(holds_trace) {
             let from = Checkpoint { window, shard: shard.index(), spans: 0 };
             let traces = Traces::of_part(store.clone(), manifest.input, from);
-            let mut traces = traces.with_sections(Sections::All);
+            let mut traces = traces.with_sections(Sections::WithArriving);
             while let NextTrace::Trace(piece) = traces.next().await? {
                 if ids.contains(&piece.id) && self.take(piece) {
                     return Ok(());
@@ -90,7 +112,7 @@ impl Search {
     }
 
     /// Returns whether that was the end of the trace.
-    fn take(&mut self, piece: etg_store::TracePiece) -> bool {
+    fn take(&mut self, piece: TracePiece) -> bool {
         let is_end = piece.is_last && !piece.is_late;
         let held = if piece.is_late { &mut self.late } else { &mut self.framed };
         if held.len() < HELD_BYTES_MAX {

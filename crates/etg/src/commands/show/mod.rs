@@ -13,11 +13,11 @@ use std::fmt::Write;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use etg_core::{Format, Rules, StreamId, TraceId};
+use etg_core::{Doubt, Format, Plan, Rules, StreamId, TraceId};
 use etg_status::StoredProgress;
 use etg_status::words::{count, sanitize, several};
 use etg_store::Manifest;
-use etg_trace::{Decoder, Span, Trace};
+use etg_trace::{Completeness, Decoder, Span, Trace};
 use serde_json::{Value, json};
 
 pub use self::args::Args;
@@ -28,6 +28,8 @@ use crate::terminal::{self, DIM, GREEN, YELLOW, wrap};
 
 /// The exit code for a trace that is not in the store. `etg verify` uses it for incomplete output.
 const EXIT_NOT_THERE: u8 = 4;
+/// A sentence about a trace quotes the names of a few peers, and is cut at this length.
+const SENTENCE_CHARS_MAX: usize = 2_000;
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     let (store, manifest) = args.cluster.store.open().await?;
@@ -35,12 +37,19 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     // The progress is read before the search, so that a trace which the search does not find was
     // certainly not output up to these positions.
     let progress = StoredProgress::read(&store, &manifest).await?;
+    let first_open = progress.windows - progress.windows_open;
     let mut stored = in_store::find(&store, &manifest, &ids, 0).await?;
+    // A trace that lost its errors in a gap is given up, and leaves its last snapshot behind.
+    let is_old_snapshot = |it: &Stored| it.is_arriving && it.plan.window.0 < first_open;
+    if stored.as_ref().is_some_and(is_old_snapshot)
+        && !in_plans::is_held(&store, &ids, &progress).await?
+    {
+        stored = None;
+    }
     if stored.is_none() {
         let absence = absence::explain(&args, &store, &manifest, &ids, &progress).await?;
         // The trace may have been output in the meantime.
-        stored = in_store::find(&store, &manifest, &ids, progress.windows - progress.windows_open)
-            .await?;
+        stored = in_store::find(&store, &manifest, &ids, first_open).await?;
         if stored.is_none() {
             match args.json {
                 true => terminal::print_json(&absence)?,
@@ -54,14 +63,15 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let on_time = items(&stored.framed).filter_map(|item| decoder.span(item)).count();
     let trace = decoder.trace(items(&stored.framed).chain(items(&stored.late)));
     let trace = trace.context("the trace is stored, but none of its spans can be read")?;
+    let completeness = stored.completeness(manifest.input);
     if args.json {
-        terminal::print_json(&to_json(&trace, on_time, &stored, &manifest))?;
+        terminal::print_json(&to_json(&trace, on_time, &stored, &completeness, &manifest))?;
     } else {
         let width = terminal::columns();
         let waterfall = Waterfall { trace: &trace, on_time, shows_tags: args.verbose, width };
-        terminal::print(
-            &(waterfall.draw()? + &evidence(&stored, &manifest, args.verbose, width)?),
-        )?;
+        let state = describe_state(&stored, &completeness, width);
+        let details = details(&stored, &manifest, args.verbose)?;
+        terminal::print(&(waterfall.draw()? + &state + &details))?;
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -77,33 +87,39 @@ fn spellings(id: TraceId, input: Format) -> BTreeSet<TraceId> {
     padded.filter_map(|text| TraceId::parse(text.as_bytes())).collect()
 }
 
-/// Why the trace is whole, or why it may not be.
-fn evidence(stored: &Stored, manifest: &Manifest, verbose: bool, width: usize) -> Result<String> {
-    let Stored { plan, checkpoint, .. } = stored;
+/// Whether the trace is complete, still arriving or possibly incomplete, and why.
+fn describe_state(stored: &Stored, completeness: &Completeness, width: usize) -> String {
+    let (style, mark) = if completeness.is_noteworthy() { (YELLOW, '▲') } else { (GREEN, '✓') };
+    let sentences = match completeness.is_noteworthy() || completeness.is_end_inferred {
+        true => completeness.sentences(),
+        false => vec![format!("{}: {}.", completeness.headline(), searched(&stored.plan))],
+    };
+    let marks = std::iter::once(mark).chain(std::iter::repeat(' '));
+    let lines = sentences.iter().zip(marks).map(|(sentence, mark)| {
+        let line = format!("{mark} {}", sanitize(sentence, SENTENCE_CHARS_MAX));
+        format!("{style}{}{style:#}\n", wrap(&line, width, "  "))
+    });
+    format!("\n{}", lines.collect::<String>())
+}
+
+/// The proof that a trace is whole, if its producers have kept to the reach.
+fn searched(plan: &Plan) -> String {
     let (reach, streams) =
         (plan.settings.bounds.reach, several(plan.streams.len() as u64, "stream"));
     let from = plan.streams.iter().map(|stream| stream.read.start.0).min().unwrap_or(0);
     let to = plan.streams.iter().map(|stream| stream.read.end.0).max().unwrap_or(0);
-    let searched = format!(
+    format!(
         "window {} searched positions {} to {} of {streams}, after each had ended or advanced the \
          reach of {reach} past the error",
         plan.window,
         count(from),
         count(to),
-    );
-    let late = manifest.input.items(&stored.late).count() as u64;
-    let (style, sentence) = match late {
-        _ if stored.is_possibly_incomplete => (
-            YELLOW,
-            "▲ Possibly incomplete: it lies near a gap in the topic, and may lack spans.".into(),
-        ),
-        0 => (GREEN, format!("✓ Whole: {searched}.")),
-        _ => {
-            let late = several(late, "late span");
-            (YELLOW, format!("▲ The reach was too short: {late} arrived after {searched}."))
-        }
-    };
-    let mut text = format!("\n{style}{}{style:#}\n", wrap(&sentence, width, "  "));
+    )
+}
+
+/// Where the trace is stored, and with `verbose` what was searched for it in each stream.
+fn details(stored: &Stored, manifest: &Manifest, verbose: bool) -> Result<String> {
+    let (Stored { plan, checkpoint, .. }, mut text) = (stored, String::new());
     for (id, stream) in (0..).map(StreamId).zip(&plan.streams).filter(|_| verbose) {
         let name = sanitize(&manifest.stream_name(id), NAME_CHARS_MAX);
         let (from, to) = (count(stream.read.start.0), count(stream.read.end.0));
@@ -114,11 +130,19 @@ fn evidence(stored: &Stored, manifest: &Manifest, verbose: bool, width: usize) -
         let rest = several(stored.spans_left_out, "more span");
         writeln!(text, "  It has {rest}; `etg cat --id ID --format lines` prints them all.")?;
     }
-    writeln!(text, "{DIM}  It is at checkpoint {checkpoint}.{DIM:#}")?;
+    if !stored.is_arriving {
+        writeln!(text, "{DIM}  It is at checkpoint {checkpoint}.{DIM:#}")?;
+    }
     Ok(text)
 }
 
-fn to_json(trace: &Trace, on_time: usize, stored: &Stored, manifest: &Manifest) -> Value {
+fn to_json(
+    trace: &Trace,
+    on_time: usize,
+    stored: &Stored,
+    completeness: &Completeness,
+    manifest: &Manifest,
+) -> Value {
     let tags = |span: &Span| -> Value {
         span.all_tags().map(|tag| json!({"key": tag.key, "value": tag.value.text()})).collect()
     };
@@ -145,14 +169,21 @@ fn to_json(trace: &Trace, on_time: usize, stored: &Stored, manifest: &Manifest) 
     });
     json!({
         "id": trace.id.to_string(),
-        "state": "output",
-        "checkpoint": stored.checkpoint,
+        "state": if stored.is_arriving { "still_arriving" } else { "output" },
+        "checkpoint": (!stored.is_arriving).then_some(stored.checkpoint),
+        "completeness": {
+            "state": completeness.state().name(),
+            "reasons": completeness.doubts.iter().map(Doubt::name).collect::<Value>(),
+            "late_spans": completeness.late_spans,
+            "unanswered_peers": completeness.unanswered_peers(),
+            "sentences": completeness.sentences(),
+        },
         "spans": spans.collect::<Value>(),
         "spans_left_out": stored.spans_left_out,
         "evidence": {
             "window": stored.plan.window,
             "reach": stored.plan.settings.bounds.reach.to_string(),
-            "is_possibly_incomplete": stored.is_possibly_incomplete,
+            "is_possibly_incomplete": !stored.doubts.is_empty(),
             "streams": streams.collect::<Value>(),
         },
     })

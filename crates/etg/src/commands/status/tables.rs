@@ -3,7 +3,7 @@
 use anstyle::Style;
 use etg_status::words::{amount, bytes, count, seconds, several};
 use etg_status::{
-    ClusterStatus, Condition, NodeState, NodeStatus, Role, StreamState, StreamStatus,
+    ClusterStatus, Condition, Counts, NodeState, NodeStatus, Role, StreamState, StreamStatus,
 };
 use unicode_width::UnicodeWidthStr;
 
@@ -103,7 +103,27 @@ pub fn figures(status: &ClusterStatus) -> Vec<(&'static str, String)> {
         unless_none(counts.windows_open, format!(", {} open", counts.windows_open)),
         unless_none(counts.late_spans, format!(", {}", several(counts.late_spans, "late span"))),
     );
-    vec![("Oldest error", oldest), ("Read", read), ("Output", output)]
+    let mut figures = vec![("Oldest error", oldest), ("Read", read), ("Output", output)];
+    figures.extend(trace_states(counts).map(|states| ("Traces", states)));
+    figures
+}
+
+/// How many traces are in each state, unless all are complete.
+fn trace_states(counts: Counts) -> Option<String> {
+    let Counts { traces, arriving, possibly_incomplete, reasons, .. } = counts;
+    let reasons = reasons.iter().filter(|&(_, traces)| traces > 0);
+    let reasons: Vec<_> =
+        reasons.map(|(doubt, traces)| format!("{} {}", doubt.name(), count(traces))).collect();
+    let reasons =
+        if reasons.is_empty() { String::new() } else { format!(" ({})", reasons.join(", ")) };
+    (arriving > 0 || possibly_incomplete > 0).then(|| {
+        format!(
+            "{} complete, {} still arriving, {} possibly incomplete{reasons}",
+            count(traces.saturating_sub(possibly_incomplete)),
+            count(arriving),
+            count(possibly_incomplete),
+        )
+    })
 }
 
 pub fn streams(status: &ClusterStatus) -> Table {

@@ -1,0 +1,207 @@
+//! Whether a trace has all its spans. The page, the terminal and Jaeger's API all take their words
+//! from here, so that they agree.
+
+use std::collections::BTreeSet;
+
+use etg_core::{Doubt, Doubts, Format};
+use etg_hold::{OpenEnd, SpanFacts, consumer_links, open_ends};
+
+/// A sentence names at most this many awaited spans, and a trace suggests as many silent peers.
+const LISTED_MAX: usize = 4;
+/// No real host or queue has a longer name, so a longer one is neither shown nor suggested.
+const PEER_BYTES_MAX: usize = 300;
+
+/// The three things that a trace can be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// It was output, and nothing suggests that it lacks a span, once its late spans are added.
+    Complete,
+    /// It is held, and has not been output yet.
+    Arriving,
+    /// It was output, and there is a [`Doubt`] about it.
+    PossiblyIncomplete,
+}
+
+impl State {
+    /// The state of a snapshot or of an output trace, as the store has marked it.
+    pub fn new(is_arriving: bool, doubts: Doubts) -> Self {
+        match (is_arriving, doubts.is_empty()) {
+            (true, _) => Self::Arriving,
+            (false, true) => Self::Complete,
+            (false, false) => Self::PossiblyIncomplete,
+        }
+    }
+
+    /// A stable name, for JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Complete => "complete",
+            Self::Arriving => "still_arriving",
+            Self::PossiblyIncomplete => "possibly_incomplete",
+        }
+    }
+}
+
+/// What is known about the completeness of one trace.
+#[derive(Clone, Debug, Default)]
+pub struct Completeness {
+    /// Whether the trace is still held.
+    pub is_arriving: bool,
+    /// Why it is possibly incomplete.
+    pub doubts: Doubts,
+    /// Whether its end was inferred from its spans, as it is for OTLP with a reach in time. Otherwise
+    /// its producers have promised a reach, which proves it whole.
+    pub is_end_inferred: bool,
+    /// How many spans came after it was output.
+    pub late_spans: u64,
+    /// The spans that it is known to lack. See [`Self::with_open_ends`].
+    pub open_ends: Vec<OpenEnd>,
+}
+
+impl Completeness {
+    /// Whether the trace is waiting for spans, or was when its hold ran out.
+    pub fn may_have_open_ends(&self) -> bool {
+        self.is_arriving || self.doubts.iter().any(|doubt| doubt == Doubt::HoldExpired)
+    }
+
+    /// Finds the open ends among the trace's `items`, if it may have any. Late spans belong among
+    /// the items, because a peer that answered late is not silent.
+    ///
+    /// The assembler also sees the links of consumers in other traces, and a reader does not. So a
+    /// message may be listed as awaited although a consumer in another trace has taken it.
+    #[must_use]
+    pub fn with_open_ends<'a>(
+        self,
+        format: Format,
+        items: impl IntoIterator<Item = &'a [u8]>,
+        silent_peers: &[String],
+    ) -> Self {
+        if !self.may_have_open_ends() {
+            return self;
+        }
+        let (mut spans, mut linked) = (Vec::new(), BTreeSet::new());
+        for item in items {
+            spans.extend(SpanFacts::of_item(format, item));
+            // A link into another trace is harmless here, as no span of this trace has its ID.
+            linked.extend(consumer_links(format, item).into_iter().map(|(_, span)| span));
+        }
+        let mut open_ends = open_ends(&spans, &linked, silent_peers);
+        for open_end in &mut open_ends {
+            if let OpenEnd::Callee { peer, .. } | OpenEnd::Consumer { peer, .. } = open_end {
+                peer.take_if(|name| name.len() > PEER_BYTES_MAX);
+            }
+        }
+        Self { open_ends, ..self }
+    }
+
+    /// Which of the three states the trace is in.
+    pub fn state(&self) -> State {
+        State::new(self.is_arriving, self.doubts)
+    }
+
+    /// Whether there is anything to warn a user of.
+    pub fn is_noteworthy(&self) -> bool {
+        self.state() != State::Complete || self.late_spans > 0
+    }
+
+    /// The state in a few words, for a badge.
+    pub fn headline(&self) -> String {
+        match (self.state(), self.late_spans) {
+            (State::Arriving, _) => "Still arriving".into(),
+            (State::PossiblyIncomplete, _) => "Possibly incomplete".into(),
+            (State::Complete, 0) if self.is_end_inferred => {
+                "Complete as far as can be known".into()
+            }
+            (State::Complete, 0) => "Whole".into(),
+            (State::Complete, 1) => "1 late span".into(),
+            (State::Complete, late_spans) => format!("{late_spans} late spans"),
+        }
+    }
+
+    /// The state and its reasons, in sentences. The first one begins with the headline. They quote
+    /// names from spans, so code that displays them must escape them.
+    pub fn sentences(&self) -> Vec<String> {
+        let (headline, awaited) = (self.headline(), self.awaited());
+        let mut sentences = Vec::new();
+        match self.state() {
+            State::Arriving => {
+                let awaited = awaited.unwrap_or("the reach to pass without a new span".into());
+                sentences.push(format!("{headline}: waiting for {awaited}."));
+            }
+            State::PossiblyIncomplete => {
+                sentences.push(format!("{headline}: {}.", self.doubts));
+                sentences.extend(awaited.map(|awaited| format!("It lacks {awaited}.")));
+            }
+            State::Complete if self.late_spans > 0 => {}
+            State::Complete if self.is_end_inferred => {
+                sentences.push(format!("{headline}: none of its spans points to a missing one."));
+            }
+            State::Complete => sentences.push(format!("{headline}: its reach has passed.")),
+        }
+        match self.late_spans {
+            0 => {}
+            1 => sentences.push("1 late span came after the trace was output.".into()),
+            n => sentences.push(format!("{n} late spans came after the trace was output.")),
+        }
+        sentences.extend(self.unanswered_peers().into_iter().map(|peer| {
+            let flag = silent_peer_flag(peer);
+            format!("If {peer} never sends spans, add `{flag}`, and traces will not wait for it.")
+        }));
+        sentences
+    }
+
+    /// The peers that had sent no span when the hold ran out: the candidates for `--silent-peer`.
+    pub fn unanswered_peers(&self) -> Vec<&str> {
+        let peers = self.open_ends.iter().filter_map(|open_end| match open_end {
+            OpenEnd::Callee { peer, .. } | OpenEnd::Consumer { peer, .. } => peer.as_deref(),
+            OpenEnd::Parent { .. } => None,
+        });
+        // The flag takes a leading `*` for a wildcard, which would silence other peers too.
+        let peers = peers.filter(|peer| !self.is_arriving && !peer.starts_with('*'));
+        BTreeSet::from_iter(peers).into_iter().take(LISTED_MAX).collect()
+    }
+
+    /// The open ends as a phrase. Retries of one call are named once.
+    fn awaited(&self) -> Option<String> {
+        let all: BTreeSet<_> = self.open_ends.iter().map(OpenEnd::to_string).collect();
+        let mut listed: Vec<_> = all.iter().take(LISTED_MAX).cloned().collect();
+        listed.extend((all.len() > LISTED_MAX).then(|| format!("{} more", all.len() - LISTED_MAX)));
+        let last = listed.pop()?;
+        Some(if listed.is_empty() { last } else { format!("{} and {last}", listed.join(", ")) })
+    }
+}
+
+/// The flag that names `peer` as silent. The name comes from a span, so it is quoted for a shell.
+pub fn silent_peer_flag(peer: &str) -> String {
+    let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "._-:/@".contains(letter);
+    if peer.starts_with(|first: char| first.is_ascii_alphanumeric()) && peer.chars().all(is_plain) {
+        format!("--silent-peer {peer}")
+    } else {
+        format!("--silent-peer='{}'", peer.replace('\'', r"'\''"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_hold::SpanId;
+
+    use super::*;
+
+    #[test]
+    fn a_suggested_flag_is_safe_to_paste_into_a_shell() {
+        assert_eq!(silent_peer_flag("bank:443"), "--silent-peer bank:443");
+        assert_eq!(silent_peer_flag("a'; rm $x"), r"--silent-peer='a'\''; rm $x'");
+        assert_eq!(silent_peer_flag("--help"), "--silent-peer='--help'");
+    }
+
+    #[test]
+    fn retries_are_named_once_and_a_long_list_is_cut() {
+        let call =
+            |n: u8| OpenEnd::Callee { call: SpanId([n; 8]), peer: Some(format!("p{}", n / 2)) };
+        let open_ends = (0..12).map(call).collect();
+        let held = Completeness { is_arriving: true, open_ends, ..Completeness::default() };
+        let [sentence] = &held.sentences()[..] else { panic!("no peer is suggested yet") };
+        assert_eq!(sentence.matches("p0").count(), 1);
+        assert!(sentence.ends_with("a call to p3 and 2 more."), "{sentence}");
+    }
+}
