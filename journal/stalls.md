@@ -73,3 +73,55 @@ the answer was judged wrong. A feed that is behind writes up to 16,384 spans to 
 trace's spans enter the topic far apart. Confined to two cores, one such round took 39 s, and `etg cat` reported that
 producers had broken the reach by as much. Both scenarios now run at 500,000 spans a second. A run that prints "THE FEED
 FELL BEHIND" has not offered the load that it names.
+
+## The tests that changed with the engine
+
+An independent reading compared the tests of 04489a2 with their successors, and asked whether each is as strict for every
+promise that still stands. No limit on waits, memory or reads in an old test was raised, and the 41 fault scenarios keep
+their limits and loads. In five places a successor was weaker without need. These were restored, and the engine passed all.
+
+| Test | What had been lost |
+|---|---|
+| `core/tests/planner` | Half of the 3,000 cases, worlds of 1, 2 and 4 streams, drawn lookbacks, and a lookback of ten reaches |
+| The same | The exact position at which a plan first owns a line, and the tests that implausible blocks and plans are refused |
+| `sim/src/store_away.rs` | Four tests on 640 drawn worlds, which had each become one script |
+| `sim/tests/seeds.rs` | 25 of the 350 storms with a reach in lines, which had become stalls. There are now 550 seeds |
+| The fuzz target `requests` | The check that a collector which was lied to still reports the right error IDs |
+
+These changes were found to be as strict as before, or stricter:
+
+- The simulator lets a trace out a reach in lines after its *first* span. Its checker for lines always allowed that. The
+  checker for time now does too, but only with a reach in lines alone and no lookback, where the trace is provably whole.
+  The wait allowed on top of a reach in time fell from 2 s to 1 s.
+- The hostile message is still as large as a request may be, and is now also sent with the store's true ID.
+- Two status tests kill whichever assembler leads, as leadership is no longer handed back. Their assertions are the same.
+- The exporter's proxy spares empty commits, so its first strike always hits one with records, as the test intended.
+- A request to a paused broker in backoff must fail within 2 s, where it first had to fail at the first poll. Asking that
+  broker again would take 4 s, so the test still tells the two apart.
+- The Kafka tests that moved, the merged harness, and the tests with renamed flags or files assert what they did. The test of
+  a replaced store in `query::index` is unchanged: the program was fixed.
+
+These are weaker, and remain so:
+
+- Two tests in `time.rs` and the checker `named_reach_covers` checked the reach that the log suggested. That feature was
+  [given up](cut-index-plan.md), with the count of traces that began too early. Late records are still counted exactly.
+- `kafka::broker_loss` prints `SKIPPED` if a node was blamed while the machine stalled for over 250 ms. It still checks the
+  output, and a script in the simulator checks the blame without such an excuse. A skipped run is no pass.
+- `kafka-16` and `kafka-512` were lowered to a quarter of the rate after a failure, as told above. `kafka-otlp` keeps the
+  full rate on 16 partitions, but nothing shows it on 512.
+- `etg demo` no longer fails on a long wait or on memory. No test relied on that, and `etg-lab bench` still judges both.
+- The `planner-*` scenarios strike assembler 0 without checking that it leads. It usually does, but one that lost the
+  leadership during a slow start would not get it back, and the scenario would strike a standby.
+
+These old tests have no direct successor:
+
+| Old test | What covers it now |
+|---|---|
+| `a_plan_must_fit_its_store`, for the number of streams | Nothing: a plan is no longer compared with the manifest |
+| `the_others_at_home_share_the_turns_of_one_that_is_lost` | Nothing: the next collector now takes all turns of a lost one |
+| `replies_never_take_more_than_their_memory` | Only the memory tests with real processes |
+| `hundreds_of_small_replies_take_a_few_round_trips` | Only the benchmarks |
+| Three tests of the oldest error's age, in `arrears.rs` | The status tests with real processes, none of which has a constant lag |
+| `a_collector_that_is_slow_but_never_late_is_avoided` | Such a collector is no longer avoided. A script keeps the limit of 3 s |
+| `stand_ins_do_not_overtake_each_other_after_a_real_outage` | An outage may no longer change the leader at all |
+| `the_last_window_does_not_wait_behind_an_abandoned_look`, `a_block_leaves_room_for_the_next_turn` | Their mechanisms are gone |

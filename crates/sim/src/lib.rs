@@ -29,6 +29,8 @@ mod runtime;
 mod scenario;
 mod script;
 mod seed;
+#[cfg(test)]
+mod store_away;
 mod world;
 
 pub use checkers::{Violation, check, longest_wait};

@@ -13,7 +13,7 @@ fn first_seeds(kind: Kind, count: u64) -> Vec<Record> {
 
 #[test]
 fn promises_hold() {
-    first_seeds(Kind::Lines, 500);
+    first_seeds(Kind::Lines, 550);
 }
 
 #[test]

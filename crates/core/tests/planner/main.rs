@@ -8,7 +8,7 @@ mod model;
 
 use std::collections::BTreeMap;
 
-use etg_core::{Bounds, Distance};
+use etg_core::{Block, Bounds, Counts, Cursor, Distance, Plan, StreamId};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
@@ -16,7 +16,7 @@ use proptest::test_runner::TestRunner;
 
 use self::model::{Move, Span, World};
 
-const STREAMS: usize = 3;
+const STREAMS: usize = 4;
 const REACH_MILLIS: u64 = 60;
 const LOOKBACK_MILLIS: u64 = 200;
 /// Fills the positions that no other trace has.
@@ -49,12 +49,12 @@ fn traces(start_max: u64, spread: u64) -> impl Strategy<Value = Vec<TraceShape>>
 
 /// No trace's positions differ by more than `reach`. Streams grow unevenly, and stall now and then.
 fn worlds_in_lines(reach: u64) -> impl Strategy<Value = World> {
-    let pauses = vec(vec(prop_oneof![12 => 0..20u64, 1 => 100..200u64], 0..40), STREAMS);
+    let pauses = vec(vec(prop_oneof![12 => 0..20u64, 1 => 100..200u64], 0..40), 1..=STREAMS);
     let streams = (pauses, traces(40, reach)).prop_map(|(pauses, traces)| {
         let mut spans = BTreeMap::new();
         for (trace, (first, places)) in traces.into_iter().enumerate() {
             for (stream, distance, is_error) in places {
-                spans.entry((stream, first + distance)).or_insert((trace, is_error));
+                spans.entry((stream % pauses.len(), first + distance)).or_insert((trace, is_error));
             }
         }
         let lines = |(stream, pauses): (usize, Vec<u64>)| {
@@ -98,7 +98,7 @@ fn is_right(world: &World, bounds: Bounds) -> bool {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(1500))]
+    #![proptest_config(ProptestConfig::with_cases(3000))]
 
     #[test]
     fn a_reach_in_lines_outputs_each_error_trace_once_and_whole(
@@ -108,13 +108,19 @@ proptest! {
     }
 
     #[test]
-    fn so_does_a_reach_in_time(world in worlds_in_time(REACH_MILLIS), has_lookback: bool) {
-        prop_assert!(is_right(&world, in_time(REACH_MILLIS, has_lookback.then_some(LOOKBACK_MILLIS))));
+    fn so_does_a_reach_in_time(
+        world in worlds_in_time(REACH_MILLIS),
+        lookback in prop::option::of(0..5 * REACH_MILLIS),
+    ) {
+        prop_assert!(is_right(&world, in_time(REACH_MILLIS, lookback)));
     }
 
     #[test]
-    fn within_the_lookback_each_span_is_output_once_and_no_trace_twice(world in worlds_in_time(LOOKBACK_MILLIS)) {
-        let (mut traces, late) = world.output(&world.plans(in_time(REACH_MILLIS, Some(LOOKBACK_MILLIS))));
+    fn within_the_lookback_each_span_is_output_once_and_no_trace_twice(
+        world in worlds_in_time(LOOKBACK_MILLIS),
+        reach in prop_oneof![Just(LOOKBACK_MILLIS / 10), Just(REACH_MILLIS)],
+    ) {
+        let (mut traces, late) = world.output(&world.plans(in_time(reach, Some(LOOKBACK_MILLIS))));
         for (trace, places) in late {
             let output = traces.iter_mut().find(|(other, _)| *other == trace);
             output.expect("a late record belongs to a trace").1.extend(places);
@@ -174,4 +180,45 @@ fn a_chain_of_errors_makes_one_trace_and_silence_then_releases_the_stream() {
     let (released, _) =
         plans.iter().find(|(plan, _)| plan.streams[0].needed_from.offset == 3).unwrap();
     assert!(released.time.0 < 1_000 && released.first_plan_needed == released.window);
+}
+
+/// Collectors and stores are trusted only as far as these checks go.
+#[test]
+fn a_block_neither_goes_back_nor_holds_more_lines_than_bytes() {
+    let is_plausible = |end, positions, bytes| {
+        let counts = Counts { positions, bytes, ..Counts::default() };
+        let (start, end) = (Cursor::at(50), Cursor::at(end));
+        Block { stream: StreamId(0), start, end, counts, digest: 0 }.is_plausible()
+    };
+    assert!(is_plausible(50, 0, 0) && is_plausible(90, 4, 40));
+    assert!(!is_plausible(40, 4, 40) && !is_plausible(u64::MAX, 4, 40));
+    assert!(!is_plausible(90, 42, 40) && !is_plausible(90, 4, u64::MAX));
+}
+
+#[test]
+fn a_plan_owns_nothing_until_every_stream_has_passed_the_reach() {
+    let lines = |count| vec![Span { trace: HEALTHY_TRACE, is_error: false, entered: 0 }; count];
+    let last_owner_before_the_end = |lines_of_shorter| {
+        let world = World {
+            streams: vec![lines(30), lines(lines_of_shorter)],
+            ends_at: 2_000,
+            adds_streams: false,
+            intervals_per_stream: 1,
+            block_lines: 100,
+            moves: Vec::new(),
+        };
+        let plans = world.plans(Bounds::lines(5)).into_iter().map(|(plan, _)| plan);
+        let live = plans.filter(|plan| plan.streams.iter().all(|it| !it.indexed.has_ended()));
+        live.rev().find(|plan| !plan.streams[0].owned.is_empty())
+    };
+    let owned_end =
+        |lines| last_owner_before_the_end(lines).map_or(0, |plan| plan.streams[0].owned.end.0);
+    assert_eq!([4, 14, 15].map(owned_end), [0, 9, 10]);
+
+    // A stored plan that claims more is refused.
+    let plan = Plan::clone(&last_owner_before_the_end(15).unwrap());
+    let mut with_longer_reach = plan.clone();
+    with_longer_reach.settings.bounds = Bounds::lines(6);
+    assert!(plan.is_plausible() && !with_longer_reach.is_plausible());
+    assert!(!Plan { shards: u32::MAX, ..plan }.is_plausible());
 }

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use arbitrary::Unstructured;
 use etg_cluster::Node;
 use etg_cluster::protocol::{Answer, Call, Pull, decode};
+use etg_core::planner::Capacity;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 
@@ -29,13 +30,22 @@ pub fn requests(input: &[u8]) {
             let _ = assembler.call(call).await;
         }
         let innocent = rig::collector();
-        for call in
-            genuine.calls.iter().filter(|call| matches!(call, Call::ListSpans(_) | Call::Pull(_)))
-        {
-            let answer = collector.call(call.clone()).await.ok();
-            assert_eq!(answer, innocent.call(call.clone()).await.ok(), "{call:?}");
+        for call in &genuine.calls {
+            let answer = collector.call(call.clone()).await.ok().map(without_estimates);
+            let expected = innocent.call(call.clone()).await.ok().map(without_estimates);
+            assert_eq!(answer, expected, "{call:?}");
         }
     });
+}
+
+/// A collector's estimate of its capacity rightly depends on what it was asked before.
+fn without_estimates(answer: Answer) -> Answer {
+    match answer {
+        Answer::Indexed(outcomes, _) => {
+            Answer::Indexed(outcomes, Capacity { searchable_spans: 0, pullable_spans: 0 })
+        }
+        other => other,
+    }
 }
 
 fn draw_call(input: &mut Unstructured) -> Option<Call> {
