@@ -1,0 +1,119 @@
+# Measuring the rebuilt engine
+
+The engine was [rebuilt](cut-index-plan.md) with figures to meet. This entry says what was measured, what was missed, and
+what the measurements changed. Every run had a fresh seed unless one is named, and **every answer was checked and right**.
+"Before" is 04489a2. The same `etg-lab` drove both programs, through `--etg PATH`.
+
+Two kinds of otherwise idle virtual machines were used, both with AMD EPYC processors: one with 32 cores, and four with 8
+cores and 31 GiB. Streams, the store and Kafka's data were in `/dev/shm`. With Kafka, the generator, the one broker and all
+nodes shared one of the small machines.
+
+## Files, before and after
+
+Three runs of each program in turn, on 32 cores. "After" is ddabf4b. The figures are in the order of the runs.
+
+```sh
+etg-lab bench sale --seconds 20; etg-lab bench burst --seconds 10; etg-lab bench backlog; etg-lab bench by-time --seconds 12
+```
+
+| Scenario | Figure | Before | After |
+|---|---|---|---|
+| `sale` | CPU a span (ns) | 213, 216, 230 | 202, 208, 223 |
+| | Wait, p99 (s) | 0.41, 0.41, 0.42 | 0.41, 0.41, 0.41 |
+| `burst` | CPU a span (ns) | 646, 618, 633 | 666, 670, 712 |
+| | Wait, p99 (s) | 0.60, 0.58, 0.61 | 0.56, 0.56, 0.59 |
+| `backlog` | CPU a span (ns) | 216, 207, 195 | 208, 201, 192 |
+| | Million spans a second | 41.6, 43.5, 44.9 | 44.6, 45.1, 45.0 |
+| `by-time` | CPU a span (ns) | 244, 243, 245 | 288, 294, 300 |
+| | Wait, p99 (s) | 6.27, 6.28, 6.27 | 5.45, 5.46, 5.45 |
+
+The sale costs no more than before. It was 3 to 5% cheaper in each pair, but the ranges overlap. **A burst costs 6% more and a
+reach in time 20% more**, nearly all of it in the collectors. Neither was profiled. For the reach in time, the likely cause
+is also the reason for the shorter wait: there is a window every 0.4 s, and each searches the whole lookback.
+
+## Faults
+
+`etg-lab bench faults`, with its 41 scenarios divided among the small machines. The faults of the planner and of an
+assembler now ask `etg status` who leads, because leadership is no longer handed back to assembler 0.
+
+At f9aaba4, 39 passed. `assembler-blind` (seed 21840654) and `planner-blind` (seed 618306945) failed the check that the
+victim gets its share of the work back, with 0.29 and 0.30 of a share. The log showed why. An assembler called itself stuck
+only while one of its steps was. Once another assembler had written its part, it had no step left, passed for healthy,
+was given a part again, and delayed that by another second. Each time its backoff doubled, so it was still avoided 5 s after
+the partition had healed. Now an assembler remembers that no collector has answered it, probes a few at a time, and is stuck until
+one answers (`Peers::is_cut_off`). With that, both seeds pass, with 0.92 and 1.02 of a share.
+
+`planner-blind` still made a trace wait 1.60 s, against an aim of 1.5 s. That is the usual 0.43 s, plus 0.9 s until the
+leader calls itself stuck, plus up to 0.25 s until a standby probes it. The 0.9 s are meant for getting past a few silent
+collectors. When no collector at all answers, 0.6 s are now enough. All 41 were then run again:
+
+**All passed, with every answer right.**
+
+| Fault | Longest wait (s) | Limit (s) |
+|---|---|---|
+| One collector killed, paused, slowed or cut off | 0.43 to 0.69 | 3 |
+| One assembler, likewise | 0.43 to 1.09 | 3 |
+| The leader, likewise | 0.43 to 1.33 | 3 |
+| A collector killed or paused in a burst | 0.61 to 0.83 | 3 |
+| A stream's collectors, or half of all nodes, killed | 0.45 to 0.52 | 10 |
+| A stream's collectors paused | 1.67 | 10 |
+| Half of all nodes paused | 2.62 | 10 |
+| A restart of each node in turn | 0.45 | 10 |
+| One stream stalled | 0.43 | 2 |
+| All nodes, a stream or the store away or overloaded, from the fault's end | 0.42 to 0.80 | 10 |
+
+## Kafka with a reach of 5 s
+
+At ddabf4b, on 8 cores.
+
+```sh
+etg-lab bench kafka-16 kafka-512 kafka-idle
+etg-lab bench kafka-otlp --seconds 15 --rate 500000
+```
+
+| Scenario | Figure | Runs | Aim |
+|---|---|---|---|
+| `kafka-16` | Wait, p99 (s) | 5.60, 5.55, 5.63 | 6 |
+| `kafka-512` | Wait, p99 (s) | **6.50**, 5.74, 5.74, 5.66 | 6 |
+| `kafka-idle` | Share of a core (%) | 2.3, 1.9, 2.2, 2.1 | 5 |
+| `kafka-otlp` | Wait, p99 (s) | 5.58, 5.54, 5.57 | |
+| | The same before (s) | 6.42, 6.33, 6.31 | |
+| | CPU a span (µs) | 2.45, 2.24, 2.36 | |
+| | The same before (µs) | 3.49, 2.07, 2.02 | |
+
+The run of `kafka-512` that missed was the first to fill that machine's memory, and its feed fell 1.8 s behind, which the
+lab reported. The first run of `kafka-otlp` before was likewise that machine's first with Kafka. One more run of `kafka-512`
+gave no figure, because the broker did not start.
+
+At first these scenarios could not be written to the topic at all. With the newer generator, the busiest partitions get
+records beyond Kafka's limit of 1 MB. The lab's broker now accepts them, and the traffic is unchanged.
+
+## A backlog in Kafka
+
+```sh
+etg-lab bench kafka-backlog kafka-failing-backlog [--spans N] [--memory 64MiB]
+```
+
+| Scenario | Spans | Collector's memory | Times fetched | Million spans a second |
+|---|---|---|---|---|
+| `kafka-backlog` | 5M | 512 MB | 1.09 | 2.84 |
+| | 5M | 64MiB | 1.95 | 2.54 |
+| | 20M | 512 MB | 1.57, 1.62, 1.68 | 1.45, 1.96, 1.25 |
+| | 20M | 64MiB | 1.95, 1.93 | 0.99, 2.07 |
+| The same before | 20M | 512 MB | 1.24 | 1.32 |
+| `kafka-failing-backlog` | 2M | 512 MB | 2.13 | 0.20 |
+| | 2M | 64MiB | 2.12 | 0.15 |
+| | 8M | 512 MB | 2.15, 2.15 | 0.11, 0.21 |
+| | 8M | 64MiB | 2.16 | 0.19 |
+
+No topic was fetched more than 2.2 times, where the aim is 3 and the first engine [reached 16.5](stalls.md).
+
+**5M spans a second were not shown.** A generated span now has about 600 bytes, so that rate is 3 GB/s. On these machines,
+16 plain Java consumers, one for each partition and without checksums, read the topic of 20M spans (12.5 GB) in 10.2 and 8.9 s. That
+is 2.0 and 2.2M spans a second, and `etg` reached between half and all of it, with its start included. In a profile of the
+whole machine, 28% of the samples were the kernel clearing fresh pages for the nodes, which is
+[dear on such machines](kafka.md#on-an-idle-machine), and the busiest function of `etg` itself had under 3%. The
+measurement should be repeated with the broker on a machine of its own.
+
+The failing backlog is far from the broker's rate. Two assemblers write a fifth of all spans there, and use two thirds of the
+CPU, while the cluster as a whole keeps only about one core busy. What they wait for was not found out.
