@@ -41,4 +41,4 @@ pub use runtime::run;
 pub use scenario::{Layout, Limits, Scenario};
 pub use script::{Script, ScriptedSpan, error, seconds, span};
 pub use seed::check_seed;
-pub use world::World;
+pub use world::{Role, SdkSpan, World};

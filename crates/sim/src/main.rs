@@ -24,7 +24,8 @@ struct Args {
     #[arg(long, requires = "seed")]
     verbose: bool,
     /// The first seed. Each billion is another kind of scenario: 0 has a reach in lines, 1000000000 a
-    /// reach in time or a lookback, 2000000000 retention, 3000000000 Kafka, and 4000000000 OTLP
+    /// reach in time or a lookback, 2000000000 retention, 3000000000 Kafka, 4000000000 OTLP, and
+    /// 5000000000 OTLP traces that are held
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// How many seeds to try

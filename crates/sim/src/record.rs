@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use etg_cluster::protocol::Call;
 use etg_core::planner::Cause;
-use etg_core::{OutputCounts, Plan, WindowId};
+use etg_core::{Doubts, OutputCounts, Plan, WindowId};
 use object_store::path::Path;
 
 use crate::fault::Host;
@@ -27,6 +27,14 @@ pub struct Record {
     pub late_progress: Vec<(usize, usize)>,
     /// The ranges of `output` that were marked as possibly incomplete.
     pub marked: Vec<Range<usize>>,
+    /// Each line of `output` whose trace was marked: where the line ends, and the reasons.
+    pub doubts: BTreeMap<usize, Doubts>,
+    /// The snapshots of held traces that it read.
+    pub snapshots: Vec<u8>,
+    /// After each page of them: when that was, and how many bytes of snapshots and of traces it had read.
+    pub snapshot_progress: Vec<(Duration, usize, usize)>,
+    /// The parts that came out differently when another assembler made them again after the run.
+    pub irreproducible: Vec<String>,
     /// The traces as they are in the store, if that is not as lines.
     pub otlp_output: Vec<u8>,
     /// How much it was told in the end that there had been.

@@ -16,7 +16,10 @@ use crate::fault::{Episode, Fault, Trap};
 use crate::record::Record;
 use crate::runtime::run;
 use crate::scenario::{Layout, Limits, Scenario};
-use crate::world::{Batching, FailingTrace, Outage, Span, Stream, Timing, Transaction, World};
+use crate::world::{
+    Arrival, Batching, FailingTrace, Outage, SdkSpan, SdkTraffic, Span, Stream, Timing,
+    Transaction, World,
+};
 
 /// [`Script::traffic`] adds one line to each stream so often.
 const TRAFFIC_INTERVAL: Duration = Duration::from_millis(40);
@@ -49,6 +52,39 @@ impl ScriptedSpan {
     }
 }
 
+impl SdkSpan {
+    /// It enters `stream` at the time `at`. Each further call adds a copy, and must give no earlier time.
+    pub fn enters(mut self, stream: usize, at: f64) -> Self {
+        self.arrivals.push(Arrival { stream, at: seconds(at) });
+        self
+    }
+
+    /// Its parent is the span at this place in its trace.
+    pub fn child_of(self, parent: usize) -> Self {
+        Self { parent: Some(parent), ..self }
+    }
+
+    /// It links to the span at this place in the trace that was added at this place.
+    pub fn linked_to(self, trace: usize, span: usize) -> Self {
+        Self { link: Some((trace, span)), ..self }
+    }
+
+    /// It is an error.
+    pub fn failed(self) -> Self {
+        Self { is_error: true, ..self }
+    }
+
+    /// Its peer or queue is named as silent in the store's settings.
+    pub fn to_silent_peer(self) -> Self {
+        Self { has_silent_peer: true, ..self }
+    }
+
+    /// It is so many bytes larger.
+    pub fn padded(self, padding_bytes: usize) -> Self {
+        Self { padding_bytes, ..self }
+    }
+}
+
 /// A duration of so many seconds, in whole milliseconds.
 pub fn seconds(seconds: f64) -> Duration {
     Duration::from_millis((seconds * 1000.0).round() as u64)
@@ -74,6 +110,8 @@ pub struct Script {
     layout: Layout,
     /// Each with its ID.
     traces: Vec<(String, Vec<ScriptedSpan>)>,
+    /// If set, it takes the place of `traces`.
+    sdk_traffic: Option<SdkTraffic>,
     one_trace_fails_in: usize,
     added_at: Vec<Duration>,
     ends_at: Option<Duration>,
@@ -95,6 +133,7 @@ impl Script {
             bounds: Bounds::lines(5),
             layout: Layout::new(streams, 3, 3),
             traces: Vec::new(),
+            sdk_traffic: None,
             one_trace_fails_in: 4,
             added_at: vec![Duration::ZERO; streams],
             ends_at: None,
@@ -134,6 +173,12 @@ impl Script {
         self
     }
 
+    /// The store holds OTLP traces for up to this long. Add them with [`Self::sdk_trace`].
+    pub fn hold_seconds(mut self, hold: f64) -> Self {
+        self.sdk_traffic.get_or_insert_default().hold = seconds(hold);
+        self.format(Format::OtlpProto)
+    }
+
     /// So many nodes of each role.
     pub fn nodes(self, collectors: usize, assemblers: usize) -> Self {
         self.layout(|layout| {
@@ -171,6 +216,18 @@ impl Script {
     /// One trace, whose ID matters.
     pub fn trace_with_id(mut self, id: String, spans: &[ScriptedSpan]) -> Self {
         self.traces.push((id, spans.to_vec()));
+        self
+    }
+
+    /// One trace with the structure that SDKs give it.
+    pub fn sdk_trace(mut self, spans: &[SdkSpan]) -> Self {
+        self.sdk_traffic.get_or_insert_default().traces.push(spans.to_vec());
+        self
+    }
+
+    /// A record that cannot be decoded enters `stream` among the traces from SDKs.
+    pub fn garbage(mut self, stream: usize, at: f64) -> Self {
+        self.sdk_traffic.get_or_insert_default().garbage.push(Arrival { stream, at: seconds(at) });
         self
     }
 
@@ -313,6 +370,36 @@ impl Script {
     }
 
     fn world(&self) -> World {
+        self.sdk_traffic.as_ref().map_or_else(|| self.plain_world(), |it| self.sdk_world(it))
+    }
+
+    fn sdk_world(&self, traffic: &SdkTraffic) -> World {
+        assert!(self.traces.is_empty(), "a store that holds traces takes only those from SDKs");
+        let arrivals = traffic.traces.iter().flatten().flat_map(|span| &span.arrivals);
+        let last_event =
+            arrivals.map(|it| it.at).chain(self.fault_ends()).max().unwrap_or_default();
+        let ends_at = self.ends_at.unwrap_or(last_event + traffic.hold + LAST_SILENCE);
+        let (added_at, outages, rng) =
+            (self.added_at.clone(), self.outages.clone(), &mut Rng::with_seed(0));
+        let mut streams = traffic.streams(rng, self.format, &vec![ends_at; added_at.len()]);
+        for (number, stream) in streams.iter_mut().enumerate() {
+            self.make_partition_if_topic(rng, number, stream);
+        }
+        World {
+            bounds: self.bounds,
+            format: self.format,
+            streams,
+            traces: BTreeMap::new(),
+            timing: Some(Timing { added_at, outages, traces: Vec::new() }),
+            sdk_traffic: Some(traffic.clone()),
+        }
+    }
+
+    fn fault_ends(&self) -> impl Iterator<Item = Duration> {
+        self.episodes.iter().map(|it| it.at + it.lasts.unwrap_or_default())
+    }
+
+    fn plain_world(&self) -> World {
         let spans = self.traces.iter().enumerate().flat_map(|(trace, (_, spans))| {
             spans.iter().enumerate().map(move |(number, span)| (trace, number, span))
         });
@@ -332,8 +419,7 @@ impl Script {
         });
         let traces = Vec::from_iter(traces.filter(|trace| trace.errors().next().is_some()));
 
-        let fault_ends = self.episodes.iter().map(|it| it.at + it.lasts.unwrap_or_default());
-        let last_event = spans.iter().map(|(.., span)| span.entered).chain(fault_ends).max();
+        let last_event = spans.iter().map(|(.., span)| span.entered).chain(self.fault_ends()).max();
         let is_timed = self.bounds.lines_alone().is_none() || self.bounds.lookback.is_some();
         let keeps_reach =
             |trace: &FailingTrace| trace.keeps(self.bounds.reach, |span| span.entered);
@@ -354,6 +440,7 @@ impl Script {
             streams: streams.collect(),
             traces: traces.iter().map(extent).collect(),
             timing: is_timed.then_some(Timing { added_at, outages, traces }),
+            sdk_traffic: None,
         }
     }
 
@@ -366,6 +453,11 @@ impl Script {
         // This only decides where writes and batches end.
         let rng = &mut Rng::with_seed(0);
         let mut stream = Stream::scheduled(rng, self.format, records, ends_at);
+        self.make_partition_if_topic(rng, number, &mut stream);
+        stream
+    }
+
+    fn make_partition_if_topic(&self, rng: &mut Rng, number: usize, stream: &mut Stream) {
         if self.is_topic {
             let batching = Batching {
                 lines_per_record_max: 1,
@@ -376,6 +468,5 @@ impl Script {
             let transactions = self.transactions.iter().filter(|it| it.0 == number);
             stream.make_partition(rng, batching, transactions.map(|it| it.1.clone()).collect());
         }
-        stream
     }
 }

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use etg_core::Doubt;
 use etg_sim::{Episode, Fault, Host, Kind, Record, Scenario, check, check_seed, draw, run};
 use rayon::prelude::*;
 
@@ -38,6 +39,16 @@ fn promises_hold_on_kafka() {
 #[test]
 fn promises_hold_with_otlp() {
     assert!(first_seeds(Kind::Otlp, 200).iter().any(|it| !it.otlp_output.is_empty()));
+}
+
+#[test]
+fn promises_hold_for_held_traces() {
+    let records = first_seeds(Kind::Hold, 200);
+    assert!(records.iter().any(|it| !it.snapshots.is_empty()), "no trace was shown while held");
+    assert!(records.iter().any(|it| it.counts.late_records > 0), "no span was late");
+    let has_mark = |doubt: Doubt| records.iter().any(|it| it.counts.by_doubt[doubt as usize] > 0);
+    let missing = Vec::from_iter(Doubt::ALL.into_iter().filter(|&doubt| !has_mark(doubt)));
+    assert_eq!(missing, [Doubt::TooLargeToHold], "only scripts have traces that large");
 }
 
 #[test]

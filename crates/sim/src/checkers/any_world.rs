@@ -1,6 +1,6 @@
 //! The checkers that apply to every run, whatever its producers have promised.
 
-use etg_core::Format;
+use etg_core::{Doubt, Format};
 use etg_reference::{Expected, Rules};
 
 use super::violation::{Violation, ensure, first_violation};
@@ -45,6 +45,7 @@ pub fn check_rest(scenario: &Scenario, record: &Record) -> Result<(), Violation>
     first_violation(
         &[
             ("otlp_reference_agrees", otlp_reference_agrees),
+            ("parts_are_reproducible", parts_are_reproducible),
             ("no_node_is_blamed", no_node_is_blamed),
             ("reading_is_bounded", reading_is_bounded),
         ],
@@ -92,7 +93,12 @@ fn progress_after_faults(Evidence { record, .. }: &Evidence) -> Result<(), Strin
 fn no_needless_mark(Evidence { scenario, record }: &Evidence) -> Result<(), String> {
     let mut partitions = scenario.world.streams.iter().flat_map(|stream| &stream.partition);
     let has_gap = !record.gaps_accepted.is_empty() || partitions.any(|it| it.start_offset > 0);
-    ensure(has_gap || record.marked.is_empty(), || format!("{:?} is marked", record.marked))
+    let is_marked = match scenario.world.sdk_traffic {
+        // Held traces can have other marks, which have checkers of their own.
+        Some(_) => record.doubts.values().any(|it| it.iter().any(|it| it == Doubt::NearGap)),
+        None => !record.marked.is_empty(),
+    };
+    ensure(has_gap || !is_marked, || format!("{:?} is marked", record.marked))
 }
 
 fn slow_reader_ends(Evidence { scenario, record }: &Evidence) -> Result<(), String> {
@@ -113,6 +119,10 @@ fn otlp_reference_agrees(Evidence { scenario, record }: &Evidence) -> Result<(),
     let streams: Vec<_> = world.streams.iter().map(|stream| &stream.bytes).collect();
     let report = check(Expected::from_memory_of(input, &streams, &rules), &record.otlp_output[..]);
     ensure(report.is_right(), || report.to_string())
+}
+
+fn parts_are_reproducible(Evidence { record, .. }: &Evidence) -> Result<(), String> {
+    ensure(record.irreproducible.is_empty(), || record.irreproducible.join(", "))
 }
 
 /// While all nodes are healthy, none becomes a suspect and the first leader stays, whatever the source

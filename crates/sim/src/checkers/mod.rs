@@ -3,6 +3,8 @@
 mod any_world;
 mod by_lines;
 mod by_time;
+mod held;
+mod held_output;
 mod verdict;
 mod violation;
 

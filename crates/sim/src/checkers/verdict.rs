@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::violation::Violation;
-use super::{any_world, by_lines, by_time};
+use super::{any_world, by_lines, by_time, held};
 use crate::record::Record;
 use crate::scenario::Scenario;
 
@@ -11,7 +11,10 @@ use crate::scenario::Scenario;
 /// for its cause and not for the standstill that follows from it.
 pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     any_world::check_safety(scenario, record)?;
-    if let Some(timing) = &scenario.world.timing {
+    if scenario.world.sdk_traffic.is_some() {
+        any_world::check_liveness(scenario, record)?;
+        held::check(scenario, record)?;
+    } else if let Some(timing) = &scenario.world.timing {
         any_world::check_liveness(scenario, record)?;
         by_time::check(scenario, timing, record)?;
     } else {
@@ -26,6 +29,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
 /// The longest that any trace waited after its last span, not counting what the producers are to blame for.
 pub fn longest_wait(scenario: &Scenario, record: &Record) -> Duration {
     match &scenario.world.timing {
+        _ if scenario.world.sdk_traffic.is_some() => held::longest_wait(scenario, record),
         Some(timing) => by_time::longest_wait(scenario, timing, record),
         None => by_lines::longest_wait(scenario, record),
     }

@@ -84,7 +84,7 @@ pub fn draw(rng: &mut Rng, shape: Shape, format: Format) -> World {
     let Draft { records, traces, .. } = draft;
     let streams = records.into_iter().map(|records| schedule(rng, format, records, shape));
     let bounds = Bounds::lines(shape.reach);
-    World { bounds, format, streams: streams.collect(), traces, timing: None }
+    World { bounds, format, streams: streams.collect(), traces, timing: None, sdk_traffic: None }
 }
 
 impl Draft {

@@ -51,7 +51,14 @@ pub fn draw(rng: &mut Rng, weather: Weather, streams: usize, format: Format) -> 
     let mut timing = Timing { added_at, outages: Vec::from_iter(outage), traces: Vec::new() };
     let streams = write(rng, &mut timing, &traces, habits, format);
     let bounds = draw_bounds(rng, weather, &timing, habits);
-    World { bounds, format, streams, traces: BTreeMap::new(), timing: Some(timing) }
+    World {
+        bounds,
+        format,
+        streams,
+        traces: BTreeMap::new(),
+        timing: Some(timing),
+        sdk_traffic: None,
+    }
 }
 
 /// For each trace, when each span is due and whether it is an error.

@@ -7,6 +7,7 @@ mod by_lines;
 mod by_time;
 mod faults;
 mod layouts;
+mod sdk;
 mod seeds;
 mod topics;
 mod weather;

@@ -6,10 +6,10 @@ use etg_core::Format;
 use fastrand::Rng;
 
 use super::weather::{Kind, Weather};
-use super::{by_lines, by_time, faults, layouts, topics};
+use super::{by_lines, by_time, faults, layouts, sdk, topics};
 use crate::fault::{Episode, Fault, Host};
 use crate::random::{chance, millis, pick};
-use crate::scenario::Scenario;
+use crate::scenario::{Layout, Scenario};
 use crate::script::Script;
 use crate::world::Timing;
 
@@ -21,22 +21,25 @@ const LAST_SILENCE: Duration = Duration::from_secs(17);
 struct Input {
     format: Format,
     is_topic: bool,
+    /// The spans come from SDKs, and the store holds traces.
+    is_held: bool,
 }
 
 /// The scenario that a seed stands for.
 pub fn draw(seed: u64) -> Scenario {
     let (kind, weather, rng) = (Kind::of(seed), Weather::of(seed), &mut Rng::with_seed(seed));
     let input = match kind {
-        Kind::Otlp => Input {
+        Kind::Otlp | Kind::Hold => Input {
             format: pick(rng, &[Format::OtlpProto, Format::OtlpProto, Format::OtlpJson]),
-            is_topic: rng.bool(),
+            is_topic: rng.bool() || matches!(weather, Weather::BrokersFail | Weather::Gap),
+            is_held: kind == Kind::Hold,
         },
-        _ => Input { format: Format::Lines, is_topic: kind == Kind::Kafka },
+        _ => Input { format: Format::Lines, is_topic: kind == Kind::Kafka, is_held: false },
     };
     let is_timed = match (kind, weather) {
         (_, Weather::Backlog) => return backlog(rng),
         (Kind::Lines, _) => false,
-        (Kind::Time, _) | (_, Weather::Gap) => true,
+        (Kind::Time | Kind::Hold, _) | (_, Weather::Gap) => true,
         (Kind::Kafka, _) => chance(rng, 75),
         (Kind::Retention | Kind::Otlp, _) => rng.bool(),
     };
@@ -45,22 +48,34 @@ pub fn draw(seed: u64) -> Scenario {
     scenario.limits.blames_no_node =
         matches!(weather, Weather::Calm | Weather::Stall | Weather::BrokersFail);
     scenario.deletes_released_records = input.is_topic && chance(rng, 60);
-    if kind == Kind::Otlp {
+    if input.format != Format::Lines {
         // An item is several times as long as a line, and should be split into no more fragments.
         for limits in &mut scenario.layout.assemblers {
             limits.replies_bytes = limits.replies_bytes.max(150);
         }
     }
-    if kind == Kind::Retention {
+    if kind == Kind::Hold {
+        vary_shards_and_pages(rng, &mut scenario.layout);
+    }
+    let retains = kind == Kind::Retention || kind == Kind::Hold && chance(rng, 25);
+    if retains {
         scenario.layout.retention = layouts::short_retention(rng);
     }
     // A leader that wakes from a pause finds that others have deleted what it still needs.
-    if weather == Weather::Storm && (kind == Kind::Retention || scenario.deletes_released_records) {
+    if weather == Weather::Storm && (retains || scenario.deletes_released_records) {
         let at = scenario.world.ends_at().mul_f64(rng.f64());
         let lasts = Some(millis(rng.u64(2_000..12_000)));
         scenario.episodes.push(Episode { fault: Fault::Pause(Host::Assembler(0)), at, lasts });
     }
     scenario
+}
+
+/// Held traces are handed on between windows with different numbers of shards, in lists of several pages.
+fn vary_shards_and_pages(rng: &mut Rng, layout: &mut Layout) {
+    layout.pace.shard_bytes = pick(rng, &[1, 3_000, layout.pace.shard_bytes]);
+    for limits in &mut layout.assemblers {
+        limits.page_bytes = limits.page_bytes.min(pick(rng, &[100, 2_000, usize::MAX]));
+    }
 }
 
 fn with_reach_in_lines(rng: &mut Rng, weather: Weather, input: Input) -> Scenario {
@@ -99,8 +114,11 @@ fn with_reach_in_time(rng: &mut Rng, weather: Weather, input: Input) -> Scenario
     let streams = rng.usize(1..=4);
     let draw_layout = if weather == Weather::Storm { layouts::cramped } else { layouts::roomy };
     let (layout, _) = draw_layout(rng, streams);
-    let world = by_time::draw(rng, weather, layout.streams, input.format);
-    let (during, reach_millis) = (world.ends_at(), world.bounds.reach.millis.unwrap_or(0));
+    let draw_world = if input.is_held { sdk::draw } else { by_time::draw };
+    let world = draw_world(rng, weather, layout.streams, input.format);
+    let hold = world.sdk_traffic.as_ref().map_or(Duration::ZERO, |traffic| traffic.hold);
+    let (during, reach_millis) =
+        (world.ends_at() + hold / 2, world.bounds.reach.millis.unwrap_or(0));
     let mut scenario = Scenario::new(rng.u64(..), world, layout);
     let Scenario { world, layout, episodes, limits, .. } = &mut scenario;
     match weather {
@@ -123,7 +141,13 @@ fn with_reach_in_time(rng: &mut Rng, weather: Weather, input: Input) -> Scenario
     // A topic never ends. Here it must, but only when no fault can hide a new stream any more.
     let faults = episodes.iter().filter(|_| adds_streams);
     let fault_ends = faults.map(|episode| episode.at + episode.lasts.unwrap_or_default());
-    let ends_at = fault_ends.fold(during, Duration::max) + LAST_SILENCE;
+    let mut ends_at = fault_ends.fold(during, Duration::max) + hold / 2 + LAST_SILENCE;
+    if input.is_held && !adds_streams && chance(rng, 25) {
+        // The streams end while traces are held.
+        let outages = world.timing.iter().flat_map(|timing| &timing.outages);
+        let last_event = outages.map(|it| it.during.end).fold(world.ends_at(), Duration::max);
+        ends_at = last_event + hold.mul_f64(rng.f64());
+    }
     for stream in &mut world.streams {
         if adds_streams || weather != Weather::Storm || rng.bool() {
             stream.ends_at = ends_at;

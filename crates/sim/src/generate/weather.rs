@@ -16,11 +16,15 @@ pub enum Kind {
     Kafka,
     /// OTLP records, in files or in a topic.
     Otlp,
+    /// OTLP traces with real structure, in files or in a topic, and a store that holds them until they
+    /// are over. Some stores have very short retention.
+    Hold,
 }
 
 impl Kind {
     /// All kinds, in the order of their seeds.
-    pub const ALL: [Self; 5] = [Self::Lines, Self::Time, Self::Retention, Self::Kafka, Self::Otlp];
+    pub const ALL: [Self; 6] =
+        [Self::Lines, Self::Time, Self::Retention, Self::Kafka, Self::Otlp, Self::Hold];
 
     /// The kind that a seed stands for.
     pub fn of(seed: u64) -> Self {
@@ -59,8 +63,8 @@ impl Weather {
             (_, 0, _) => Self::Calm,
             (_, 1 | 2, _) => Self::OneFault,
             (Kind::Lines, 3, ..50) => Self::Stall,
-            (Kind::Kafka, 3, _) => Self::BrokersFail,
-            (Kind::Kafka, 4, _) => Self::Gap,
+            (Kind::Kafka, 3, _) | (Kind::Hold, 3, ..50) => Self::BrokersFail,
+            (Kind::Kafka | Kind::Hold, 4, _) => Self::Gap,
             (Kind::Kafka, _, 5) => Self::Backlog,
             _ => Self::Storm,
         }

@@ -6,6 +6,7 @@ mod network;
 mod nodes;
 mod operator;
 mod process;
+mod remake;
 mod retention;
 mod run;
 mod sim;

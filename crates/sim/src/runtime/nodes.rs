@@ -28,11 +28,7 @@ pub fn start(sim: &Arc<Sim>, host: Host) -> Arc<Process> {
     };
     let role = match host {
         Host::Collector(id) => {
-            let unpaid_bytes = unpaid_bytes.clone();
-            let source: Box<dyn Source> = match manifest.topic {
-                Some(_) => Box::new(Topic { sim: sim.clone(), host, unpaid_bytes }),
-                None => Box::new(Files { sim: sim.clone(), host, unpaid_bytes }),
-            };
+            let source = source(sim, host, unpaid_bytes.clone());
             sim.state().incarnations += 1;
             let (limits, incarnation) = (layout.collectors[id], sim.state().incarnations);
             let collector = Collector::new(source, manifest.input, limits, incarnation);
@@ -53,6 +49,14 @@ pub fn start(sim: &Arc<Sim>, host: Host) -> Arc<Process> {
     let process = Arc::new(Process::new(role, limits_of(host).calls, unpaid_bytes));
     sim.spawn(&process, live(sim.clone(), host, process.clone()));
     process
+}
+
+/// The streams as the collector on `host` sees them.
+pub fn source(sim: &Arc<Sim>, host: Host, unpaid_bytes: Arc<AtomicU64>) -> Box<dyn Source> {
+    match sim.scenario.world.is_topic() {
+        true => Box::new(Topic { sim: sim.clone(), host, unpaid_bytes }),
+        false => Box::new(Files { sim: sim.clone(), host, unpaid_bytes }),
+    }
 }
 
 /// The main task of a process. It goes on serving calls when all work is done.

@@ -4,12 +4,12 @@ use std::hash::Hasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_core::WindowId;
+use etg_core::{TraceId, WindowId};
 use etg_store::{Next, Output, Sections, Store, StoreError};
 use tokio::time::sleep;
 
 use super::sim::Sim;
-use super::{bucket, nodes, operator, retention};
+use super::{bucket, nodes, operator, remake, retention};
 use crate::fault::Host;
 use crate::record::Record;
 use crate::scenario::Scenario;
@@ -83,11 +83,15 @@ async fn play(scenario: Scenario) -> Record {
         );
         plans.push(plan.shared());
     }
-    let mut state = sim.state();
+    let (took, history) = (sim.now(), sim.state().history.finish());
+    let record = sim.state().record.clone();
+    let irreproducible = match store_has_ended && sim.scenario.world.sdk_traffic.is_some() {
+        true => remake::parts_that_differ(&sim).await,
+        false => Vec::new(),
+    };
     // Processes and the simulation refer to each other.
-    state.processes.clear();
-    let (took, history) = (sim.now(), state.history.finish());
-    Record { second_reading, store_has_ended, took, history, plans, ..state.record.clone() }
+    sim.state().processes.clear();
+    Record { second_reading, store_has_ended, took, history, plans, irreproducible, ..record }
 }
 
 /// A plan is progress only if more positions are indexed or owned than the `planned` ones so far.
@@ -104,7 +108,7 @@ async fn note_planning(sim: &Sim, store: &Store, planned: &mut u64) {
 
 /// Reads the output as `etg cat --follow` does.
 async fn follow(sim: Arc<Sim>) {
-    let mut output = Output::new(bucket::archive(&sim)).with_sections(Sections::All);
+    let mut output = Output::new(bucket::archive(&sim)).with_sections(Sections::WithArriving);
     let format = sim.scenario.world.format;
     loop {
         let step = match output.next().await {
@@ -112,6 +116,12 @@ async fn follow(sim: Arc<Sim>) {
                 let record = &mut sim.state().record;
                 record.late.extend(to_lines(format, &page.0));
                 record.late_progress.push((record.late.len(), record.output.len()));
+                continue;
+            }
+            Ok(Next::Page(page)) if output.is_arriving() => {
+                let (now, record) = (sim.now(), &mut sim.state().record);
+                record.snapshots.extend(to_lines(format, &page.0));
+                record.snapshot_progress.push((now, record.snapshots.len(), record.output.len()));
                 continue;
             }
             Ok(Next::Page(page)) => {
@@ -123,6 +133,7 @@ async fn follow(sim: Arc<Sim>) {
                 }
                 if output.has_doubts() {
                     record.marked.push(start..record.output.len());
+                    note_doubts(record, start, &output);
                 }
                 record.progress.push((now, record.output.len()));
                 continue;
@@ -144,5 +155,16 @@ async fn follow(sim: Arc<Sim>) {
             Err(damage) => return sim.state().record.damage.push(damage.to_string()),
         }
         sleep(FOLLOW_INTERVAL).await;
+    }
+}
+
+/// Records the doubts about the traces in the page that was just read, which begins at `start`.
+fn note_doubts(record: &mut Record, start: usize, output: &Output) {
+    let mut end = start;
+    for line in record.output[start..].split_inclusive(|&byte| byte == b'\n') {
+        end += line.len();
+        let id = line.split(|&byte| byte == b'|').next().and_then(TraceId::parse);
+        let doubts = id.map(|id| output.doubts(id)).filter(|doubts| !doubts.is_empty());
+        record.doubts.extend(doubts.map(|doubts| (end, doubts)));
     }
 }

@@ -18,6 +18,7 @@ use crate::fault::{Fault, Host, Moment, Step};
 use crate::random::millis;
 use crate::record::Record;
 use crate::scenario::Scenario;
+use crate::world::hold_of;
 
 /// How long an operator takes to start a node again that has halted.
 const OPERATOR_DELAY: Duration = Duration::from_secs(5);
@@ -99,7 +100,8 @@ impl Sim {
             id: "1".into(),
             start_offsets: start_offsets(&self.scenario)[..layout.streams].to_vec(),
         });
-        let settings = Settings::new(world.bounds, Vec::new());
+        let hold = world.sdk_traffic.as_ref().map(|traffic| hold_of(traffic.hold));
+        let settings = Settings { hold, ..Settings::new(world.bounds, Vec::new()) };
         Manifest { topic, input: world.format, ..Manifest::new(1, names.collect(), settings) }
     }
 
@@ -213,7 +215,7 @@ impl Sim {
 }
 
 /// The first offset of each partition. A file has 0.
-fn start_offsets(scenario: &Scenario) -> Vec<Offset> {
+pub fn start_offsets(scenario: &Scenario) -> Vec<Offset> {
     let partitions = scenario.world.streams.iter().map(|stream| stream.partition.as_ref());
     partitions.map(|partition| partition.map_or(0, |partition| partition.start_offset)).collect()
 }

@@ -1,11 +1,14 @@
 //! Translates between span lines and OTLP records. A span's name holds its whole line.
+//!
+//! A line whose tags begin with `kind` is *structured*: its span also gets an ID, a parent, a kind, an
+//! end, a link, and the other tags as attributes.
 
 use etg_core::Format;
 use prost::Message;
 use serde_json::{Value, json};
 
 const STATUS_CODE_ERROR: i32 = 2;
-pub const SPANS_PER_RESOURCE: usize = 2;
+const SPANS_PER_RESOURCE: usize = 2;
 
 #[derive(Message)]
 struct Request {
@@ -31,12 +34,46 @@ struct ScopeSpans {
 struct Span {
     #[prost(bytes, tag = "1")]
     trace_id: Vec<u8>,
+    #[prost(bytes, tag = "2")]
+    span_id: Vec<u8>,
+    #[prost(bytes, tag = "4")]
+    parent_span_id: Vec<u8>,
     #[prost(string, tag = "5")]
     name: String,
+    #[prost(int32, tag = "6")]
+    kind: i32,
     #[prost(fixed64, tag = "7")]
     start_time: u64,
+    #[prost(fixed64, tag = "8")]
+    end_time: u64,
+    #[prost(message, repeated, tag = "9")]
+    attributes: Vec<Attribute>,
+    #[prost(message, repeated, tag = "13")]
+    links: Vec<Link>,
     #[prost(message, optional, tag = "15")]
     status: Option<Status>,
+}
+
+#[derive(Message)]
+struct Attribute {
+    #[prost(string, tag = "1")]
+    key: String,
+    #[prost(message, required, tag = "2")]
+    value: AttributeValue,
+}
+
+#[derive(Message)]
+struct AttributeValue {
+    #[prost(string, tag = "1")]
+    text: String,
+}
+
+#[derive(Message)]
+struct Link {
+    #[prost(bytes, tag = "1")]
+    trace_id: Vec<u8>,
+    #[prost(bytes, tag = "2")]
+    span_id: Vec<u8>,
 }
 
 #[derive(Message)]
@@ -58,34 +95,96 @@ fn parse(line: &str) -> (u128, u64, i32) {
     (id, start_time, if is_error { STATUS_CODE_ERROR } else { 0 })
 }
 
+fn is_structured(line: &str) -> bool {
+    line.contains("|kind=")
+}
+
+/// The number of the resource of the span at this `place` in a record. Structured spans all have the
+/// same, so that their copies are identical wherever they lie.
+pub fn resource_of(place: usize, line: &str) -> usize {
+    if is_structured(line) { 0 } else { place / SPANS_PER_RESOURCE }
+}
+
+impl Span {
+    fn of_line(line: &str) -> Self {
+        let (id, start_time, code) = parse(line);
+        let (trace_id, status) = (id.to_be_bytes().into(), Some(Status { code }));
+        let mut span = Self { trace_id, name: line.into(), start_time, status, ..Self::default() };
+        if is_structured(line) {
+            span.add_structure(line).expect("structured lines are well formed");
+        }
+        span
+    }
+
+    fn add_structure(&mut self, line: &str) -> Option<()> {
+        let [_, _, id, parent, micros, _, _, _, tags] = line.split('|').collect::<Vec<_>>()[..]
+        else {
+            return None;
+        };
+        let span_id = |hex| u64::from_str_radix(hex, 16).ok().map(|id| id.to_be_bytes().to_vec());
+        self.span_id = span_id(id)?;
+        self.parent_span_id = if parent == "0" { Vec::new() } else { span_id(parent)? };
+        self.end_time = self.start_time + micros.parse::<u64>().ok()? * 1_000;
+        let attribute =
+            |key: &str, text| Attribute { key: key.into(), value: AttributeValue { text } };
+        for tag in tags.split('&') {
+            match tag.split_once('=')? {
+                ("error", _) => {}
+                ("kind", kind) => self.kind = kind.parse().ok()?,
+                ("link", target) => {
+                    let (trace, span) = target.split_once(':')?;
+                    let trace_id = u128::from_str_radix(trace, 16).ok()?.to_be_bytes().into();
+                    self.links.push(Link { trace_id, span_id: span_id(span)? });
+                }
+                ("padding", bytes) => {
+                    self.attributes.push(attribute("padding", "x".repeat(bytes.parse().ok()?)));
+                }
+                (key, value) => self.attributes.push(attribute(key, value.into())),
+            }
+        }
+        Some(())
+    }
+
+    fn to_json(&self) -> Value {
+        let hex = |id: &[u8]| String::from_iter(id.iter().map(|byte| format!("{byte:02x}")));
+        let code = self.status.as_ref().map_or(0, |status| status.code);
+        let mut span = json!({"traceId": hex(&self.trace_id), "name": self.name,
+            "startTimeUnixNano": self.start_time.to_string(), "status": {"code": code}});
+        if is_structured(&self.name) {
+            let attribute =
+                |it: &Attribute| json!({"key": it.key, "value": {"stringValue": it.value.text}});
+            let link =
+                |it: &Link| json!({"traceId": hex(&it.trace_id), "spanId": hex(&it.span_id)});
+            span["spanId"] = hex(&self.span_id).into();
+            span["parentSpanId"] = hex(&self.parent_span_id).into();
+            span["kind"] = self.kind.into();
+            span["endTimeUnixNano"] = self.end_time.to_string().into();
+            span["attributes"] = self.attributes.iter().map(attribute).collect();
+            span["links"] = self.links.iter().map(link).collect();
+        }
+        span
+    }
+}
+
 /// The record that holds the spans of `lines`, two to a resource, without its framing.
 pub fn encode(format: Format, lines: &[String]) -> Vec<u8> {
     match lines {
         [line] if format == Format::Lines || parse(line).0 == 0 => return line.clone().into(),
         _ => assert_ne!(format, Format::Lines, "a line holds one span"),
     }
-    let resources = lines
-        .chunks(SPANS_PER_RESOURCE)
-        .enumerate()
-        .map(|(number, lines)| (format!("v{number}"), lines));
+    let resources = lines.chunks(SPANS_PER_RESOURCE).enumerate().map(|(number, lines)| {
+        let url = format!("v{}", resource_of(number * SPANS_PER_RESOURCE, &lines[0]));
+        (url, lines.iter().map(|line| Span::of_line(line)))
+    });
     if format == Format::OtlpJson {
-        let span = |line: &String| {
-            let (id, start_time, code) = parse(line);
-            json!({"traceId": format!("{id:032x}"), "name": line,
-                "startTimeUnixNano": start_time.to_string(), "status": {"code": code}})
-        };
-        let resources = resources.map(|(url, lines)| {
-            json!({"schemaUrl": url, "scopeSpans": [{"spans": Vec::from_iter(lines.iter().map(span))}]})
+        let resources = resources.map(|(url, spans)| {
+            let spans = Vec::from_iter(spans.map(|span| span.to_json()));
+            json!({"schemaUrl": url, "scopeSpans": [{"spans": spans}]})
         });
         return json!({"resourceSpans": Vec::from_iter(resources)}).to_string().into();
     }
-    let span = |line: &String| {
-        let (id, start_time, code) = parse(line);
-        let (trace_id, status) = (id.to_be_bytes().into(), Some(Status { code }));
-        Span { trace_id, name: line.clone(), start_time, status }
-    };
-    let resources = resources.map(|(schema_url, lines)| ResourceSpans {
-        scopes: vec![ScopeSpans { spans: lines.iter().map(span).collect() }],
+    let resources = resources.map(|(schema_url, spans)| ResourceSpans {
+        scopes: vec![ScopeSpans { spans: spans.collect() }],
         schema_url,
     });
     Request { resources: resources.collect() }.encode_to_vec()

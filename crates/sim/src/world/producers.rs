@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use etg_core::{Bounds, Format};
 
-use super::otlp::SPANS_PER_RESOURCE;
+use super::otlp::resource_of;
 use super::partition::Transaction;
 use super::promise::FailingTrace;
+use super::sdk::SdkTraffic;
 use super::stream::Stream;
 
 /// What the producers do.
@@ -23,6 +24,8 @@ pub struct World {
     pub(crate) traces: BTreeMap<Vec<u8>, (u64, u64)>,
     /// Only where there is a reach in time or a lookback.
     pub(crate) timing: Option<Timing>,
+    /// Only where the store holds traces. These then take the place of the traces in `timing`.
+    pub(crate) sdk_traffic: Option<SdkTraffic>,
 }
 
 /// When spans and streams come to exist, for a world in which that matters.
@@ -101,7 +104,7 @@ impl World {
         for stream in &self.streams {
             let lines = stream.lines.iter().flat_map(|record| record.iter().enumerate());
             let kept = lines.filter(|&(place, line)| {
-                self.format == Format::Lines || seen.insert((place / SPANS_PER_RESOURCE, line))
+                self.format == Format::Lines || seen.insert((resource_of(place, line), line))
             });
             texts.push(kept.flat_map(|(_, line)| [line, "\n"]).collect());
         }

@@ -1,0 +1,348 @@
+//! One checker for each promise about OTLP traces that are held until they are over.
+//!
+//! The checkers know when each span really entered, and nothing of windows or logical time. A store may
+//! notice anything later than it happened, so they reason in one direction only. If a trace comes out
+//! unmarked, the store claims that a reach has passed since the last span in it, and so it must contain
+//! all that entered until then. If it is marked because the hold has expired, it must contain all that
+//! entered during the hold. From the first of these it follows that a trace is whole whenever each of
+//! its spans comes within a reach of the one before, or while the trace has an open end.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use etg_core::{Doubt, OutputCounts};
+
+use super::held_output::{Entry, History};
+use super::violation::{Checker, Violation, ensure, first_violation};
+use crate::random::millis;
+use crate::record::Record;
+use crate::scenario::Scenario;
+use crate::world::SdkTraffic;
+
+/// With no fault, the store knows the time at which a span entered at least this exactly.
+const VAGUENESS_MAX: Duration = Duration::from_secs(1);
+
+struct Evidence<'a> {
+    scenario: &'a Scenario,
+    traffic: &'a SdkTraffic,
+    record: &'a Record,
+    histories: Vec<History<'a>>,
+    reach: Duration,
+    /// The reach, if that is longer.
+    hold: Duration,
+    /// The reach, if there is no lookback.
+    lookback: Duration,
+    has_lookback: bool,
+}
+
+pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
+    let evidence = Evidence::new(scenario, record)
+        .map_err(|detail| Violation { checker: "only_what_was_sent", detail })?;
+    let checkers: &[Checker<_>] = &[
+        ("only_sorted_error_traces", only_sorted_error_traces),
+        ("every_error_trace", every_error_trace),
+        ("no_second_trace", no_second_trace),
+        ("never_released_early", never_released_early),
+        ("never_cut_short", never_cut_short),
+        ("no_span_twice", no_span_twice),
+        ("no_span_lost_within_the_lookback", no_span_lost_within_the_lookback),
+        ("late_records_follow_their_trace", late_records_follow_their_trace),
+        ("an_expired_hold_is_marked_truthfully", an_expired_hold_is_marked_truthfully),
+        ("other_marks_are_truthful", other_marks_are_truthful),
+        ("snapshots_precede_their_trace", snapshots_precede_their_trace),
+        ("output_is_counted", output_is_counted),
+        ("wait_is_bounded", wait_is_bounded),
+        ("open_ends_are_shown_promptly", open_ends_are_shown_promptly),
+    ];
+    first_violation(checkers, &evidence).map_err(|Violation { checker, detail }| {
+        let Evidence { reach, hold, lookback, has_lookback, .. } = evidence;
+        let lookback = has_lookback.then_some(lookback);
+        let settings = format!("reach {reach:?}, hold {hold:?} and lookback {lookback:?}");
+        Violation { checker, detail: format!("{detail}  with {settings}") }
+    })
+}
+
+/// The longest that a trace waited after it was over or its hold had expired, plus the reach.
+pub fn longest_wait(scenario: &Scenario, record: &Record) -> Duration {
+    let Ok(evidence) = Evidence::new(scenario, record) else { return Duration::ZERO };
+    let delays = evidence.histories.iter().filter_map(|history| evidence.delay(history));
+    delays.max().unwrap_or_default() + evidence.reach
+}
+
+impl<'a> Evidence<'a> {
+    fn new(scenario: &'a Scenario, record: &'a Record) -> Result<Self, String> {
+        let (traffic, bounds) = (scenario.world.sdk_traffic.as_ref(), scenario.world.bounds);
+        let traffic = traffic.expect("the store holds traces");
+        let reach = millis(bounds.reach.millis.expect("a hold needs a reach in time"));
+        let lookback = bounds.lookback.and_then(|it| it.millis).map(millis);
+        Ok(Self {
+            scenario,
+            traffic,
+            record,
+            histories: History::of_all(traffic, record)?,
+            reach,
+            hold: traffic.hold.max(reach),
+            lookback: lookback.unwrap_or(reach),
+            has_lookback: lookback.is_some(),
+        })
+    }
+
+    /// Fails with the first trace of which `holds` is false.
+    fn each(&self, holds: impl Fn(&History) -> bool) -> Result<(), String> {
+        self.histories.iter().try_for_each(|it| ensure(holds(it), || it.to_string()))
+    }
+
+    /// As [`Self::each`], for the failing traces that no gap can have touched. `holds` also gets the
+    /// trace as it was first output, and the time of its first error.
+    fn each_intact(
+        &self,
+        holds: impl Fn(&History, &Entry, Duration) -> bool,
+    ) -> Result<(), String> {
+        self.each(|history| match history.traces.first().zip(history.first_error()) {
+            Some((trace, error)) if self.is_intact(history) => holds(history, trace, error),
+            _ => true,
+        })
+    }
+
+    fn is_intact(&self, history: &History) -> bool {
+        let times = history.entries().chain(history.links.iter().copied());
+        let began = times.map(|(_, at)| at).min();
+        self.record.gaps_accepted.last().is_none_or(|&accepted| began > Some(accepted))
+    }
+
+    /// Whether the store can know the time at which a span entered within [`VAGUENESS_MAX`].
+    fn is_undisturbed(&self) -> bool {
+        let Scenario { world, episodes, trap, limits, .. } = self.scenario;
+        episodes.is_empty()
+            && trap.is_none()
+            && limits.wait_max.is_some()
+            && world.timing.iter().all(|timing| timing.outages.is_empty())
+    }
+
+    /// The times at which a span must have entered for the store to have seen it when it released `trace`.
+    fn surely_seen(
+        &self,
+        history: &History,
+        trace: &Entry,
+        error: Duration,
+    ) -> RangeInclusive<Duration> {
+        let until = if self.hold == self.reach || trace.is_marked(Doubt::TooLargeToHold) {
+            error + self.reach
+        } else if trace.is_marked(Doubt::HoldExpired) {
+            error + self.hold
+        } else {
+            history.last_entry(trace) + self.reach
+        };
+        error.saturating_sub(self.lookback)..=until
+    }
+
+    /// Whether the store may have forgotten the trace by the time of one of its errors. That takes an
+    /// error that came after the release, and further than the lookback from the error before it.
+    fn may_be_forgotten(&self, history: &History, trace: &Entry, first_error: Duration) -> bool {
+        let seen_until = *self.surely_seen(history, trace, first_error).end();
+        history.errors().windows(2).any(|pair| {
+            let (at, number) = pair[1];
+            let was_output =
+                history.spans[number].entered() == Some(at) && trace.spans.contains(&number);
+            let came_while_held = self.hold > self.reach && (at <= seen_until || was_output);
+            at - pair[0].0 > self.lookback && !came_while_held
+        })
+    }
+
+    /// How long a trace may wait once it is due, if that is limited.
+    fn delay_max(&self) -> Option<Duration> {
+        let transactions =
+            self.scenario.world.transactions().map(|it| it.during.end - it.during.start);
+        let hidden_for = transactions.max().unwrap_or_default();
+        Some(self.scenario.limits.wait_max? - self.reach + hidden_for)
+    }
+
+    /// Whether the store must have seen all of a trace, and without an outage to extend its reach.
+    fn is_plain(&self, history: &History, first_error: Duration, until: Duration) -> bool {
+        let mut times = history.entries().chain(history.links.iter().copied());
+        let mut outages = self.scenario.world.timing.iter().flat_map(|timing| &timing.outages);
+        times.all(|(_, at)| at + self.lookback >= first_error)
+            && outages.all(|it| until < it.during.start || it.during.end + self.reach < first_error)
+    }
+
+    /// How long after it was due the trace was read. It is due when the hold expires, or when it is over
+    /// and stays so for long enough that the store cannot miss it.
+    fn delay(&self, history: &History) -> Option<Duration> {
+        let (trace, first_error) = history.traces.first().zip(history.first_error())?;
+        let delay_max = self.delay_max()?;
+        let is_over = |&time: &Duration| {
+            time >= first_error + self.reach
+                && !history.is_open_at(time)
+                && history.entries().all(|(_, at)| at + self.reach <= time || at > time + delay_max)
+        };
+        let quiet_from = history.entries().map(|(_, at)| at + self.reach);
+        let times = quiet_from.chain(history.links.iter().map(|&(_, at)| at));
+        let due = times.filter(is_over).fold(first_error + self.hold, Duration::min);
+        let delay = trace.read_at.saturating_sub(due.min(self.scenario.world.ends_at()));
+        self.is_plain(history, first_error, trace.read_at).then_some(delay)
+    }
+}
+
+/// This holds whatever producers do, and whatever is deleted.
+fn only_sorted_error_traces(evidence: &Evidence) -> Result<(), String> {
+    evidence.each(|History { spans, traces, late, snapshots, .. }| {
+        let has_error = |entry: &Entry| entry.spans.iter().any(|&it| spans[it].is_error);
+        let is_sorted_set = |Entry { spans: numbers, .. }: &Entry| {
+            numbers.is_sorted_by_key(|&it| spans[it].start_time)
+                && (0..numbers.len()).all(|place| !numbers[..place].contains(&numbers[place]))
+        };
+        traces.iter().chain(snapshots).all(has_error)
+            && traces.iter().chain(snapshots).chain(late).all(is_sorted_set)
+            && (late.is_empty() || spans.iter().any(|span| span.is_error))
+    })
+}
+
+fn every_error_trace(evidence: &Evidence) -> Result<(), String> {
+    evidence
+        .each(|it| it.first_error().is_none() || !it.traces.is_empty() || !evidence.is_intact(it))
+}
+
+fn no_second_trace(evidence: &Evidence) -> Result<(), String> {
+    evidence.each_intact(|history, trace, error| {
+        history.traces.len() == 1 || evidence.may_be_forgotten(history, trace, error)
+    })
+}
+
+/// Output that happens to be whole is not enough: the producers could still have added to it.
+fn never_released_early(evidence: &Evidence) -> Result<(), String> {
+    evidence.each_intact(|history, trace, error| {
+        let released_from = *evidence.surely_seen(history, trace, error).end();
+        trace.read_at >= released_from.min(evidence.scenario.world.ends_at())
+    })
+}
+
+/// Near a gap, this is promised for a trace that does not have the mark for that.
+fn never_cut_short(evidence: &Evidence) -> Result<(), String> {
+    let lacks_none = |history: &History, trace: &Entry, seen: RangeInclusive<Duration>| {
+        history.entries().all(|(number, at)| !seen.contains(&at) || trace.spans.contains(&number))
+    };
+    evidence.each_intact(|history, trace, error| {
+        lacks_none(history, trace, evidence.surely_seen(history, trace, error))
+    })?;
+    evidence.each(|history| match (&history.traces[..], &history.errors()[..]) {
+        ([trace], &[(error, _)]) if !trace.is_marked(Doubt::NearGap) => {
+            let until = *evidence.surely_seen(history, trace, error).end();
+            lacks_none(history, trace, error.saturating_sub(evidence.reach)..=until)
+        }
+        _ => true,
+    })
+}
+
+/// A copy is recognized if it comes within the lookback of the one before it.
+fn no_span_twice(evidence: &Evidence) -> Result<(), String> {
+    evidence.each_intact(|history, trace, error| {
+        let is_once = |(number, _): (usize, Duration)| {
+            let entries = history.traces.iter().chain(&history.late);
+            let mut copies = history.spans[number].arrivals.windows(2);
+            entries.filter(|entry| entry.spans.contains(&number)).count() <= 1
+                || copies.any(|pair| pair[1].at - pair[0].at > evidence.lookback)
+        };
+        evidence.may_be_forgotten(history, trace, error) || history.entries().all(is_once)
+    })
+}
+
+fn no_span_lost_within_the_lookback(evidence: &Evidence) -> Result<(), String> {
+    evidence.each_intact(|history, trace, error| {
+        let errors = history.errors();
+        let is_owed = |at: Duration| errors.iter().any(|it| it.0.abs_diff(at) <= evidence.lookback);
+        let is_out =
+            |span| history.traces.iter().chain(&history.late).any(|it| it.spans.contains(&span));
+        !evidence.has_lookback
+            || evidence.may_be_forgotten(history, trace, error)
+            || history.entries().all(|(number, at)| !is_owed(at) || is_out(number))
+    })
+}
+
+fn late_records_follow_their_trace(evidence: &Evidence) -> Result<(), String> {
+    evidence.each_intact(|history, trace, _| {
+        history.late.iter().all(|it| evidence.has_lookback && it.output_bytes >= trace.output_bytes)
+    })
+}
+
+/// A trace with an open end has the mark. One with the mark has an open end, or a span that was recent
+/// when the hold expired.
+fn an_expired_hold_is_marked_truthfully(evidence: &Evidence) -> Result<(), String> {
+    evidence.each_intact(|history, trace, error| {
+        if !trace.is_marked(Doubt::HoldExpired) {
+            return trace.is_marked(Doubt::TooLargeToHold)
+                || !history.is_open(&trace.spans, |at| at <= trace.read_at);
+        }
+        let seen = evidence.surely_seen(history, trace, error);
+        let is_recent = |at: Duration| at + evidence.reach + VAGUENESS_MAX >= *seen.end();
+        // A copy is taken for its span if that entered before the lookback.
+        let may_be_recent = !evidence.is_undisturbed()
+            || !evidence.is_plain(history, error, trace.read_at)
+            || is_recent(history.last_entry(trace));
+        history.is_open(&trace.spans, |at| seen.contains(&at))
+            || evidence.hold > evidence.reach && may_be_recent
+    })
+}
+
+fn other_marks_are_truthful(evidence: &Evidence) -> Result<(), String> {
+    evidence.each_intact(|history, trace, error| {
+        let spans = || trace.spans.iter().map(|&it| &history.spans[it]);
+        let is_large = spans().map(|span| span.padding_bytes).sum::<usize>() > 3 << 20;
+        let is_long = spans().any(|span| span.duration > evidence.lookback);
+
+        let has_garbage = |from: Duration, until: Duration| {
+            evidence.traffic.garbage.iter().any(|it| (from..=until).contains(&it.at))
+        };
+        let near_from = error.saturating_sub(evidence.reach);
+        let is_near = has_garbage(near_from, *evidence.surely_seen(history, trace, error).end());
+        let vagueness = if evidence.is_undisturbed() { VAGUENESS_MAX } else { Duration::MAX };
+        let may_be_near = has_garbage(near_from.saturating_sub(vagueness), trace.read_at);
+
+        (is_large || !trace.is_marked(Doubt::TooLargeToHold))
+            && (is_large || is_long == trace.is_marked(Doubt::BeganBeforeLookback))
+            && if trace.is_marked(Doubt::NearSkippedRecord) { may_be_near } else { !is_near }
+    })
+}
+
+/// Each snapshot adds to the one before it, and the trace has all of the last.
+fn snapshots_precede_their_trace(evidence: &Evidence) -> Result<(), String> {
+    evidence.each_intact(|history, trace, error| {
+        let (before, after): (Vec<_>, Vec<_>) =
+            history.snapshots.iter().partition(|it| it.output_bytes < trace.output_bytes);
+        let includes = |a: &Entry, b: &Entry| b.spans.iter().all(|span| a.spans.contains(span));
+        before.windows(2).all(|it| includes(it[1], it[0]) && !includes(it[0], it[1]))
+            && before.last().is_none_or(|last| includes(trace, last))
+            && (after.is_empty() || evidence.may_be_forgotten(history, trace, error))
+    })
+}
+
+fn output_is_counted(evidence: &Evidence) -> Result<(), String> {
+    let traces = || evidence.histories.iter().flat_map(|history| &history.traces);
+    let late = || evidence.histories.iter().flat_map(|history| &history.late);
+    let read = OutputCounts {
+        traces: traces().count() as u64,
+        late_records: late().count() as u64,
+        late_spans: late().map(|it| it.spans.len() as u64).sum(),
+        possibly_incomplete: traces().filter(|it| !it.doubts.is_empty()).count() as u64,
+        by_doubt: Doubt::ALL.map(|doubt| traces().filter(|it| it.is_marked(doubt)).count() as u64),
+    };
+    let counts = evidence.record.counts;
+    ensure(counts == read, || format!("{counts:?} was reported, and {read:?} was read"))
+}
+
+/// This covers traces that fall due on silent streams, and shows that copies do not prolong a hold.
+fn wait_is_bounded(evidence: &Evidence) -> Result<(), String> {
+    evidence.each(|history| evidence.delay(history) <= evidence.delay_max())
+}
+
+/// A trace that has an open end when its reach has passed is shown as promptly as others are output.
+fn open_ends_are_shown_promptly(evidence: &Evidence) -> Result<(), String> {
+    let Some(delay_max) = evidence.delay_max() else { return Ok(()) };
+    evidence.each_intact(|history, trace, error| {
+        let (from, until) = (error + evidence.reach, error + evidence.reach + delay_max);
+        let events = history.entries().chain(history.links.iter().copied()).map(|(_, at)| at);
+        let mut times = events.filter(|at| (from..=until).contains(at)).chain([from]);
+        let is_owed =
+            times.all(|time| history.is_open_at(time)) && evidence.is_plain(history, error, until);
+        !is_owed || history.snapshots.first().unwrap_or(trace).read_at <= until
+    })
+}

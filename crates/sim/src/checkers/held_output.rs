@@ -1,0 +1,149 @@
+//! Sorts what a follower has read from a store that holds traces by the traces that were sent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use etg_core::{Doubt, Doubts};
+
+use crate::record::Record;
+use crate::world::{SdkSpan, SdkTraffic, has_open_end, trace_id};
+
+/// A trace, a late record or a snapshot, as the follower read it.
+#[derive(Debug)]
+pub struct Entry {
+    /// The numbers of its spans, in the order of the output.
+    pub spans: Vec<usize>,
+    /// Not recorded for a late record.
+    pub read_at: Duration,
+    /// How many bytes of traces had been read by its end. This orders entries of different kinds.
+    pub output_bytes: usize,
+    pub doubts: Doubts,
+}
+
+/// One trace as it was sent, and all that was read of it.
+pub struct History<'a> {
+    id: String,
+    pub spans: &'a [SdkSpan],
+    /// Its messages that consumers link to, and when each such consumer entered.
+    pub links: Vec<(usize, Duration)>,
+    pub traces: Vec<Entry>,
+    pub late: Vec<Entry>,
+    pub snapshots: Vec<Entry>,
+}
+
+impl Entry {
+    pub fn is_marked(&self, doubt: Doubt) -> bool {
+        self.doubts.iter().any(|it| it == doubt)
+    }
+}
+
+impl<'a> History<'a> {
+    /// One for each trace of `traffic`. Fails on an entry that is not made of one trace's spans.
+    pub fn of_all(traffic: &'a SdkTraffic, record: &Record) -> Result<Vec<Self>, String> {
+        let histories = traffic.traces.iter().zip(traffic.links()).enumerate();
+        let mut histories = Vec::from_iter(histories.map(|(trace, (spans, links))| {
+            let (traces, late, snapshots) = Default::default();
+            Self { id: trace_id(trace), spans, links, traces, late, snapshots }
+        }));
+        let places = BTreeMap::from_iter(traffic.lines());
+        let entry = |spans, read_at, output_bytes| Entry {
+            spans,
+            read_at,
+            output_bytes,
+            doubts: Doubts::default(),
+        };
+        for (trace, spans, end) in entries(&record.output, &places)? {
+            let (read_at, _) = record.progress[record.progress.partition_point(|it| it.1 < end)];
+            let doubts = record.doubts.get(&(end - 1)).copied().unwrap_or_default();
+            histories[trace].traces.push(Entry { doubts, ..entry(spans, read_at, end) });
+        }
+        for (trace, spans, end) in entries(&record.late, &places)? {
+            let pages = &record.late_progress;
+            let (_, output_bytes) = pages[pages.partition_point(|it| it.0 < end)];
+            histories[trace].late.push(entry(spans, Duration::ZERO, output_bytes));
+        }
+        for (trace, spans, end) in entries(&record.snapshots, &places)? {
+            let pages = &record.snapshot_progress;
+            let (read_at, _, output_bytes) = pages[pages.partition_point(|it| it.1 < end)];
+            histories[trace].snapshots.push(entry(spans, read_at, output_bytes));
+        }
+        Ok(histories)
+    }
+
+    /// The number of each span that was ever exported, and when it first entered.
+    pub fn entries(&self) -> impl Iterator<Item = (usize, Duration)> {
+        self.spans.iter().enumerate().filter_map(|(number, span)| Some((number, span.entered()?)))
+    }
+
+    /// When each error span or copy of one entered, in order, with the span's number.
+    pub fn errors(&self) -> Vec<(Duration, usize)> {
+        let errors = self.spans.iter().enumerate().filter(|(_, span)| span.is_error);
+        let errors = errors.flat_map(|(n, span)| span.arrivals.iter().map(move |it| (it.at, n)));
+        BTreeSet::from_iter(errors).into_iter().collect()
+    }
+
+    pub fn first_error(&self) -> Option<Duration> {
+        self.errors().first().map(|&(at, _)| at)
+    }
+
+    /// When the last of the spans of `entry` first entered.
+    pub fn last_entry(&self, entry: &Entry) -> Duration {
+        entry.spans.iter().filter_map(|&it| self.spans[it].entered()).max().unwrap_or_default()
+    }
+
+    /// Whether the `present` spans have an open end, given the links that entered at `is_seen` times.
+    pub fn is_open(&self, present: &[usize], is_seen: impl Fn(Duration) -> bool) -> bool {
+        let linked = self.links.iter().filter(|&&(_, at)| is_seen(at)).map(|&(message, _)| message);
+        has_open_end(self.spans, &present.iter().copied().collect(), &Vec::from_iter(linked))
+    }
+
+    /// Whether all that had entered by `time` has an open end.
+    pub fn is_open_at(&self, time: Duration) -> bool {
+        let present = self.entries().filter(|&(_, at)| at <= time).map(|(number, _)| number);
+        self.is_open(&Vec::from_iter(present), |at| at <= time)
+    }
+}
+
+/// The trace, the spans and the end of each entry in `text`.
+fn entries(
+    text: &[u8],
+    places: &BTreeMap<String, (usize, usize)>,
+) -> Result<Vec<(usize, Vec<usize>, usize)>, String> {
+    let mut end = 0;
+    let entry = |text: &str| {
+        end += text.len();
+        let found = text.trim_end().lines().map(|line| places.get(line));
+        let found: Vec<_> = found.collect::<Option<_>>().unwrap_or_default();
+        match found.first() {
+            Some(&&(trace, _)) if found.iter().all(|it| it.0 == trace) => {
+                Ok((trace, found.iter().map(|it| it.1).collect(), end))
+            }
+            _ => Err(format!("{text:?} was never sent as one trace")),
+        }
+    };
+    str::from_utf8(text).expect("spans are text").split_inclusive("\n\n").map(entry).collect()
+}
+
+impl fmt::Display for History<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "the trace {}, with the links {:?}", self.id, self.links)?;
+        for (number, span) in self.spans.iter().enumerate() {
+            let SdkSpan { role, parent, duration, .. } = span;
+            let error = if span.is_error { ", an error" } else { "" };
+            let silent = if span.has_silent_peer { ", silent peer" } else { "" };
+            let times = Vec::from_iter(span.arrivals.iter().map(|it| (it.stream, it.at)));
+            writeln!(
+                f,
+                "  {number}: {role:?} of {parent:?}, {duration:?}{error}{silent}, {times:?}"
+            )?;
+        }
+        let kinds = [("trace", &self.traces), ("late", &self.late), ("snapshot", &self.snapshots)];
+        for (kind, entries) in kinds {
+            for Entry { spans, read_at, doubts, .. } in entries {
+                writeln!(f, "  {kind} at {read_at:?}: {spans:?} {}", doubts.names())?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,63 @@
+//! Makes every part again after a run, as `etg repair` would, to show that a part is a function of the
+//! plans and the streams alone.
+//!
+//! The assembler and the collector that do it are new, and have the opposite limits of the run's first
+//! assembler. With small limits, fingerprints select many spans that are not wanted, and with large
+//! ones hardly any. Neither may show in a part.
+
+use std::sync::Arc;
+
+use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits, Node};
+use etg_core::WindowId;
+use etg_store::{PartStatus, Store};
+
+use super::nodes;
+use super::sim::{Sim, start_offsets};
+use crate::fault::Host;
+
+const BUDGET_BYTES: usize = 512_000_000;
+
+/// Stops the cluster, and describes each part that does not come out as it was stored.
+pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
+    sim.state().processes.values().for_each(|process| process.kill());
+    sim.state().faults.clear();
+    sim.state().log_starts = start_offsets(&sim.scenario);
+    let (store, manifest) = (Store::new(Arc::new(sim.archive.fork())), sim.manifest());
+    let gaps = Store::new(Arc::new(sim.objects.clone())).gaps(&manifest).await;
+    let gaps = gaps.expect("memory does not fail").0;
+    if sim.scenario.layout.retains() {
+        // The operator writes to the real store alone, and not to its archive.
+        for gap in &gaps {
+            store.accept_gap(gap).await.expect("memory does not fail");
+        }
+    }
+    let source = nodes::source(sim, Host::Collector(0), Arc::default());
+    let limits = CollectorLimits::within(BUDGET_BYTES as _);
+    let collector: Arc<dyn Node> = Arc::new(Collector::new(source, manifest.input, limits, 0));
+    let limits = opposite_of(sim.scenario.layout.assemblers[0]);
+    let assembler = Assembler::new(store.clone(), manifest, vec![(collector, None)], limits);
+
+    // The parts from before a gap had spans that are now given up.
+    let mut window = gaps.last().map_or(WindowId(0), |gap| gap.window.next());
+    let mut differing = Vec::new();
+    while let Ok(Some(plan)) = store.plan(window).await {
+        for shard in plan.shards() {
+            let stored = store.part_status(window, shard).await;
+            let plan = store.existing_plan(window).await.expect("it was just read");
+            match (assembler.prepare(plan, shard).await.map(|part| part.digest()), stored) {
+                (Ok(digest), Ok(PartStatus::Written(stored))) if digest == stored.digest => {}
+                (made, _) => differing.push(format!("{window}-{}: {made:?}", shard.index())),
+            }
+        }
+        window = window.next();
+    }
+    differing
+}
+
+fn opposite_of(limits: AssemblerLimits) -> AssemblerLimits {
+    let large = AssemblerLimits::within(BUDGET_BYTES as _);
+    match limits.set_bytes {
+        ..=8 => large,
+        _ => AssemblerLimits { set_bytes: 8, page_bytes: 700, segment_plans: 3, ..large },
+    }
+}

@@ -1,0 +1,186 @@
+//! OTLP traces with the structure that real SDKs give them, for stores that hold traces.
+//!
+//! The checkers know what each span is from its [`Role`], and never decode its attributes. So they
+//! share neither code nor conventions with the engine's rule for open ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use etg_core::{Format, Hold};
+use fastrand::Rng;
+
+use super::stream::{Lines, Stream};
+
+/// The name of every peer and queue for which [`SdkSpan::has_silent_peer`] is set.
+const SILENT_PEER: &str = "bank";
+const SPANS_PER_RECORD_MAX: usize = 8;
+
+/// What a span stands for in its trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// The handling of a call.
+    Server,
+    /// Work within a process.
+    Internal,
+    /// A call that was answered, so that no server span is awaited.
+    Call,
+    /// A call that its caller gave up. Its server span is awaited.
+    Timeout,
+    /// A message that was queued, unless the span is an error. Its consumer is awaited.
+    Message,
+    /// The handling of a message, which is its parent or which it links to.
+    Consumer,
+}
+
+/// The entry of a span, or of a copy of it, into a stream.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    pub stream: usize,
+    pub at: Duration,
+}
+
+/// One span. Traces and spans refer to each other by their places in their lists.
+#[derive(Clone, Debug)]
+pub struct SdkSpan {
+    pub(crate) role: Role,
+    pub(crate) parent: Option<usize>,
+    /// The trace and the span that it links to.
+    pub(crate) link: Option<(usize, usize)>,
+    pub(crate) is_error: bool,
+    pub(crate) has_silent_peer: bool,
+    /// Spans often share this, as the search for copies compares only those that do.
+    pub(crate) start_time: u64,
+    pub(crate) duration: Duration,
+    /// The size of an attribute that only makes the span large.
+    pub(crate) padding_bytes: usize,
+    /// In the order of time. A span with none is never exported, and one with several has copies.
+    pub(crate) arrivals: Vec<Arrival>,
+}
+
+/// All traces of a world whose store holds traces.
+#[derive(Clone, Debug, Default)]
+pub struct SdkTraffic {
+    pub hold: Duration,
+    pub traces: Vec<Vec<SdkSpan>>,
+    /// The records that cannot be decoded.
+    pub garbage: Vec<Arrival>,
+}
+
+impl SdkSpan {
+    /// A healthy root span that is never exported.
+    pub fn new(role: Role) -> Self {
+        Self {
+            role,
+            parent: None,
+            link: None,
+            is_error: false,
+            has_silent_peer: false,
+            start_time: 1,
+            duration: Duration::from_millis(150),
+            padding_bytes: 0,
+            arrivals: Vec::new(),
+        }
+    }
+
+    /// When it first entered any stream.
+    pub(crate) fn entered(&self) -> Option<Duration> {
+        self.arrivals.first().map(|arrival| arrival.at)
+    }
+
+    /// The span as a line of text, whose tags [`super::otlp`] turns into fields and attributes.
+    fn line(&self, trace: usize, number: usize) -> String {
+        let peer = if self.has_silent_peer { SILENT_PEER } else { "shop" };
+        let mut tags = match self.role {
+            Role::Internal => "kind=1".into(),
+            Role::Server => "kind=2".into(),
+            Role::Call => format!("kind=3&peer.service={peer}&http.status_code=200"),
+            Role::Timeout => format!("kind=3&peer.service={peer}&http.method=GET"),
+            Role::Message => format!("kind=4&messaging.destination={peer}"),
+            Role::Consumer => "kind=5".into(),
+        };
+        if let Some((trace, span)) = self.link {
+            tags += &format!("&link={}:{:x}", trace_id(trace), span + 1);
+        }
+        if self.padding_bytes > 0 {
+            tags += &format!("&padding={}", self.padding_bytes);
+        }
+        let (id, span, parent) = (trace_id(trace), number + 1, self.parent.map_or(0, |it| it + 1));
+        let (start, micros, error) = (self.start_time, self.duration.as_micros(), self.is_error);
+        format!("{id}|{start}|{span:x}|{parent:x}|{micros}|a|b|h|{tags}&error={}", u8::from(error))
+    }
+}
+
+/// The ID of the trace at this place in [`SdkTraffic::traces`].
+pub fn trace_id(trace: usize) -> String {
+    format!("{:032x}", trace + 1)
+}
+
+/// The settings for a hold of this length.
+pub fn hold_of(hold: Duration) -> Hold {
+    Hold { millis: hold.as_millis() as u64, silent_peers: vec![SILENT_PEER.into()] }
+}
+
+impl SdkTraffic {
+    /// The line of each span that is ever exported, with the places of its trace and of itself.
+    pub fn lines(&self) -> impl Iterator<Item = (String, (usize, usize))> {
+        let spans = self.traces.iter().enumerate().flat_map(|(trace, spans)| {
+            spans.iter().enumerate().map(move |(number, span)| (span, (trace, number)))
+        });
+        let exported = spans.filter(|(span, _)| !span.arrivals.is_empty());
+        exported.map(|(span, place)| (span.line(place.0, place.1), place))
+    }
+
+    /// Files with this traffic, which end at the times in `ends_at` or with their last record. Spans
+    /// that enter a stream together share records.
+    pub fn streams(&self, rng: &mut Rng, format: Format, ends_at: &[Duration]) -> Vec<Stream> {
+        let mut batches = vec![BTreeMap::<Duration, Lines>::new(); ends_at.len()];
+        for (line, (trace, number)) in self.lines() {
+            for Arrival { stream, at } in &self.traces[trace][number].arrivals {
+                batches[*stream].entry(*at).or_default().push(line.clone());
+            }
+        }
+        let stream = |(stream, batches): (usize, BTreeMap<Duration, Lines>)| {
+            let garbage = self.garbage.iter().filter(|it| it.stream == stream);
+            let mut records = Vec::from_iter(garbage.map(|it| (it.at, vec!["garbage".into()])));
+            for (at, lines) in batches {
+                records.extend(lines.chunks(SPANS_PER_RECORD_MAX).map(|it| (at, it.to_vec())));
+            }
+            records.sort_by_key(|&(at, _)| at);
+            Stream::scheduled(rng, format, records, ends_at[stream])
+        };
+        batches.into_iter().enumerate().map(stream).collect()
+    }
+
+    /// For each trace, its messages that consumers link to, and when each such consumer entered.
+    pub fn links(&self) -> Vec<Vec<(usize, Duration)>> {
+        let mut links = vec![Vec::new(); self.traces.len()];
+        for span in self.traces.iter().flatten().filter(|span| span.role == Role::Consumer) {
+            if let Some((trace, message)) = span.link {
+                links[trace].extend(span.arrivals.iter().map(|arrival| (message, arrival.at)));
+            }
+        }
+        links
+    }
+}
+
+/// Whether the `present` ones among a trace's `spans` show that another is still to come, given that
+/// consumers link to the messages in `linked`.
+pub fn has_open_end(spans: &[SdkSpan], present: &BTreeSet<usize>, linked: &[usize]) -> bool {
+    let here = || present.iter().map(|&number| &spans[number]);
+    let orphans = || here().filter(|span| span.parent.is_some_and(|it| !present.contains(&it)));
+    let missing_parents = BTreeSet::from_iter(orphans().map(|span| span.parent)).len();
+    // A caller that has exported nothing yet cannot be told from one that never will.
+    let is_called_from_outside = missing_parents == 1
+        && here().all(|span| span.parent.is_some())
+        && orphans().all(|span| matches!(span.role, Role::Server | Role::Consumer));
+    let awaits_peer = |&number: &usize| {
+        let (span, has_child) = (&spans[number], here().any(|it| it.parent == Some(number)));
+        let is_awaiting = match span.role {
+            Role::Timeout => true,
+            Role::Message => !span.is_error && !linked.contains(&number),
+            _ => false,
+        };
+        is_awaiting && !has_child && !span.has_silent_peer
+    };
+    missing_parents > 0 && !is_called_from_outside || present.iter().any(awaits_peer)
+}
