@@ -27,6 +27,8 @@ pub struct Tracker {
     /// The best known bound on the oldest error's age: a time, and the age in seconds at that time.
     age_bound: (Instant, f64),
     pub counts: Counts,
+    /// How much had been malformed when the last span was read.
+    malformed_before_last_span: u64,
     pub history: VecDeque<Sample>,
     /// When the current sample of the history began, and the totals at that time.
     sample_start: (Instant, Counts),
@@ -40,6 +42,7 @@ impl Tracker {
         Self {
             age_bound: (Instant::now(), oldest_error_seconds),
             counts: Counts::default(),
+            malformed_before_last_span: 0,
             history: VecDeque::new(),
             sample_start: (Instant::now(), Counts::default()),
             sample_peak_seconds: 0.0,
@@ -70,6 +73,14 @@ impl Tracker {
             late_spans: own.late_spans.max(other.late_spans),
             ..if other.windows >= own.windows { other } else { own }
         };
+        if other.spans > own.spans {
+            self.malformed_before_last_span = self.counts.malformed;
+        }
+    }
+
+    /// How many lines or records in a row were malformed, up to now.
+    pub fn malformed_streak(&self) -> u64 {
+        self.counts.malformed - self.malformed_before_last_span
     }
 
     /// Merges what this node's own planner says.

@@ -84,6 +84,9 @@ pub fn stream_statuses(
     }))
 }
 
+/// So many malformed lines or records with no span among them mean that all input is malformed.
+const MALFORMED_STREAK_MIN: u64 = 100;
+
 /// The verdict if practically nothing that was read is a span. A few spans are tolerated, because
 /// an empty line counts as one.
 pub fn malformed_input(manifest: &Manifest, counts: Counts) -> Option<Verdict> {
@@ -107,6 +110,8 @@ pub struct Situation<'a> {
     pub progress: &'a Progress,
     pub streams: &'a [StreamStatus],
     pub counts: Counts,
+    /// How many lines or records were malformed since the last span.
+    pub malformed_streak: u64,
     pub oldest_error_seconds: f64,
 }
 
@@ -117,7 +122,19 @@ impl Situation<'_> {
             .into_iter()
             .find_map(|cause| self.fault(cause))
             .or_else(|| malformed_input(self.manifest, self.counts))
+            .or_else(|| self.input_turned_malformed())
             .unwrap_or_else(|| self.without_fault())
+    }
+
+    fn input_turned_malformed(&self) -> Option<Verdict> {
+        (self.malformed_streak >= MALFORMED_STREAK_MIN).then(|| {
+            Condition::MalformedInput.because(format!(
+                "The input has turned malformed: the last {} could not be read in the format `{}`. \
+                 Check whether the producers have changed their encoding.",
+                several(self.malformed_streak, position_unit(self.manifest)),
+                self.manifest.input,
+            ))
+        })
     }
 
     fn fault(&self, cause: Cause) -> Option<Verdict> {
@@ -257,9 +274,16 @@ mod tests {
             output: Default::default(),
         };
         let (streams, counts) = (&stream_statuses(manifest, progress, age), Counts::default());
-        Situation { manifest, progress, streams, counts, oldest_error_seconds: age }
-            .verdict()
-            .condition
+        Situation {
+            manifest,
+            progress,
+            streams,
+            counts,
+            malformed_streak: 0,
+            oldest_error_seconds: age,
+        }
+        .verdict()
+        .condition
     }
 
     #[test]

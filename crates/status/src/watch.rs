@@ -216,8 +216,16 @@ impl Watch {
                 tracker.merge_progress(progress, &streams);
                 let (counts, oldest_error_seconds) =
                     (tracker.counts, tracker.oldest_error_seconds());
-                let streams = &streams;
-                Situation { manifest, progress, streams, counts, oldest_error_seconds }.verdict()
+                let (streams, malformed_streak) = (&streams, tracker.malformed_streak());
+                Situation {
+                    manifest,
+                    progress,
+                    streams,
+                    counts,
+                    malformed_streak,
+                    oldest_error_seconds,
+                }
+                .verdict()
             }
             (None, Some((at, verdict))) if at.elapsed() < LEADER_VERDICT_TTL => verdict.clone(),
             (None, _) => Condition::NoPlanner.because("No assembler is planning."),

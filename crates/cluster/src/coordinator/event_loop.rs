@@ -87,6 +87,17 @@ impl Driver<'_> {
             shard_key: xxhash_rust::xxh3::xxh3_64(&manifest.id.to_le_bytes()),
             pace,
         };
+        let is_foreign = |plan: &Plan| {
+            let has_added = plan.streams.len() > manifest.streams.len() && manifest.topic.is_none();
+            plan.streams.len() < manifest.streams.len() || has_added
+        };
+        if let Some((plan, _)) = latest.as_ref().filter(|(plan, _)| is_foreign(plan)) {
+            let object = format!("the plan of window {}", plan.window);
+            return Err(StoreError::Damaged {
+                object,
+                defect: "for other streams than the store's",
+            });
+        }
         let mut planner = Planner::new(setup, latest.clone(), Instant::now().into_std());
         let Some((latest, _)) = latest else { return Ok(planner) };
         let mut blocks = plans.blocks(&latest);

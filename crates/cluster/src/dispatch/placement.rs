@@ -64,14 +64,19 @@ impl Placement {
     }
 
     /// The order in which collectors are asked to index `stream` in its turn number `turn`: first the
-    /// assigned ones in rotation, then the others.
+    /// assigned ones in rotation, then the others. The second choice rotates too, so that the turns
+    /// of a collector that is lost are shared among the rest.
     pub fn for_indexing(&self, stream: StreamId, turn: u64) -> impl Iterator<Item = usize> {
         let assigned = &self.streams[stream.index() % self.streams.len()].1;
         let round = (stream.index() / self.streams.len()) as u64;
-        let first = (turn.wrapping_add(round) % assigned.len().max(1) as u64) as usize;
+        let (turn, count) = (turn.wrapping_add(round), assigned.len() as u64);
+        let nth = move |n: u64| {
+            let skipped = n.checked_sub(1).map_or(0, |n| 1 + (n + turn / count) % (count - 1));
+            assigned[((turn % count + skipped) % count) as usize]
+        };
         let others =
             self.by_rendezvous(stream, stream.0.into()).filter(|it| !assigned.contains(it));
-        assigned[first..].iter().chain(&assigned[..first]).copied().chain(others)
+        (0..count).map(nth).chain(others)
     }
 
     /// The readers of `stream` in an order that follows from `key` alone (rendezvous hashing). So all
@@ -110,6 +115,16 @@ mod tests {
             }
             prop_assert_eq!(preferred.len(), collectors);
         }
+    }
+
+    #[test]
+    fn the_turns_of_a_lost_collector_are_shared_evenly() {
+        let placement = Placement::new(1, &vec![None; 4]);
+        let mut turns = [0; 4];
+        for turn in 0..12 {
+            turns[placement.for_indexing(StreamId(0), turn).find(|&it| it != 1).unwrap()] += 1;
+        }
+        assert_eq!(turns, [4, 0, 4, 4]);
     }
 
     #[test]

@@ -61,3 +61,17 @@ fn a_few_malformed_lines_among_spans_leave_the_verdict_good() {
     });
     assert!(world.status_text().contains('✓'));
 }
+
+#[test]
+fn input_that_turns_malformed_spoils_the_verdict_until_spans_come_again() {
+    let world = World::new(2);
+    Traffic::SMALL.append(&world, 0..1000);
+    world.pad_streams(200);
+    let mut up = world.up_live(FLAGS);
+    world.await_all_traces(&mut up);
+    world.await_status("all spans", |status| status["counts"]["spans"].as_u64() >= Some(2400));
+    (0..2).for_each(|stream| world.append(stream, OTLP_JSON.repeat(LINES_PER_STREAM)));
+    world.await_condition("malformed_input");
+    Traffic::SMALL.append(&world, 2000..3000);
+    world.await_status("another verdict", |it| it["verdict"]["condition"] != "malformed_input");
+}
