@@ -74,7 +74,19 @@ implied by the mark for being near a gap, but not when an old part is repaired.
 
 ## Numbers
 
-NUMBERS
+The first 20,000 seeds of each kind were started at 751ccef, and none failed. On a crowded machine, only the first kind ran in one
+piece. The others ran in overlapping ranges, some of which were stopped by a time limit, so a few slow seeds in them have no
+verdict. The waits are the worst of the ranges that ran to their end.
+
+| Seeds from | In ranges that ended | Worst wait, no fault | Worst wait, one fault |
+|---|---|---|---|
+| 0 | 20,000 | 0.49 s, of 1 s allowed | 2.15 s, of 3 s allowed |
+| 1,000,000,000 | 0 | | |
+| 2,000,000,000 | 3,100 | 5.47 s, of 6 s allowed | 7.7 s, of 10 s allowed |
+| 3,000,000,000 | 6,000 | 5.46 s | 6.9 s |
+| 4,000,000,000 | 6,000 | 5.48 s | 7.2 s |
+
+20,000 seeds take about 15 minutes of CPU for the first kind, and about an hour for each of the others.
 
 ## Limits that the simulation showed
 
