@@ -306,7 +306,10 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let quiet_from = quiet_from.filter(|&time| time > plan.indexed_until && !plan.is_last());
 
         let (first_error, reads_from) = trace.origin(plan);
-        let limit = first_error.plus(hold.millis);
+        // An awaited span cannot enter while the streams are out of reach. So, like a reach, a hold
+        // that would run out during an outage lasts until producers have had time to retry.
+        let limit =
+            plan.outages.deadline(first_error.plus(hold.millis.saturating_sub(reach)), reach);
         let due = if has_open_ends { Some(limit) } else { quiet_from.map(|time| time.min(limit)) };
         if let Some(due) = due.filter(|&due| !is_due(plan, due)) {
             // A trace that merely waits out the reach will be output within seconds. Most do, and a
