@@ -35,6 +35,7 @@ was doing other work too. Every answer was right.
 ## Faults
 
 - [No leader election](no-leader-election.md): the store's "create if absent" decides each window.
+- [A long lookback](long-lookback.md): old blocks are searched through merged indexes, which are saved in the store.
 - [Takeover](takeover.md): a late call is also sent to the next node, with no heartbeats.
 - [Catching up](catching-up.md): a backlog keeps its times by sightings, and a lost horizon is read again once, by all.
 - [Finding nodes](finding-nodes.md): an ordered list of names, read again from the configuration file.
