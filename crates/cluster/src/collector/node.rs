@@ -231,15 +231,12 @@ impl Collector {
                 None if searched == 0 && !search.first_list.is_empty() => {
                     self.merge(id, &search.first_list).await?
                 }
-                None if searched == 0 || started.elapsed() <= REREAD_TIME_MAX => {
-                    self.load(id).await
-                }
-                None => None,
+                None => self.load(id).await,
             };
             let Some(merged) = merged else { break };
             found.extend(merged.find(&wanted, |block| self.cache.lock().unwrap().has(block)));
             searched += 1;
-            if found.len() >= LIST_BLOCKS_MAX {
+            if found.len() >= LIST_BLOCKS_MAX || started.elapsed() > REREAD_TIME_MAX {
                 break;
             }
         }
