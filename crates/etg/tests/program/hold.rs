@@ -12,11 +12,11 @@ use prost::Message;
 
 use crate::harness::{Process, SMALL_BUDGET_BYTES, World, linger};
 
-const FLAGS: &str = "--input otlp-proto --collectors 2 --assemblers 2 --reach-time 1s";
+pub const FLAGS: &str = "--input otlp-proto --collectors 2 --assemblers 2 --reach-time 1s";
 const SECOND_NANOS: u64 = 1_000_000_000;
 
 /// A span that starts at its own number, and whose name is that number too.
-fn span(trace: u128, number: u64, parent: u64, kind: SpanKind) -> Span {
+pub fn span(trace: u128, number: u64, parent: u64, kind: SpanKind) -> Span {
     Span {
         trace_id: trace.to_be_bytes().into(),
         span_id: number.to_be_bytes().into(),
@@ -29,17 +29,17 @@ fn span(trace: u128, number: u64, parent: u64, kind: SpanKind) -> Span {
     }
 }
 
-fn failed(span: Span) -> Span {
+pub fn failed(span: Span) -> Span {
     Span { status: Some(Status { code: 2, ..Status::default() }), ..span }
 }
 
 /// A request that failed by itself, and so is over.
-fn exception(trace: u128) -> Span {
+pub fn exception(trace: u128) -> Span {
     failed(span(trace, 1, 0, SpanKind::Server))
 }
 
 /// A request, and its call to `host` that got no answer. The callee's span would be [`callee`].
-fn timeout(trace: u128, host: &str) -> [Span; 2] {
+pub fn timeout(trace: u128, host: &str) -> [Span; 2] {
     let text = |(key, value): (&str, &str)| KeyValue {
         key: key.into(),
         value: Some(AnyValue { value: Some(any_value::Value::StringValue(value.into())) }),
@@ -50,11 +50,11 @@ fn timeout(trace: u128, host: &str) -> [Span; 2] {
     [span(trace, 1, 0, SpanKind::Server), call]
 }
 
-fn callee(trace: u128) -> Span {
+pub fn callee(trace: u128) -> Span {
     span(trace, 3, 2, SpanKind::Server)
 }
 
-fn send(world: &World, stream: u64, spans: &[Span]) {
+pub fn send(world: &World, stream: u64, spans: &[Span]) {
     let mut records = Vec::new();
     for batch in spans.chunks(512) {
         let scope_spans = vec![ScopeSpans { spans: batch.into(), ..ScopeSpans::default() }];

@@ -201,3 +201,14 @@ fn a_late_record_follows_its_trace_under_the_same_key() {
     let records: Vec<_> = records.iter().map(|it| (&*it.key, &*it.value, it.is_late())).collect();
     assert_eq!(records, [("a", error.as_bytes(), false), ("a", late.as_bytes(), true)]);
 }
+
+#[test]
+fn a_possibly_incomplete_trace_has_its_reasons_in_a_header() {
+    let (world, kafka) = (world_with_a_doubt(), kafka_with(&["traces"], &[]));
+    export(&world, &kafka.bootstrap(), "traces", "").succeeds();
+    let mut records = topic::read_committed(&kafka.bootstrap(), "traces");
+    records.sort_by(|a, b| a.key.cmp(&b.key));
+    let headers = [("etg-possibly-incomplete", "true"), ("etg-reasons", "hold_expired")];
+    assert_eq!(records[0].headers, BTreeMap::new());
+    assert_eq!(records[1].headers, headers.map(|(key, value)| (key.into(), value.into())).into());
+}

@@ -14,6 +14,7 @@ use etg_otlp::ExportTraceServiceRequest;
 use prost::Message;
 
 use crate::harness::{Traffic, World, linger, noise};
+use crate::hold;
 
 /// The IDs of each trace's spans, all as OTLP has them in hex.
 type SpanIds = BTreeMap<String, Vec<String>>;
@@ -88,6 +89,14 @@ fn finished_world() -> World {
     let world = World::new(4);
     Traffic::SMALL.append(&world, 0..4_000);
     world.run("--reach 100 --collectors 2");
+    world
+}
+
+/// A store of OTLP whose streams have ended. Trace 1 is complete, and the hold of trace 2 ran out.
+fn world_with_a_doubt() -> World {
+    let world = World::new(1);
+    hold::send(&world, 0, &[&[hold::exception(1)][..], &hold::timeout(2, "bank")].concat());
+    world.up(hold::FLAGS).succeeds();
     world
 }
 

@@ -186,3 +186,20 @@ fn a_place_that_retention_has_passed_is_reported_and_the_export_goes_on() {
     let taken = receiver.taken();
     assert!(stored_span_ids(&world).keys().all(|id| taken.contains_key(id)));
 }
+
+#[test]
+fn only_a_possibly_incomplete_trace_gets_a_resource_attribute() {
+    let (world, receiver) = (world_with_a_doubt(), Receiver::start(|_, _| Answer::Accept));
+    export(&world, &receiver, "grpc", "").succeeds();
+    let groups = receiver.calls().into_iter().flat_map(|call| call.request.resource_spans);
+    let resources = groups.map(|group| {
+        let attributes = group.resource.unwrap_or_default().attributes;
+        (group.scope_spans[0].spans[0].trace_id[15], serde_json::json!(attributes))
+    });
+    let value = serde_json::json!({"stringValue": "hold_expired"});
+    let resources = BTreeMap::from_iter(resources);
+    assert_eq!(resources[&1], serde_json::json!([]));
+    assert_eq!(resources[&2][0]["key"], "etg.possibly_incomplete");
+    assert_eq!(resources[&2][0]["value"], value);
+    assert_eq!(receiver.taken().values().map(Vec::len).sum::<usize>(), 3);
+}

@@ -2,8 +2,13 @@
 
 use std::fs;
 
-use super::{BY_LINES, Site};
+use etg_core::Format;
+use rdkafka::producer::Producer;
+
+use super::{BY_LINES, PATIENCE, Site, put};
 use crate::harness::{Traffic, count_traces, span};
+use crate::hold;
+use crate::query::Query;
 
 const BY_TIME: &str = "--reach-time 1s --lookback 0 --collectors 3";
 
@@ -116,4 +121,31 @@ fn the_first_traces_after_a_start_in_mid_stream_are_possibly_incomplete() {
     site.etg("up --run-dir run --input lines --collectors 1 --stop-at-end").succeeds();
     assert_eq!(site.world.cat(), (span("b2", 2, "read", "error=1") + "\n").as_bytes());
     assert!(possibly_incomplete(&site).contains("trace b2 is possibly incomplete"));
+}
+
+#[test]
+fn a_held_trace_whose_errors_are_lost_is_not_shown_as_arriving_for_ever() {
+    let site = Site::new(1);
+    let up = || {
+        site.etg("up --run-dir run --stop-file stop --input otlp-proto --reach-time 1s --hold 1h --collectors 2")
+    };
+    hold::send(&site.world, 0, &hold::timeout(1, "seats"));
+    let (records, producer) = (fs::read(site.world.stream(0)).unwrap(), site.producer(&[]));
+    Format::OtlpProto.items(&records).for_each(|record| put(&producer, 0, record));
+    producer.flush(PATIENCE).unwrap();
+    let (_up, query) = (up(), Query::start(&site.world, ""));
+    query.await_traces(1);
+    site.world.kill_everything();
+
+    site.delete_before(&[1]);
+    site.etg("accept-gap").succeeds();
+    let query = Query::start(&site.world, "");
+    assert_eq!(query.search("").len(), 1);
+    assert_eq!(site.world.json("show 1")["state"], "still_arriving");
+    fs::write(site.world.path("stop"), "").unwrap();
+    up().succeeds();
+    assert_eq!(site.world.cat(), b"");
+    query.await_traces(0);
+    assert_eq!(query.search(""), [""; 0]);
+    assert_eq!(site.world.etg("show 1 --store store").exits().code(), Some(4));
 }

@@ -14,20 +14,20 @@ use crate::harness::{World, span, wait_for};
 
 const CHOSEN_SPAN: &str = ".span[aria-selected=true]";
 
-fn open(world: &World, url: &str) -> Browser {
+pub fn open(world: &World, url: &str) -> Browser {
     let browser = Browser::start(&world.path("logs")).unwrap();
     browser.open(url).unwrap();
     browser
 }
 
 #[track_caller]
-fn after(browser: &Browser, keys: &str, selector: &str, wanted: &str) {
+pub fn after(browser: &Browser, keys: &str, selector: &str, wanted: &str) {
     browser.press(&keys.replace('\n', Browser::ENTER)).unwrap();
     browser.wait_for(selector, wanted).unwrap();
 }
 
 #[track_caller]
-fn keep(browser: &Browser, name: &str) {
+pub fn keep(browser: &Browser, name: &str) {
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join("screenshots");
     fs::create_dir_all(&folder).unwrap();
     browser.screenshot(&folder.join(format!("{name}.png"))).unwrap();

@@ -5,6 +5,7 @@ mod access;
 mod browser;
 mod catch_up;
 mod dense;
+mod held;
 mod index;
 mod jaeger;
 
@@ -15,14 +16,14 @@ use serde_json::Value;
 use crate::harness::{Process, World, count_traces, wait_for};
 
 /// A running `etg query`.
-struct Query {
+pub struct Query {
     process: Process,
     url: String,
 }
 
 impl Query {
     /// Its cache is in the world's folder.
-    fn start(world: &World, flags: &str) -> Self {
+    pub fn start(world: &World, flags: &str) -> Self {
         let listen = if flags.contains("--listen") { "" } else { "--listen 127.0.0.1:0" };
         let cache = world.path("cache");
         let variables = [("XDG_CACHE_HOME", cache.to_str().unwrap())];
@@ -47,7 +48,7 @@ impl Query {
         wait_for("the index to reach the end", || has_ended().then_some(()));
     }
 
-    fn await_traces(&self, traces: u64) {
+    pub fn await_traces(&self, traces: u64) {
         let has_them = || get(&self.url, "/api/etg/status").1["traces"] == traces;
         wait_for(&format!("{traces} traces in the index"), || has_them().then_some(()));
     }
@@ -60,7 +61,7 @@ impl Query {
     }
 
     /// The IDs that the page's search finds, over all its pages.
-    fn search(&self, words: &str) -> Vec<String> {
+    pub fn search(&self, words: &str) -> Vec<String> {
         let (mut ids, mut before) = (Vec::new(), Value::from(i64::MAX));
         while !before.is_null() {
             let mut found =

@@ -1,0 +1,236 @@
+//! What readers say about traces that are still arriving, possibly incomplete or have late spans.
+
+use std::fs;
+
+use etg_otlp::proto::trace::v1::Span;
+use etg_otlp::proto::trace::v1::span::SpanKind;
+use serde_json::{Value, json};
+
+use super::browser::{after, keep, open};
+use super::{Query, get, get_bytes, list, text};
+use crate::harness::{World, http_get, wait_for};
+use crate::hold::{FLAGS, callee, exception, failed, send, span, timeout};
+
+const AWAITS_SEATS: &str = "Still arriving: waiting for the server span of a call to seats.";
+const COMPLETE: &str =
+    "Complete as far as can be known: none of its spans points to a missing one.";
+const EXPIRED: &str =
+    "Possibly incomplete: the hold ran out while spans of it were still expected.";
+
+fn id(trace: u128) -> String {
+    format!("{trace:032x}")
+}
+
+/// What a command prints, with all white space as single spaces, so that wrapping does not matter.
+fn printed(world: &World, command: &str) -> String {
+    let stdout = world.etg(&format!("{command} --store store")).succeeds().stdout();
+    String::from_utf8(stdout).unwrap().split_whitespace().collect::<Vec<_>>().join(" ")
+}
+
+/// Waits until the page has these sentences about a trace, and checks that all other readers agree.
+#[track_caller]
+fn await_sentences(world: &World, query: &Query, trace: u128, sentences: &[&str]) {
+    let (id, all) = (id(trace), sentences.join(" "));
+    let on_page = || get(&query.url, &format!("/api/etg/traces/{id}")).1["completeness"].take();
+    wait_for(&all, || (on_page()["sentences"] == json!(sentences)).then_some(()));
+    assert_eq!(world.json(&format!("show {id}"))["completeness"]["sentences"], json!(sentences));
+    let shown = printed(world, &format!("show {id}"));
+    assert!(shown.contains(&all), "{shown}");
+
+    let warnings = json!((sentences != [COMPLETE]).then_some(sentences));
+    let legacy = &query.get(&format!("/api/traces/{id}"))["data"][0];
+    assert_eq!((&legacy["warnings"], &legacy["spans"][0]["warnings"]), (&warnings, &warnings));
+    let v3 = query.get(&format!("/api/v3/traces/{id}"));
+    let attribute = &v3["result"]["resourceSpans"][0]["resource"]["attributes"][0];
+    let expected = json!({"key": "etg.warnings", "value": {"stringValue": all}});
+    assert_eq!(*attribute, if warnings.is_null() { Value::Null } else { expected });
+}
+
+/// Checks that the list, the total, the plot and the groups all have exactly one trace.
+#[track_caller]
+fn assert_only_trace(query: &Query, state: &str, spans: u64, origin: &str) {
+    let traces = query.get("/api/etg/traces")["traces"].take();
+    let [trace] = list(&traces) else { panic!("{traces}") };
+    assert_eq!((&trace["state"], &trace["spans"]), (&state.into(), &spans.into()));
+    assert_eq!(query.get("/api/etg/status")["traces"], 1);
+    let overview = query.get("/api/etg/groups");
+    let [group] = list(&overview["groups"]) else { panic!("{overview}") };
+    assert_eq!((&overview["counts"], &group["traces"]), (&json!([1]), &json!(1)));
+    assert_eq!(group["operation"], origin);
+    assert_eq!(query.search("op:1").len(), 1);
+}
+
+fn named(name: &str, span: Span) -> Span {
+    Span { name: name.into(), ..span }
+}
+
+fn leader_metrics(world: &World) -> String {
+    let pages = world.assemblers().into_iter().filter_map(|it| http_get(&it.metrics, "/metrics"));
+    pages.map(|(_, page)| page).collect()
+}
+
+#[test]
+fn a_held_trace_is_shown_at_once_and_counts_once_also_after_a_restart_or_a_rebuild() {
+    let world = World::new(1);
+    let query = Query::start(&world, "");
+    let mut up = world.up_live(&format!("{FLAGS} --hold 1h"));
+    let [root, call] = timeout(1, "seats");
+    send(&world, 0, &[root, named("call", call)]);
+    await_sentences(&world, &query, 1, &[AWAITS_SEATS]);
+    assert_only_trace(&query, "still_arriving", 2, "call");
+    assert_eq!(world.json("show 1")["state"], "still_arriving");
+    assert_eq!(world.cat(), b"");
+    let download = get_bytes(&query.url, "/api/etg/traces/1/download").1;
+    assert_eq!(String::from_utf8(download).unwrap().matches("spanId").count(), 2);
+    world.await_status("a held trace", |status| status["counts"]["arriving"] == 1);
+    assert!(printed(&world, "status").contains("0 complete, 1 still arriving"));
+    up.runs_until("the metric", || leader_metrics(&world).contains("etg_traces_arriving 1.0\n"));
+
+    // A newer snapshot, whose parent is missing. The index is restarted in between.
+    drop(query);
+    send(&world, 0, &[named("query", failed(span(1, 4, 3, SpanKind::Internal)))]);
+    let query = Query::start(&world, "");
+    let awaits_both = "Still arriving: waiting for the parent span 0000000000000003 and the server \
+                       span of a call to seats.";
+    await_sentences(&world, &query, 1, &[awaits_both]);
+    assert_eq!(query.search("").len(), 1);
+
+    // With the callee's span the failure is seen to begin deeper, so the trace changes its group.
+    send(&world, 0, &[callee(1)]);
+    await_sentences(&world, &query, 1, &[COMPLETE]);
+    assert_only_trace(&query, "complete", 4, "query");
+    assert!(printed(&world, "cat").contains("✓ Complete as far as can be known"));
+    let calls = "/api/dependencies?endTs=1000";
+    let counted = query.get(calls);
+    assert_eq!(counted["data"][0]["callCount"], 3);
+
+    // A rebuild meets the snapshots and the trace in one batch.
+    drop(query);
+    fs::remove_dir_all(world.path("cache")).unwrap();
+    let query = Query::start(&world, "");
+    await_sentences(&world, &query, 1, &[COMPLETE]);
+    assert_only_trace(&query, "complete", 4, "query");
+    assert_eq!(query.get(calls), counted);
+}
+
+#[test]
+fn show_knows_a_held_trace_that_has_no_snapshot() {
+    let world = World::new(1);
+    let _up = world.up_live("--input otlp-proto --collectors 1 --reach-time 3s --hold 1h");
+    send(&world, 0, &[exception(1)]);
+    // New spans keep the trace from falling quiet. It is never missing meanwhile.
+    let mut number = 1;
+    wait_for("the trace to be shown", || {
+        number += 1;
+        send(&world, 0, &[span(1, number, 1, SpanKind::Internal)]);
+        let state = text(&world.json("show 1")["state"]);
+        assert_ne!(state, "missing");
+        ["still_arriving", "output"].contains(&&*state).then_some(())
+    });
+}
+
+#[test]
+fn a_trace_whose_hold_ran_out_says_so_and_suggests_its_peer_until_that_answers() {
+    let world = World::new(1);
+    let query = Query::start(&world, "");
+    let mut up = world.up_live(&format!("{FLAGS} --hold 3s"));
+    send(&world, 0, &[timeout(1, "seats"), timeout(2, "bank"), timeout(3, "bank")].concat());
+    let suggestion = "If seats never sends spans, add `--silent-peer seats`, and traces will not \
+                      wait for it.";
+    let lacks = "It lacks the server span of a call to seats.";
+    await_sentences(&world, &query, 1, &[EXPIRED, lacks, suggestion]);
+    let peers = || {
+        let peers = query.get("/api/etg/unanswered-peers");
+        Vec::from_iter(
+            list(&peers).iter().map(|it| format!("{} {}", text(&it["flag"]), it["traces"])),
+        )
+    };
+    up.runs_until("both peers", || peers() == ["--silent-peer bank 2", "--silent-peer seats 1"]);
+    for selection in ["", "--id 1"] {
+        assert!(printed(&world, &format!("cat {selection}")).contains(EXPIRED));
+    }
+    world.await_status("the reasons", |status| status["counts"]["reasons"]["hold_expired"] == 3);
+    assert!(printed(&world, "status").contains("3 possibly incomplete (hold_expired 3)"));
+    for sample in [
+        "etg_traces_possibly_incomplete_total 3.0\n",
+        "etg_traces_complete_total 0.0\n",
+        "etg_incomplete_reasons_total{reason=\"hold_expired\"} 3.0\n",
+    ] {
+        up.runs_until(sample, || leader_metrics(&world).contains(sample));
+    }
+
+    send(&world, 0, &[callee(1)]);
+    let late = "1 late span came after the trace was output.";
+    await_sentences(&world, &query, 1, &[EXPIRED, late]);
+    up.runs_until("one peer", || peers() == ["--silent-peer bank 2"]);
+    assert!(printed(&world, "cat --late").contains(late));
+}
+
+#[test]
+fn search_finds_a_trace_by_its_late_spans_also_after_a_rebuild() {
+    let world = World::new(1);
+    let query = Query::start(&world, "");
+    let _up = world.up_live("--collectors 1 --reach 5 --lookback-lines 1000");
+    world
+        .append(0, "a|1000|1|0|50|web|GET /|h|error=1&user=7\nb|1000|1|0|50|web|GET /|h|error=1\n");
+    world.pad_streams(10);
+    query.await_traces(2);
+    for (line, words) in [
+        ("a|1010|2|1|5|audit|write|h|table=log\n", "audit"),
+        ("a|1020|3|1|9000|mail|send|h|\n", "mail"),
+    ] {
+        world.append(0, line);
+        world.pad_streams(10);
+        wait_for("the late span", || (query.search(words) == ["a"]).then_some(()));
+    }
+    let check = |query: &Query| {
+        for words in ["audit", "op:write", "table=log", "user=7 table=log service:mail", ">5ms"] {
+            assert_eq!(query.search(words), ["a"], "{words}");
+        }
+        assert_eq!(query.search("web").len(), 2);
+        let listed = &query.get("/api/etg/traces?q=audit")["traces"][0];
+        assert_eq!((&listed["spans"], &listed["late_spans"]), (&3.into(), &2.into()));
+        assert_eq!(query.get("/api/services")["data"], json!(["audit", "mail", "web"]));
+        let found = query.get("/api/traces?service=audit&tag=table:log");
+        assert_eq!(list(&found["data"][0]["spans"]).len(), 3);
+    };
+    check(&query);
+    drop(query);
+    fs::remove_dir_all(world.path("cache")).unwrap();
+    check(&Query::start(&world, ""));
+}
+
+#[test]
+fn the_page_follows_a_held_trace_by_itself() {
+    let world = World::new(1);
+    let query = Query::start(&world, "");
+    let mut up = world.up_live(&format!("{FLAGS} --hold 1h"));
+    let [root, call] = timeout(1, "seats");
+    send(&world, 0, &[named("POST /book", root), named("GET /seats", call)]);
+    query.await_traces(1);
+    let browser = open(&world, &format!("{}/traces", query.url));
+    after(&browser, "", ".traces .row .badge", "still arriving");
+    after(&browser, "", ".callout.state", AWAITS_SEATS);
+    keep(&browser, "arriving");
+
+    send(&world, 0, &[named("find seats", callee(1))]);
+    after(&browser, "", ".trace header", "✓ Complete as far as can be known");
+    after(&browser, "", ".heads", "1 trace,");
+    after(&browser, "\n", "main > .view > .trace .rows", "find seats");
+    after(&browser, "w", ".inspector", "Why this trace is complete as far as can be known");
+    keep(&browser, "released");
+
+    send(&world, 0, &[named("audit", span(1, 5, 1, SpanKind::Internal))]);
+    after(&browser, "", ".callout.state", "1 late span came after the trace was output");
+
+    // When the streams end, the hold of the remaining traces does too.
+    send(&world, 0, &timeout(2, "bank.example"));
+    world.end_streams();
+    up.succeeds();
+    after(&browser, "3", ".pane table", "--silent-peer bank.example");
+    keep(&browser, "silent-peers");
+    browser.open(&format!("{}/traces?trace={}", query.url, id(2))).unwrap();
+    after(&browser, "", ".callout.state", EXPIRED);
+    after(&browser, "", ".callout.state code", "--silent-peer bank.example");
+    keep(&browser, "possibly-incomplete");
+}
