@@ -5,7 +5,8 @@ use std::ops::{AddAssign, Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursor, ErrorSpans, Interval, LogicalTime, MalformedLine, Position, Positions, StreamId,
+    Cursor, ErrorSpans, Interval, LogicalTime, Malformed, MalformedLine, Position, Positions,
+    StreamId,
 };
 
 /// What a range of a stream holds.
@@ -48,7 +49,8 @@ pub struct Block {
     pub end: Cursor,
     /// What it holds.
     pub counts: Counts,
-    /// A hash of the trace ID and the length of each span. Error rules have no part in it.
+    /// A hash of the trace ID and the length of each span. Error rules have no part in it. A
+    /// block that was cut out of a larger one has a [`piece_digest`](crate::BlockIndex::piece_digest).
     pub digest: u64,
 }
 
@@ -61,6 +63,12 @@ impl Block {
     /// The interval that must be read to get the block's bytes again.
     pub fn interval(&self) -> Interval {
         Interval { stream: self.stream, from: self.start, until: self.end.end() }
+    }
+
+    /// Which of its lines or records lie at `positions`, if any do, given that it starts at `first`.
+    pub fn lines_at(&self, first: Position, positions: &Positions) -> Option<Range<u32>> {
+        let line = |at: Position| (at - first).min(self.counts.positions) as u32;
+        Some(line(positions.start)..line(positions.end)).filter(|lines| !lines.is_empty())
     }
 
     /// Whether indexing could have made this block. What passes is safe to compute with.
@@ -105,6 +113,13 @@ impl IndexedBlock {
         let Counts { positions, errors, .. } = self.block.counts;
         self.block.is_plausible() && self.errors.fits(positions, errors)
     }
+
+    /// Whether spans of some trace may have been skipped. A span without a valid trace ID belongs to
+    /// no trace, but anything else that was malformed may have.
+    pub fn has_skipped_spans(&self) -> bool {
+        let harmless = self.malformed.iter().filter(|it| it.defect == Malformed::SpanTraceId);
+        (harmless.count() as u64) < self.block.counts.malformed
+    }
 }
 
 /// A block as a plan lists it, with its place in the stream and in time.
@@ -126,7 +141,6 @@ impl BlockEntry {
 
     /// Which of the block's lines or records, numbered from 0, lie at `positions`, if any do.
     pub fn lines_at(&self, positions: &Positions) -> Option<Range<u32>> {
-        let line = |at: Position| (at - self.first).min(self.indexed.block.counts.positions) as u32;
-        Some(line(positions.start)..line(positions.end)).filter(|lines| !lines.is_empty())
+        self.indexed.block.lines_at(self.first, positions)
     }
 }

@@ -13,12 +13,14 @@
 
 use std::collections::BTreeSet;
 
-use etg_core::{Carried, ErrorSpan, Evidence, FingerprintSet, StreamPlan, TraceId};
+use etg_core::{Carried, Evidence, FingerprintSet, StreamPlan, TraceId};
 use etg_store::{CarriedPages, PartWriter, Store};
 
 use super::arrivals::Arrivals;
 use super::examine::{Examiner, is_due};
-use super::part::{Errors, LATE_TRACES_EXPECTED, Survey, set_for, sort_errors, yield_now_and_then};
+use super::part::{
+    Errors, LATE_TRACES_EXPECTED, SeenError, Survey, set_for, sort_errors, yield_now_and_then,
+};
 use super::pull::Puller;
 use super::sorter::{SortKey, Sorter};
 use crate::protocol::CallError;
@@ -39,7 +41,9 @@ pub async fn make<'store>(
     let mut failing = set_for(puller, survey.candidates + survey.earlier);
     let mut examined = set_for(puller, survey.candidates + held + LATE_TRACES_EXPECTED);
     let too_large = take_over(puller, store, sorter, &mut examined).await?;
-    let is_too_large = |span: &ErrorSpan| too_large.contains(&span.trace_id());
+    let is_too_large =
+        |seen: &SeenError| seen.span.is_some_and(|it| too_large.contains(&it.trace_id()));
+    let too_large_fingerprints = BTreeSet::from_iter(too_large.iter().map(|id| id.fingerprint()));
     sort_errors(puller, Errors::Candidates, sorter, |span| {
         failing.insert(span.fingerprint);
         if !is_too_large(span) {
@@ -66,10 +70,10 @@ pub async fn make<'store>(
     sort_errors(puller, Errors::Earlier, sorter, |span| {
         let is_examined = examined.may_contain(span.fingerprint);
         let is_touched = touched.may_contain(span.fingerprint);
-        if is_touched && !is_too_large(span) {
+        if is_touched && span.span.is_some() && !is_too_large(span) {
             examined.insert(span.fingerprint);
         }
-        is_examined || is_touched || !too_large.is_empty() && is_too_large(span)
+        is_examined || is_touched || too_large_fingerprints.contains(&span.fingerprint)
     })
     .await?;
     let on_earlier_span = &mut |_, position| Evidence::of_span(plan, position);
