@@ -97,7 +97,7 @@ function explain(completeness, { window, reach, streams }) {
   const searched = 'All of these positions were searched';
   if (!completeness.is_end_inferred)
     return `Producers promise that a trace's spans lie within ${reach} of each other. Window ${count(window)}, which holds its first error, was closed only after each of the ${plural(streams.length, 'stream')} had ended or passed it by that much. ${searched}.`;
-  return `OpenTelemetry does not mark the end of a trace. A trace is held until none of its spans points to a missing one and no span has come for ${reach}, or until the hold runs out. Work that no span announces may still come later, and is then shown as late. ${searched}, in window ${count(window)}.`;
+  return `OpenTelemetry does not mark the end of a trace. A trace is held until no further span of it is expected and none has come for ${reach}, or until the hold runs out. Work that no span announces may still come later, and is then shown as late. ${searched}, in window ${count(window)}.`;
 }
 
 export function describeEvidence({ evidence, completeness }) {

@@ -8,7 +8,8 @@ use etg_hold::{OpenEnd, SpanFacts, consumer_links, open_ends};
 
 /// A sentence names at most this many awaited spans, and a trace suggests as many silent peers.
 const LISTED_MAX: usize = 4;
-/// No real host or queue has a longer name, so a longer one is neither shown nor suggested.
+/// No real host or queue has a longer name, so a longer one is neither shown nor suggested. Nor is
+/// one with a backtick, which would end the quotation of the flag in a sentence.
 const PEER_BYTES_MAX: usize = 300;
 
 /// The three things that a trace can be.
@@ -88,7 +89,7 @@ impl Completeness {
         let mut open_ends = open_ends(&spans, &linked, silent_peers);
         for open_end in &mut open_ends {
             if let OpenEnd::Callee { peer, .. } | OpenEnd::Consumer { peer, .. } = open_end {
-                peer.take_if(|name| name.len() > PEER_BYTES_MAX);
+                peer.take_if(|name| name.len() > PEER_BYTES_MAX || name.contains('`'));
             }
         }
         Self { open_ends, ..self }
@@ -134,7 +135,7 @@ impl Completeness {
             }
             State::Complete if self.late_spans > 0 => {}
             State::Complete if self.is_end_inferred => {
-                sentences.push(format!("{headline}: none of its spans points to a missing one."));
+                sentences.push(format!("{headline}: no further span of it is expected."));
             }
             State::Complete => sentences.push(format!("{headline}: its reach has passed.")),
         }

@@ -34,17 +34,25 @@ impl Writer {
         let sql = self.sql.transaction()?;
         for (id, first_row) in unmerged {
             let Some(id) = TraceId::parse(id.as_bytes()) else { continue };
+            let records = reader.records(id)?;
+            // Retention may have deleted the trace, and left its late records.
+            let Some(trace) = records.iter().rev().find_map(|it| Some((it.row, it.group?))) else {
+                continue;
+            };
+            let late_spans: usize =
+                records.iter().filter(|it| it.is_late()).map(|it| it.spans).sum();
+            sql.prepare_cached("UPDATE traces SET late_spans = ? WHERE row = ?")?
+                .execute((late_spans, trace.0))?;
             // A leaked trace ID gets a late record in every window. Once the trace is at the limit,
             // loading it again would add nothing.
-            let (merged, new): (Vec<_>, Vec<_>) =
-                reader.records(id)?.into_iter().partition(|record| record.row < first_row);
+            let (merged, new): (Vec<_>, Vec<_>) = records.iter().partition(|it| it.row < first_row);
             let merged_weight: usize =
                 merged.iter().map(|it| weight(it.copy.len(), it.spans)).sum();
             if !new.is_empty()
                 && merged_weight < bytes_max
                 && let Some(loaded) = reader.load(format, id, bytes_max)?
             {
-                merge(&sql, reader, (format, decoder), &loaded)?;
+                merge(&sql, reader, (format, decoder), trace, &loaded)?;
             }
         }
         sql.execute("DELETE FROM unmerged", [])?;
@@ -52,28 +60,23 @@ impl Writer {
     }
 }
 
+/// Replaces the terms of the trace in `row`, and what lists say about it.
 fn merge(
     sql: &Transaction,
     reader: &Reader,
     (format, decoder): (Format, &Decoder),
+    (row, group): (i64, i64),
     loaded: &Loaded,
 ) -> Result<()> {
-    // Retention may have deleted the trace, and left its late records.
-    let Some((row, group)) = loaded.records.iter().rev().find_map(|it| Some((it.row, it.group?)))
-    else {
-        return Ok(());
-    };
     let Some(trace) = decoder.trace(loaded.items(format)) else { return Ok(()) };
     let completeness = loaded.completeness(format);
     let duration = signed(trace.duration_nanos());
     let start: i64 = sql
         .prepare_cached(
-            "UPDATE traces SET late_spans = ?, errors = max(errors, ?), duration = ?
+            "UPDATE traces SET errors = max(errors, ?), duration = ?
              WHERE row = ? RETURNING start",
         )?
-        .query_row(params![completeness.late_spans, trace.errors(), duration, row], |it| {
-            it.get(0)
-        })?;
+        .query_row(params![trace.errors(), duration, row], |it| it.get(0))?;
     sql.prepare_cached("UPDATE time_ranges SET last_end = max(last_end, ?) WHERE slot = ?")?
         .execute([start.saturating_add(duration), start / TIME_RANGE_NANOS])?;
 

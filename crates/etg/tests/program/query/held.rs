@@ -8,12 +8,11 @@ use serde_json::{Value, json};
 
 use super::browser::{after, keep, open};
 use super::{Query, get, get_bytes, list, text};
-use crate::harness::{World, http_get, wait_for};
+use crate::harness::{World, http_get, linger, wait_for};
 use crate::hold::{FLAGS, callee, exception, failed, send, span, timeout};
 
 const AWAITS_SEATS: &str = "Still arriving: waiting for the server span of a call to seats.";
-const COMPLETE: &str =
-    "Complete as far as can be known: none of its spans points to a missing one.";
+const COMPLETE: &str = "Complete as far as can be known: no further span of it is expected.";
 const EXPIRED: &str =
     "Possibly incomplete: the hold ran out while spans of it were still expected.";
 
@@ -118,14 +117,13 @@ fn show_knows_a_held_trace_that_has_no_snapshot() {
     let world = World::new(1);
     let _up = world.up_live("--input otlp-proto --collectors 1 --reach-time 3s --hold 1h");
     send(&world, 0, &[exception(1)]);
-    // New spans keep the trace from falling quiet. It is never missing meanwhile.
-    let mut number = 1;
-    wait_for("the trace to be shown", || {
-        number += 1;
-        send(&world, 0, &[span(1, number, 1, SpanKind::Internal)]);
+    // When the error's reach has passed, the trace is held for the rest of this span's reach.
+    linger(2);
+    send(&world, 0, &[span(1, 2, 1, SpanKind::Internal)]);
+    wait_for("the trace to be output", || {
         let state = text(&world.json("show 1")["state"]);
         assert_ne!(state, "missing");
-        ["still_arriving", "output"].contains(&&*state).then_some(())
+        (state == "output").then_some(())
     });
 }
 
