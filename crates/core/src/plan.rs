@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CarriedSummary, Counts, Cursor, Doubt, Doubts, Fingerprint, LogicalTime, Offset, Outages,
-    Position, Positions, Settings, Shard,
+    Position, Positions, Revision, Rule, Rules, Settings, Shard,
 };
 
 /// A window's number, from 0.
@@ -33,14 +33,21 @@ impl WindowId {
 pub struct Plan {
     /// Which window this is.
     pub window: WindowId,
-    /// The settings under which the window was closed and the plan's new blocks were indexed.
+    /// The settings in force. For a while after a change, they have the larger of the old and the new
+    /// reach, lookback and hold.
     pub settings: Settings,
+    /// The last change of the settings.
+    #[serde(default, skip_serializing_if = "Revision::is_first")]
+    pub revision: Revision,
     /// The window's ranges in each stream.
     pub streams: Vec<StreamPlan>,
     /// Which traces are output before the window that owns their error: see
     /// [`Evidence`](crate::Evidence). Earlier windows have done so for traces that begin below
     /// `early.start`, and this one does for those that begin below `early.end`.
     pub early: Range<Position>,
+    /// Where the last of those earlier windows stopped reading: `early.start` plus the reach that it had.
+    #[serde(default)]
+    pub early_read_end: Position,
     /// The oldest plan that lists a block which this window, or a later one, may read.
     pub first_plan_needed: WindowId,
     /// How many parts the window has. 0 if it can have no output.
@@ -124,6 +131,23 @@ impl Plan {
         self.settings.hold.is_some() && self.shards > 0
     }
 
+    /// The user's rules that may have made one of the window's spans an error.
+    pub fn error_rules(&self) -> impl Iterator<Item = &Rule> {
+        self.settings.error_rules.iter().chain(&self.revision.removed_rules)
+    }
+
+    /// The rules by which a reader should mark the errors in the window's traces.
+    pub fn rules(&self) -> Rules {
+        Rules::new(&self.error_rules().cloned().collect::<Vec<_>>())
+    }
+
+    /// How far back in time the window is sure to read from an error that had entered by `error`.
+    /// That is less than the settings say for as long as a lookback that was raised is still growing.
+    pub fn lookback_millis(&self, error: LogicalTime) -> Option<u64> {
+        let kept = self.revision.kept_from.map_or(u64::MAX, |from| error.since(from));
+        self.settings.bounds.behind().millis.map(|millis| millis.min(kept))
+    }
+
     /// The window's shards, one for each part.
     pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
         let count = self.shards;
@@ -152,6 +176,7 @@ impl Plan {
         };
         self.streams.iter().all(is_sound)
             && self.first_plan_needed.max(self.finished_below) <= self.window
+            && self.revision.number <= i64::MAX as u64
             && u64::from(self.shards)
                 <= self.errors_max.max(self.carried_parts.into()).min(u16::MAX.into())
             && self.carried_parts <= if self.window.0 == 0 { 0 } else { u16::MAX.into() }

@@ -137,6 +137,11 @@ impl Rules {
         Self { keys: keys.collect(), added: added.into(), key_lengths }
     }
 
+    /// The rules that were added to the built-in ones.
+    pub fn added(&self) -> &[Rule] {
+        &self.added
+    }
+
     /// Whether some rule might have a key of this length and first byte. There are no false
     /// negatives.
     #[inline(always)]

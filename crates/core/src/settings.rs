@@ -66,6 +66,11 @@ impl Bounds {
         self.reach.lines.filter(|_| self.reach.millis.is_none())
     }
 
+    /// How far a window reads back from what it owns.
+    pub fn behind(&self) -> Distance {
+        self.lookback.unwrap_or_default().max(self.reach)
+    }
+
     /// Whether it matters when spans entered the streams.
     pub fn needs_time(&self) -> bool {
         self.reach.millis.is_some()
@@ -75,9 +80,9 @@ impl Bounds {
 
 /// All settings that the output depends on.
 ///
-/// Every plan records the settings under which its new blocks were indexed and its window was
-/// closed. Collectors and assemblers have none of their own: they are told the rules with each
-/// request, or read them from the plan. So settings belong to a range of cuts, not to the store.
+/// Every plan records the settings under which its window was closed. Collectors and assemblers have
+/// none of their own: they are told the rules with each request, or read them from the plan. So the
+/// settings can change between two windows: see [`Revision`](crate::Revision).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// The reach and the lookback.

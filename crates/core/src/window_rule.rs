@@ -51,8 +51,7 @@ impl Evidence {
             _ if plan.early.is_empty() => return Self::NONE,
             _ => Self::ERROR_AHEAD,
         };
-        let seen_below = plan.early.start + plan.settings.bounds.reach.lines.unwrap_or(0);
-        kind | Self::ERROR_SEEN_EARLIER.only_if(position < seen_below)
+        kind | Self::ERROR_SEEN_EARLIER.only_if(position < plan.early_read_end)
     }
 
     /// What any span at `position` means to the window of `plan`.

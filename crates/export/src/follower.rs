@@ -94,6 +94,7 @@ impl Follower {
             let is_last = match next {
                 NextTrace::Trace(piece) => {
                     bytes += piece.framed.len();
+                    self.encoder.follow(&piece.plan);
                     let (id, checkpoint) = (piece.id.to_string(), piece.end);
                     let (encoder, span_count) = (self.encoder.clone(), piece.items().count());
                     traces.push(ExportedTrace { id, piece, encoder, span_count });

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use etg_core::otlp::Item;
-use etg_core::{Format, Rules};
+use etg_core::{Format, Plan, Rules};
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 use opentelemetry_proto::tonic::common::v1::InstrumentationScope;
 use opentelemetry_proto::tonic::resource::v1::Resource;
@@ -26,6 +26,15 @@ impl Encoder {
     /// match it.
     pub fn new(format: Format, rules: Rules) -> Self {
         Self { format, rules }
+    }
+
+    /// Goes on with the rules of the window of `plan`. Returns whether they differ from those so far.
+    pub fn follow(&mut self, plan: &Plan) -> bool {
+        let differs = self.rules.added().iter().ne(plan.error_rules());
+        if differs {
+            self.rules = plan.rules();
+        }
+        differs
     }
 
     /// Encodes one protobuf request. Consecutive spans with the same resource or scope share it.

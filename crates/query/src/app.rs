@@ -5,10 +5,8 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use etg_cluster::grpc::Tls;
-use etg_otlp::Encoder;
 use etg_status::Observer;
 use etg_store::{Location, Manifest, Store};
-use etg_trace::Decoder;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
@@ -66,8 +64,6 @@ pub struct App {
 pub struct Source {
     pub store: Store,
     pub manifest: Manifest,
-    pub decoder: Decoder,
-    pub encoder: Encoder,
     pub index: Index,
     /// Queries every node, for the cluster view.
     pub observer: Observer,
@@ -77,11 +73,8 @@ pub struct Source {
 
 impl Source {
     pub fn new(store: Store, manifest: Manifest, index: Index, tls: Option<&Tls>) -> Self {
-        let rules = manifest.rules();
         let observer = || Observer::new(store.clone(), manifest.clone(), tls.cloned());
         Self {
-            decoder: Decoder::new(manifest.input, rules.clone()),
-            encoder: Encoder::new(manifest.input, rules),
             observer: observer(),
             verdict_observer: observer().without_collectors(),
             store,

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use etg_core::WindowId;
 use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, Traces};
+use etg_trace::Decoder;
 use tracing::{info, warn};
 
 use crate::app::{App, Source};
@@ -183,6 +184,7 @@ impl Follower<'_> {
         let Source { store, manifest, .. } = self.source;
         let mut traces =
             Traces::new(store.clone(), manifest.input, at).with_sections(Sections::All);
+        let mut decoder = Decoder::new(manifest.input, manifest.rules());
         let (mut checked, mut committed) = (None::<Instant>, Instant::now());
         let mut is_idle = false;
         self.goal = self.app.runtime.block_on(store.latest_plan())?.map(|plan| plan.window);
@@ -210,7 +212,8 @@ impl Follower<'_> {
                         self.commit()?;
                         self.sender.send(Work::CaughtUp)?;
                     }
-                    self.batcher.push(piece, &self.source.decoder)?;
+                    decoder.follow(&piece.plan);
+                    self.batcher.push(piece, &decoder)?;
                     let is_full = self.batcher.bytes() > self.app.limits.batch_bytes;
                     if is_full || polled_at - committed > COMMIT_INTERVAL {
                         self.commit()?;

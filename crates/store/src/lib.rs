@@ -6,6 +6,7 @@
 //! | `windows/G/N.plan` | The [`Plan`](etg_core::Plan) of window N, and the blocks indexed since the plan before |
 //! | `windows/G/N-S.part` | The traces of its shard S, from a [`PartWriter`] |
 //! | `windows/G/N-S.HASH.page` | Earlier pages of a part that is too large for one object |
+//! | `settings/N` | Revision N of the [`Settings`](etg_core::Settings), as `etg reconfigure` has requested it |
 //! | `gaps/N` | A [`Gap`](etg_core::Gap) in a topic that an operator has accepted |
 //! | `low-watermarks/N` | The Nth [`LowWatermark`]: where the output starts, once retention has deleted some |
 //! | `exports/NAME/...` | An exporter's [`CheckpointLog`] |
@@ -33,6 +34,7 @@ mod part_summaries;
 mod part_writer;
 mod prefetch;
 mod retention;
+mod settings_log;
 mod store;
 mod sweep;
 mod traces;

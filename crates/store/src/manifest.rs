@@ -17,7 +17,8 @@ pub struct Manifest {
     pub streams: Vec<String>,
     /// Set if the streams are a Kafka topic's partitions. More of them may then be added.
     pub topic: Option<TopicOrigin>,
-    /// The settings of the first window. Each plan records those of its own.
+    /// The settings with which the store began. [`Store::settings_log`](crate::Store::settings_log) has
+    /// the later ones, and each plan records those of its own window.
     pub settings: Settings,
 }
 
@@ -46,7 +47,7 @@ impl Manifest {
         self.topic.is_some()
     }
 
-    /// Which spans are errors in this store.
+    /// Which spans were errors when the store began. [`Plan::rules`](etg_core::Plan::rules) has a window's.
     pub fn rules(&self) -> Rules {
         self.settings.rules()
     }

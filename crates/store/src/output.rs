@@ -126,7 +126,7 @@ impl Output {
     }
 
     /// After [`Next::Page`]: the plan and the shard that the page belongs to.
-    pub(crate) fn current_part(&self) -> (&Arc<StoredPlan>, u32) {
+    pub fn current_part(&self) -> (&Arc<StoredPlan>, u32) {
         (self.plan.as_ref().expect("a page was read"), self.shard)
     }
 

@@ -3,7 +3,7 @@
 
 use std::borrow::Cow;
 
-use etg_core::{Format, Rules, TraceId, line};
+use etg_core::{Format, Plan, Rules, TraceId, line};
 use etg_otlp::Encoder;
 use etg_otlp::proto::trace::v1 as otlp;
 
@@ -25,6 +25,13 @@ impl Decoder {
     /// For a store with this input format and these error rules.
     pub fn new(format: Format, rules: Rules) -> Self {
         Self { format, encoder: Encoder::new(format, rules.clone()), rules }
+    }
+
+    /// Goes on with the rules of the window of `plan`.
+    pub fn follow(&mut self, plan: &Plan) {
+        if self.encoder.follow(plan) {
+            self.rules = plan.rules();
+        }
     }
 
     /// The trace that consists of `items`, unless none of them is a span.

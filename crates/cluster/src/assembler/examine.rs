@@ -320,7 +320,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
                 is_shown,
             };
         }
-        let lookback = plan.settings.bounds.lookback.and_then(|it| it.millis).unwrap_or(reach);
+        let lookback = plan.lookback_millis(first_error).unwrap_or(reach);
         let began_before = facts.iter().any(|span| span.duration > Duration::from_millis(lookback));
         let is_cut_short = has_open_ends || quiet_from.is_some() && hold.millis > reach;
         let doubts = doubts.with(Doubt::HoldExpired, is_cut_short);

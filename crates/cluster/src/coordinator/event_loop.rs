@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_core::planner::{Action, Failure, Pace, Planner, Setup};
+use etg_core::planner::{Action, Event, Failure, Pace, Planner, Setup};
 use etg_core::{Plan, Settings, StreamId, WindowId};
 use etg_store::StoreError;
 use futures::future::{BoxFuture, OptionFuture};
@@ -43,10 +43,11 @@ impl Driver<'_> {
         drop(step);
 
         let mut tasks = FuturesUnordered::new();
+        tasks.push(self.watch_settings().boxed());
         loop {
             let now = Instant::now().into_std();
             while let Some(action) = self.with_planner(|planner| planner.poll_action(now)) {
-                tasks.extend(self.perform(action, settings));
+                tasks.extend(self.perform(action));
             }
             let deadline = self.with_planner(|planner| planner.poll_timeout(now));
             let performed = tokio::select! {
@@ -73,8 +74,12 @@ impl Driver<'_> {
     ) -> Result<Planner, StoreError> {
         let Assembler { store, manifest, plans, .. } = self.assembler;
         let next_window = latest.as_ref().map_or(WindowId(0), |(plan, _)| plan.window.next());
-        let (gaps, ()) =
-            futures::try_join!(store.gaps(manifest), store.check_unplanned(next_window))?;
+        let revision = latest.as_ref().map_or(0, |(plan, _)| plan.revision.number);
+        let (gaps, requested, ()) = futures::try_join!(
+            store.gaps(manifest),
+            store.newest_settings(revision),
+            store.check_unplanned(next_window)
+        )?;
         let streams =
             gaps.0.iter().map(|gap| gap.resume_at.len()).fold(manifest.streams.len(), usize::max);
         let intervals = (2 * self.collectors.peers.count()).div_ceil(streams);
@@ -88,6 +93,9 @@ impl Driver<'_> {
             pace,
         };
         let mut planner = Planner::new(setup, latest.clone(), Instant::now().into_std());
+        if let Some((revision, settings)) = requested {
+            planner.handle(Instant::now().into_std(), Event::Settings { revision, settings });
+        }
         let Some((latest, _)) = latest else { return Ok(planner) };
         let mut blocks = plans.blocks(&latest);
         while let Some((window, entries)) = blocks.next().await? {
@@ -104,19 +112,14 @@ impl Driver<'_> {
         Ok(planner)
     }
 
-    fn perform<'b>(
-        &'b self,
-        action: Action,
-        settings: &'b Settings,
-    ) -> Vec<BoxFuture<'b, Performed>> {
+    fn perform(&self, action: Action) -> Vec<BoxFuture<'_, Performed>> {
         match action {
             Action::QueryEnds { streams, known } => vec![self.query_ends(streams, known).boxed()],
             Action::Index(requests) => {
                 let calls = self.index_calls(requests);
                 let count = calls.len() as u32;
-                let start = |(place, requests)| {
-                    self.index(requests, STAGGER * place / count, settings).boxed()
-                };
+                let start =
+                    |(place, requests)| self.index(requests, STAGGER * place / count).boxed();
                 (0..).zip(calls).map(start).collect()
             }
             Action::CreatePlan(plan, entries) => vec![self.create_plan(plan, entries).boxed()],

@@ -2,13 +2,15 @@
 //!
 //! `leadership` decides which node that is. There a `driver` performs the planner's actions: its
 //! `event_loop` starts them, `reading` has those on the collectors, and `writing` those on the store.
-//! The leader also deletes old windows (`retention`), and logs what traces wait for (`wait_log`).
+//! The leader also looks for new settings (`reconfiguring`), deletes old windows (`retention`), and logs
+//! what traces wait for (`wait_log`).
 
 mod driver;
 mod event_loop;
 mod halt;
 mod leadership;
 mod reading;
+mod reconfiguring;
 mod retention;
 mod wait_log;
 mod writing;

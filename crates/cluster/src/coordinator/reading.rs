@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use etg_core::planner::{Capacity, Cause, Event, IndexOutcome, IndexRequest, Stop, Task};
-use etg_core::{Interval, Settings, StreamEnd, StreamId};
+use etg_core::{Interval, StreamEnd, StreamId};
 use etg_source::{Ends, SourceError};
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -84,21 +84,16 @@ impl Driver<'_> {
         calls.into_values().collect()
     }
 
-    pub async fn index(
-        &self,
-        requests: Vec<IndexRequest>,
-        stagger: Duration,
-        settings: &Settings,
-    ) -> Performed {
+    pub async fn index(&self, requests: Vec<IndexRequest>, stagger: Duration) -> Performed {
         let IndexRequest { interval, bytes_max, turn, .. } = requests[0];
         // A backlog is never delayed. Kafka's offsets are far fewer than bytes, so neither is a topic.
         let offsets = interval.until.offset.saturating_sub(interval.from.offset);
         if (STAGGERED_BYTES_MIN..=bytes_max as u64).contains(&offsets) && !stagger.is_zero() {
             sleep(stagger).await;
         }
-        let (window, first_plan_needed) =
-            self.with_planner(|it| (it.next_window(), it.first_plan_needed()));
-        let error_rules = settings.error_rules.clone();
+        let (window, first_plan_needed, error_rules) = self.with_planner(|it| {
+            (it.next_window(), it.first_plan_needed(), it.error_rules().to_vec())
+        });
         let index = Index { requests: requests.clone(), error_rules, window, first_plan_needed };
         let (call, route) = (Call::Index(index), Route::Index(interval.stream, turn));
         let step = self.assembler.watchdog.step();

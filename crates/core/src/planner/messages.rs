@@ -5,7 +5,9 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockEntry, IndexedBlock, Interval, PartSummary, Plan, StreamEnd, StreamId, WindowId};
+use crate::{
+    BlockEntry, IndexedBlock, Interval, PartSummary, Plan, Settings, StreamEnd, StreamId, WindowId,
+};
 
 /// Something for the driver to do. Any number of actions may be under way at once.
 #[derive(Debug)]
@@ -102,6 +104,14 @@ pub enum Event {
     },
     /// The answer to [`Action::Assemble`].
     WindowFinished(WindowId, Vec<PartSummary>),
+    /// The newest entry in the store's log of settings. A planner that resumes must be told of it
+    /// before it is polled, even if the plans have that revision already.
+    Settings {
+        /// The entry's number.
+        revision: u64,
+        /// What it requests.
+        settings: Settings,
+    },
     /// A task is still under way, and this is what it is waiting for.
     Delayed(Task, Failure),
 }

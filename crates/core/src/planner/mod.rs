@@ -13,7 +13,7 @@
 //! 4. **Assemble.** Assemblers write the window's parts.
 //!
 //! `state` holds what the planner knows. `cutting`, `indexing` and `planning` each advance it by their
-//! steps, and `machine` passes time and events to them.
+//! steps, and `machine` passes time and events to them. `reconfiguring` changes the settings.
 //!
 //! A planner holds nothing that it could not get back from the plans and the streams, so it may be
 //! dropped at any point. Several may run at once: the store accepts one plan for each window, and a
@@ -32,6 +32,7 @@ mod messages;
 mod pace;
 mod planning;
 mod progress;
+mod reconfiguring;
 mod state;
 mod windows;
 

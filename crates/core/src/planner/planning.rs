@@ -34,6 +34,7 @@ impl Planner {
         if is_blocked || self.stored.as_ref().is_some_and(|plan| plan.is_last()) {
             return None;
         }
+        self.retire_old_settings();
         let has_ended = self.histories.iter().all(|history| history.cursor.has_ended());
         let is_old = now >= self.planned_at + self.setup.pace.plan_interval;
         let windows = self.windows();
@@ -97,7 +98,11 @@ impl Planner {
             plan.streams.iter().any(|stream| stream.owned.end.0 < stream.totals.positions);
         let has_time_passed =
             self.stored.as_ref().is_some_and(|last| last.indexed_until < plan.indexed_until);
+        let has_other_settings = self.stored.as_ref().map_or(!plan.revision.is_first(), |last| {
+            last.revision.number != plan.revision.number || last.settings != plan.settings
+        });
         self.unplanned.has_moved
+            || has_other_settings
             || self.is_held_trace_due()
             || !plan.early.is_empty()
             || self.histories.iter().zip(&plan.streams).any(has_changed)
@@ -132,7 +137,13 @@ impl Planner {
             && windows.bounds.lines_alone().is_some()
             && windows.bounds.lookback.is_none()
             && windows.estimate(end, &read_end).errors > 0;
-        let early_end = windows.watermark_by_lines().filter(|_| outputs_early);
+        // Later windows go by one position for what this one could see. Just after a change of the
+        // reach, some stream may be read beyond that.
+        let reach_lines = windows.bounds.reach.lines.unwrap_or(0);
+        let is_read_evenly = |&end: &Position| read_end.iter().all(|&it| it <= end + reach_lines);
+        let early_end =
+            windows.watermark_by_lines().filter(|_| outputs_early).filter(is_read_evenly);
+        let early_read_end = self.stored.as_deref().map_or(Position(0), early_read_end_after);
         let early = early_start..early_end.unwrap_or_default().max(early_start);
         let wanted = windows.estimate(&start, if early.is_empty() { end } else { &read_end });
         let may_have_late_spans = windows.bounds.lookback.is_some()
@@ -147,8 +158,10 @@ impl Planner {
         Plan {
             window,
             settings: self.setup.settings.clone(),
+            revision: self.revision.clone(),
             streams,
             early,
+            early_read_end,
             first_plan_needed,
             shards: self.shards_for(wanted).max(may_have_late_spans.into()).max(carried_shards),
             shard_key: self.setup.shard_key,
@@ -218,6 +231,14 @@ impl Planner {
                 self.ready.push_back(Action::Finish { last: plan.window, part_summaries });
             }
         }
+    }
+}
+
+/// The [`Plan::early_read_end`] of the window after that of `plan`.
+fn early_read_end_after(plan: &Plan) -> Position {
+    match plan.early.is_empty() {
+        true => plan.early_read_end,
+        false => plan.early.end + plan.settings.bounds.reach.lines.unwrap_or(0),
     }
 }
 

@@ -10,8 +10,8 @@ use super::intervals::Intervals;
 use super::messages::{Action, Capacity, Task, Wait};
 use super::pace::Pace;
 use crate::{
-    BlockEntry, CarriedSummary, Counts, Cursor, Offset, OutputCounts, PartSummary, Plan, Settings,
-    StreamEnd, StreamPlan, WindowId,
+    BlockEntry, CarriedSummary, Counts, Cursor, Offset, OutputCounts, PartSummary, Plan, Revision,
+    Settings, StreamEnd, StreamPlan, WindowId,
 };
 
 /// How many block summaries the planner keeps, over all streams.
@@ -22,7 +22,7 @@ const PLAN_BLOCKS_MAX: usize = 4096;
 /// What a planner needs to know besides the plans.
 #[derive(Clone, Debug)]
 pub struct Setup {
-    /// The settings for everything that it indexes and plans.
+    /// The settings in force: those of the newest plan, or else the manifest's.
     pub settings: Settings,
     /// For each stream that is known to exist, the offset before which nothing is to be indexed:
     /// where the store began, or the end of a gap.
@@ -69,6 +69,9 @@ pub(super) struct Unplanned {
 #[derive(Debug)]
 pub struct Planner {
     pub(super) setup: Setup,
+    /// The newest revision of the settings, and what it requests. `setup` has the settings in force.
+    pub(super) revision: Revision,
+    pub(super) requested: Settings,
     pub(super) cuts: Cuts,
     // These three have one element for each stream.
     pub(super) ends: Vec<KnownEnd>,
@@ -108,6 +111,8 @@ impl Planner {
             .map(|it| (it.time, it.indexed_until, it.outages.clone(), it.stored_bytes, it.output))
             .unwrap_or_default();
         let mut planner = Self {
+            revision: stored.as_ref().map(|plan| plan.revision.clone()).unwrap_or_default(),
+            requested: setup.settings.clone(),
             cuts: Cuts::resume(time, indexed_until, outages, now),
             ends: Vec::new(),
             intervals: Vec::new(),

@@ -73,14 +73,31 @@ impl Windows<'_> {
         self.streams.iter().enumerate().map(of_stream).collect()
     }
 
-    /// Everything before the result is further than `distance` from everything after `start`.
-    fn back_from(&self, start: &[Position], distance: Distance) -> Vec<Position> {
+    /// The lowest position of any span from `start` on, and the earliest time at which one was due.
+    fn frontier(&self, start: &[Position]) -> (Position, LogicalTime) {
         let open = self.streams.iter().zip(start).filter(|(stream, _)| stream.has_more());
         let lowest = open.map(|(_, &start)| start).min().unwrap_or(Position(u64::MAX));
-        let by_lines = distance.lines.map(|lines| lowest.back(lines));
         let retry_millis = self.bounds.reach.millis.unwrap_or(0);
-        let earliest =
-            self.cuts.outages.due_at_the_earliest(self.earliest_entry(start), retry_millis);
+        (lowest, self.cuts.outages.due_at_the_earliest(self.earliest_entry(start), retry_millis))
+    }
+
+    /// Whether all that is not owned yet is further than `distance` from all that had entered by
+    /// `time`. The latter lies before `position`, if that is known.
+    pub fn is_past(
+        &self,
+        time: LogicalTime,
+        position: Option<Position>,
+        distance: Distance,
+    ) -> bool {
+        let (lowest, earliest) = self.frontier(&self.start());
+        distance.lines.zip(position).is_some_and(|(lines, position)| position + lines <= lowest)
+            || distance.millis.is_some_and(|millis| time.plus(millis) < earliest)
+    }
+
+    /// Everything before the result is further than `distance` from everything after `start`.
+    fn back_from(&self, start: &[Position], distance: Distance) -> Vec<Position> {
+        let (lowest, earliest) = self.frontier(start);
+        let by_lines = distance.lines.map(|lines| lowest.back(lines));
         let of_stream = |stream: &History| {
             let is_far = |millis| stream.end_of_old(|entered| entered.end.plus(millis) < earliest);
             by_lines.max(distance.millis.map(is_far)).unwrap_or_default()

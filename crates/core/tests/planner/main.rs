@@ -5,93 +5,17 @@
 //! any point.
 
 mod model;
+mod reconfiguring;
+mod worlds;
 
-use std::collections::BTreeMap;
-
-use etg_core::{Bounds, Distance};
-use proptest::collection::vec;
+use etg_core::Bounds;
 use proptest::prelude::*;
-use proptest::strategy::ValueTree;
-use proptest::test_runner::TestRunner;
 
-use self::model::{Move, Span, World};
+use self::model::{Span, World};
+use self::worlds::{count_of_200, in_time, worlds_in_lines, worlds_in_time};
 
-const STREAMS: usize = 3;
 const REACH_MILLIS: u64 = 60;
 const LOOKBACK_MILLIS: u64 = 200;
-/// Fills the positions that no other trace has.
-const HEALTHY_TRACE: usize = 999;
-
-fn with_driver(
-    streams: impl Strategy<Value = Vec<Vec<Span>>>,
-    adds_streams: bool,
-) -> impl Strategy<Value = World> {
-    let wait = prop_oneof![8 => 0..15u64, 1 => 0..120u64].prop_map(Move::Wait);
-    let moves = prop_oneof![30 => wait, 120 => (0..4usize).prop_map(Move::Answer), 1 => Just(Move::Restart)];
-    (streams, 1..4usize, 1..8u64, vec(moves, 0..600)).prop_map(
-        move |(streams, intervals_per_stream, block_lines, moves)| {
-            let ends_at =
-                streams.iter().flatten().map(|span| span.entered).max().unwrap_or(0) + 300;
-            World { streams, ends_at, adds_streams, intervals_per_stream, block_lines, moves }
-        },
-    )
-}
-
-/// A trace's start, and for each span its stream, its distance from the start, and whether it is an
-/// error.
-type TraceShape = (u64, Vec<(usize, u64, bool)>);
-
-fn traces(start_max: u64, spread: u64) -> impl Strategy<Value = Vec<TraceShape>> {
-    let span =
-        (0..STREAMS, prop_oneof![Just(0), Just(spread), 0..=spread], prop::bool::weighted(0.4));
-    vec((0..start_max, vec(span, 1..6)), 0..30)
-}
-
-/// No trace's positions differ by more than `reach`. Streams grow unevenly, and stall now and then.
-fn worlds_in_lines(reach: u64) -> impl Strategy<Value = World> {
-    let pauses = vec(vec(prop_oneof![12 => 0..20u64, 1 => 100..200u64], 0..40), STREAMS);
-    let streams = (pauses, traces(40, reach)).prop_map(|(pauses, traces)| {
-        let mut spans = BTreeMap::new();
-        for (trace, (first, places)) in traces.into_iter().enumerate() {
-            for (stream, distance, is_error) in places {
-                spans.entry((stream, first + distance)).or_insert((trace, is_error));
-            }
-        }
-        let lines = |(stream, pauses): (usize, Vec<u64>)| {
-            let line = |entered: &mut u64, (position, pause)| {
-                let (trace, is_error) =
-                    spans.get(&(stream, position)).copied().unwrap_or((HEALTHY_TRACE, false));
-                *entered += pause;
-                Some(Span { trace, is_error, entered: *entered })
-            };
-            (0..).zip(pauses).scan(0, line).collect()
-        };
-        pauses.into_iter().enumerate().map(lines).collect()
-    });
-    with_driver(streams, false)
-}
-
-/// No trace's spans enter further apart than `spread_millis`.
-fn worlds_in_time(spread_millis: u64) -> impl Strategy<Value = World> {
-    let streams = traces(800, spread_millis).prop_map(|traces| {
-        let mut streams = vec![Vec::new(); STREAMS];
-        for (trace, (first, spans)) in traces.into_iter().enumerate() {
-            for (stream, delay, is_error) in spans {
-                streams[stream].push(Span { trace, is_error, entered: first + delay });
-            }
-        }
-        streams.iter_mut().for_each(|stream| stream.sort_by_key(|span| span.entered));
-        streams
-    });
-    with_driver(streams, true)
-}
-
-fn in_time(reach_millis: u64, lookback_millis: Option<u64>) -> Bounds {
-    Bounds {
-        reach: Distance::millis(reach_millis),
-        lookback: lookback_millis.map(Distance::millis),
-    }
-}
 
 fn is_right(world: &World, bounds: Bounds) -> bool {
     world.output(&world.plans(bounds)) == (world.failing_traces(), Vec::new())
@@ -130,11 +54,6 @@ proptest! {
     }
 }
 
-fn count_of_200(worlds: impl Strategy<Value = World>, holds: impl Fn(&World) -> bool) -> usize {
-    let mut runner = TestRunner::deterministic();
-    (0..200).filter(|_| holds(&worlds.new_tree(&mut runner).unwrap().current())).count()
-}
-
 /// Shows that the worlds above are hard enough to mean something.
 #[test]
 fn the_worlds_need_the_whole_reach_and_every_part_of_the_rule() {
@@ -156,7 +75,7 @@ fn the_worlds_need_the_whole_reach_and_every_part_of_the_rule() {
 /// Each error is within the lookback of the one before it, but not of the first.
 #[test]
 fn a_chain_of_errors_makes_one_trace_and_silence_then_releases_the_stream() {
-    let error = |entered| Span { trace: 0, entered, is_error: true };
+    let error = |entered| Span { trace: 0, entered, is_error: true, is_suspect: false };
     let streams = vec![[0, 160, 320].map(error).into()];
     let world = World {
         streams,
@@ -165,6 +84,7 @@ fn a_chain_of_errors_makes_one_trace_and_silence_then_releases_the_stream() {
         intervals_per_stream: 1,
         block_lines: 1,
         moves: Vec::new(),
+        requests: Vec::new(),
     };
     let plans = world.plans(in_time(10, Some(LOOKBACK_MILLIS)));
     let record = |position| (0, vec![(0, position)]);

@@ -8,14 +8,19 @@ use std::time::{Duration, Instant};
 use etg_core::planner::{Action, Event, IndexOutcome, IndexRequest, Pace, Planner, Setup, Stop};
 use etg_core::{
     Block, BlockEntry, BlockIndex, Bounds, Cursor, Evidence, Format, Framing, IndexedBlock, Plan,
-    Position, Positions, Rules, Settings, StreamEnd, StreamId, StreamPlan,
+    Position, Positions, Rule, Rules, Settings, StreamEnd, StreamId, StreamPlan,
 };
+
+/// The rule that makes an error of a span that [is suspect](Span::is_suspect).
+pub const RULE: &str = "code=500";
 
 /// One line of a stream. Its offset is its position.
 #[derive(Clone, Copy, Debug)]
 pub struct Span {
     pub trace: usize,
     pub is_error: bool,
+    /// It is an error while [`RULE`] applies.
+    pub is_suspect: bool,
     /// When it enters its stream, in milliseconds.
     pub entered: u64,
 }
@@ -25,6 +30,27 @@ pub type Place = (usize, u64);
 /// Traces or late records, each as its number and the places of its spans. One that is output twice
 /// appears twice.
 pub type Records = Vec<(usize, Vec<Place>)>;
+
+/// The stored plans, each with its blocks.
+pub type Plans = Vec<(Arc<Plan>, Vec<BlockEntry>)>;
+
+/// An entry in the store's log of settings.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// When it is appended, in milliseconds.
+    pub at: u64,
+    pub bounds: Bounds,
+    pub has_rule: bool,
+}
+
+impl Request {
+    pub fn settings(&self) -> Settings {
+        Settings::new(
+            self.bounds,
+            self.has_rule.then(|| RULE.parse().unwrap()).into_iter().collect(),
+        )
+    }
+}
 
 /// What the driver does next.
 #[derive(Clone, Copy, Debug)]
@@ -47,12 +73,16 @@ pub struct World {
     pub intervals_per_stream: usize,
     pub block_lines: u64,
     pub moves: Vec<Move>,
+    /// Revisions 1 and up of the settings, in order.
+    pub requests: Vec<Request>,
 }
 
 /// An action that is under way, with the ends as they were when it was issued.
 enum Pending {
     Ends(Vec<(StreamId, StreamEnd)>),
-    Index(IndexRequest),
+    Index(IndexRequest, Vec<Rule>),
+    /// The leader's look at the log of settings.
+    Settings(usize),
     Other(Action),
 }
 
@@ -63,22 +93,41 @@ struct Run<'a> {
     millis: u64,
     planner: Planner,
     pending: Vec<Pending>,
-    store: Vec<(Arc<Plan>, Vec<BlockEntry>)>,
+    store: Plans,
+    /// When each plan was stored.
+    stored_at: Vec<u64>,
+    /// How many requests there were at the last look.
+    requests_seen: usize,
 }
 
 impl World {
     /// The plans that a planner with `bounds` makes, with their blocks, up to the last.
+    pub fn plans(&self, bounds: Bounds) -> Plans {
+        self.plans_and_times(bounds).0
+    }
+
+    /// The same, and when each plan was stored. `bounds` are those of revision 0.
     #[allow(clippy::disallowed_methods, reason = "only differences of the time are used")]
-    pub fn plans(&self, bounds: Bounds) -> Vec<(Arc<Plan>, Vec<BlockEntry>)> {
+    pub fn plans_and_times(&self, bounds: Bounds) -> (Plans, Vec<u64>) {
         let (start, store) = (Instant::now(), Vec::new());
         let planner = self.resume(bounds, &store, start);
-        let mut run =
-            Run { world: self, bounds, start, millis: 0, planner, pending: Vec::new(), store };
+        let (millis, pending, stored_at, requests_seen) = Default::default();
+        let mut run = Run {
+            world: self,
+            bounds,
+            start,
+            millis,
+            planner,
+            pending,
+            store,
+            stored_at,
+            requests_seen,
+        };
         let to_the_end = [Move::Wait(20), Move::Answer(0), Move::Answer(0), Move::Answer(0)];
         for next in self.moves.iter().copied().chain(to_the_end.into_iter().cycle().take(100_000)) {
             run.make(next);
             if run.store.last().is_some_and(|(plan, _)| plan.is_last()) {
-                return run.store;
+                return (run.store, run.stored_at);
             }
         }
         panic!("the planner has come to a standstill: {:?}", run.planner);
@@ -92,7 +141,9 @@ impl World {
     ) -> Planner {
         let (cut_interval, plan_interval) = (Duration::from_millis(10), Duration::from_millis(50));
         let setup = Setup {
-            settings: Settings::new(bounds, Vec::new()),
+            settings: store
+                .last()
+                .map_or(Settings::new(bounds, Vec::new()), |(plan, _)| plan.settings.clone()),
             start_offsets: vec![0; if self.adds_streams { 1 } else { self.streams.len() }],
             intervals_per_stream: self.intervals_per_stream,
             assemblers: 2,
@@ -120,15 +171,18 @@ impl World {
         StreamEnd { offset, is_final: millis > self.ends_at }
     }
 
-    fn index(&self, request: IndexRequest) -> IndexOutcome {
+    fn index(&self, request: IndexRequest, rules: &Rules) -> IndexOutcome {
         let etg_core::Interval { stream, from, until } = request.interval;
         let end = until.offset.min(from.offset + self.block_lines);
         let mut index = BlockIndex::new(Format::Lines, Framing::LineStart);
-        for Span { trace, is_error, .. } in
+        for Span { trace, is_error, is_suspect, .. } in
             &self.streams[stream.index()][from.offset as usize..end as usize]
         {
-            index
-                .feed(format!("{trace:x}|1|||||||error={is_error}\n").as_bytes(), &Rules::new(&[]));
+            let code = if *is_suspect { 500 } else { 200 };
+            index.feed(
+                format!("{trace:x}|1|||||||error={is_error}&code={code}\n").as_bytes(),
+                rules,
+            );
         }
         let framing =
             if end == until.offset && until.is_final { Framing::Ended } else { Framing::LineStart };
@@ -151,12 +205,16 @@ impl World {
 
     /// The traces that have an error span, by a model that knows no windows.
     pub fn failing_traces(&self) -> Records {
-        let lengths = self.streams.iter().map(Vec::len).enumerate();
-        let mut traces = self.group(
-            lengths.flat_map(|(stream, length)| (0..length as u64).map(move |at| (stream, at))),
-        );
+        let mut traces = self.traces();
         traces.retain(|(_, places)| places.iter().any(|&place| self.span(place).is_error));
         traces
+    }
+
+    pub fn traces(&self) -> Records {
+        let lengths = self.streams.iter().map(Vec::len).enumerate();
+        self.group(
+            lengths.flat_map(|(stream, length)| (0..length as u64).map(move |at| (stream, at))),
+        )
     }
 
     fn group(&self, places: impl Iterator<Item = Place>) -> Records {
@@ -225,7 +283,14 @@ impl Run<'_> {
             Move::Restart => {
                 self.pending.clear();
                 self.planner = self.world.resume(self.bounds, &self.store, self.now());
+                if let Some(event) = self.answer(Pending::Settings(self.requests_made())) {
+                    self.planner.handle(self.now(), event);
+                }
             }
+        }
+        if self.requests_seen < self.requests_made() {
+            self.requests_seen = self.requests_made();
+            self.pending.push(Pending::Settings(self.requests_seen));
         }
         while let Some(action) = self.planner.poll_action(self.now()) {
             match action {
@@ -242,11 +307,17 @@ impl Run<'_> {
                     self.pending.push(Pending::Ends(ends.collect()));
                 }
                 Action::Index(requests) => {
-                    self.pending.extend(requests.into_iter().map(Pending::Index))
+                    let rules = self.planner.error_rules();
+                    self.pending
+                        .extend(requests.into_iter().map(|it| Pending::Index(it, rules.into())))
                 }
                 other => self.pending.push(Pending::Other(other)),
             }
         }
+    }
+
+    fn requests_made(&self) -> usize {
+        self.world.requests.partition_point(|request| request.at <= self.millis)
     }
 
     fn now(&self) -> Instant {
@@ -264,9 +335,16 @@ impl Run<'_> {
                 }
                 Event::Ends(ends)
             }
-            Pending::Index(request) => Event::Indexed(request.interval, self.world.index(request)),
+            Pending::Index(request, rules) => {
+                Event::Indexed(request.interval, self.world.index(request, &Rules::new(&rules)))
+            }
+            Pending::Settings(revision) => Event::Settings {
+                revision: revision as u64,
+                settings: self.world.requests[revision.checked_sub(1)?].settings(),
+            },
             Pending::Other(Action::CreatePlan(plan, blocks)) => {
                 self.store.push((plan, blocks));
+                self.stored_at.push(self.millis);
                 Event::PlanCreated { bytes: 1 }
             }
             Pending::Other(Action::Assemble { plan, .. }) => {

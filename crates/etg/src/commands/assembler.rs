@@ -44,7 +44,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let name = args.id.map_or(args.node.listen.to_string(), |id| id.to_string());
     let monitor = Monitor::new(Role::Assembler, args.node.memory);
     let (store, manifest) = args.node.start(format!("assembler {name}"), &monitor).await?;
-    init::check_config(&manifest, cli)?;
+    init::check_config(&store, &manifest, cli).await?;
     check_conditional_write(&store).await?;
     let credentials = args.node.credentials(&manifest)?;
     let mut membership =

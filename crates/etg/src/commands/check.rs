@@ -76,6 +76,9 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<ExitCode> {
             let nodes = [&collectors[..], &assemblers].concat();
             findings.say("calls", try_nodes(&roles, stored.as_ref(), &nodes).await);
             manifest = found;
+            if let Some(stored) = stored {
+                manifest.settings = stored.settings;
+            }
         }
         findings.say("memory", judge_memory(&roles, &manifest, collectors.len(), args.rate));
     }

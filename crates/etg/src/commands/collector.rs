@@ -28,7 +28,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let monitor = Monitor::new(Role::Collector, args.node.memory);
     let name = format!("collector {}", args.node.listen);
     let (store, manifest) = args.node.start(name, &monitor).await?;
-    init::check_config(&manifest, cli)?;
+    init::check_config(&store, &manifest, cli).await?;
     let source = &args.streams.source;
     monitor.set_following(args.end.follows(source));
     let _following = match supervised::is_supervised() {
@@ -49,7 +49,12 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         monitor.set_folder(std::path::absolute(folder)?.display().to_string());
     }
     let source = args.streams.open(&manifest, &args.end, args.node.memory)?;
-    let limits = CollectorLimits::for_store(args.node.memory, &manifest);
+    let mut current = manifest.clone();
+    // Only speed depends on this, so a collector does not wait for a store that is away just now.
+    if let Ok(Some((_, settings))) = store.newest_settings(1).await {
+        current.settings = settings;
+    }
+    let limits = CollectorLimits::for_store(args.node.memory, &current);
     let started = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let collector = Collector::new(source, manifest.input, limits, started.as_millis() as u64);
     let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::MEMORY_BYTES_MIN;
-use etg_core::{Format, Rule, StreamId};
+use etg_core::{Format, Rule, Settings, StreamId};
 use etg_kafka::Edge;
 use etg_source::{SourceError, check_cursor};
 use etg_store::{Location, Manifest, Store};
+use tracing::warn;
 
 use crate::config::{self, Config};
 use crate::flags::bounds::{self, BoundsFlags};
@@ -45,7 +46,8 @@ pub async fn run(args: &Args) -> Result<(Store, Manifest)> {
     let wanted = args.wanted().await?;
     let store = create(&args.store.location).await?;
     let manifest = store.initialise(&wanted).await?;
-    args.check_fits(&store, &manifest, &wanted).await?;
+    let current = args.check_fits(&store, &manifest, &wanted).await?;
+    warn_if_outdated(&current, &wanted.settings);
     Ok((store, manifest))
 }
 
@@ -71,40 +73,57 @@ impl Args {
         Ok(Manifest { streams, ..self.settings()? })
     }
 
-    /// Does all that [`run`] does, short of making the store. Returns its manifest if it exists.
+    /// Does all that [`run`] does, short of making the store. If that exists, it returns its manifest
+    /// with the current settings in place of the first.
     pub async fn try_store(&self, wanted: &Manifest) -> Result<(Option<Manifest>, String)> {
         let location = &self.store.location;
         if location.open()?.is_some() {
             let store = create(location).await?;
             if let Some(manifest) = store.manifest().await? {
-                self.check_fits(&store, &manifest, wanted).await?;
-                return Ok((Some(manifest), format!("{location} was made with these settings")));
+                let settings = self.check_fits(&store, &manifest, wanted).await?;
+                let finding = match settings == wanted.settings {
+                    true => format!("{location} has these settings"),
+                    false => format!(
+                        "{location} was reconfigured, and goes on with {}",
+                        bounds::all_flags(&settings)
+                    ),
+                };
+                return Ok((Some(Manifest { settings, ..manifest }), finding));
             }
         }
         Ok((None, format!("{location} is new; `etg init` makes it")))
     }
 
-    async fn check_fits(&self, store: &Store, stored: &Manifest, wanted: &Manifest) -> Result<()> {
+    /// Returns the store's current settings.
+    async fn check_fits(
+        &self,
+        store: &Store,
+        stored: &Manifest,
+        wanted: &Manifest,
+    ) -> Result<Settings> {
         self.streams.check(stored)?;
-        check_settings(stored, wanted)?;
+        let current = check_settings(store, stored, wanted).await?;
         check_names(stored, wanted)?;
         // Streams that are named are on other machines, whose collectors check them.
         if self.stream_names.is_empty() {
             let source = self.streams.open(stored, &EndFlags::default(), MEMORY_BYTES_MIN)?;
             check_streams(store, stored, &*source).await?;
         }
-        Ok(())
+        Ok(current)
     }
 }
 
-/// Keeps a node from starting with a configuration file that says other than its store.
-pub fn check_config(stored: &Manifest, cli: &clap::Command) -> Result<()> {
+/// Keeps a node from starting with a configuration file that has settings which its store never had.
+pub async fn check_config(store: &Store, stored: &Manifest, cli: &clap::Command) -> Result<()> {
     let Some(path) = config::path() else { return Ok(()) };
     // A file that could not make a store, such as one with only addresses, has nothing to disagree on.
     let Ok(init) = Config::load(&path, cli)?.args::<Args>(cli, "init") else {
         return Ok(());
     };
-    check_settings(stored, &init.settings()?).with_context(|| format!("in {}", path.display()))
+    let (wanted, place) = (init.settings()?, || format!("in {}", path.display()));
+    let current = check_settings(store, stored, &wanted).await.with_context(place)?;
+    warn_if_outdated(&current, &wanted.settings);
+    Ok(())
 }
 
 async fn create(location: &Location) -> Result<Store> {
@@ -119,31 +138,44 @@ async fn create(location: &Location) -> Result<Store> {
     Ok(store)
 }
 
-fn check_settings(stored: &Manifest, wanted: &Manifest) -> Result<()> {
+/// Returns the store's current settings. It accepts any reach, lookback, hold and rules that the store
+/// has had, so that a command line or a file from before `etg reconfigure` still starts a node.
+async fn check_settings(store: &Store, stored: &Manifest, wanted: &Manifest) -> Result<Settings> {
     ensure!(
         stored.input == wanted.input,
         "the store was made with --input {}, not {}; give that input, or start a new store",
         stored.input,
         wanted.input
     );
+    let (log, wanted) = (store.settings_log(stored).await?, &wanted.settings);
+    let current = &log[log.len() - 1];
+    let has = if log.len() == 1 { "was made with" } else { "now has" };
     ensure!(
-        (stored.settings.bounds, &stored.settings.hold)
-            == (wanted.settings.bounds, &wanted.settings.hold),
-        "the store was made with {}, not {}; give the same, or start a new store",
-        bounds::flags(&stored.settings),
-        bounds::flags(&wanted.settings),
+        log.iter().any(|had| had.bounds.reach == wanted.bounds.reach)
+            && log.iter().any(|had| had.bounds.lookback == wanted.bounds.lookback)
+            && log.iter().any(|had| had.hold == wanted.hold),
+        "the store {has} {}, not {}; give the same, or change it with `etg reconfigure`",
+        bounds::flags(current),
+        bounds::flags(wanted),
     );
-    if stored.settings.error_rules != wanted.settings.error_rules {
-        let flags: Vec<_> = stored
-            .settings
-            .error_rules
-            .iter()
-            .map(|rule| format!("--error-rule '{rule}'"))
-            .collect();
+    if log.iter().all(|had| had.error_rules != wanted.error_rules) {
+        let flags: Vec<_> =
+            current.error_rules.iter().map(|rule| format!("--error-rule '{rule}'")).collect();
         let flags = if flags.is_empty() { "no --error-rule".into() } else { flags.join(" ") };
-        bail!("the store was made with other error rules; give {flags}, or start a new store");
+        bail!(
+            "the store {has} other error rules; give {flags}, or change them with `etg reconfigure`"
+        );
     }
-    Ok(())
+    Ok(current.clone())
+}
+
+fn warn_if_outdated(current: &Settings, wanted: &Settings) {
+    if current != wanted {
+        warn!(
+            "the store was reconfigured, so its settings apply and not those given here: {}",
+            bounds::all_flags(current)
+        );
+    }
 }
 
 fn check_names(stored: &Manifest, wanted: &Manifest) -> Result<()> {

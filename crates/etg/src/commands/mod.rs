@@ -11,6 +11,7 @@ mod export;
 mod init;
 mod positions;
 mod query;
+mod reconfigure;
 mod repair;
 mod show;
 mod status;
@@ -22,7 +23,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
-use crate::terminal;
+use crate::{log, terminal};
 
 // In the order of `--help`: trying it, reading traces, running on many machines, repairing.
 #[derive(Subcommand)]
@@ -49,6 +50,8 @@ pub enum Command {
     Check(check::Args),
     /// Make or check a store, for nodes that are started by hand
     Init(init::Args),
+    /// Change the reach, the lookback, the hold or the error rules, also while the cluster runs
+    Reconfigure(reconfigure::Args),
     /// Make certificates for mutual TLS between nodes
     Certs(certs::Args),
     /// Run one collector
@@ -81,7 +84,11 @@ pub fn run(command: Command, mut cli: clap::Command) -> Result<ExitCode> {
         Command::Top(flags) => block_on(status::top::run(flags)),
         Command::Export(command) => block_on(export::run(command)),
         Command::Check(args) => return block_on(check::run(args, &cli)),
-        Command::Init(args) => block_on(init::run(&args)).map(drop),
+        Command::Init(args) => {
+            log::start("init".into());
+            block_on(init::run(&args)).map(drop)
+        }
+        Command::Reconfigure(args) => block_on(reconfigure::run(args)),
         Command::Certs(args) => certs::run(&args),
         Command::Collector(args) => block_on(collector::run(args, &cli)),
         Command::Assembler(args) => block_on(assembler::run(args, &cli)),

@@ -18,7 +18,7 @@ const READ_BYTES: usize = 64 << 10;
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits 0 if the store is right and complete, 4 if it is right so far but \
-    unfinished or thinned by retention, and 1 if it is wrong or cannot be checked.")]
+    unfinished, thinned by retention or made under changing error rules, and 1 if it is wrong or cannot be checked.")]
 pub struct Args {
     #[command(flatten)]
     streams: StreamsFlags,
@@ -29,20 +29,26 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let (store, manifest) = args.store.open().await?;
     args.streams.check(&manifest)?;
-    let rules: Vec<_> = manifest.settings.error_rules.iter().map(ToString::to_string).collect();
+    // The streams do not show which revision of the settings a span came under. So the output is held
+    // to what all revisions promise alike.
+    let log = store.settings_log(&manifest).await?;
+    let rules = log.iter().flat_map(|settings| &settings.error_rules);
+    let rules: Vec<_> = rules.map(ToString::to_string).collect();
+    let have_rules_changed = log.iter().any(|it| it.error_rules != manifest.settings.error_rules);
+    let has_lookback = log.iter().any(|settings| settings.bounds.lookback.is_some());
 
     // A running cluster may output spans that come after the streams are read here. So how much
     // of the output to check is settled first.
     let (mut so_far, mut late) = (ByteCount(0), Vec::new());
     let mut is_finished = store.has_ended().await?;
-    if manifest.settings.bounds.lookback.is_some() {
+    if has_lookback {
         // These first, so that the trace of each is among those checked.
         let mut records = Output::new(store.clone()).with_sections(Sections::Late);
         is_finished = cat::copy(&mut records, &mut late).await?;
     }
     if !is_finished {
         let is_all = cat::copy(&mut Output::new(store.clone()), &mut so_far).await?;
-        is_finished = is_all && manifest.settings.bounds.lookback.is_none();
+        is_finished = is_all && !has_lookback;
     }
     let output_bytes = if is_finished { u64::MAX } else { so_far.0 };
     let input = manifest.input.to_string().parse()?;
@@ -59,10 +65,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     };
     let (spans, malformed) = (expected.spans(), expected.malformed());
     // The streams do not show when a span entered them, so only a reach in lines can be judged.
-    if let Some(reach) = manifest.settings.bounds.lines_alone() {
+    if let Some(reach) = log.iter().filter_map(|settings| settings.bounds.lines_alone()).min() {
         expected = expected.with_reach(reach);
     }
-    if manifest.settings.bounds.lookback.is_some() {
+    if has_lookback {
         expected = expected.with_late_records(&late[..])?;
     }
     let report = check(store.clone(), output_bytes, expected).await?;
@@ -77,6 +83,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             out,
             "retention has deleted {low_watermark} windows, so {due} absent traces prove nothing"
         )?;
+    } else if have_rules_changed && due > 0 {
+        writeln!(out, "the error rules were changed, so {due} absent traces prove nothing")?;
     } else if is_finished {
         writeln!(out, "{report}{}", if is_right { "; the store is complete" } else { "" })?;
         return Ok(if is_right { ExitCode::SUCCESS } else { ExitCode::FAILURE });

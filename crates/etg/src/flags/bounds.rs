@@ -56,17 +56,43 @@ impl BoundsFlags {
     /// With the defaults for `input` in files, or in Kafka if `is_topic`.
     pub fn resolve(&self, is_topic: bool, input: Format, rules: Vec<Rule>) -> Result<Settings> {
         let bounds = self.bounds(is_topic, input)?;
+        let defaults = Hold { millis: HOLD_MILLIS, silent_peers: Vec::new() };
+        Ok(Settings { hold: self.hold(input, bounds, defaults), ..Settings::new(bounds, rules) })
+    }
+
+    /// With the `current` settings of a store in place of the defaults.
+    pub fn apply(&self, current: &Settings, input: Format, rules: Vec<Rule>) -> Result<Settings> {
+        let or = |lines: Option<u64>, millis: Option<u64>, current: Distance| Distance {
+            lines: lines.or(current.lines),
+            millis: millis.or(current.millis),
+        };
+        let lookback = match (self.lookback_lines, self.lookback) {
+            (Some(0), _) | (_, Some(0)) => None,
+            (None, None) => current.bounds.lookback,
+            (lines, millis) => Some(or(lines, millis, current.bounds.lookback.unwrap_or_default())),
+        };
+        let bounds = checked(or(self.reach, self.reach_time, current.bounds.reach), lookback)?;
+        let hold = self.hold(input, bounds, current.hold.clone().unwrap_or_default());
+        Ok(Settings { hold, ..Settings::new(bounds, rules) })
+    }
+
+    fn hold(&self, input: Format, bounds: Bounds, defaults: Hold) -> Option<Hold> {
         let (is_otlp, is_in_time) = (input != Format::Lines, bounds.reach.lines.is_none());
-        let mut silent_peers = self.silent_peers.clone();
+        let mut silent_peers = if self.silent_peers.is_empty() {
+            defaults.silent_peers
+        } else {
+            self.silent_peers.clone()
+        };
         silent_peers.sort();
         silent_peers.dedup();
-        let hold = match (is_otlp, is_in_time) {
-            (true, true) => Some(Hold { millis: self.hold.unwrap_or(HOLD_MILLIS), silent_peers }),
+        match (is_otlp, is_in_time) {
+            (true, true) => {
+                Some(Hold { millis: self.hold.unwrap_or(defaults.millis), silent_peers })
+            }
             // Nothing is held, but windows must still tell each other of traces that are too large.
             (true, false) => bounds.lookback.map(|_| Hold::default()),
             (false, _) => None,
-        };
-        Ok(Settings { hold, ..Settings::new(bounds, rules) })
+        }
     }
 
     fn bounds(&self, is_topic: bool, input: Format) -> Result<Bounds> {
@@ -88,14 +114,24 @@ impl BoundsFlags {
             }),
             (lines, millis) => Some(Distance { lines, millis }),
         };
-        let Distance { lines, millis } = lookback.unwrap_or_default();
-        ensure!(
-            lines.is_none_or(|lines| reach.lines <= Some(lines))
-                && millis.is_none_or(|millis| reach.millis <= Some(millis)),
-            "the lookback is shorter than the reach; give a longer one, or 0 for none"
-        );
-        Ok(Bounds { reach, lookback })
+        checked(reach, lookback)
     }
+}
+
+fn checked(reach: Distance, lookback: Option<Distance>) -> Result<Bounds> {
+    let Distance { lines, millis } = lookback.unwrap_or_default();
+    ensure!(
+        lines.is_none_or(|lines| reach.lines <= Some(lines))
+            && millis.is_none_or(|millis| reach.millis <= Some(millis)),
+        "the lookback is shorter than the reach; give a longer one, or 0 for none"
+    );
+    Ok(Bounds { reach, lookback })
+}
+
+/// Formats all of `settings` as the flags that would produce them.
+pub fn all_flags(settings: &Settings) -> String {
+    let rules = settings.error_rules.iter().map(|rule| format!(" --error-rule '{rule}'"));
+    flags(settings) + &rules.collect::<String>()
 }
 
 /// Formats the bounds and the hold of `settings` as the flags that would produce them.

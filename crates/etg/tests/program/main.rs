@@ -22,6 +22,7 @@ mod monitoring;
 mod nodes;
 mod otlp;
 mod query;
+mod reconfigure;
 mod refusals;
 mod resume;
 mod retention;

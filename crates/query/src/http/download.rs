@@ -9,7 +9,7 @@ use axum::extract::{Path, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use etg_core::{Format, TraceId};
-use etg_otlp::JsonWriter;
+use etg_otlp::{Encoder, JsonWriter};
 use etg_store::{Checkpoint, NextTrace, Sections, Traces};
 use futures::SinkExt;
 use futures::channel::mpsc;
@@ -67,6 +67,7 @@ async fn send(
     sender: &mut mpsc::Sender<Result<Vec<u8>>>,
 ) -> Result<()> {
     let mut json = JsonWriter::default();
+    let mut encoder = Encoder::new(source.manifest.input, source.manifest.rules());
     for checkpoint in checkpoints {
         let traces = Traces::of_part(source.store.clone(), source.manifest.input, checkpoint);
         let mut traces = traces.with_sections(Sections::All);
@@ -81,7 +82,8 @@ async fn send(
             if as_lines {
                 bytes = piece.framed;
             } else {
-                piece.items().for_each(|item| json.push(&source.encoder, item, &mut bytes));
+                encoder.follow(&piece.plan);
+                piece.items().for_each(|item| json.push(&encoder, item, &mut bytes));
             }
             sender.send(Ok(bytes)).await?;
         }

@@ -42,8 +42,10 @@ pub async fn trace(
 /// written one span at a time, because a tree of JSON values would take far more memory.
 fn open_json_object(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
     let format = source.manifest.input;
-    let trace =
-        source.decoder.trace(loaded.items(format)).context("the trace has no readable span")?;
+    let trace = loaded
+        .decoder(format)
+        .trace(loaded.items(format))
+        .context("the trace has no readable span")?;
     let is_late: Vec<bool> = (loaded.records.iter())
         .flat_map(|record| format.items(&record.framed).map(|_| record.is_late))
         .collect();

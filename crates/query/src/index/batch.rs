@@ -5,6 +5,7 @@ use std::mem;
 use std::sync::Arc;
 
 use anyhow::Result;
+use etg_core::{Plan, Rule};
 use etg_store::{Checkpoint, StoredPlan};
 use etg_trace::{Decoder, Span, Trace, without_ids};
 use foldhash::HashSet;
@@ -44,6 +45,8 @@ pub struct Batcher {
     known_groups: HashSet<i64>,
     progress: IndexProgress,
     plan: Option<Arc<StoredPlan>>,
+    /// The rules that were last put into a batch.
+    error_rules: Option<Vec<Rule>>,
     pending: PendingTrace,
     copy: Vec<u8>,
     compressor: zstd::bulk::Compressor<'static>,
@@ -62,6 +65,7 @@ impl Batcher {
             known_groups,
             progress,
             plan,
+            error_rules: None,
             pending,
             copy,
             compressor,
@@ -116,6 +120,7 @@ impl Batcher {
             self.batch.bytes += ENTRY_BYTES + row.terms.len() + row.message.len();
             self.batch.rows.push(row);
         }
+        self.record_rules(&piece.plan);
         (self.progress.checkpoint, self.plan) = (piece.end, Some(piece.plan));
         if self.copy.len() >= COPY_BYTES { self.close_copy() } else { Ok(()) }
     }
@@ -126,6 +131,15 @@ impl Batcher {
         self.close_copy()?;
         self.progress.plan_hash = IndexProgress::hash_of(&plan);
         Ok(Some(Batch { progress: self.progress, ..mem::take(&mut self.batch) }))
+    }
+
+    /// The index keeps the rules itself, so that traces can be shown while the store is away.
+    fn record_rules(&mut self, plan: &Plan) {
+        if self.error_rules.as_ref().is_none_or(|rules| rules.iter().ne(plan.error_rules())) {
+            let lines = plan.error_rules().map(|rule| format!("{rule}\n"));
+            self.batch.error_rules.push((plan.window, lines.collect()));
+            self.error_rules = Some(plan.error_rules().cloned().collect());
+        }
     }
 
     fn close_copy(&mut self) -> Result<()> {

@@ -3,8 +3,10 @@
 use std::fmt;
 
 use anyhow::{Context, Result};
-use etg_core::{Format, TraceId, WindowId};
+use etg_core::{Format, Rule, Rules, TraceId, WindowId};
+use etg_otlp::Encoder;
 use etg_store::Checkpoint;
+use etg_trace::Decoder;
 
 use super::reader::Reader;
 use super::schema::weight;
@@ -20,6 +22,8 @@ pub struct Loaded {
     pub records: Vec<Stored>,
     /// Whether the trace lies near a gap in the streams, and so may lack spans.
     pub is_possibly_incomplete: bool,
+    /// The rules of the windows that have output it.
+    error_rules: Vec<Rule>,
     weight: usize,
 }
 
@@ -35,6 +39,16 @@ pub struct Stored {
 impl Loaded {
     pub fn items(&self, format: Format) -> impl Iterator<Item = &[u8]> {
         self.records.iter().flat_map(move |record| format.items(&record.framed))
+    }
+
+    /// A decoder that marks errors by the rules under which the trace was output.
+    pub fn decoder(&self, format: Format) -> Decoder {
+        Decoder::new(format, Rules::new(&self.error_rules))
+    }
+
+    /// An encoder that does the same.
+    pub fn encoder(&self, format: Format) -> Encoder {
+        Encoder::new(format, Rules::new(&self.error_rules))
     }
 
     /// The weight of the loaded spans, which is what counts against the memory limit.
@@ -101,8 +115,19 @@ impl Reader {
             loaded.weight += weight(weighted_bytes, spans);
             loaded.is_possibly_incomplete |= is_possibly_incomplete;
             loaded.records.push(Stored { checkpoint, is_late, spans, framed });
+            for rule in self.error_rules(checkpoint.window)? {
+                if !loaded.error_rules.contains(&rule) {
+                    loaded.error_rules.push(rule);
+                }
+            }
         }
         Ok(Some(loaded))
+    }
+
+    fn error_rules(&self, window: WindowId) -> Result<Vec<Rule>> {
+        let query = "SELECT rules FROM error_rules WHERE window <= ? ORDER BY window DESC LIMIT 1";
+        let (rules,): (String,) = self.rows(query, [window.0])?.pop().unwrap_or_default();
+        rules.split_terminator('\n').map(str::parse).collect::<Result<_, _>>().context(DamagedCopy)
     }
 
     fn copy(&self, row: i64, offset: usize, bytes: usize) -> Result<Vec<u8>> {

@@ -29,6 +29,8 @@ pub struct Row {
 /// What one transaction adds.
 #[derive(Default)]
 pub struct Batch {
+    /// New rows of the table `error_rules`.
+    pub error_rules: Vec<(etg_core::WindowId, String)>,
     pub progress: IndexProgress,
     pub rows: Vec<Row>,
     /// Runs of spans: the number of the run's last row, its uncompressed size, and its compressed

@@ -24,6 +24,9 @@ CREATE TABLE traces (
     message TEXT NOT NULL
 );
 
+-- The user's error rules, one to a line, for the traces from `window` up to that of the next row.
+CREATE TABLE error_rules (window INTEGER PRIMARY KEY, rules TEXT NOT NULL);
+
 -- The spans of consecutive rows, compressed together.
 CREATE TABLE copies (last_row INTEGER PRIMARY KEY, bytes INTEGER NOT NULL, zstd BLOB NOT NULL);
 

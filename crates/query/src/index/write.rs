@@ -37,6 +37,9 @@ impl Writer {
     pub fn add(&mut self, batch: &Batch) -> Result<()> {
         let sql = self.sql.transaction()?;
         add_rows(&sql, batch)?;
+        for (window, rules) in &batch.error_rules {
+            sql.execute("REPLACE INTO error_rules VALUES (?, ?)", params![window.0, rules])?;
+        }
         add_groups(&sql, batch)?;
         add_names(&sql, batch)?;
         count(&sql, batch.rows.iter().filter_map(|row| Some((row.group?, row.start_nanos))), 1)?;

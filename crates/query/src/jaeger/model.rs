@@ -64,14 +64,14 @@ pub fn write_trace(
     let first = loaded.items(format).next().and_then(|item| format.sort_key(item));
     let trace_id = first.map(|(first, _)| id(first)).unwrap_or_default();
     write!(json, r#"{{"traceID":"{trace_id}","spans":["#)?;
-    let mut processes = HashMap::new();
+    let (mut processes, encoder) = (HashMap::new(), loaded.encoder(format));
     for item in loaded.items(format) {
-        let Some((resource, scope, span)) = source.encoder.decoded_span(item) else { continue };
+        let Some((resource, scope, span)) = encoder.decoded_span(item) else { continue };
         json.extend((!processes.is_empty()).then_some(b','));
         let process = process(resource)?;
         let number = processes.len() + 1;
         let process_id = processes.entry(process).or_insert_with(|| format!("p{number}"));
-        let is_error = source.encoder.is_error(item);
+        let is_error = encoder.is_error(item);
         serde_json::to_writer(&mut *json, &convert(span, scope, is_error, &trace_id, process_id))?;
     }
     json.extend(br#"],"processes":{"#);

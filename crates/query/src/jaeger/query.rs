@@ -53,7 +53,8 @@ impl Query {
                 .flatten();
             let is_match = |loaded: &Loaded| {
                 let items = loaded.items(source.manifest.input);
-                let mut spans = items.filter_map(|item| source.decoder.span(item));
+                let decoder = loaded.decoder(source.manifest.input);
+                let mut spans = items.filter_map(|item| decoder.span(item));
                 spans.any(|span| self.criteria.matches_span(&span))
             };
             if let Some(loaded) = loaded.filter(is_match) {

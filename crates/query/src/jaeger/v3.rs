@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::{IntoResponse, Response};
+use etg_otlp::JsonWriter;
 use etg_trace::{Criteria, Trace};
 use serde_json::{Value, json};
 
@@ -74,8 +75,8 @@ pub async fn summaries(
     let (query, bytes_max) = (query(&params)?, app.limits.trace_bytes);
     let summaries = app.read(move |source, reader| {
         let (found, _) = query.run(source, reader, bytes_max)?;
-        let traces = found.iter().map(|loaded| loaded.items(source.manifest.input));
-        let traces = traces.filter_map(|items| source.decoder.trace(items));
+        let format = source.manifest.input;
+        let traces = found.iter().filter_map(|it| it.decoder(format).trace(it.items(format)));
         Ok(traces.map(|trace| summary(&trace)).collect::<Vec<_>>())
     });
     Ok(Json(json!({"summaries": summaries.await?})))
@@ -86,8 +87,15 @@ fn found(json: Option<Vec<u8>>) -> Result<Response, Failure> {
 }
 
 fn otlp(source: &Source, traces: &[Loaded]) -> Option<Vec<u8>> {
-    let items = traces.iter().flat_map(|loaded| loaded.items(source.manifest.input));
-    (!traces.is_empty()).then(|| [br#"{"result":"#, &source.encoder.json(items)[..], b"}"].concat())
+    let (format, mut writer) = (source.manifest.input, JsonWriter::default());
+    let mut json = br#"{"result":"#.to_vec();
+    for loaded in traces {
+        let encoder = loaded.encoder(format);
+        loaded.items(format).for_each(|item| writer.push(&encoder, item, &mut json));
+    }
+    writer.finish(&mut json);
+    json.push(b'}');
+    (!traces.is_empty()).then_some(json)
 }
 
 fn summary(trace: &Trace) -> Value {

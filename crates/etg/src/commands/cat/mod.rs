@@ -15,7 +15,7 @@ use etg_status::words::several;
 use etg_store::{Next, Output, Page, Sections, StoreError};
 use tracing::warn;
 
-use self::printer::{Lines, Printer};
+use self::printer::{Lines, Printer, Sink, Verbatim};
 use self::retry::RetryPolicy;
 use self::select::Selection;
 use self::tree::Tree;
@@ -61,8 +61,8 @@ pub async fn run(args: Args) -> Result<()> {
         if args.follow { args.store.wait().await? } else { args.store.open().await? };
     let (input, out) = (manifest.input, terminal::raw_stdout());
     let encoder = Encoder::new(input, manifest.rules());
-    let mut out: Box<dyn Write> = match (args.format, input) {
-        (Format::Items, _) | (Format::Lines, etg_core::Format::Lines) => Box::new(out),
+    let mut out: Box<dyn Sink> = match (args.format, input) {
+        (Format::Items, _) | (Format::Lines, etg_core::Format::Lines) => Box::new(Verbatim(out)),
         (Format::Lines, _) => Box::new(Printer { input, encoder, style: Lines, out }),
         (Format::OtlpJson, _) => {
             Box::new(Printer { input, encoder, style: JsonWriter::default(), out })
@@ -74,18 +74,20 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let sections = if args.late { Sections::Late } else { Sections::Traces };
     if !args.selection.is_everything() {
-        let copy = args.selection.copy((store, manifest), sections, args.follow, &mut out);
+        let copy = args.selection.copy((store, manifest), sections, args.follow, &mut *out);
         return terminal::ignore_closed(copy.await);
     }
     // Late records are a small share of their parts, so prefetching would mostly be wasted.
     let parts_ahead = if store.is_billed() && !args.late { PREFETCH_PARTS } else { 0 };
-    let mut output = Output::new(store).with_sections(sections).with_prefetch(parts_ahead);
-    let printed = copy_with_warnings(&mut output, args.follow, &mut out, Some(input)).await;
+    let mut output = Output::new(store.clone()).with_sections(sections).with_prefetch(parts_ahead);
+    let printed = copy_with_warnings(&mut output, args.follow, &mut *out, Some(input)).await;
     if let OutputCounts { late_records: late_records @ 1.., late_spans, .. } = output.counts() {
+        // The reach may have been changed since the store was made.
+        let latest = store.latest_plan().await.ok().flatten();
         warn!(
             "producers broke the reach of {}: `etg cat --late` prints {} with {} that came after \
              their traces were output",
-            manifest.settings.bounds.reach,
+            latest.as_ref().map_or(&manifest.settings, |plan| &plan.settings).bounds.reach,
             several(late_records, "late record"),
             several(late_spans, "span"),
         );
@@ -96,7 +98,7 @@ pub async fn run(args: Args) -> Result<()> {
 /// Writes the output so far to `out` as items, a page at a time. Returns whether the output has
 /// ended.
 pub async fn copy(output: &mut Output, out: &mut impl Write) -> Result<bool> {
-    copy_with_warnings(output, false, out, None).await
+    copy_with_warnings(output, false, &mut Verbatim(out), None).await
 }
 
 /// Like [`copy`], but waits for further output if `follow` is set. Given the store's `input`
@@ -104,7 +106,7 @@ pub async fn copy(output: &mut Output, out: &mut impl Write) -> Result<bool> {
 async fn copy_with_warnings(
     output: &mut Output,
     follow: bool,
-    out: &mut impl Write,
+    out: &mut dyn Sink,
     input: Option<etg_core::Format>,
 ) -> Result<bool> {
     let mut retry = RetryPolicy::new(follow);
@@ -118,6 +120,7 @@ async fn copy_with_warnings(
                 if let Some(input) = input.filter(|_| output.has_doubts()) {
                     warn_possibly_incomplete(input, &text, |id| output.doubts(id));
                 }
+                out.follow(output.current_part().0);
                 out.write_all(&text)?;
                 out.flush()?;
                 retry.record_progress();

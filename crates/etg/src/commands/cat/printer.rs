@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use etg_core::Format;
+use etg_core::{Format, Plan};
 use etg_otlp::{Encoder, JsonWriter};
 
 /// The output buffer is flushed at this size, even in the middle of a trace.
@@ -14,6 +14,33 @@ pub trait Style {
     fn span(&mut self, encoder: &Encoder, item: &[u8], out: &mut Vec<u8>);
     /// Takes the end of the trace.
     fn end_trace(&mut self, out: &mut Vec<u8>);
+}
+
+/// Where `etg cat` writes the pages of a store.
+pub trait Sink: Write {
+    /// Says which window the following pages belong to.
+    fn follow(&mut self, _plan: &Plan) {}
+}
+
+/// A sink that passes pages on as they are.
+pub struct Verbatim<W>(pub W);
+
+impl<W: Write> Write for Verbatim<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+impl<W: Write> Sink for Verbatim<W> {}
+
+impl<S: Style, W: Write> Sink for Printer<S, W> {
+    fn follow(&mut self, plan: &Plan) {
+        self.encoder.follow(plan);
+    }
 }
 
 /// A writer that must be given whole pages, and prints them in a [`Style`].

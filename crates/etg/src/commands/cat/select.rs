@@ -11,6 +11,7 @@ use etg_trace::{Criteria, Decoder, parse_duration_nanos};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
+use super::printer::Sink;
 use super::retry::RetryPolicy;
 use super::warnings::warn_possibly_incomplete;
 
@@ -124,7 +125,7 @@ impl Selection {
         (store, manifest): (Store, Manifest),
         sections: Sections,
         follow: bool,
-        out: &mut impl Write,
+        out: &mut dyn Sink,
     ) -> Result<()> {
         let mut at = self.start(&store, &manifest).await?;
         let mut traces = Traces::new(store, manifest.input, at).with_sections(sections);
@@ -203,7 +204,9 @@ impl TraceFilter {
         Self { criteria, decoder, buffered: Vec::new(), passes: None }
     }
 
-    fn take(&mut self, piece: TracePiece, out: &mut impl Write) -> std::io::Result<()> {
+    fn take(&mut self, piece: TracePiece, out: &mut dyn Sink) -> std::io::Result<()> {
+        self.decoder.follow(&piece.plan);
+        out.follow(&piece.plan);
         self.buffered.extend(&piece.framed);
         if self.passes.is_none() {
             self.passes = self.evaluate(&piece);

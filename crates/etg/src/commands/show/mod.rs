@@ -13,7 +13,7 @@ use std::fmt::Write;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use etg_core::{Format, Rules, StreamId, TraceId};
+use etg_core::{Format, StreamId, TraceId};
 use etg_status::StoredProgress;
 use etg_status::words::{count, sanitize, several};
 use etg_store::Manifest;
@@ -49,7 +49,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
     }
     let Some(stored) = stored else { return Ok(ExitCode::from(EXIT_NOT_THERE)) };
-    let decoder = Decoder::new(manifest.input, Rules::new(&stored.plan.settings.error_rules));
+    let decoder = Decoder::new(manifest.input, stored.plan.rules());
     let items = |framed| manifest.input.items(framed);
     let on_time = items(&stored.framed).filter_map(|item| decoder.span(item)).count();
     let trace = decoder.trace(items(&stored.framed).chain(items(&stored.late)));

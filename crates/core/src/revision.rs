@@ -1,0 +1,83 @@
+//! Changing the settings of a store that is in use.
+//!
+//! The store keeps a log of requested settings. Revision 0 is the manifest's, and `etg reconfigure`
+//! appends the others. The planner adopts the newest between two windows, and every plan records which
+//! revision it was made under. Assemblers know only the plans, so the output stays a function of the
+//! plans and the streams. With T as the time at which the planner adopted a revision:
+//!
+//! 1. **Whether a span is an error is decided once**, by the rules under which its block is indexed,
+//!    and the plans record the result. The window rule sees only those records. So a new rule cannot
+//!    find an error in a range that an earlier window has owned, which would make late records for a
+//!    trace that was never output. Nor can a removed rule take away the error that keeps a trace held,
+//!    or that stops it from being output again. Every span that enters after T gets the new rules.
+//! 2. **A larger reach, lookback or hold applies at once**, and is promised for the traces that begin
+//!    after T. It cannot be promised for earlier ones, because read ranges never move back over what
+//!    was released for deletion.
+//! 3. **A smaller one applies only once the old one has passed**, that is, when no trace that began
+//!    before T can have a span left for a later window. Until then, [`Plan::settings`](crate::Plan)
+//!    has the larger of both, which keeps the promise of either. For example, if the lookback is cut
+//!    from 5 minutes to 1, windows look back 5 minutes until they own what entered at T + 5 minutes.
+//! 4. **The measures never change.** A trace that keeps a reach in lines need not keep any reach in
+//!    time, and the other way round, so no "larger of both" exists for such a change.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Distance, LogicalTime, Position, Rule, Settings, WindowId};
+
+/// Which entry in the log of settings a plan was made under, and what is left of the earlier ones.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    /// The entry's number. It never decreases from one plan to the next.
+    pub number: u64,
+    /// The first window that was planned under it.
+    pub first_window: WindowId,
+    /// When the planner adopted it.
+    pub time: LogicalTime,
+    /// Everything that had entered any stream by then lies before this position. Unknown until all
+    /// of that is indexed.
+    pub position: Option<Position>,
+    /// Error rules that no longer apply to new blocks, but may have found errors that the window reads.
+    pub removed_rules: Vec<Rule>,
+    /// Set once the lookback has grown: what entered before this time may have been released by then.
+    pub kept_from: Option<LogicalTime>,
+}
+
+impl Revision {
+    /// Whether the store's settings were never changed.
+    pub fn is_first(&self) -> bool {
+        self.number == 0
+    }
+}
+
+/// Why some settings cannot follow others in one store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnsafeChange {
+    /// One reach has a measure that the other lacks.
+    #[error(
+        "the reach cannot change between lines and time, because a trace that keeps the one need not \
+         keep the other; change the measure that the store has ({0}), or start a new store"
+    )]
+    ReachMeasure(Distance),
+    /// The same for the lookback.
+    #[error(
+        "the lookback cannot change between lines and time, because a trace that is within the one \
+         need not be within the other; use the measure that the store has had ({0}), or start a new store"
+    )]
+    LookbackMeasure(Distance),
+}
+
+impl Settings {
+    /// Checks that these settings can be used in a store that has had the `earlier` ones.
+    pub fn check_can_follow(&self, earlier: &Self) -> Result<(), UnsafeChange> {
+        let measures = |distance: Distance| (distance.lines.is_some(), distance.millis.is_some());
+        if measures(self.bounds.reach) != measures(earlier.bounds.reach) {
+            return Err(UnsafeChange::ReachMeasure(earlier.bounds.reach));
+        }
+        match self.bounds.lookback.zip(earlier.bounds.lookback) {
+            Some((new, old)) if measures(new) != measures(old) => {
+                Err(UnsafeChange::LookbackMeasure(old))
+            }
+            _ => Ok(()),
+        }
+    }
+}

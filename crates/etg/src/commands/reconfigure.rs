@@ -1,0 +1,148 @@
+//! `etg reconfigure`: appends new settings to the store's log, and waits until a plan records them.
+//!
+//! The command never talks to the planner, so it works the same whether or not a cluster is running,
+//! and may be interrupted at any time. [`etg_core::Revision`] describes what happens at the change.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use etg_core::{Plan, Rule, Settings};
+use etg_status::{NodeState, Observer, Role, Verdict};
+use etg_store::{Manifest, Store, StoredPlan};
+use tracing::info;
+
+use super::status::ClusterFlags;
+use crate::flags::bounds::{self, BoundsFlags};
+use crate::{log, terminal};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A leader that is well records a change within this time. Only then do we ask whether there is one.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Only the settings that are given change, and the defaults above do not apply. \
+    With --config, the settings in the file count as given."
+)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterFlags,
+    #[command(flatten)]
+    bounds: BoundsFlags,
+    /// Forget all silent peers. Otherwise, those given with --silent-peer replace the present ones
+    #[arg(long)]
+    no_silent_peers: bool,
+    /// Also count spans with such a tag as errors, as in 'http.status_code>=500'. May be repeated. The
+    /// rules that are given replace the present ones
+    #[arg(long = "error-rule", value_name = "RULE")]
+    error_rules: Vec<Rule>,
+    /// Remove all rules that were added with --error-rule
+    #[arg(long)]
+    no_error_rules: bool,
+}
+
+impl Args {
+    fn apply(&self, manifest: &Manifest, current: &Settings) -> Result<Settings> {
+        let rules = match &self.error_rules[..] {
+            _ if self.no_error_rules => Vec::new(),
+            [] => current.error_rules.clone(),
+            given => given.to_vec(),
+        };
+        let mut settings = self.bounds.apply(current, manifest.input, rules)?;
+        if let Some(hold) = settings.hold.as_mut().filter(|_| self.no_silent_peers) {
+            hold.silent_peers.clear();
+        }
+        Ok(settings)
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    log::start("reconfigure".into());
+    let (store, manifest) = args.cluster.store.open().await?;
+    let observer = args.cluster.observer(store.clone(), manifest.clone())?.without_collectors();
+    let (revision, settings) = request(&args, &store, &manifest).await?;
+    if revision == 0 {
+        return Ok(());
+    }
+    terminal::print(&match await_plan(&store, &observer, revision).await? {
+        Some(plan) => describe_adoption(&plan, revision, &settings),
+        None => {
+            format!("no cluster is running, so revision {revision} applies at the next start\n")
+        }
+    })
+}
+
+/// Appends the changed settings to the log, unless they are its newest already. Returns them with
+/// their revision. If another command appends first, the flags are applied to its settings.
+async fn request(args: &Args, store: &Store, manifest: &Manifest) -> Result<(u64, Settings)> {
+    loop {
+        let planned = store.latest_plan().await?.map_or(0, |plan| plan.revision.number);
+        let log = store.settings_log(manifest).await?;
+        let (revision, current) = (log.len() as u64, &log[log.len() - 1]);
+        ensure!(
+            planned < revision,
+            "the store has lost revision {revision} of its settings; restore settings/ from a backup"
+        );
+        let wanted = args.apply(manifest, current)?;
+        let (old, new) = (bounds::all_flags(current), bounds::all_flags(&wanted));
+        if wanted == *current {
+            terminal::print(&format!("nothing changes; the settings are {old}\n"))?;
+            return Ok((revision - 1, wanted));
+        }
+        log.iter().try_for_each(|earlier| wanted.check_can_follow(earlier))?;
+        ensure!(
+            !store.has_ended().await?,
+            "the streams have ended, so no window is left to change"
+        );
+        if store.request_settings(revision, &wanted).await? {
+            terminal::print(&format!("before: {old}\nafter:  {new}\n"))?;
+            return Ok((revision, wanted));
+        }
+    }
+}
+
+/// A plan that was made under `revision` or a later one, or `None` if no assembler is there to make it.
+async fn await_plan(
+    store: &Store,
+    observer: &Observer,
+    revision: u64,
+) -> Result<Option<StoredPlan>> {
+    let (mut asked, mut last_condition) = (Instant::now(), None);
+    loop {
+        let has_ended = store.has_ended().await?;
+        let plan = store.latest_plan().await?.filter(|plan| plan.revision.number >= revision);
+        if plan.is_some() {
+            return Ok(plan);
+        }
+        ensure!(!has_ended, "the streams have ended before the change could apply");
+        if asked.elapsed() >= PATIENCE {
+            let status = observer.status().await;
+            let mut assemblers = status.nodes.iter().filter(|node| node.role == Role::Assembler);
+            if assemblers.all(|node| node.state == NodeState::Unreachable) {
+                return Ok(None);
+            }
+            let Verdict { condition, sentence } = status.verdict;
+            if last_condition.replace(condition) != Some(condition) {
+                info!("the change is stored, and waits for the next window. {sentence}");
+            }
+            asked = Instant::now();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn describe_adoption(plan: &Plan, revision: u64, requested: &Settings) -> String {
+    let (adopted, window) = (plan.revision.number, plan.revision.first_window);
+    if adopted > revision {
+        return format!(
+            "revision {revision} was overtaken by revision {adopted}, which applies from window {window} on\n"
+        );
+    }
+    let mut text = format!("revision {revision} applies from window {window} on\n");
+    if plan.settings != *requested {
+        let in_force = bounds::flags(&plan.settings);
+        text +=
+            &format!("until the traces that began before it are out, windows keep {in_force}\n");
+    }
+    text
+}

@@ -1,0 +1,197 @@
+//! `etg reconfigure`, on running and on stopped clusters.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Traffic, World, count_traces, linger, span, wait_for};
+
+#[track_caller]
+fn reconfigure(world: &World, flags: &str) -> String {
+    let mut command = world.etg(&format!("reconfigure --store store {flags}"));
+    String::from_utf8(command.succeeds().stdout()).unwrap()
+}
+
+fn kill_leader(world: &World) {
+    let is_leader = |node: &&Value| node["state"] == "planning";
+    let leader = wait_for("a leader", || {
+        let status = world.json("status");
+        status["nodes"].as_array()?.iter().find(is_leader)?["id"].as_u64()
+    });
+    world.assemblers()[leader as usize].kill();
+}
+
+/// Ends the traffic also if the test fails, which would otherwise wait for its thread for ever.
+struct StopOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+#[test]
+fn under_traffic_and_with_leaders_killed_every_trace_comes_out_once_and_whole() {
+    let (world, source) = (World::new(3), World::new(3));
+    let mut up = world.up_live("--collectors 3 --assemblers 2 --reach 100");
+    let (is_over, written) = (AtomicBool::new(false), AtomicU64::new(0));
+    // A world cannot be shared, so the traffic's thread gets one whose streams are links to ours.
+    for stream in 0..3 {
+        std::fs::remove_file(source.stream(stream)).unwrap();
+        std::os::unix::fs::symlink(world.stream(stream), source.stream(stream)).unwrap();
+    }
+    thread::scope(|scope| {
+        let (is_over, written, _stop) = (&is_over, &written, StopOnDrop(&is_over));
+        scope.spawn(move || {
+            while !is_over.load(Relaxed) {
+                let from = written.load(Relaxed);
+                Traffic::SMALL.append(&source, from..from + 40);
+                written.store(from + 40, Relaxed);
+                thread::sleep(Duration::from_millis(20));
+            }
+        });
+        let changes = [
+            "--reach 400",
+            "--reach 100 --lookback-lines 2000",
+            "--reach 250 --lookback-lines 0",
+            "--reach 100",
+        ];
+        for (revision, flags) in (1..).zip(changes) {
+            let mut command = world.etg(&format!("reconfigure --store store {flags}"));
+            if revision % 2 == 0 {
+                kill_leader(&world);
+            }
+            command.succeeds();
+            let adopted = format!("revision {revision} applies from window");
+            up.runs_until(&adopted, || reconfigure(&world, flags).contains(&adopted));
+        }
+        world.await_status("the old reach to pass", |status| status["reach"] == "100 lines");
+    });
+    assert!(count_traces(&world.finish(&mut up)) > 0);
+    assert_eq!(world.etg("cat --store store --late").succeeds().stdout(), b"");
+    world.etg("verify --streams streams --store store").succeeds();
+}
+
+#[test]
+fn a_trace_in_flight_keeps_the_old_reach_and_a_later_one_gets_the_new() {
+    let world = World::new(1);
+    let mut up = world.up_live("--collectors 1 --reach 50");
+    let (error, rest) = (span("a", 1, "pay", "error=1"), span("a", 2, "web", ""));
+    world.append(0, &error);
+    let said = reconfigure(&world, "--reach 5");
+    assert!(said.contains("windows keep --reach 50"), "{said}");
+    world.pad_streams(40);
+    linger(2);
+    world.append(0, &rest);
+    world.pad_streams(200);
+    assert_eq!(world.await_traces(&mut up, 1), (error + &rest + "\n").as_bytes());
+
+    world.await_status("the old reach to pass", |status| status["reach"] == "5 lines");
+    world.append(0, span("b", 1, "pay", "error=1"));
+    world.pad_streams(5);
+    world.await_traces(&mut up, 2);
+}
+
+#[test]
+fn a_rule_applies_to_the_spans_that_enter_after_the_change() {
+    let world = World::new(1);
+    let mut up =
+        world.up_live("--collectors 2 --reach-time 200ms --lookback 1h --error-rule old=1");
+    let [a, b] = [("a", "old=1"), ("b", "new=1")].map(|(id, tags)| span(id, 1, "before", tags));
+    world.append(0, b.clone() + &a);
+    world.await_traces(&mut up, 1);
+    reconfigure(&world, "--error-rule new=1");
+
+    let [a_again, b_goes_on, c, d] = [("a", "new=1"), ("b", ""), ("c", "old=1"), ("d", "new=1")]
+        .map(|(id, tags)| span(id, 2, "after", tags));
+    world.append(0, a_again.clone() + &b_goes_on + &c + &d);
+    world.await_traces(&mut up, 2);
+    world.end_streams();
+    up.succeeds();
+    assert_eq!(world.cat(), format!("{a}\n{d}\n").as_bytes());
+    let late = world.etg("cat --store store --format lines --late").succeeds().stdout();
+    assert_eq!(late, format!("{a_again}\n").as_bytes());
+
+    // Readers mark the errors of each trace by the rules of its own window.
+    let json = world.etg("cat --store store --format otlp-json").succeeds().stdout();
+    let json = String::from_utf8(json).unwrap();
+    assert_eq!(json.lines().filter(|trace| trace.contains(r#""code":2"#)).count(), 2, "{json}");
+    let mut verify = world.etg("verify --streams streams --store store");
+    assert_eq!(verify.exits().code(), Some(4));
+}
+
+#[test]
+fn a_held_trace_outlives_its_rule_its_hold_and_its_lookback() {
+    let world = World::new(1);
+    let flags =
+        "--input otlp-json --reach-time 200ms --lookback 1s --hold 1h --error-rule code=500";
+    let mut up = world.up_live(&format!("--collectors 1 {flags}"));
+    let append = |span_id: &str, parent_id: &str, code: &str| {
+        let span = json!({
+            "traceId": "a".repeat(32), "spanId": span_id.repeat(16), "parentSpanId": parent_id.repeat(16),
+            "name": "pay", "kind": 1, "startTimeUnixNano": "1", "endTimeUnixNano": "2",
+            "attributes": [{"key": "code", "value": {"stringValue": code}}],
+        });
+        world.append(
+            0,
+            format!("{}\n", json!({"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]})),
+        );
+    };
+    // Its parent is missing, so it is held.
+    append("2", "1", "500");
+    linger(3);
+    reconfigure(&world, "--no-error-rules --hold 0s --lookback 0");
+    linger(4);
+    assert_eq!(world.cat(), b"");
+
+    append("1", "", "200");
+    let output = world.await_traces(&mut up, 1);
+    assert_eq!(
+        output.iter().filter(|&&byte| byte == b'\n').count(),
+        3,
+        "two spans and an empty line"
+    );
+    world.end_streams();
+    up.succeeds();
+    assert_eq!(world.cat(), output);
+}
+
+#[test]
+fn a_stopped_cluster_gets_the_change_at_its_next_start_whatever_earlier_flags_it_is_given() {
+    let world = World::new(1);
+    world.etg("init --streams streams --store store --reach 5").succeeds();
+    let refusal = world.up("--reach 9").fails();
+    assert!(refusal.contains("--reach 5") && refusal.contains("etg reconfigure"), "{refusal}");
+    assert!(world.up("--reach 5 --error-rule a=b").fails().contains("etg reconfigure"));
+
+    assert!(reconfigure(&world, "--reach 9 --error-rule a=b").contains("at the next start"));
+    let trace = [span("a", 1, "pay", "a=b"), span("a", 2, "web", "")];
+    world.append(0, trace.join(&"\n".repeat(8)));
+    world.end_streams();
+    let log = world.up("--collectors 1 --reach 5").succeeds().stderr();
+    assert!(log.contains("reconfigured") && log.contains("--reach 9 --error-rule 'a=b'"), "{log}");
+    assert_eq!(world.cat(), (trace.concat() + "\n").as_bytes());
+
+    let log = world.up("--collectors 1 --reach 9 --error-rule a=b").succeeds().stderr();
+    assert!(!log.contains("reconfigured"), "{log}");
+    assert!(world.up("--reach 7").fails().contains("now has --reach 9"));
+    assert!(world.etg("reconfigure --store store --reach 7").fails().contains("have ended"));
+}
+
+#[test]
+fn what_cannot_be_done_safely_is_refused_and_leaves_no_trace() {
+    let world = World::new(1);
+    world.etg("init --streams streams --store store --reach-time 2s").succeeds();
+    for (flags, reason) in [
+        ("--reach 100", "between lines and time"),
+        ("--lookback-lines 100", "between lines and time"),
+        ("--reach-time 1m", "shorter than the reach"),
+    ] {
+        let refusal = world.etg(&format!("reconfigure --store store {flags}")).fails();
+        assert!(refusal.contains(reason), "{flags}: {refusal}");
+    }
+    assert!(reconfigure(&world, "--reach-time 2s").contains("nothing changes"));
+    assert!(!world.path("store/settings").exists());
+}

@@ -1,0 +1,47 @@
+//! The log of requested settings. Revision 0 is in the manifest, and revision N in `settings/N`.
+
+use etg_core::Settings;
+use object_store::path::Path;
+
+use crate::envelope::Envelope;
+use crate::{Manifest, Store, StoreError};
+
+fn settings_name(revision: u64) -> Path {
+    format!("settings/{revision:06}").into()
+}
+
+impl Store {
+    /// All settings that were ever requested, by revision. The last are the current ones.
+    pub async fn settings_log(&self, manifest: &Manifest) -> Result<Vec<Settings>, StoreError> {
+        let mut log = vec![manifest.settings.clone()];
+        while let Some(settings) = self.settings(log.len() as u64).await? {
+            log.push(settings);
+        }
+        Ok(log)
+    }
+
+    /// The newest revision and its settings, unless it is older than `from` or is the manifest's. If
+    /// there is none, that takes one request.
+    pub async fn newest_settings(&self, from: u64) -> Result<Option<(u64, Settings)>, StoreError> {
+        let from = from.max(1);
+        let newest = self.first_absent(from, settings_name).await? - 1;
+        if newest < from {
+            return Ok(None);
+        }
+        Ok(self.settings(newest).await?.map(|settings| (newest, settings)))
+    }
+
+    /// Appends `settings` to the log as `revision`, which must be the length of the log as the caller
+    /// has read it. Returns `false` if someone else has taken that number since.
+    pub async fn request_settings(
+        &self,
+        revision: u64,
+        settings: &Settings,
+    ) -> Result<bool, StoreError> {
+        self.create(&settings_name(revision), &Envelope::of_json(settings)).await
+    }
+
+    async fn settings(&self, revision: u64) -> Result<Option<Settings>, StoreError> {
+        self.get_as(&settings_name(revision), |object| object.json()).await
+    }
+}
