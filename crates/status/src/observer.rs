@@ -1,6 +1,6 @@
 //! Taking a snapshot from outside the cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -105,7 +105,9 @@ impl Observer {
         }
         let no_detail = Detail::default();
         let detail = planner.map_or(&no_detail, |planner| &planner.detail);
+        let warnings = assemblers.iter().flatten().filter_map(|report| report.warning.clone());
         let mut status = ClusterStatus {
+            warnings: Vec::from_iter(BTreeSet::from_iter(warnings)),
             time_millis: now_millis(),
             reach: self.manifest.settings.bounds.reach.to_string(),
             unread_unit: unread_unit(&self.manifest).into(),
@@ -152,9 +154,12 @@ impl Observer {
                 Counts::new(&status.streams, stored.output, stored.windows, stored.windows_open);
             if stored.has_ended {
                 status.oldest_error_seconds = Some(0.0);
-                if let Some(malformed) = malformed_input(&self.manifest, status.counts) {
-                    status.verdict = malformed;
-                }
+            }
+            match malformed_input(&self.manifest, status.counts) {
+                Some(malformed) if stored.has_ended => status.verdict = malformed,
+                // Whoever gets the cluster going again should learn that this alone will not help.
+                Some(malformed) => status.verdict.sentence += &format!(" {}", malformed.sentence),
+                None => {}
             }
         }
         if !is_running {
@@ -178,7 +183,7 @@ fn without_planner(
         (_, Some(halt)) => Halted.because(format!("The cluster has halted: {halt}.")),
         (Err(error), _) => StoreUnavailable.because(format!("No leader answers, and {error}.")),
         _ if is_running => NoPlanner.because("No assembler is planning, so nothing is being read."),
-        _ if !has_info => {
+        (Ok(stored), _) if !has_info && stored.windows == 0 => {
             Stopped.because("No cluster has worked on this store yet; start `etg up`.")
         }
         _ if lacks_tls => {
@@ -201,7 +206,9 @@ fn sanitized(mut status: ClusterStatus) -> ClusterStatus {
     let names = status.streams.iter_mut().map(|stream| &mut stream.name);
     let of_nodes =
         status.nodes.iter_mut().flat_map(|node| node.problem.iter_mut().chain([&mut node.address]));
-    for text in names.chain(of_nodes).chain([&mut status.verdict.sentence]) {
+    for text in
+        names.chain(of_nodes).chain(&mut status.warnings).chain([&mut status.verdict.sentence])
+    {
         *text = sanitize(text, TEXT_CHARS_MAX);
     }
     status
