@@ -22,6 +22,7 @@ was doing other work too. Every answer was right.
 - [Windows by time](windows-by-time.md): time is what the planner saw, by a clock that can only run slow.
 - [Late spans](late-spans.md): lateness follows from the plan like all else, and the horizon is 30 s by default.
 - [When a real trace is over](when-a-real-trace-is-over.md): when nothing has arrived for 6 s and no span is awaited. Modelled on real SDKs.
+- [Changing the settings](reconfigure.md): a log of requests in the store, and the larger of old and new until the old has passed.
 - [Where to hold a trace](where-to-hold.md): in the assemblers, as a list that each window hands on to the next.
 
 ## Reading

@@ -7,6 +7,7 @@ mod catch_up;
 mod dense;
 mod index;
 mod jaeger;
+mod rules;
 
 use std::fs;
 
