@@ -45,7 +45,8 @@ pub struct Plan {
     /// [`Evidence`](crate::Evidence). Earlier windows have done so for traces that begin below
     /// `early.start`, and this one does for those that begin below `early.end`.
     pub early: Range<Position>,
-    /// Where the last of those earlier windows stopped reading: `early.start` plus the reach that it had.
+    /// The last of those earlier windows has read all streams up to here: `early.start` plus the reach
+    /// that it had.
     #[serde(default)]
     pub early_read_end: Position,
     /// The oldest plan that lists a block which this window, or a later one, may read.

@@ -137,12 +137,7 @@ impl Planner {
             && windows.bounds.lines_alone().is_some()
             && windows.bounds.lookback.is_none()
             && windows.estimate(end, &read_end).errors > 0;
-        // Later windows go by one position for what this one could see. Just after a change of the
-        // reach, some stream may be read beyond that.
-        let reach_lines = windows.bounds.reach.lines.unwrap_or(0);
-        let is_read_evenly = |&end: &Position| read_end.iter().all(|&it| it <= end + reach_lines);
-        let early_end =
-            windows.watermark_by_lines().filter(|_| outputs_early).filter(is_read_evenly);
+        let early_end = windows.watermark_by_lines().filter(|_| outputs_early);
         let early_read_end = self.stored.as_deref().map_or(Position(0), early_read_end_after);
         let early = early_start..early_end.unwrap_or_default().max(early_start);
         let wanted = windows.estimate(&start, if early.is_empty() { end } else { &read_end });

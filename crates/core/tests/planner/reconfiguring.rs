@@ -118,6 +118,25 @@ fn check(first: Bounds, world: &World) -> Result<(), TestCaseError> {
             prop_assert_eq!(all, places, "trace {}", trace);
         }
     }
+    check_read_ranges(&plans)
+}
+
+/// Read ranges never move back, and no plan claims to look back further than it does.
+fn check_read_ranges(plans: &Plans) -> Result<(), TestCaseError> {
+    for (plan, _) in plans {
+        let blocks = || {
+            let blocks = plans[..=plan.window.0 as usize].iter().flat_map(|(_, blocks)| blocks);
+            blocks.map(|entry| (entry, &plan.streams[entry.indexed.block.stream.index()]))
+        };
+        let released =
+            blocks().filter(|(entry, ranges)| entry.positions().end <= ranges.read.start);
+        let Some(released) = released.map(|(entry, _)| entry.entered.end).max() else { continue };
+        for (owned, _) in blocks().filter(|(entry, ranges)| entry.lines_at(&ranges.owned).is_some())
+        {
+            let lookback = plan.lookback_millis(owned.entered.end);
+            prop_assert!(lookback.is_none_or(|millis| released.plus(millis) <= owned.entered.end));
+        }
+    }
     for pair in plans.windows(2) {
         for (before, after) in pair[0].0.streams.iter().zip(&pair[1].0.streams) {
             prop_assert!(

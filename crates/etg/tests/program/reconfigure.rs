@@ -143,6 +143,8 @@ fn a_held_trace_outlives_its_rule_its_hold_and_its_lookback() {
     append("2", "1", "500");
     linger(3);
     reconfigure(&world, "--no-error-rules --hold 0s --lookback 0");
+    // A new span makes a window look at it again.
+    append("3", "1", "200");
     linger(4);
     assert_eq!(world.cat(), b"");
 
@@ -150,8 +152,8 @@ fn a_held_trace_outlives_its_rule_its_hold_and_its_lookback() {
     let output = world.await_traces(&mut up, 1);
     assert_eq!(
         output.iter().filter(|&&byte| byte == b'\n').count(),
-        3,
-        "two spans and an empty line"
+        4,
+        "three spans and an empty line"
     );
     world.end_streams();
     up.succeeds();
