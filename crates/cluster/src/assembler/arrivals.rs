@@ -1,6 +1,6 @@
 //! When the spans that a window reads entered their streams, as far as holding traces needs to know.
 
-use etg_core::{BlockEntry, LogicalTime, Malformed, Position, StreamId};
+use etg_core::{LogicalTime, Position, StreamId};
 
 use super::pull::Puller;
 use crate::protocol::CallError;
@@ -16,8 +16,10 @@ pub struct Arrivals {
 
 impl Arrivals {
     pub async fn of(puller: &Puller<'_>) -> Result<Self, CallError> {
-        let (plan, mut blocks) = (puller.plan, puller.plans.blocks(puller.plan));
-        let (mut streams, mut last_skipped) = (vec![Vec::new(); plan.streams.len()], None);
+        let (plan, mut blocks) =
+            (puller.plan, puller.plans.blocks_outside(puller.plan, puller.segments));
+        let mut streams = vec![Vec::new(); plan.streams.len()];
+        let mut last_skipped = puller.segments.iter().filter_map(|it| it.last_skipped(plan)).max();
         while let Some((_, entries)) = blocks.next().await? {
             for entry in entries.iter() {
                 let (stream, end) = (entry.indexed.block.stream.index(), entry.positions().end);
@@ -27,7 +29,7 @@ impl Arrivals {
                     times.pop_if(|&mut (_, entered)| entered == entry.entered.end);
                     times.push((end, entry.entered.end));
                 }
-                if has_skipped_spans(entry) && entry.lines_at(&ranges.read).is_some() {
+                if entry.indexed.has_skipped_spans() && entry.lines_at(&ranges.read).is_some() {
                     last_skipped = last_skipped.max(Some(entry.entered.end));
                 }
             }
@@ -41,10 +43,4 @@ impl Arrivals {
         let place = times.partition_point(|&(end, _)| end <= position);
         times.get(place).map(|&(_, entered)| entered).unwrap_or_default()
     }
-}
-
-/// A span without a valid trace ID belongs to no trace, but anything else that was skipped may have.
-fn has_skipped_spans(entry: &BlockEntry) -> bool {
-    let harmless = entry.indexed.malformed.iter().filter(|it| it.defect == Malformed::SpanTraceId);
-    (harmless.count() as u64) < entry.indexed.block.counts.malformed
 }

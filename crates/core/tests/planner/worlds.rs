@@ -10,7 +10,7 @@ use proptest::test_runner::TestRunner;
 
 use crate::model::{Move, Span, World};
 
-const STREAMS: usize = 3;
+const STREAMS: usize = 4;
 /// Fills the positions that no other trace has.
 pub const HEALTHY_TRACE: usize = 999;
 
@@ -49,12 +49,12 @@ fn traces(start_max: u64, spread: u64) -> impl Strategy<Value = Vec<TraceShape>>
 
 /// No trace's positions differ by more than `reach`. Streams grow unevenly, and stall now and then.
 pub fn worlds_in_lines(reach: u64) -> impl Strategy<Value = World> {
-    let pauses = vec(vec(prop_oneof![12 => 0..20u64, 1 => 100..200u64], 0..40), STREAMS);
+    let pauses = vec(vec(prop_oneof![12 => 0..20u64, 1 => 100..200u64], 0..40), 1..=STREAMS);
     let streams = (pauses, traces(40, reach)).prop_map(|(pauses, traces)| {
         let mut spans = BTreeMap::new();
         for (trace, (first, places)) in traces.into_iter().enumerate() {
             for (stream, distance, is_error) in places {
-                spans.entry((stream, first + distance)).or_insert((trace, is_error));
+                spans.entry((stream % pauses.len(), first + distance)).or_insert((trace, is_error));
             }
         }
         let lines = |(stream, pauses): (usize, Vec<u64>)| {

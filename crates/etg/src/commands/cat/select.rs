@@ -13,7 +13,7 @@ use tracing::warn;
 
 use super::printer::Sink;
 use super::retry::RetryPolicy;
-use super::warnings::warn_possibly_incomplete;
+use super::warnings::Warnings;
 
 /// A very large trace is matched against the criteria by this much of its beginning, and is then
 /// printed either whole or not at all.
@@ -126,10 +126,11 @@ impl Selection {
         sections: Sections,
         follow: bool,
         out: &mut dyn Sink,
+        warnings: Warnings,
     ) -> Result<()> {
         let mut at = self.start(&store, &manifest).await?;
         let mut traces = Traces::new(store, manifest.input, at).with_sections(sections);
-        let mut filter = TraceFilter::new(self.criteria(), &manifest);
+        let mut filter = TraceFilter::new(self.criteria(), &manifest, warnings);
         let (mut saved, mut retry) = ((None, Instant::now()), RetryPolicy::new(follow));
         loop {
             let mut next = traces.next().await;
@@ -193,15 +194,16 @@ impl Selection {
 struct TraceFilter {
     criteria: Criteria,
     decoder: Decoder,
+    warnings: Warnings,
     /// The pieces of the current trace, buffered until it is known whether the trace matches.
     buffered: Vec<u8>,
     passes: Option<bool>,
 }
 
 impl TraceFilter {
-    fn new(criteria: Criteria, manifest: &Manifest) -> Self {
+    fn new(criteria: Criteria, manifest: &Manifest, warnings: Warnings) -> Self {
         let decoder = Decoder::new(manifest.input, manifest.rules());
-        Self { criteria, decoder, buffered: Vec::new(), passes: None }
+        Self { criteria, decoder, warnings, buffered: Vec::new(), passes: None }
     }
 
     fn take(&mut self, piece: TracePiece, out: &mut dyn Sink) -> std::io::Result<()> {
@@ -211,7 +213,7 @@ impl TraceFilter {
         if self.passes.is_none() {
             self.passes = self.evaluate(&piece);
             if self.passes == Some(true) && !piece.doubts.is_empty() {
-                warn_possibly_incomplete(piece.format, &piece.framed, |_| piece.doubts);
+                self.warnings.report(&piece.framed, |_| piece.doubts);
             }
         }
         if piece.is_last {
