@@ -133,7 +133,9 @@ pub async fn delete_merged_indexes(assembler: &Assembler) -> Infallible {
         sleep(MERGED_INDEXES_INTERVAL).await;
         let first_plan_needed = assembler.leadership.lock().unwrap().as_ref().and_then(|planner| {
             let plan = planner.as_ref()?.oldest_plan()?;
-            plan.settings.bounds.lookback.map(|_| plan.first_plan_needed)
+            // Indexes may be left from a lookback that was turned off.
+            let may_have_any = plan.settings.bounds.lookback.is_some() || !plan.revision.is_first();
+            may_have_any.then_some(plan.first_plan_needed)
         });
         if let Some(first) = first_plan_needed.filter(|&first| first > deleted_before) {
             match assembler.store.delete_merged_indexes_before(first).await {

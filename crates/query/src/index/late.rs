@@ -10,7 +10,6 @@
 
 use anyhow::Result;
 use etg_core::{Format, TraceId};
-use etg_trace::Decoder;
 use rusqlite::{Transaction, params};
 
 use super::load::Loaded;
@@ -24,7 +23,7 @@ impl Writer {
     pub fn merge_late_records(
         &mut self,
         reader: &Reader,
-        (format, decoder): (Format, &Decoder),
+        format: Format,
         bytes_max: usize,
     ) -> Result<()> {
         let unmerged: Vec<(String, i64)> = reader.rows("SELECT id, first_row FROM unmerged", [])?;
@@ -52,7 +51,7 @@ impl Writer {
                 && merged_weight < bytes_max
                 && let Some(loaded) = reader.load(format, id, bytes_max)?
             {
-                merge(&sql, reader, (format, decoder), trace, &loaded)?;
+                merge(&sql, reader, format, trace, &loaded)?;
             }
         }
         sql.execute("DELETE FROM unmerged", [])?;
@@ -64,11 +63,11 @@ impl Writer {
 fn merge(
     sql: &Transaction,
     reader: &Reader,
-    (format, decoder): (Format, &Decoder),
+    format: Format,
     (row, group): (i64, i64),
     loaded: &Loaded,
 ) -> Result<()> {
-    let Some(trace) = decoder.trace(loaded.items(format)) else { return Ok(()) };
+    let Some(trace) = loaded.decoder(format).trace(loaded.items(format)) else { return Ok(()) };
     let completeness = loaded.completeness(format);
     let duration = signed(trace.duration_nanos());
     let start: i64 = sql
