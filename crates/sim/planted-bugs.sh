@@ -270,3 +270,46 @@ plant windows-grow-with-the-whole-lookback a_backlog_waits_no_longer \
 file=core/src/planner/history.rs
 plant oldest-summary-grows-for-ever with_many_partitions \
     'self.summaries[last].blocks + next.blocks <= blocks_max' 'place % 2 == 1'
+
+# Holding OTLP traces.
+file=core/src/planner/planning.rs
+plant held-traces-leave-the-read-range keeps_its_first_spans \
+    'self.carried.reads_from' 'None'
+plant planning-runs-ahead-of-the-list a_slow_list_of_held_traces \
+    'open.plan.may_carry()' 'false'
+plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
+    'self.carried.traces.div_ceil(CARRIED_PER_SHARD)' '0'
+
+file=core/src/id.rs
+plant last-overlapping-shard-is-missed different_numbers_of_shards \
+    'end.div_ceil(count.into())' 'end / u64::from(count)'
+
+file=store/src/retention.rs
+plant list-of-held-traces-goes retention_keeps_the_list \
+    'oldest.carried_parts > 0' 'false'
+
+file=cluster/src/assembler/pull.rs
+plant links-are-ignored a_consumer_in_another_trace \
+    'self.puller.plan.settings.reach_and_hold().is_some()' 'false'
+
+file=cluster/src/assembler/examine.rs
+plant last-window-holds-traces the_end_of_the_streams_releases \
+    'plan.settings.reach_and_hold().is_none() || plan.is_last()' 'plan.settings.reach_and_hold().is_none()'
+plant copies-count-as-arrivals copies_neither_prolong \
+    'kept.entered_by.min(entered_by)' 'kept.entered_by.max(entered_by)'
+plant copies-are-late copies_neither_prolong \
+    'kept.is_new && is_new' 'kept.is_new || is_new'
+plant reach-runs-from-first-span each_further_span_restarts \
+    'self.spans.iter().filter_map(|span| span.entered_by).max()' 'None'
+plant chatter-outlasts-the-hold each_further_span_restarts \
+    'time.min(limit)' 'time'
+plant cut-off-chatter-is-not-marked each_further_span_restarts \
+    'quiet_from.is_some() && hold.millis > reach' 'false'
+plant silent-peers-are-awaited a_silent_peer_is_not_awaited \
+    '&hold.silent_peers' '&hold.silent_peers[..0]'
+plant snapshots-are-not-written keeps_its_first_spans \
+    'is_shown.then_some(Section::Arriving)' 'None'
+plant traces-are-examined-by-chance pulled_by_chance \
+    '!trace.is_touched && !is_due(plan, due)' 'trace.bytes == 0 && !trace.is_touched && !is_due(plan, due)'
+plant large-trace-is-not-marked grows_too_large \
+    'could_be_held && !plan.is_last()' 'false'

@@ -17,8 +17,8 @@ use crate::record::Record;
 use crate::runtime::run;
 use crate::scenario::{Layout, Limits, Scenario};
 use crate::world::{
-    Arrival, Batching, FailingTrace, Outage, SdkSpan, SdkTraffic, Span, Stream, Timing,
-    Transaction, World,
+    Arrival, Batching, FailingTrace, Outage, Reconfiguration, SdkSpan, SdkTraffic, Span, Stream,
+    Timing, Transaction, World,
 };
 
 /// [`Script::traffic`] adds one line to each stream so often.
@@ -177,6 +177,14 @@ impl Script {
     pub fn hold_seconds(mut self, hold: f64) -> Self {
         self.sdk_traffic.get_or_insert_default().hold = seconds(hold);
         self.format(Format::OtlpProto)
+    }
+
+    /// An operator requests this reach, lookback and hold for a store that holds traces.
+    pub fn reconfigured_at(mut self, at: f64, reach: f64, lookback: f64, hold: f64) -> Self {
+        let bounds = Self::files(0).reach_seconds(reach).lookback_seconds(lookback).bounds;
+        let change = Reconfiguration { at: seconds(at), bounds, hold: seconds(hold) };
+        self.sdk_traffic.get_or_insert_default().changes.push(change);
+        self
     }
 
     /// So many nodes of each role.

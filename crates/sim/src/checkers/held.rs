@@ -6,11 +6,15 @@
 //! all that entered until then. If it is marked because the hold has expired, it must contain all that
 //! entered during the hold. From the first of these it follows that a trace is whole whenever each of
 //! its spans comes within a reach of the one before, or while the trace has an open end.
+//!
+//! If the settings change, the checkers do not work out which of them a trace met. The least of each
+//! setting says what is owed, and the greatest how long a trace may wait.
 
+use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use etg_core::{Doubt, OutputCounts};
+use etg_core::{Bounds, Doubt, OutputCounts};
 
 use super::held_output::{Entry, History};
 use super::violation::{Checker, Violation, ensure, first_violation};
@@ -27,12 +31,43 @@ struct Evidence<'a> {
     traffic: &'a SdkTraffic,
     record: &'a Record,
     histories: Vec<History<'a>>,
+    least: Times,
+    most: Times,
+}
+
+/// The settings of a store.
+#[derive(Clone, Copy, Debug)]
+struct Times {
     reach: Duration,
-    /// The reach, if that is longer.
     hold: Duration,
     /// The reach, if there is no lookback.
     lookback: Duration,
     has_lookback: bool,
+}
+
+impl Times {
+    fn new(bounds: Bounds, hold: Duration) -> Self {
+        let reach = millis(bounds.reach.millis.expect("a hold needs a reach in time"));
+        let lookback = bounds.lookback.and_then(|it| it.millis).map(millis);
+        Self { reach, hold, lookback: lookback.unwrap_or(reach), has_lookback: lookback.is_some() }
+    }
+
+    /// Takes each setting from the one of `self` and `other` that compares to the other as `wanted`.
+    fn extreme(self, other: Self, wanted: Ordering) -> Self {
+        let pick = |a: Duration, b| if a.cmp(&b) == wanted { a } else { b };
+        let is_mine = self.has_lookback.cmp(&other.has_lookback) == wanted;
+        Self {
+            reach: pick(self.reach, other.reach),
+            hold: pick(self.hold, other.hold),
+            lookback: pick(self.lookback, other.lookback),
+            has_lookback: if is_mine { self.has_lookback } else { other.has_lookback },
+        }
+    }
+
+    /// How long after its first error a trace is output in any case.
+    fn limit(self) -> Duration {
+        self.hold.max(self.reach)
+    }
 }
 
 pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
@@ -55,10 +90,12 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         ("open_ends_are_shown_promptly", open_ends_are_shown_promptly),
     ];
     first_violation(checkers, &evidence).map_err(|Violation { checker, detail }| {
-        let Evidence { reach, hold, lookback, has_lookback, .. } = evidence;
-        let lookback = has_lookback.then_some(lookback);
-        let settings = format!("reach {reach:?}, hold {hold:?} and lookback {lookback:?}");
-        Violation { checker, detail: format!("{detail}  with {settings}") }
+        let SdkTraffic { hold, garbage, changes, .. } = evidence.traffic;
+        let settings = Times::new(scenario.world.bounds, *hold);
+        Violation {
+            checker,
+            detail: format!("{detail}  with {settings:?}, {changes:?}, {garbage:?}"),
+        }
     })
 }
 
@@ -66,25 +103,24 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
 pub fn longest_wait(scenario: &Scenario, record: &Record) -> Duration {
     let Ok(evidence) = Evidence::new(scenario, record) else { return Duration::ZERO };
     let delays = evidence.histories.iter().filter_map(|history| evidence.delay(history));
-    delays.max().unwrap_or_default() + evidence.reach
+    delays.max().unwrap_or_default() + evidence.least.reach
 }
 
 impl<'a> Evidence<'a> {
     fn new(scenario: &'a Scenario, record: &'a Record) -> Result<Self, String> {
-        let (traffic, bounds) = (scenario.world.sdk_traffic.as_ref(), scenario.world.bounds);
-        let traffic = traffic.expect("the store holds traces");
-        let reach = millis(bounds.reach.millis.expect("a hold needs a reach in time"));
-        let lookback = bounds.lookback.and_then(|it| it.millis).map(millis);
-        Ok(Self {
-            scenario,
-            traffic,
-            record,
-            histories: History::of_all(traffic, record)?,
-            reach,
-            hold: traffic.hold.max(reach),
-            lookback: lookback.unwrap_or(reach),
-            has_lookback: lookback.is_some(),
-        })
+        let traffic = scenario.world.sdk_traffic.as_ref().expect("the store holds traces");
+        let first = Times::new(scenario.world.bounds, traffic.hold);
+        let [least, most] = [Ordering::Less, Ordering::Greater].map(|wanted| {
+            let later = traffic.changes.iter().map(|it| Times::new(it.bounds, it.hold));
+            later.fold(first, |extreme, times| extreme.extreme(times, wanted))
+        });
+        let histories = History::of_all(traffic, record)?;
+        Ok(Self { scenario, traffic, record, histories, least, most })
+    }
+
+    /// A hold of no more than the reach means that no trace is held.
+    fn always_holds(&self) -> bool {
+        self.least.hold > self.most.reach
     }
 
     /// Fails with the first trace of which `holds` is false.
@@ -126,14 +162,14 @@ impl<'a> Evidence<'a> {
         trace: &Entry,
         error: Duration,
     ) -> RangeInclusive<Duration> {
-        let until = if self.hold == self.reach || trace.is_marked(Doubt::TooLargeToHold) {
-            error + self.reach
-        } else if trace.is_marked(Doubt::HoldExpired) {
-            error + self.hold
+        let until = if trace.is_marked(Doubt::HoldExpired) {
+            error + self.least.limit()
+        } else if self.always_holds() && !trace.is_marked(Doubt::TooLargeToHold) {
+            history.last_entry(trace) + self.least.reach
         } else {
-            history.last_entry(trace) + self.reach
+            error + self.least.reach
         };
-        error.saturating_sub(self.lookback)..=until
+        error.saturating_sub(self.least.lookback)..=until
     }
 
     /// Whether the store may have forgotten the trace by the time of one of its errors. That takes an
@@ -144,8 +180,8 @@ impl<'a> Evidence<'a> {
             let (at, number) = pair[1];
             let was_output =
                 history.spans[number].entered() == Some(at) && trace.spans.contains(&number);
-            let came_while_held = self.hold > self.reach && (at <= seen_until || was_output);
-            at - pair[0].0 > self.lookback && !came_while_held
+            let came_while_held = self.always_holds() && (at <= seen_until || was_output);
+            at - pair[0].0 > self.least.lookback && !came_while_held
         })
     }
 
@@ -154,15 +190,17 @@ impl<'a> Evidence<'a> {
         let transactions =
             self.scenario.world.transactions().map(|it| it.during.end - it.during.start);
         let hidden_for = transactions.max().unwrap_or_default();
-        Some(self.scenario.limits.wait_max? - self.reach + hidden_for)
+        let first_reach = Times::new(self.scenario.world.bounds, self.traffic.hold).reach;
+        Some(self.scenario.limits.wait_max? - first_reach + hidden_for)
     }
 
     /// Whether the store must have seen all of a trace, and without an outage to extend its reach.
     fn is_plain(&self, history: &History, first_error: Duration, until: Duration) -> bool {
         let mut times = history.entries().chain(history.links.iter().copied());
         let mut outages = self.scenario.world.timing.iter().flat_map(|timing| &timing.outages);
-        times.all(|(_, at)| at + self.lookback >= first_error)
-            && outages.all(|it| until < it.during.start || it.during.end + self.reach < first_error)
+        times.all(|(_, at)| at + self.least.lookback >= first_error)
+            && outages
+                .all(|it| until < it.during.start || it.during.end + self.most.reach < first_error)
     }
 
     /// How long after it was due the trace was read. It is due when the hold expires, or when it is over
@@ -171,13 +209,15 @@ impl<'a> Evidence<'a> {
         let (trace, first_error) = history.traces.first().zip(history.first_error())?;
         let delay_max = self.delay_max()?;
         let is_over = |&time: &Duration| {
-            time >= first_error + self.reach
+            time >= first_error + self.most.reach
                 && !history.is_open_at(time)
-                && history.entries().all(|(_, at)| at + self.reach <= time || at > time + delay_max)
+                && history
+                    .entries()
+                    .all(|(_, at)| at + self.most.reach <= time || at > time + delay_max)
         };
-        let quiet_from = history.entries().map(|(_, at)| at + self.reach);
+        let quiet_from = history.entries().map(|(_, at)| at + self.most.reach);
         let times = quiet_from.chain(history.links.iter().map(|&(_, at)| at));
-        let due = times.filter(is_over).fold(first_error + self.hold, Duration::min);
+        let due = times.filter(is_over).fold(first_error + self.most.limit(), Duration::min);
         let delay = trace.read_at.saturating_sub(due.min(self.scenario.world.ends_at()));
         self.is_plain(history, first_error, trace.read_at).then_some(delay)
     }
@@ -227,7 +267,7 @@ fn never_cut_short(evidence: &Evidence) -> Result<(), String> {
     evidence.each(|history| match (&history.traces[..], &history.errors()[..]) {
         ([trace], &[(error, _)]) if !trace.is_marked(Doubt::NearGap) => {
             let until = *evidence.surely_seen(history, trace, error).end();
-            lacks_none(history, trace, error.saturating_sub(evidence.reach)..=until)
+            lacks_none(history, trace, error.saturating_sub(evidence.least.reach)..=until)
         }
         _ => true,
     })
@@ -240,7 +280,7 @@ fn no_span_twice(evidence: &Evidence) -> Result<(), String> {
             let entries = history.traces.iter().chain(&history.late);
             let mut copies = history.spans[number].arrivals.windows(2);
             entries.filter(|entry| entry.spans.contains(&number)).count() <= 1
-                || copies.any(|pair| pair[1].at - pair[0].at > evidence.lookback)
+                || copies.any(|pair| pair[1].at - pair[0].at > evidence.least.lookback)
         };
         evidence.may_be_forgotten(history, trace, error) || history.entries().all(is_once)
     })
@@ -249,10 +289,11 @@ fn no_span_twice(evidence: &Evidence) -> Result<(), String> {
 fn no_span_lost_within_the_lookback(evidence: &Evidence) -> Result<(), String> {
     evidence.each_intact(|history, trace, error| {
         let errors = history.errors();
-        let is_owed = |at: Duration| errors.iter().any(|it| it.0.abs_diff(at) <= evidence.lookback);
+        let is_owed =
+            |at: Duration| errors.iter().any(|it| it.0.abs_diff(at) <= evidence.least.lookback);
         let is_out =
             |span| history.traces.iter().chain(&history.late).any(|it| it.spans.contains(&span));
-        !evidence.has_lookback
+        !evidence.least.has_lookback
             || evidence.may_be_forgotten(history, trace, error)
             || history.entries().all(|(number, at)| !is_owed(at) || is_out(number))
     })
@@ -260,7 +301,10 @@ fn no_span_lost_within_the_lookback(evidence: &Evidence) -> Result<(), String> {
 
 fn late_records_follow_their_trace(evidence: &Evidence) -> Result<(), String> {
     evidence.each_intact(|history, trace, _| {
-        history.late.iter().all(|it| evidence.has_lookback && it.output_bytes >= trace.output_bytes)
+        history
+            .late
+            .iter()
+            .all(|it| evidence.most.has_lookback && it.output_bytes >= trace.output_bytes)
     })
 }
 
@@ -273,13 +317,13 @@ fn an_expired_hold_is_marked_truthfully(evidence: &Evidence) -> Result<(), Strin
                 || !history.is_open(&trace.spans, |at| at <= trace.read_at);
         }
         let seen = evidence.surely_seen(history, trace, error);
-        let is_recent = |at: Duration| at + evidence.reach + VAGUENESS_MAX >= *seen.end();
+        let is_recent = |at: Duration| at + evidence.most.reach + VAGUENESS_MAX >= *seen.end();
         // A copy is taken for its span if that entered before the lookback.
         let may_be_recent = !evidence.is_undisturbed()
             || !evidence.is_plain(history, error, trace.read_at)
             || is_recent(history.last_entry(trace));
         history.is_open(&trace.spans, |at| seen.contains(&at))
-            || evidence.hold > evidence.reach && may_be_recent
+            || evidence.most.hold > evidence.least.reach && may_be_recent
     })
 }
 
@@ -287,18 +331,25 @@ fn other_marks_are_truthful(evidence: &Evidence) -> Result<(), String> {
     evidence.each_intact(|history, trace, error| {
         let spans = || trace.spans.iter().map(|&it| &history.spans[it]);
         let is_large = spans().map(|span| span.padding_bytes).sum::<usize>() > 3 << 20;
-        let is_long = spans().any(|span| span.duration > evidence.lookback);
+        let longest = spans().map(|span| span.duration).max().unwrap_or_default();
+        let is_length_marked_rightly = match trace.is_marked(Doubt::BeganBeforeLookback) {
+            true => longest > evidence.least.lookback,
+            false => longest <= evidence.most.lookback,
+        };
 
         let has_garbage = |from: Duration, until: Duration| {
             evidence.traffic.garbage.iter().any(|it| (from..=until).contains(&it.at))
         };
-        let near_from = error.saturating_sub(evidence.reach);
+        let near_from = error.saturating_sub(evidence.least.reach);
         let is_near = has_garbage(near_from, *evidence.surely_seen(history, trace, error).end());
         let vagueness = if evidence.is_undisturbed() { VAGUENESS_MAX } else { Duration::MAX };
-        let may_be_near = has_garbage(near_from.saturating_sub(vagueness), trace.read_at);
+        let may_be_near = has_garbage(
+            error.saturating_sub(evidence.most.reach).saturating_sub(vagueness),
+            trace.read_at,
+        );
 
         (is_large || !trace.is_marked(Doubt::TooLargeToHold))
-            && (is_large || is_long == trace.is_marked(Doubt::BeganBeforeLookback))
+            && (is_large || is_length_marked_rightly)
             && if trace.is_marked(Doubt::NearSkippedRecord) { may_be_near } else { !is_near }
     })
 }
@@ -338,7 +389,7 @@ fn wait_is_bounded(evidence: &Evidence) -> Result<(), String> {
 fn open_ends_are_shown_promptly(evidence: &Evidence) -> Result<(), String> {
     let Some(delay_max) = evidence.delay_max() else { return Ok(()) };
     evidence.each_intact(|history, trace, error| {
-        let (from, until) = (error + evidence.reach, error + evidence.reach + delay_max);
+        let (from, until) = (error + evidence.least.reach, error + evidence.most.reach + delay_max);
         let events = history.entries().chain(history.links.iter().copied()).map(|(_, at)| at);
         let mut times = events.filter(|at| (from..=until).contains(at)).chain([from]);
         let is_owed =

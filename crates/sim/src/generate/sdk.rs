@@ -10,7 +10,7 @@ use fastrand::Rng;
 
 use super::weather::Weather;
 use crate::random::{chance, millis, pick};
-use crate::world::{Arrival, Outage, Role, SdkSpan, SdkTraffic, Timing, World};
+use crate::world::{Arrival, Outage, Reconfiguration, Role, SdkSpan, SdkTraffic, Timing, World};
 
 /// The default of the command line, for which the wait under one fault is promised.
 const REACH_MILLIS: u64 = 6_000;
@@ -18,7 +18,7 @@ const REACH_MILLIS: u64 = 6_000;
 const EXPORT_MILLIS: u64 = 100;
 
 /// The reach, the lookback and the hold.
-pub fn draw_settings(rng: &mut Rng, weather: Weather) -> (Bounds, Duration) {
+fn draw_settings(rng: &mut Rng, weather: Weather) -> (Bounds, Duration) {
     let reach = match weather {
         Weather::OneFault => REACH_MILLIS,
         _ => pick(rng, &[0, 300, 1_000, 1_000, 3_000]),
@@ -59,7 +59,16 @@ pub fn draw(rng: &mut Rng, weather: Weather, streams: usize, format: Format) -> 
         let due = services.rng.u64(..2 * busy_millis);
         services.arrival(due)
     });
-    let traffic = SdkTraffic { hold, garbage: garbage.collect(), traces: services.traces };
+    let (garbage, traces) = (garbage.collect(), services.traces);
+    let mut changes = Vec::from_iter((0..pick(rng, &[0, 0, 0, 0, 1, 2])).map(|_| {
+        let at = millis(rng.u64(..busy_millis + idle_millis + 10_000));
+        let (other, other_hold) = draw_settings(rng, weather);
+        let choices = [(other, other_hold), (other, hold), (bounds, other_hold)];
+        let (bounds, hold) = pick(rng, &choices);
+        Reconfiguration { at, bounds, hold }
+    }));
+    changes.sort_by_key(|change| change.at);
+    let traffic = SdkTraffic { hold, traces, garbage, changes };
     let streams = traffic.streams(rng, format, &timing.added_at);
     timing.outages.retain(|it| streams.iter().any(|stream| it.during.start < stream.ends_at));
     let (timing, sdk_traffic) = (Some(timing), Some(traffic));

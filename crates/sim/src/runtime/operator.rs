@@ -1,5 +1,5 @@
 //! What an operator does while the cluster runs: watch its nodes, let Kafka delete the records that the
-//! leader has released, and accept a gap when the cluster has halted on one.
+//! leader has released, accept a gap when the cluster has halted on one, and change the settings.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use super::process::Role;
 use super::sim::Sim;
 use crate::fault::Host;
+use crate::world::settings_of;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -49,6 +50,18 @@ pub async fn watch(sim: Arc<Sim>) {
         if std::mem::replace(&mut halts_seen, halts) < halts && sim.scenario.loses_records() {
             accept_gap(&sim).await.expect("memory does not fail");
         }
+    }
+}
+
+/// Does what `etg reconfigure` does, at the times that the scenario gives.
+pub async fn reconfigure(sim: Arc<Sim>) {
+    let store = Store::new(Arc::new(sim.objects.clone()));
+    let changes = sim.scenario.world.sdk_traffic.iter().flat_map(|traffic| &traffic.changes);
+    for (revision, change) in (1..).zip(Vec::from_iter(changes)) {
+        sleep(change.at.saturating_sub(sim.now())).await;
+        tracing::info!("the operator requests {change:?}");
+        let settings = settings_of(change.bounds, Some(change.hold));
+        store.request_settings(revision, &settings).await.expect("memory does not fail");
     }
 }
 

@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use etg_core::{Offset, Settings};
+use etg_core::Offset;
 use etg_store::{Manifest, TopicOrigin};
 use fastrand::Rng;
 use object_store::memory::InMemory;
@@ -18,7 +18,7 @@ use crate::fault::{Fault, Host, Moment, Step};
 use crate::random::millis;
 use crate::record::Record;
 use crate::scenario::Scenario;
-use crate::world::hold_of;
+use crate::world::settings_of;
 
 /// How long an operator takes to start a node again that has halted.
 const OPERATOR_DELAY: Duration = Duration::from_secs(5);
@@ -100,8 +100,8 @@ impl Sim {
             id: "1".into(),
             start_offsets: start_offsets(&self.scenario)[..layout.streams].to_vec(),
         });
-        let hold = world.sdk_traffic.as_ref().map(|traffic| hold_of(traffic.hold));
-        let settings = Settings { hold, ..Settings::new(world.bounds, Vec::new()) };
+        let hold = world.sdk_traffic.as_ref().map(|traffic| traffic.hold);
+        let settings = settings_of(world.bounds, hold);
         Manifest { topic, input: world.format, ..Manifest::new(1, names.collect(), settings) }
     }
 

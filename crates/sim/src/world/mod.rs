@@ -15,5 +15,7 @@ pub use self::otlp::to_lines;
 pub use self::partition::{Batching, Partition, Transaction};
 pub use self::producers::{Outage, Timing, World};
 pub use self::promise::{FailingTrace, Span, Time};
-pub use self::sdk::{Arrival, Role, SdkSpan, SdkTraffic, has_open_end, hold_of, trace_id};
+pub use self::sdk::{
+    Arrival, Reconfiguration, Role, SdkSpan, SdkTraffic, has_open_end, settings_of, trace_id,
+};
 pub use self::stream::{Lines, Stream};

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use etg_core::{Format, Hold};
+use etg_core::{Bounds, Format, Hold, Settings};
 use fastrand::Rng;
 
 use super::stream::{Lines, Stream};
@@ -64,6 +64,16 @@ pub struct SdkTraffic {
     pub traces: Vec<Vec<SdkSpan>>,
     /// The records that cannot be decoded.
     pub garbage: Vec<Arrival>,
+    /// In the order of time.
+    pub changes: Vec<Reconfiguration>,
+}
+
+/// An operator's request for other settings.
+#[derive(Clone, Copy, Debug)]
+pub struct Reconfiguration {
+    pub at: Duration,
+    pub bounds: Bounds,
+    pub hold: Duration,
 }
 
 impl SdkSpan {
@@ -115,9 +125,11 @@ pub fn trace_id(trace: usize) -> String {
     format!("{:032x}", trace + 1)
 }
 
-/// The settings for a hold of this length.
-pub fn hold_of(hold: Duration) -> Hold {
-    Hold { millis: hold.as_millis() as u64, silent_peers: vec![SILENT_PEER.into()] }
+/// The settings with these bounds and, if the store holds traces, with this hold.
+pub fn settings_of(bounds: Bounds, hold: Option<Duration>) -> Settings {
+    let silent_peers = vec![SILENT_PEER.into()];
+    let hold = hold.map(|hold| Hold { millis: hold.as_millis() as u64, silent_peers });
+    Settings { hold, ..Settings::new(bounds, Vec::new()) }
 }
 
 impl SdkTraffic {

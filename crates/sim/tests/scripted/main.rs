@@ -6,6 +6,7 @@
 
 mod backlogs;
 mod dispatch;
+mod hold;
 mod kafka;
 mod leadership;
 mod lookback;

@@ -1,0 +1,134 @@
+//! OTLP traces that are held until they are over.
+
+use std::time::Duration;
+
+use etg_cluster::Retention;
+use etg_core::Doubt;
+use etg_sim::Fault::*;
+use etg_sim::Host::{Assembler, Collector};
+use etg_sim::Role::*;
+use etg_sim::{Record, Script, SdkSpan, seconds};
+
+/// Two files with a reach of 2 s and a hold of 30 s, and no lookback.
+fn store() -> Script {
+    Script::files(2).reach_seconds(2.0).hold_seconds(30.0)
+}
+
+/// A root, and its call that timed out. Both enter at the time `at`.
+fn timeout(at: f64) -> Vec<SdkSpan> {
+    let call = SdkSpan::new(Timeout).child_of(0).failed();
+    vec![SdkSpan::new(Server).enters(0, at), call.enters(0, at)]
+}
+
+/// The same, with the server span of the call.
+fn timeout_with_callee(at: f64, callee_at: f64) -> Vec<SdkSpan> {
+    [timeout(at), vec![SdkSpan::new(Server).child_of(1).enters(1, callee_at)]].concat()
+}
+
+fn failed_root(at: f64) -> SdkSpan {
+    SdkSpan::new(Server).failed().enters(0, at)
+}
+
+/// Adds a trace of one error every second, so that there are windows.
+fn busy(script: Script, until: u32) -> Script {
+    (1..until).fold(script, |script, at| script.sdk_trace(&[failed_root(at.into())]))
+}
+
+fn marks(record: &Record, doubt: Doubt) -> u64 {
+    record.counts.by_doubt[doubt as usize]
+}
+
+#[test]
+fn a_held_trace_keeps_its_first_spans_beyond_the_lookback() {
+    let script = busy(store().sdk_trace(&timeout_with_callee(1.0, 20.0)), 25);
+    let record = script.waits_at_most(3.0).check();
+    assert!(!record.snapshots.is_empty() && record.counts.possibly_incomplete == 0);
+}
+
+#[test]
+fn a_hold_expires_on_silent_streams() {
+    let record = store().sdk_trace(&timeout(1.0)).waits_at_most(3.0).check();
+    assert_eq!(marks(&record, Doubt::HoldExpired), 1);
+}
+
+#[test]
+fn the_end_of_the_streams_releases_held_traces() {
+    let record = store().sdk_trace(&timeout(1.0)).ends_at(10.0).waits_at_most(3.0).check();
+    assert_eq!(marks(&record, Doubt::HoldExpired), 1);
+}
+
+#[test]
+fn each_further_span_restarts_the_reach_until_the_hold_expires() {
+    let chatter = |spans: u32| {
+        let work = |n| SdkSpan::new(Internal).child_of(0).enters(1, 1.0 + 1.9 * f64::from(n));
+        Vec::from_iter([failed_root(1.0)].into_iter().chain((1..spans).map(work)))
+    };
+    let script = store().lookback_seconds(60.0).sdk_trace(&chatter(6)).sdk_trace(&chatter(20));
+    let record = script.waits_at_most(3.0).check();
+    assert_eq!(marks(&record, Doubt::HoldExpired), 1);
+}
+
+#[test]
+fn a_silent_peer_is_not_awaited() {
+    let call = SdkSpan::new(Timeout).child_of(0).to_silent_peer().enters(0, 1.0);
+    store().sdk_trace(&[failed_root(1.0), call]).waits_at_most(3.0).check();
+}
+
+#[test]
+fn a_consumer_in_another_trace_settles_a_message() {
+    let message = SdkSpan::new(Message).child_of(0).enters(0, 1.0);
+    let consumer = SdkSpan::new(Consumer).linked_to(0, 1).enters(1, 10.0);
+    let script = store().sdk_trace(&[failed_root(1.0), message]).sdk_trace(&[consumer]);
+    script.waits_at_most(3.0).check();
+}
+
+#[test]
+fn copies_neither_prolong_a_hold_nor_make_late_records() {
+    let root = (2..20).fold(failed_root(1.0), |root, at| root.enters(1, at.into()));
+    let record = store().lookback_seconds(60.0).sdk_trace(&[root]).waits_at_most(3.0).check();
+    assert!(record.late.is_empty());
+}
+
+#[test]
+fn held_traces_pass_between_windows_with_different_numbers_of_shards() {
+    let mut script = store().layout(|layout| layout.pace.shard_bytes = 1);
+    for (second, burst) in (1..).zip([7, 3, 5, 2, 11, 4]) {
+        let spans = timeout_with_callee(second.into(), 15.0);
+        script = (0..burst).fold(script, |script, _| script.sdk_trace(&spans));
+    }
+    assert!(script.check().plans.iter().any(|it| it.shards > 1 && it.carried_parts > it.shards));
+}
+
+#[test]
+fn the_next_window_waits_for_a_slow_list_of_held_traces() {
+    let assemblers = (0..3).map(Assembler).collect();
+    let script = busy(store().sdk_trace(&timeout_with_callee(1.0, 20.0)), 25);
+    script.fault(2.0..12.0, StoreSlow(assemblers, Duration::from_millis(400))).check();
+}
+
+#[test]
+fn retention_keeps_the_list_that_an_unfinished_window_needs() {
+    let retention = Retention { age: None, bytes: Some(1), interval: Duration::from_millis(10) };
+    let script = busy(store().sdk_trace(&timeout_with_callee(1.0, 20.0)), 25);
+    let script = script.layout(|layout| layout.retention = retention);
+    let record = script.fault(0.0.., Slow((0..3).map(Collector).collect(), 20)).check();
+    assert!(record.deletions.objects > 0);
+}
+
+/// With sets of 8 bytes, the spans of a trace that is not due are pulled along with others.
+#[test]
+fn spans_that_are_pulled_by_chance_do_not_show_in_a_part() {
+    let script = (0..20).fold(store(), |script, _| script.sdk_trace(&timeout(1.0)));
+    let script = (0..300).fold(script, |script, _| script.sdk_trace(&[failed_root(5.0)]));
+    script.check();
+}
+
+#[test]
+fn a_trace_that_grows_too_large_is_output_at_once_and_marked() {
+    let large = |at| SdkSpan::new(Internal).child_of(0).padded(900_000).enters(1, at);
+    let spans = [timeout(1.0), [4.0, 5.0, 6.0, 7.0, 8.0, 15.0].map(large).into()].concat();
+    let script = store().lookback_seconds(60.0).sdk_trace(&spans);
+    let record = script.layout(|layout| layout.pace.block_bytes = 1 << 20).check();
+    assert_eq!((marks(&record, Doubt::TooLargeToHold), record.counts.late_spans), (1, 1));
+    assert!(record.last_output_at() < seconds(10.0));
+}
