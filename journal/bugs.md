@@ -1,5 +1,14 @@
 # Bugs, and what found them
 
+## Found by the simulation of held traces
+
+Each has a scenario in `crates/sim/tests/scripted/hold.rs`, and a planted bug that undoes its fix.
+
+- **A trace was output twice if the hold was longer than the lookback.** When its hold expired, it went out with all its spans, including
+  a second error that had only just entered. The read range then let go of the first error. One reach later, the window that owned the
+  second error took it for a new trace. Such a trace now stays on the list, and keeps the read range, until all that was output with it
+  is owned. The checker `no_second_trace`, in 24 of the first 1,000 seeds.
+
 ## Found by the simulation of the engine that cuts, indexes and plans
 
 None of these gave a wrong answer. Each has a scenario in `crates/sim/tests/scripted`, and a planted bug that undoes its fix.

@@ -313,3 +313,7 @@ plant traces-are-examined-by-chance pulled_by_chance \
     '!trace.is_touched && !is_due(plan, due)' 'trace.bytes == 0 && !trace.is_touched && !is_due(plan, due)'
 plant large-trace-is-not-marked grows_too_large \
     'could_be_held && !plan.is_last()' 'false'
+plant released-traces-are-forgotten just_before_the_hold_expires \
+    'last > first_error.plus(lookback)' 'false'
+plant released-traces-stay-for-ever just_before_the_hold_expires \
+    '!self.arrivals.has_unowned(plan, last_entry)' 'false'

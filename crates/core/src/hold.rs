@@ -18,6 +18,8 @@
 //! 3. While a trace is held, every window reads at least as far back as the one that first held it.
 //!    The list therefore needs no spans: those are pulled again when the trace is looked at. It also
 //!    means that the trace's error stays in the lookback range, so no window takes it for a new one.
+//! 4. The same goes for a trace that was output, until all spans that its window could see are owned.
+//!    Otherwise an error among them would start a second trace if the hold is longer than the lookback.
 
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +56,14 @@ pub enum Carried {
         /// The [`Plan::reads_from`](crate::Plan::reads_from) of the window that first held it.
         reads_from: LogicalTime,
     },
+    /// It was output with spans that no window has owned yet, and that entered more than the lookback
+    /// after its first error. The window that owns them must still see that error.
+    Released {
+        /// When the last of those spans had entered.
+        last_entry: LogicalTime,
+        /// As for [`Self::Held`].
+        reads_from: LogicalTime,
+    },
     /// It was output, and has grown too large to be pulled again whenever a late span of it enters,
     /// as happens when a trace ID leaks into unrelated requests.
     TooLarge,
@@ -71,6 +81,9 @@ impl CarriedTrace {
                 [high, low, 0, first_error.0, due.0, reads_from.0]
             }
             Carried::TooLarge => [high, low, 1, 0, 0, 0],
+            Carried::Released { last_entry, reads_from } => {
+                [high, low, 2, 0, last_entry.0, reads_from.0]
+            }
         };
         words.map(u64::to_le_bytes).as_flattened().try_into().expect("six words")
     }
@@ -85,6 +98,7 @@ impl CarriedTrace {
         match kind {
             0 => Some(Self { id, state: Carried::Held { first_error, due, reads_from } }),
             1 => Some(Self { id, state: Carried::TooLarge }),
+            2 => Some(Self { id, state: Carried::Released { last_entry: due, reads_from } }),
             _ => None,
         }
     }
@@ -99,7 +113,7 @@ pub struct CarriedSummary {
     pub held: u64,
     /// The earliest time at which a held trace is due.
     pub next_due: Option<LogicalTime>,
-    /// No span of a held trace entered before this.
+    /// The next window must read all that entered from this time on.
     pub reads_from: Option<LogicalTime>,
 }
 
@@ -109,6 +123,9 @@ impl CarriedSummary {
         match state {
             Carried::Held { due, reads_from, .. } => {
                 Self { traces: 1, held: 1, next_due: Some(due), reads_from: Some(reads_from) }
+            }
+            Carried::Released { reads_from, .. } => {
+                Self { traces: 1, reads_from: Some(reads_from), ..Self::default() }
             }
             Carried::TooLarge => Self { traces: 1, ..Self::default() },
         }

@@ -1,6 +1,6 @@
 //! When the spans that a window reads entered their streams, as far as holding traces needs to know.
 
-use etg_core::{LogicalTime, Position, StreamId};
+use etg_core::{LogicalTime, Plan, Position, StreamId, StreamPlan};
 
 use super::pull::Puller;
 use crate::protocol::CallError;
@@ -35,6 +35,13 @@ impl Arrivals {
             }
         }
         Ok(Self { streams, last_skipped })
+    }
+
+    /// Whether anything that had entered by `time` is left for a later window than that of `plan` to own.
+    pub fn has_unowned(&self, plan: &Plan, time: LogicalTime) -> bool {
+        (0..).map(StreamId).zip(&plan.streams).any(|(stream, StreamPlan { owned, read, .. })| {
+            owned.end < read.end && self.entered_by((stream, owned.end)) <= time
+        })
     }
 
     /// The time by which a span had entered, given that it does not lie before the owned range.

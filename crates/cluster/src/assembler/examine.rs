@@ -61,6 +61,8 @@ struct Trace {
     carried: Option<Carried>,
     /// When the first of its errors that this window owns had entered.
     first_owned_error: Option<LogicalTime>,
+    /// When the last of its spans beyond the owned range had entered, copies included.
+    last_unowned: Option<LogicalTime>,
     /// Those of its spans that a consumer links to.
     linked: BTreeSet<SpanId>,
     /// Some span of it, or a link to one, lies in the new range.
@@ -100,11 +102,24 @@ impl Trace {
             Some(Carried::Held { .. }) if has_error => Role::Pending,
             Some(Carried::TooLarge) if has_error => Role::Released,
             None if self.evidence.is_output() => Role::Pending,
-            None if self.evidence.is_late() && plan.settings.bounds.lookback.is_some() => {
+            None | Some(Carried::Released { .. })
+                if self.evidence.is_late() && plan.settings.bounds.lookback.is_some() =>
+            {
                 Role::Released
             }
             _ => Role::Unwanted,
         }
+    }
+
+    /// What is handed on for a trace that is output now. With a lookback that is longer than the hold,
+    /// that is hardly ever anything.
+    fn state_after_release(&self, plan: &Plan) -> Option<Carried> {
+        let (reach, _) =
+            plan.settings.reach_and_hold().filter(|(reach, hold)| hold.millis > *reach)?;
+        let (first_error, reads_from) = self.origin(plan);
+        let lookback = plan.lookback_millis(first_error).unwrap_or(reach);
+        let last_entry = self.last_unowned.filter(|&last| last > first_error.plus(lookback))?;
+        Some(Carried::Released { last_entry, reads_from })
     }
 
     /// When its first error had entered, and where the first window to examine it read from.
@@ -133,6 +148,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
             evidence: Evidence::NONE,
             carried: None,
             first_owned_error: None,
+            last_unowned: None,
             linked: BTreeSet::new(),
             is_touched: false,
             bytes: 0,
@@ -187,6 +203,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let entered_by =
             (position >= ranges.owned.end).then(|| self.arrivals.entered_by(key.place()));
         let trace = self.trace.as_mut().expect("a span belongs to the current trace");
+        trace.last_unowned = trace.last_unowned.max(entered_by);
 
         if std::mem::replace(&mut self.start_time, key.start_time()) != key.start_time()
             || self.seen.len() >= REMEMBERED_MAX
@@ -259,13 +276,18 @@ impl<'a, 'store> Examiner<'a, 'store> {
             (Some(held @ Carried::Held { due, .. }), _) if is_untouched(due) => {
                 (None, Doubts::default(), Some(held))
             }
+            (released @ Some(Carried::Released { .. }), Role::Unwanted) => {
+                (None, Doubts::default(), released)
+            }
             (_, Role::Unwanted) => (None, Doubts::default(), None),
             (carried, Role::Released) => (Some(Section::Late), Doubts::default(), carried),
             (_, Role::Pending) if trace.is_being_written => {
-                (Some(Section::Traces), Doubts::default(), None)
+                (Some(Section::Traces), Doubts::default(), trace.state_after_release(plan))
             }
             (_, Role::Pending) => match self.judge(&trace) {
-                Verdict::Release(doubts) => (Some(Section::Traces), doubts, None),
+                Verdict::Release(doubts) => {
+                    (Some(Section::Traces), doubts, trace.state_after_release(plan))
+                }
                 Verdict::Hold { state, is_shown } => {
                     (is_shown.then_some(Section::Arriving), Doubts::default(), Some(state))
                 }
@@ -276,6 +298,11 @@ impl<'a, 'store> Examiner<'a, 'store> {
         }
         if trace.is_being_written {
             self.part.end_trace();
+        }
+        if let Some(Carried::Released { last_entry, .. }) = carried
+            && !self.arrivals.has_unowned(plan, last_entry)
+        {
+            carried = None;
         }
         if trace.bytes > PULLED_AGAIN_BYTES_MAX && trace.is_touched {
             carried = Some(Carried::TooLarge);

@@ -109,7 +109,7 @@ async fn take_over(
                     Carried::Held { due, .. } if is_due(plan, due) => {
                         examined.insert(trace.id.fingerprint());
                     }
-                    Carried::Held { .. } => {}
+                    Carried::Held { .. } | Carried::Released { .. } => {}
                     Carried::TooLarge => _ = too_large.insert(trace.id),
                 }
                 sorter.push(SortKey::of_carried(trace.id), &trace.to_bytes()).await?;

@@ -132,3 +132,14 @@ fn a_trace_that_grows_too_large_is_output_at_once_and_marked() {
     assert_eq!((marks(&record, Doubt::TooLargeToHold), record.counts.late_spans), (1, 1));
     assert!(record.last_output_at() < seconds(10.0));
 }
+
+/// The second error is in the trace that is output, but is owned only after the first has left the lookback.
+#[test]
+fn an_error_just_before_the_hold_expires_starts_no_second_trace() {
+    let retry = SdkSpan::new(Call).child_of(0).failed().enters(1, 30.0);
+    let script = busy(store().sdk_trace(&[timeout(1.0), vec![retry]].concat()), 40);
+    script.check();
+    let record = script.lookback_seconds(10.0).check();
+    let last = record.plans.iter().rfind(|plan| plan.shards > 0).expect("there is output");
+    assert_eq!(last.carried_parts, 0, "the trace is still handed on");
+}
