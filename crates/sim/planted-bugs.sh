@@ -317,3 +317,9 @@ plant released-traces-are-forgotten just_before_the_hold_expires \
     'last > first_error.plus(lookback)' 'false'
 plant released-traces-stay-for-ever just_before_the_hold_expires \
     '!self.arrivals.has_unowned(plan, last_entry)' 'false'
+plant nearness-counts-from-latest-entry although_its_time_is_vague \
+    'entered.start.min(first.start)' 'entered.end.min(first.end)'
+
+file=core/src/hold.rs
+plant nearness-is-not-handed-on although_its_time_is_vague \
+    'kind == 3' 'false'

@@ -1,5 +1,7 @@
 //! When the spans that a window reads entered their streams, as far as holding traces needs to know.
 
+use std::ops::Range;
+
 use etg_core::{LogicalTime, Plan, Position, StreamId, StreamPlan};
 
 use super::pull::Puller;
@@ -8,8 +10,8 @@ use crate::protocol::CallError;
 /// The times of the blocks from the window's owned range on. What lies before that range entered more
 /// than a reach ago, which is all that matters about it.
 pub struct Arrivals {
-    /// For each stream, in order: a position, and the time by which all before it had entered.
-    streams: Vec<Vec<(Position, LogicalTime)>>,
+    /// For each stream, in order: a position, and when that which lies just before it entered.
+    streams: Vec<Vec<(Position, Range<LogicalTime>)>>,
     /// By when the last record had entered that the window reads but that could not be decoded.
     pub last_skipped: Option<LogicalTime>,
 }
@@ -26,8 +28,8 @@ impl Arrivals {
                 let (times, ranges) = (&mut streams[stream], &plan.streams[stream]);
                 if end > ranges.owned.start {
                     // All blocks of a backlog have the same time, and take one element.
-                    times.pop_if(|&mut (_, entered)| entered == entry.entered.end);
-                    times.push((end, entry.entered.end));
+                    times.pop_if(|(_, entered)| *entered == entry.entered);
+                    times.push((end, entry.entered.clone()));
                 }
                 if entry.indexed.has_skipped_spans() && entry.lines_at(&ranges.read).is_some() {
                     last_skipped = last_skipped.max(Some(entry.entered.end));
@@ -40,14 +42,14 @@ impl Arrivals {
     /// Whether anything that had entered by `time` is left for a later window than that of `plan` to own.
     pub fn has_unowned(&self, plan: &Plan, time: LogicalTime) -> bool {
         (0..).map(StreamId).zip(&plan.streams).any(|(stream, StreamPlan { owned, read, .. })| {
-            owned.end < read.end && self.entered_by((stream, owned.end)) <= time
+            owned.end < read.end && self.entered((stream, owned.end)).end <= time
         })
     }
 
-    /// The time by which a span had entered, given that it does not lie before the owned range.
-    pub fn entered_by(&self, (stream, position): (StreamId, Position)) -> LogicalTime {
+    /// The times between which a span entered, given that it does not lie before the owned range.
+    pub fn entered(&self, (stream, position): (StreamId, Position)) -> Range<LogicalTime> {
         let times = &self.streams[stream.index()];
         let place = times.partition_point(|&(end, _)| end <= position);
-        times.get(place).map(|&(_, entered)| entered).unwrap_or_default()
+        times.get(place).map(|(_, entered)| entered.clone()).unwrap_or_default()
     }
 }

@@ -59,8 +59,8 @@ struct Trace {
     id: TraceId,
     evidence: Evidence,
     carried: Option<Carried>,
-    /// When the first of its errors that this window owns had entered.
-    first_owned_error: Option<LogicalTime>,
+    /// The times between which the first of its errors that this window owns entered.
+    first_owned_error: Option<Range<LogicalTime>>,
     /// When the last of its spans beyond the owned range had entered, copies included.
     last_unowned: Option<LogicalTime>,
     /// Those of its spans that a consumer links to.
@@ -126,7 +126,10 @@ impl Trace {
     fn origin(&self, plan: &Plan) -> (LogicalTime, LogicalTime) {
         match self.carried {
             Some(Carried::Held { first_error, reads_from, .. }) => (first_error, reads_from),
-            _ => (self.first_owned_error.unwrap_or(plan.reads_from), plan.reads_from),
+            _ => (
+                self.first_owned_error.as_ref().map_or(plan.reads_from, |it| it.end),
+                plan.reads_from,
+            ),
         }
     }
 }
@@ -161,9 +164,9 @@ impl<'a, 'store> Examiner<'a, 'store> {
             Record::Evidence => {
                 trace.evidence |= key.evidence();
                 if key.evidence().contains(Evidence::OWNED_ERROR) {
-                    let entered_by = self.arrivals.entered_by(key.place());
-                    let first = trace.first_owned_error.get_or_insert(entered_by);
-                    *first = entered_by.min(*first);
+                    let entered = self.arrivals.entered(key.place());
+                    let first = trace.first_owned_error.get_or_insert(entered.clone());
+                    *first = entered.start.min(first.start)..entered.end.min(first.end);
                 }
             }
             Record::Carried => {
@@ -201,7 +204,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let ranges = &plan.streams[stream.index()];
         let is_new = position >= ranges.new_from;
         let entered_by =
-            (position >= ranges.owned.end).then(|| self.arrivals.entered_by(key.place()));
+            (position >= ranges.owned.end).then(|| self.arrivals.entered(key.place()).end);
         let trace = self.trace.as_mut().expect("a span belongs to the current trace");
         trace.last_unowned = trace.last_unowned.max(entered_by);
 
@@ -346,7 +349,12 @@ impl<'a, 'store> Examiner<'a, 'store> {
                 Some(_) => self.spans.iter().any(|span| span.is_new),
             };
             return Verdict::Hold {
-                state: Carried::Held { first_error, due, reads_from },
+                state: Carried::Held {
+                    first_error,
+                    due,
+                    reads_from,
+                    is_near_skipped: self.is_near_skipped(trace),
+                },
                 is_shown,
             };
         }
@@ -359,13 +367,22 @@ impl<'a, 'store> Examiner<'a, 'store> {
 
     /// The doubts that follow from where a trace lies, whatever its spans say.
     fn doubts_by_place(&self, trace: &Trace) -> Doubts {
+        Doubts::default().with(Doubt::NearSkippedRecord, self.is_near_skipped(trace))
+    }
+
+    /// Whether a record that could not be decoded may have entered no earlier than one reach before the
+    /// trace's first error. Only the window that owns the error knows how early that may have entered,
+    /// so it hands its answer on. Whatever later windows see for the first time entered after the error.
+    fn is_near_skipped(&self, trace: &Trace) -> bool {
         let plan = self.puller.plan;
-        let is_near = |skipped: LogicalTime| {
-            let reach = plan.settings.bounds.reach.millis;
-            reach.is_none_or(|reach| trace.origin(plan).0 <= skipped.plus(reach))
+        let first_error = match (trace.carried, &trace.first_owned_error) {
+            (Some(Carried::Held { is_near_skipped: true, .. }), _) => return true,
+            (None, Some(entered)) => entered.start,
+            _ => trace.origin(plan).0,
         };
-        Doubts::default()
-            .with(Doubt::NearSkippedRecord, self.arrivals.last_skipped.is_some_and(is_near))
+        let reach = plan.settings.bounds.reach.millis;
+        let is_near = |skipped: LogicalTime| reach.is_none_or(|it| first_error <= skipped.plus(it));
+        self.arrivals.last_skipped.is_some_and(is_near)
     }
 }
 

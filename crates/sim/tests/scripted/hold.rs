@@ -143,3 +143,12 @@ fn an_error_just_before_the_hold_expires_starts_no_second_trace() {
     let last = record.plans.iter().rfind(|plan| plan.shards > 0).expect("there is output");
     assert_eq!(last.carried_parts, 0, "the trace is still handed on");
 }
+
+/// No cut is made during the pause, so the errors are known only to have entered between 2 s and 8 s.
+#[test]
+fn a_trace_is_marked_for_a_skipped_record_although_its_time_is_vague() {
+    let script = store().nodes(3, 1).garbage(1, 1.5).fault(2.0..8.0, Pause(Assembler(0)));
+    let script = script.sdk_trace(&[failed_root(3.0)]).sdk_trace(&timeout(3.0));
+    let record = script.sdk_trace(&[failed_root(15.0)]).check();
+    assert_eq!(marks(&record, Doubt::NearSkippedRecord), 2);
+}
