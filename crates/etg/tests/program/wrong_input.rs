@@ -69,7 +69,9 @@ fn input_that_turns_malformed_spoils_the_verdict_until_spans_come_again() {
     world.pad_streams(200);
     let mut up = world.up_live(FLAGS);
     world.await_all_traces(&mut up);
-    world.await_status("all spans", |status| status["counts"]["spans"].as_u64() >= Some(2400));
+    world.await_status("all spans", |status| {
+        status["counts"]["spans"] == 2400 && status["verdict"]["condition"] == "flowing"
+    });
     (0..2).for_each(|stream| world.append(stream, OTLP_JSON.repeat(LINES_PER_STREAM)));
     world.await_condition("malformed_input");
     Traffic::SMALL.append(&world, 2000..3000);
