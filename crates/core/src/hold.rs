@@ -51,7 +51,7 @@ pub enum Carried {
         first_error: LogicalTime,
         /// It needs no attention before this time, unless a span of it enters.
         due: LogicalTime,
-        /// The [`Plan::reads_from`](crate::Plan::reads_from) of the window that first held it.
+        /// The [`Plan::looks_back_from`](crate::Plan::looks_back_from) of the window that first held it.
         reads_from: LogicalTime,
     },
     /// It was output, and has grown too large to be pulled again whenever a late span of it enters,

@@ -59,6 +59,10 @@ pub struct Plan {
     pub indexed_until: LogicalTime,
     /// Nothing that the window reads entered its stream before this time.
     pub reads_from: LogicalTime,
+    /// The same for the window's own lookback alone, without what it reads for the sake of held traces.
+    /// A trace that it holds needs only this much. If that trace kept `reads_from` instead, then holds
+    /// that overlap would pass the oldest time on to each other, and the lookback would never move.
+    pub looks_back_from: LogicalTime,
     /// The outages that later windows must still allow for.
     pub outages: Outages,
 
@@ -155,7 +159,7 @@ impl Plan {
             && u64::from(self.shards)
                 <= self.errors_max.max(self.carried_parts.into()).min(u16::MAX.into())
             && self.carried_parts <= if self.window.0 == 0 { 0 } else { u16::MAX.into() }
-            && [self.reads_from, self.indexed_until, self.time].is_sorted()
+            && [self.reads_from, self.looks_back_from, self.indexed_until, self.time].is_sorted()
             && self.time.0 <= i64::MAX as u64
     }
 }

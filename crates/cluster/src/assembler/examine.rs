@@ -111,7 +111,7 @@ impl Trace {
     fn origin(&self, plan: &Plan) -> (LogicalTime, LogicalTime) {
         match self.carried {
             Some(Carried::Held { first_error, reads_from, .. }) => (first_error, reads_from),
-            _ => (self.first_owned_error.unwrap_or(plan.reads_from), plan.reads_from),
+            _ => (self.first_owned_error.unwrap_or(plan.reads_from), plan.looks_back_from),
         }
     }
 }

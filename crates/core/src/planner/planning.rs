@@ -162,6 +162,8 @@ impl Planner {
             time: self.cuts.time_at(now),
             indexed_until: self.cuts.indexed_until.logical,
             reads_from: windows.earliest_entry(&read_start),
+            looks_back_from: windows
+                .earliest_entry(&Windows { held_from: None, ..windows }.read_start(&start)),
             outages: self.cuts.outages.clone(),
             finished_below: self.open_windows.front().map_or(window, |open| open.plan.window),
             part_summaries: self.finished_parts.clone(),

@@ -245,3 +245,18 @@ fn a_leaked_trace_id_is_output_once_and_loses_no_span() {
         leaked.flat_map(|names| names.split(',')).map(|name| name.parse::<u64>().unwrap());
     assert!(numbers.eq(1..=ROUNDS * SPANS));
 }
+
+#[test]
+fn holds_that_overlap_do_not_keep_the_lookback_from_moving() {
+    let world = World::new(1);
+    let mut up = world.up_live(&format!("{FLAGS} --hold 3s --lookback 1s"));
+    let store = etg_store::Store::in_folder(&world.path("store")).unwrap();
+    let (runtime, mut trace) = (tokio::runtime::Runtime::new().unwrap(), 0);
+    up.runs_until("a window that no longer reads the first record", || {
+        trace += 1;
+        send(&world, 0, &timeout(trace, "seats"));
+        let plan = runtime.block_on(store.latest_plan()).unwrap();
+        plan.is_some_and(|plan| plan.streams[0].read.start.0 > 0)
+    });
+    finish(&world, &mut up);
+}

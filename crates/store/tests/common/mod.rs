@@ -19,6 +19,7 @@ pub fn plan(window: u64, shards: u32) -> Arc<Plan> {
         time: Default::default(),
         indexed_until: Default::default(),
         reads_from: Default::default(),
+        looks_back_from: Default::default(),
         outages: Default::default(),
         finished_below: WindowId(window),
         part_summaries: Vec::new(),
