@@ -122,7 +122,8 @@ impl Driver<'_> {
         let Assembler { store, manifest, watchdog, .. } = self.assembler;
         // Best effort, and before the end is recorded, at which the nodes stop.
         _ = watchdog.during(self.retainer.enforce(store)).await;
-        if manifest.settings.bounds.lookback.is_some() {
+        let was_reconfigured = self.with_planner(|planner| planner.revision() > 0);
+        if manifest.settings.bounds.lookback.is_some() || was_reconfigured {
             _ = watchdog.during(store.delete_merged_indexes_before(last.next())).await;
         }
         self.with_store(Task::CreatePlan, || store.end(last, &part_summaries)).await?;

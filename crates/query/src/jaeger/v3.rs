@@ -79,8 +79,8 @@ pub async fn summaries(
     let (query, bytes_max) = (query(&params)?, app.limits.trace_bytes);
     let summaries = app.read(move |source, reader| {
         let (found, _) = query.run(source, reader, bytes_max)?;
-        let traces = found.iter().map(|loaded| loaded.items(source.manifest.input));
-        let traces = traces.filter_map(|items| source.decoder.trace(items));
+        let format = source.manifest.input;
+        let traces = found.iter().filter_map(|it| it.decoder(format).trace(it.items(format)));
         Ok(traces.map(|trace| summary(&trace)).collect::<Vec<_>>())
     });
     Ok(Json(json!({"summaries": summaries.await?})))
@@ -93,11 +93,11 @@ fn found(json: Option<Vec<u8>>) -> Result<Response, Failure> {
 /// OTLP has no field for warnings, so the first span of a trace that has any carries them in an
 /// attribute of its resource.
 fn otlp(source: &Source, traces: &[Loaded]) -> Option<Vec<u8>> {
-    let Source { manifest, encoder, .. } = source;
+    let manifest = &source.manifest;
     let (mut writer, mut json) = (JsonWriter::default(), br#"{"result":"#.to_vec());
     for loaded in traces {
         let warnings = model::warnings(loaded, manifest.input, false);
-        let mut items = loaded.items(manifest.input);
+        let (mut items, encoder) = (loaded.items(manifest.input), loaded.encoder(manifest.input));
         if !warnings.is_empty() {
             let first = encoder.protobuf_with_attribute(
                 items.next(),
@@ -106,7 +106,7 @@ fn otlp(source: &Source, traces: &[Loaded]) -> Option<Vec<u8>> {
             );
             writer.push(&Encoder::new(Format::OtlpProto, manifest.rules()), &first, &mut json);
         }
-        items.for_each(|item| writer.push(encoder, item, &mut json));
+        items.for_each(|item| writer.push(&encoder, item, &mut json));
     }
     writer.finish(&mut json);
     json.push(b'}');

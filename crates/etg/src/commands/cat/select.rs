@@ -11,6 +11,7 @@ use etg_trace::{Criteria, Decoder, parse_duration_nanos};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
+use super::printer::Sink;
 use super::retry::RetryPolicy;
 use super::warnings::Warnings;
 
@@ -124,7 +125,7 @@ impl Selection {
         (store, manifest): (Store, Manifest),
         sections: Sections,
         follow: bool,
-        out: &mut impl Write,
+        out: &mut dyn Sink,
         warnings: Warnings,
     ) -> Result<()> {
         let mut at = self.start(&store, &manifest).await?;
@@ -205,7 +206,9 @@ impl TraceFilter {
         Self { criteria, decoder, warnings, buffered: Vec::new(), passes: None }
     }
 
-    fn take(&mut self, piece: TracePiece, out: &mut impl Write) -> std::io::Result<()> {
+    fn take(&mut self, piece: TracePiece, out: &mut dyn Sink) -> std::io::Result<()> {
+        self.decoder.follow(&piece.plan);
+        out.follow(&piece.plan);
         self.buffered.extend(&piece.framed);
         if self.passes.is_none() {
             self.passes = self.evaluate(&piece);

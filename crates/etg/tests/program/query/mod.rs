@@ -8,6 +8,7 @@ mod dense;
 mod held;
 mod index;
 mod jaeger;
+mod rules;
 
 use std::fs;
 
