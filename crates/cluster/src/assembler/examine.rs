@@ -128,7 +128,7 @@ impl Trace {
             Some(Carried::Held { first_error, reads_from, .. }) => (first_error, reads_from),
             _ => (
                 self.first_owned_error.as_ref().map_or(plan.reads_from, |it| it.end),
-                plan.reads_from,
+                plan.looks_back_from,
             ),
         }
     }
