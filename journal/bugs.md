@@ -11,6 +11,8 @@ Each has a scenario in `crates/sim/tests/scripted/hold.rs`, and a planted bug th
 - **A trace near a skipped record could lack its mark.** The distance was counted from the latest time at which the error can have entered,
   so it came out too long by the time between two cuts, which a fault makes seconds. It now counts from the earliest. The checker
   `other_marks_are_truthful`, in 9 of the first 1,000 seeds.
+- **On silent streams, the loss of the leader started a hold again.** Plans saved the clock only while some span was not yet owned. With a
+  hold of 30 s and a crash at 28 s, a trace came out after 55 s. The clock is now saved while any trace is held. Found by reading.
 
 ## Found by the simulation of the engine that cuts, indexes and plans
 

@@ -323,3 +323,7 @@ plant nearness-counts-from-latest-entry although_its_time_is_vague \
 file=core/src/hold.rs
 plant nearness-is-not-handed-on although_its_time_is_vague \
     'kind == 3' 'false'
+
+file=core/src/planner/planning.rs
+plant time-of-a-hold-is-not-saved does_not_start_a_hold_again \
+    'self.carried.held > 0' 'false'

@@ -99,8 +99,9 @@ impl Planner {
         let has_changed = |(history, stream): (&History, &StreamPlan)| {
             history.owned_until != stream.owned.end || history.read != stream.read
         };
-        let is_waiting =
-            plan.streams.iter().any(|stream| stream.owned.end.0 < stream.totals.positions);
+        // The clock is kept only in the plans, so the next planner would lose the time since the last.
+        let is_waiting = self.carried.held > 0
+            || plan.streams.iter().any(|stream| stream.owned.end.0 < stream.totals.positions);
         let has_time_passed =
             self.stored.as_ref().is_some_and(|last| last.indexed_until < plan.indexed_until);
         let has_other_settings = self.stored.as_ref().map_or(!plan.revision.is_first(), |last| {

@@ -152,3 +152,9 @@ fn a_trace_is_marked_for_a_skipped_record_although_its_time_is_vague() {
     let record = script.sdk_trace(&[failed_root(15.0)]).check();
     assert_eq!(marks(&record, Doubt::NearSkippedRecord), 2);
 }
+
+#[test]
+fn a_new_leader_does_not_start_a_hold_again() {
+    let script = store().sdk_trace(&timeout(1.0)).fault(28.0.., Crash(Assembler(0)));
+    script.ends_at(90.0).waits_at_most(5.0).check();
+}
