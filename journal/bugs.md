@@ -12,7 +12,11 @@ Each has a scenario in `crates/sim/tests/scripted/hold.rs`, and a planted bug th
   so it came out too long by the time between two cuts, which a fault makes seconds. It now counts from the earliest. The checker
   `other_marks_are_truthful`, in 9 of the first 1,000 seeds.
 - **On silent streams, the loss of the leader started a hold again.** Plans saved the clock only while some span was not yet owned. With a
-  hold of 30 s and a crash at 28 s, a trace came out after 55 s. The clock is now saved while any trace is held. Found by reading.
+  hold of 30 s and a crash at 28 s, a trace came out after 55 s. The clock is now saved while any trace is held. Found by reading, and by the
+  checker `wait_is_bounded` once in 6,000 seeds.
+- **Raising the lookback marked whole traces as `began_before_lookback`.** An error from before the change was credited only with the part
+  of the old lookback that lay before it at the time of the change. For a trace that had been held for a while, that was nothing. The
+  checker `other_marks_are_truthful`, in 42 of the first 2,000 seeds once they changed settings.
 
 ## Found by the simulation of the engine that cuts, indexes and plans
 

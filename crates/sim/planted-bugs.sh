@@ -327,3 +327,7 @@ plant nearness-is-not-handed-on although_its_time_is_vague \
 file=core/src/planner/planning.rs
 plant time-of-a-hold-is-not-saved does_not_start_a_hold_again \
     'self.carried.held > 0' 'false'
+
+file=core/src/plan.rs
+plant old-lookback-is-forgotten a_longer_lookback_marks_no_trace \
+    'self.revision.kept_millis.unwrap_or(0)' '0'

@@ -150,6 +150,7 @@ impl Plan {
     /// That is less than the settings say for as long as a lookback that was raised is still growing.
     pub fn lookback_millis(&self, error: LogicalTime) -> Option<u64> {
         let kept = self.revision.kept_from.map_or(u64::MAX, |from| error.since(from));
+        let kept = kept.max(self.revision.kept_millis.unwrap_or(0));
         self.settings.bounds.behind().millis.map(|millis| millis.min(kept))
     }
 

@@ -40,6 +40,8 @@ pub struct Revision {
     pub removed_rules: Vec<Rule>,
     /// Set once the lookback has grown: what entered before this time may have been released by then.
     pub kept_from: Option<LogicalTime>,
+    /// The shortest lookback from which it has grown. Every window has read at least that far back.
+    pub kept_millis: Option<u64>,
 }
 
 impl Revision {

@@ -32,9 +32,9 @@ impl Planner {
             removed_rules.retain(|rule| !requested.error_rules.contains(rule));
             removed_rules.sort();
             let old_millis = old.bounds.behind().millis;
-            let kept_from = old_millis
-                .filter(|_| old_millis < requested.bounds.behind().millis)
-                .and_then(|millis| time.0.checked_sub(millis).map(LogicalTime));
+            let grows_from = old_millis.filter(|_| old_millis < requested.bounds.behind().millis);
+            let kept_from =
+                grows_from.and_then(|millis| time.0.checked_sub(millis).map(LogicalTime));
             self.revision = Revision {
                 number,
                 first_window: self.next_window(),
@@ -42,6 +42,7 @@ impl Planner {
                 position: None,
                 removed_rules,
                 kept_from: kept_from.max(self.revision.kept_from),
+                kept_millis: grows_from.into_iter().chain(self.revision.kept_millis).min(),
             };
             self.setup.settings = widened(&requested, old);
         }

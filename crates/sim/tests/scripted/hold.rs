@@ -158,3 +158,10 @@ fn a_new_leader_does_not_start_a_hold_again() {
     let script = store().sdk_trace(&timeout(1.0)).fault(28.0.., Crash(Assembler(0)));
     script.ends_at(90.0).waits_at_most(5.0).check();
 }
+
+#[test]
+fn a_longer_lookback_marks_no_trace_that_was_within_the_shorter() {
+    let script = store().lookback_seconds(5.0).sdk_trace(&timeout_with_callee(1.0, 20.0));
+    let record = script.reconfigured_at(10.0, 2.0, 60.0, 30.0).check();
+    assert_eq!(marks(&record, Doubt::BeganBeforeLookback), 0);
+}
