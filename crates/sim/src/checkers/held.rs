@@ -394,6 +394,6 @@ fn open_ends_are_shown_promptly(evidence: &Evidence) -> Result<(), String> {
         let mut times = events.filter(|at| (from..=until).contains(at)).chain([from]);
         let is_owed =
             times.all(|time| history.is_open_at(time)) && evidence.is_plain(history, error, until);
-        !is_owed || history.snapshots.first().unwrap_or(trace).read_at <= until
+        !is_owed || history.snapshots.iter().chain([trace]).any(|it| it.read_at <= until)
     })
 }
