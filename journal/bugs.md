@@ -17,6 +17,9 @@ Each has a scenario in `crates/sim/tests/scripted/hold.rs`, and a planted bug th
 - **Raising the lookback marked whole traces as `began_before_lookback`.** An error from before the change was credited only with the part
   of the old lookback that lay before it at the time of the change. For a trace that had been held for a while, that was nothing. The
   checker `other_marks_are_truthful`, in 42 of the first 2,000 seeds once they changed settings.
+- **Two assemblers could make different parts after a gap.** A held trace whose errors the gap had taken was dropped from the list as soon
+  as a link to it was pulled, and only a false match of a fingerprint pulls such a link. Found by reading, and shown by the checker
+  `parts_are_reproducible`.
 
 ## Found by the simulation of the engine that cuts, indexes and plans
 

@@ -331,3 +331,7 @@ plant time-of-a-hold-is-not-saved does_not_start_a_hold_again \
 file=core/src/plan.rs
 plant old-lookback-is-forgotten a_longer_lookback_marks_no_trace \
     'self.revision.kept_millis.unwrap_or(0)' '0'
+
+file=cluster/src/assembler/examine.rs
+plant links-by-chance-touch-a-trace given_up_in_the_same_window \
+    'is_new() && trace.role(plan) != Role::Unwanted' 'is_new()'

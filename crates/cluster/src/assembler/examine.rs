@@ -174,7 +174,8 @@ impl<'a, 'store> Examiner<'a, 'store> {
                 trace.carried = Some(carried.state);
             }
             Record::Link => {
-                trace.is_touched |= is_new();
+                // A link to a trace without errors, as a gap can leave one, is pulled only by chance.
+                trace.is_touched |= is_new() && trace.role(plan) != Role::Unwanted;
                 if trace.linked.len() < REMEMBERED_MAX {
                     trace.linked.insert(key.linked_span());
                 }

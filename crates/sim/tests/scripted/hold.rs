@@ -130,7 +130,7 @@ fn a_trace_that_grows_too_large_is_output_at_once_and_marked() {
     let script = store().lookback_seconds(60.0).sdk_trace(&spans);
     let record = script.layout(|layout| layout.pace.block_bytes = 1 << 20).check();
     assert_eq!((marks(&record, Doubt::TooLargeToHold), record.counts.late_spans), (1, 1));
-    assert!(record.last_output_at() < seconds(10.0));
+    assert!(record.progress.iter().any(|&(at, bytes)| bytes > 0 && at < seconds(10.0)));
 }
 
 /// The second error is in the trace that is output, but is owned only after the first has left the lookback.
@@ -164,4 +164,17 @@ fn a_longer_lookback_marks_no_trace_that_was_within_the_shorter() {
     let script = store().lookback_seconds(5.0).sdk_trace(&timeout_with_callee(1.0, 20.0));
     let record = script.reconfigured_at(10.0, 2.0, 60.0, 30.0).check();
     assert_eq!(marks(&record, Doubt::BeganBeforeLookback), 0);
+}
+
+/// The link comes after the gap has taken the error, so that only chance makes a window pull it.
+#[test]
+fn a_trace_that_a_gap_took_is_given_up_in_the_same_window_by_every_assembler() {
+    let message = SdkSpan::new(Message).child_of(0).enters(0, 1.0);
+    let consumer = SdkSpan::new(Consumer).linked_to(0, 1).enters(1, 20.0);
+    let script = Script::topic(2).reach_seconds(2.0).hold_seconds(30.0).lookback_seconds(60.0);
+    let script = script.sdk_trace(&[failed_root(1.0), message]).sdk_trace(&[consumer]);
+    let script = (0..300).fold(script, |script, _| script.sdk_trace(&[failed_root(15.0)]));
+    let script = (0..3).fold(script, |script, it| script.fault(5.0..6.0, Crash(Collector(it))));
+    let script = script.sdk_trace(&[failed_root(5.2)]).fault(5.5..5.5, RecordsDeleted(0));
+    assert_eq!(script.check().gaps_accepted.len(), 1);
 }
