@@ -7,7 +7,7 @@ Each has a scenario in `crates/sim/tests/scripted/hold.rs`, and a planted bug th
 - **A trace was output twice if the hold was longer than the lookback.** When its hold expired, it went out with all its spans, including
   a second error that had only just entered. The read range then let go of the first error. One reach later, the window that owned the
   second error took it for a new trace. Such a trace now stays on the list, and keeps the read range, until all that was output with it
-  is owned. The checker `no_second_trace`, in 24 of the first 1,000 seeds.
+  is owned, even if the hold has been turned off meanwhile. The checker `no_second_trace`, in 24 of the first 1,000 seeds.
 - **A trace near a skipped record could lack its mark.** The distance was counted from the latest time at which the error can have entered,
   so it came out too long by the time between two cuts, which a fault makes seconds. It now counts from the earliest. The checker
   `other_marks_are_truthful`, in 9 of the first 1,000 seeds.

@@ -335,3 +335,5 @@ plant old-lookback-is-forgotten a_longer_lookback_marks_no_trace \
 file=cluster/src/assembler/examine.rs
 plant links-by-chance-touch-a-trace given_up_in_the_same_window \
     'is_new() && trace.role(plan) != Role::Unwanted' 'is_new()'
+plant release-forgets-an-earlier-hold turning_the_hold_off \
+    'self.carried.is_some()' 'false'

@@ -114,8 +114,12 @@ impl Trace {
     /// What is handed on for a trace that is output now. With a lookback that is longer than the hold,
     /// that is hardly ever anything.
     fn state_after_release(&self, plan: &Plan) -> Option<Carried> {
-        let (reach, _) =
-            plan.settings.reach_and_hold().filter(|(reach, hold)| hold.millis > *reach)?;
+        // The hold may have been turned off since the trace was first held.
+        let was_held = self.carried.is_some();
+        let (reach, _) = plan
+            .settings
+            .reach_and_hold()
+            .filter(|(reach, hold)| was_held || hold.millis > *reach)?;
         let (first_error, reads_from) = self.origin(plan);
         let lookback = plan.lookback_millis(first_error).unwrap_or(reach);
         let last_entry = self.last_unowned.filter(|&last| last > first_error.plus(lookback))?;

@@ -178,3 +178,11 @@ fn a_trace_that_a_gap_took_is_given_up_in_the_same_window_by_every_assembler() {
     let script = script.sdk_trace(&[failed_root(5.2)]).fault(5.5..5.5, RecordsDeleted(0));
     assert_eq!(script.check().gaps_accepted.len(), 1);
 }
+
+/// The old hold is still in force at the first error, and no longer at the second.
+#[test]
+fn turning_the_hold_off_starts_no_second_trace() {
+    let retry = SdkSpan::new(Call).child_of(0).failed().enters(1, 40.0);
+    let script = store().lookback_seconds(5.0).sdk_trace(&[timeout(20.0), vec![retry]].concat());
+    assert_eq!(script.reconfigured_at(1.0, 2.0, 5.0, 0.0).check().counts.traces, 1);
+}
