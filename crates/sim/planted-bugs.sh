@@ -337,3 +337,5 @@ plant links-by-chance-touch-a-trace given_up_in_the_same_window \
     'is_new() && trace.role(plan) != Role::Unwanted' 'is_new()'
 plant release-forgets-an-earlier-hold turning_the_hold_off \
     'self.carried.is_some()' 'false'
+plant leaked-trace-is-pulled-again a_leaked_trace_id \
+    'trace.bytes > PULLED_AGAIN_BYTES_MAX' 'false'

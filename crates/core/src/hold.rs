@@ -15,7 +15,7 @@
 //!    window before. By induction, they are still a function of the plans and the streams alone.
 //! 2. A window that may hold traces is finished before the next one is planned. So the planner knows
 //!    when a held trace falls due, even on silent streams, and an assembler never waits for another.
-//! 3. While a trace is held, every window reads at least as far back as the one that first held it.
+//! 3. While a trace is held, every window reads all of the lookback of the one that first held it.
 //!    The list therefore needs no spans: those are pulled again when the trace is looked at. It also
 //!    means that the trace's error stays in the lookback range, so no window takes it for a new one.
 //! 4. The same goes for a trace that was output, until all spans that its window could see are owned.

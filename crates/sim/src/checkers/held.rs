@@ -354,14 +354,20 @@ fn other_marks_are_truthful(evidence: &Evidence) -> Result<(), String> {
     })
 }
 
-/// Each snapshot adds to the one before it, and the trace has all of the last.
+/// Each snapshot adds to the one before it, and the trace has all of the last. That does not go for spans
+/// from before the lookback, which a window sees only while it reads further back for another trace.
 fn snapshots_precede_their_trace(evidence: &Evidence) -> Result<(), String> {
     evidence.each_intact(|history, trace, error| {
         let (before, after): (Vec<_>, Vec<_>) =
             history.snapshots.iter().partition(|it| it.output_bytes < trace.output_bytes);
         let includes = |a: &Entry, b: &Entry| b.spans.iter().all(|span| a.spans.contains(span));
-        before.windows(2).all(|it| includes(it[1], it[0]) && !includes(it[0], it[1]))
-            && before.last().is_none_or(|last| includes(trace, last))
+        let is_old = |&span: &usize| {
+            history.spans[span].entered() < error.checked_sub(evidence.least.lookback)
+        };
+        let keeps =
+            |a: &Entry, b: &Entry| b.spans.iter().all(|it| a.spans.contains(it) || is_old(it));
+        before.windows(2).all(|it| keeps(it[1], it[0]) && !includes(it[0], it[1]))
+            && before.last().is_none_or(|last| keeps(trace, last))
             && (after.is_empty() || evidence.may_be_forgotten(history, trace, error))
     })
 }

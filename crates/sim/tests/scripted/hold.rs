@@ -186,3 +186,17 @@ fn turning_the_hold_off_starts_no_second_trace() {
     let script = store().lookback_seconds(5.0).sdk_trace(&[timeout(20.0), vec![retry]].concat());
     assert_eq!(script.reconfigured_at(1.0, 2.0, 5.0, 0.0).check().counts.traces, 1);
 }
+
+/// Beyond 32 MiB, a trace is listed as too large, and its earlier spans are pulled only by chance.
+#[test]
+fn a_leaked_trace_id_gets_the_same_late_records_from_every_assembler() {
+    let large = |n| SdkSpan::new(Internal).child_of(0).padded(3_500_000).enters(0, f64::from(n));
+    let last = SdkSpan::new(Internal).child_of(0).enters(1, 19.0);
+    let spans = [failed_root(1.0), last].into_iter().chain((2..13).map(large));
+    let script = store().lookback_seconds(60.0).sdk_trace(&Vec::from_iter(spans));
+    let script = (0..300).fold(script, |script, _| script.sdk_trace(&[failed_root(17.0)]));
+    let record = script.layout(|layout| layout.pace.block_bytes = 4 << 20).check();
+    let parts = record.plans.iter().flat_map(|plan| &plan.part_summaries);
+    assert!(parts.map(|part| part.carried).any(|it| it.traces > it.held));
+    assert!(record.counts.late_spans > 0);
+}
