@@ -61,3 +61,18 @@ index files side by side. "Behind" on the page is the time since it was last lev
   to be stopped. Each service's span durations are now terms.
 - A service and a tag that are both common, and never on one span, still make Jaeger's search open trace after trace,
   until its 5 s are up. Terms for each pair would double the index.
+
+## Held traces and late spans
+
+A held trace's newest snapshot is an ordinary row, which the next snapshot or the released trace deletes in the transaction
+that adds it. A table of snapshots beside the traces was the alternative. It would have needed a second path for search,
+groups, counts and paging, each of which could count a trace twice. Only the calls between services are not counted for a
+snapshot, because they cannot be taken out again.
+
+Late spans could have had search terms of their own. But then a search that combines a late span's service with a tag of
+the trace finds nothing. So the trace is loaded again, and its terms are replaced. That stops at the limit for one trace, so
+that a leaked trace ID does not cost a full decoding in every window.
+
+As a check, `etg query` followed a minute of `etg generate --format otlp-proto --live --rate 20000 --reach-time 2s
+--failing 0.3 --overrunning 0.3`, with `--hold 8s`. About 600 traces were held at any time. In four samples the index was at
+most 0.2 s behind, its peak memory was 86 MB, and it ended with 17,425 traces, as many as `etg cat` printed.
