@@ -70,8 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         (Format::Tree, _) => {
             let out = anstream::stdout().lock();
-            let is_end_inferred = manifest.settings.reach_and_hold().is_some();
-            let style = Tree::new(warnings.clone(), is_end_inferred, args.late);
+            let style = Tree::new(warnings.clone(), args.late);
             Box::new(Printer { input, encoder, style, out })
         }
     };

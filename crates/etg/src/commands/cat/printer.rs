@@ -10,6 +10,8 @@ const HELD_BYTES_MAX: usize = 256 << 10;
 
 /// A way to print traces.
 pub trait Style {
+    /// Says which window the following spans belong to.
+    fn follow(&mut self, _plan: &Plan) {}
     /// Takes the next span of a trace.
     fn span(&mut self, encoder: &Encoder, item: &[u8], out: &mut Vec<u8>);
     /// Takes the end of the trace.
@@ -40,6 +42,7 @@ impl<W: Write> Sink for Verbatim<W> {}
 impl<S: Style, W: Write> Sink for Printer<S, W> {
     fn follow(&mut self, plan: &Plan) {
         self.encoder.follow(plan);
+        self.style.follow(plan);
     }
 }
 

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::fmt::{self, Write as _};
 
-use etg_core::TraceId;
 use etg_core::line::{self, LINE_BYTES_MAX, Span};
+use etg_core::{Plan, TraceId};
 use etg_otlp::Encoder;
 use etg_status::words::{sanitize, several};
 use etg_trace::{Completeness, TreeNode, call_order};
@@ -40,12 +40,16 @@ struct Undrawn {
 }
 
 impl Tree {
-    pub fn new(warnings: Warnings, is_end_inferred: bool, is_late: bool) -> Self {
-        Self { warnings, is_end_inferred, is_late, trace: Undrawn::default() }
+    pub fn new(warnings: Warnings, is_late: bool) -> Self {
+        Self { warnings, is_end_inferred: false, is_late, trace: Undrawn::default() }
     }
 }
 
 impl printer::Style for Tree {
+    fn follow(&mut self, plan: &Plan) {
+        self.is_end_inferred = plan.settings.reach_and_hold().is_some();
+    }
+
     fn span(&mut self, encoder: &Encoder, item: &[u8], _: &mut Vec<u8>) {
         let (trace, is_error) = (&mut self.trace, encoder.is_error(item));
         trace.id = trace.id.or_else(|| self.warnings.id_of(item));
@@ -158,7 +162,7 @@ mod tests {
     fn draws_callers_first_and_escapes_control_characters() {
         let (input, out) = (Format::Lines, anstream::StripStream::new(Vec::new()));
         let encoder = Encoder::new(input, Rules::new(&[]));
-        let style = Tree::new(Warnings::new(input, true), false, false);
+        let style = Tree::new(Warnings::new(input, true), false);
         let mut printer = Printer { input, encoder, style, out };
         let trace = "a|1000|2|1|500|db|get\x1b[2J|h|error=1&error.message=no\na|1200|1|0|2000|web|GET /|h|\n\
                      a|1300|3|3|x|loop|self|h|\n\n";
