@@ -59,8 +59,10 @@ struct Trace {
     id: TraceId,
     evidence: Evidence,
     carried: Option<Carried>,
-    /// When the first of its errors that this window owns had entered.
-    first_owned_error: Option<LogicalTime>,
+    /// The times between which the first of its errors that this window owns entered.
+    first_owned_error: Option<Range<LogicalTime>>,
+    /// When the last of its spans beyond the owned range had entered, copies included.
+    last_unowned: Option<LogicalTime>,
     /// Those of its spans that a consumer links to.
     linked: BTreeSet<SpanId>,
     /// Some span of it, or a link to one, lies in the new range.
@@ -100,18 +102,34 @@ impl Trace {
             Some(Carried::Held { .. }) if has_error => Role::Pending,
             Some(Carried::TooLarge) if has_error => Role::Released,
             None if self.evidence.is_output() => Role::Pending,
-            None if self.evidence.is_late() && plan.settings.bounds.lookback.is_some() => {
+            None | Some(Carried::Released { .. })
+                if self.evidence.is_late() && plan.settings.bounds.lookback.is_some() =>
+            {
                 Role::Released
             }
             _ => Role::Unwanted,
         }
     }
 
+    /// What is handed on for a trace that is output now. With a lookback that is longer than the hold,
+    /// that is hardly ever anything.
+    fn state_after_release(&self, plan: &Plan) -> Option<Carried> {
+        let (reach, _) =
+            plan.settings.reach_and_hold().filter(|(reach, hold)| hold.millis > *reach)?;
+        let (first_error, reads_from) = self.origin(plan);
+        let lookback = plan.lookback_millis(first_error).unwrap_or(reach);
+        let last_entry = self.last_unowned.filter(|&last| last > first_error.plus(lookback))?;
+        Some(Carried::Released { last_entry, reads_from })
+    }
+
     /// When its first error had entered, and where the first window to examine it read from.
     fn origin(&self, plan: &Plan) -> (LogicalTime, LogicalTime) {
         match self.carried {
             Some(Carried::Held { first_error, reads_from, .. }) => (first_error, reads_from),
-            _ => (self.first_owned_error.unwrap_or(plan.reads_from), plan.looks_back_from),
+            _ => (
+                self.first_owned_error.as_ref().map_or(plan.reads_from, |it| it.end),
+                plan.looks_back_from,
+            ),
         }
     }
 }
@@ -133,6 +151,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
             evidence: Evidence::NONE,
             carried: None,
             first_owned_error: None,
+            last_unowned: None,
             linked: BTreeSet::new(),
             is_touched: false,
             bytes: 0,
@@ -145,9 +164,9 @@ impl<'a, 'store> Examiner<'a, 'store> {
             Record::Evidence => {
                 trace.evidence |= key.evidence();
                 if key.evidence().contains(Evidence::OWNED_ERROR) {
-                    let entered_by = self.arrivals.entered_by(key.place());
-                    let first = trace.first_owned_error.get_or_insert(entered_by);
-                    *first = entered_by.min(*first);
+                    let entered = self.arrivals.entered(key.place());
+                    let first = trace.first_owned_error.get_or_insert(entered.clone());
+                    *first = entered.start.min(first.start)..entered.end.min(first.end);
                 }
             }
             Record::Carried => {
@@ -185,8 +204,9 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let ranges = &plan.streams[stream.index()];
         let is_new = position >= ranges.new_from;
         let entered_by =
-            (position >= ranges.owned.end).then(|| self.arrivals.entered_by(key.place()));
+            (position >= ranges.owned.end).then(|| self.arrivals.entered(key.place()).end);
         let trace = self.trace.as_mut().expect("a span belongs to the current trace");
+        trace.last_unowned = trace.last_unowned.max(entered_by);
 
         if std::mem::replace(&mut self.start_time, key.start_time()) != key.start_time()
             || self.seen.len() >= REMEMBERED_MAX
@@ -259,13 +279,18 @@ impl<'a, 'store> Examiner<'a, 'store> {
             (Some(held @ Carried::Held { due, .. }), _) if is_untouched(due) => {
                 (None, Doubts::default(), Some(held))
             }
+            (released @ Some(Carried::Released { .. }), Role::Unwanted) => {
+                (None, Doubts::default(), released)
+            }
             (_, Role::Unwanted) => (None, Doubts::default(), None),
             (carried, Role::Released) => (Some(Section::Late), Doubts::default(), carried),
             (_, Role::Pending) if trace.is_being_written => {
-                (Some(Section::Traces), Doubts::default(), None)
+                (Some(Section::Traces), Doubts::default(), trace.state_after_release(plan))
             }
             (_, Role::Pending) => match self.judge(&trace) {
-                Verdict::Release(doubts) => (Some(Section::Traces), doubts, None),
+                Verdict::Release(doubts) => {
+                    (Some(Section::Traces), doubts, trace.state_after_release(plan))
+                }
                 Verdict::Hold { state, is_shown } => {
                     (is_shown.then_some(Section::Arriving), Doubts::default(), Some(state))
                 }
@@ -276,6 +301,11 @@ impl<'a, 'store> Examiner<'a, 'store> {
         }
         if trace.is_being_written {
             self.part.end_trace();
+        }
+        if let Some(Carried::Released { last_entry, .. }) = carried
+            && !self.arrivals.has_unowned(plan, last_entry)
+        {
+            carried = None;
         }
         if trace.bytes > PULLED_AGAIN_BYTES_MAX && trace.is_touched {
             carried = Some(Carried::TooLarge);
@@ -319,7 +349,12 @@ impl<'a, 'store> Examiner<'a, 'store> {
                 Some(_) => self.spans.iter().any(|span| span.is_new),
             };
             return Verdict::Hold {
-                state: Carried::Held { first_error, due, reads_from },
+                state: Carried::Held {
+                    first_error,
+                    due,
+                    reads_from,
+                    is_near_skipped: self.is_near_skipped(trace),
+                },
                 is_shown,
             };
         }
@@ -332,13 +367,22 @@ impl<'a, 'store> Examiner<'a, 'store> {
 
     /// The doubts that follow from where a trace lies, whatever its spans say.
     fn doubts_by_place(&self, trace: &Trace) -> Doubts {
+        Doubts::default().with(Doubt::NearSkippedRecord, self.is_near_skipped(trace))
+    }
+
+    /// Whether a record that could not be decoded may have entered no earlier than one reach before the
+    /// trace's first error. Only the window that owns the error knows how early that may have entered,
+    /// so it hands its answer on. Whatever later windows see for the first time entered after the error.
+    fn is_near_skipped(&self, trace: &Trace) -> bool {
         let plan = self.puller.plan;
-        let is_near = |skipped: LogicalTime| {
-            let reach = plan.settings.bounds.reach.millis;
-            reach.is_none_or(|reach| trace.origin(plan).0 <= skipped.plus(reach))
+        let first_error = match (trace.carried, &trace.first_owned_error) {
+            (Some(Carried::Held { is_near_skipped: true, .. }), _) => return true,
+            (None, Some(entered)) => entered.start,
+            _ => trace.origin(plan).0,
         };
-        Doubts::default()
-            .with(Doubt::NearSkippedRecord, self.arrivals.last_skipped.is_some_and(is_near))
+        let reach = plan.settings.bounds.reach.millis;
+        let is_near = |skipped: LogicalTime| reach.is_none_or(|it| first_error <= skipped.plus(it));
+        self.arrivals.last_skipped.is_some_and(is_near)
     }
 }
 
