@@ -34,6 +34,7 @@ mod skim;
 mod sort_key;
 mod stream;
 mod time;
+mod window_id;
 mod window_rule;
 
 pub use block::{Block, BlockEntry, Counts, IndexedBlock, NodeIncarnation};
@@ -50,10 +51,11 @@ pub use index::{
     BlockIndex, Item, Layout, MergedIndex, MergedIndexBuilder, PackedIndex, RECORD_INDEX_BYTES_MAX,
 };
 pub use malformed::{Malformed, MalformedLine};
-pub use plan::{OutputCounts, PartSummary, Plan, RestartPoint, StreamPlan, WindowId};
+pub use plan::{OutputCounts, PartSummary, Plan, RestartPoint, StreamPlan};
 pub use revision::{Revision, UnsafeChange};
 pub use rules::{Rule, RuleError, Rules};
 pub use settings::{Bounds, Distance, Settings};
 pub use stream::{Cursor, Framing, Interval, Offset, Position, Positions, StreamEnd, StreamId};
 pub use time::{LogicalTime, Outages};
+pub use window_id::WindowId;
 pub use window_rule::Evidence;

@@ -6,26 +6,12 @@
 
 use std::ops::Range;
 
-use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     CarriedSummary, Counts, Cursor, Doubt, Doubts, Fingerprint, LogicalTime, Offset, Outages,
-    Position, Positions, Revision, Rule, Rules, Settings, Shard,
+    Position, Positions, Revision, Rule, Rules, Settings, Shard, WindowId,
 };
-
-/// A window's number, from 0.
-#[derive(
-    Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize,
-)]
-pub struct WindowId(pub u64);
-
-impl WindowId {
-    /// The window after this one.
-    pub fn next(self) -> Self {
-        Self(self.0.saturating_add(1))
-    }
-}
 
 /// The plan of one window. That it exists is the evidence that the window's traces are whole. The
 /// newest plan is also the checkpoint from which a planner resumes.
