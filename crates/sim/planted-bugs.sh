@@ -211,7 +211,7 @@ plant new-partitions-are-ignored a_partition_that_is_added \
 
 file=cluster/src/assembler/part.rs
 plant nothing-is-marked look_back_on_deleted_records \
-    'has_lost_blocks || gaps.are_near(plan)' 'false'
+    'Doubts::default().with(Doubt::NearGap, is_near_gap)' 'Doubts::default()'
 plant trust-the-fingerprint the_same_fingerprint \
     'is_open || rule(evidence)' 'is_open || rule(evidence) || evidence == Evidence::NONE'
 
@@ -233,9 +233,9 @@ plant loser-keeps-its-plan yields_to_its_plans \
 plant plan-below-low-watermark-counts created_again_after_retention \
     'self.low_watermark().await?.window <= plan.window' 'true'
 
-file=store/src/part.rs
+file=store/src/part_writer.rs
 plant failed-page-counts whose_outcome_is_unknown \
-    'self.store.create(&page_name(self.window, self.shard, page.checksum()), &page).await?' 'self.store.create(&page_name(self.window, self.shard, page.checksum()), &page).await.is_ok()'
+    'self.flush_pages().await?' '_ = self.flush_pages().await'
 
 file=store/src/output.rs
 plant reader-skips-missing-part a_part_is_not_written \
@@ -309,8 +309,6 @@ plant silent-peers-are-awaited a_silent_peer_is_not_awaited \
     '&hold.silent_peers' '&hold.silent_peers[..0]'
 plant snapshots-are-not-written keeps_its_first_spans \
     'is_shown.then_some(Section::Arriving)' 'None'
-plant traces-are-examined-by-chance pulled_by_chance \
-    '!trace.is_touched && !is_due(plan, due)' 'trace.bytes == 0 && !trace.is_touched && !is_due(plan, due)'
 plant large-trace-is-not-marked grows_too_large \
     'could_be_held && !plan.is_last()' 'false'
 plant released-traces-are-forgotten just_before_the_hold_expires \

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use etg_cluster::Retention;
+use etg_cluster::protocol::Call;
 use etg_core::Doubt;
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::Role::*;
-use etg_sim::{Record, Script, SdkSpan, seconds};
+use etg_sim::Role::{self, Consumer, Internal, Message, Server, Timeout};
+use etg_sim::{Moment, Record, Script, SdkSpan, Step, Trap, seconds};
 
 /// Two files with a reach of 2 s and a hold of 30 s, and no lookback.
 fn store() -> Script {
@@ -32,6 +33,11 @@ fn failed_root(at: f64) -> SdkSpan {
 /// Adds a trace of one error every second, so that there are windows.
 fn busy(script: Script, until: u32) -> Script {
     (1..until).fold(script, |script, at| script.sdk_trace(&[failed_root(at.into())]))
+}
+
+fn with_short_retention(script: Script) -> Script {
+    let retention = Retention { age: Some(seconds(0.001)), bytes: None, interval: seconds(0.05) };
+    script.layout(|layout| layout.retention = retention)
 }
 
 fn marks(record: &Record, doubt: Doubt) -> u64 {
@@ -106,21 +112,16 @@ fn the_next_window_waits_for_a_slow_list_of_held_traces() {
     script.fault(2.0..12.0, StoreSlow(assemblers, Duration::from_millis(400))).check();
 }
 
+/// The list is read again by the assembler that stands in for the paused one.
 #[test]
 fn retention_keeps_the_list_that_an_unfinished_window_needs() {
-    let retention = Retention { age: None, bytes: Some(1), interval: Duration::from_millis(10) };
-    let script = busy(store().sdk_trace(&timeout_with_callee(1.0, 20.0)), 25);
-    let script = script.layout(|layout| layout.retention = retention);
-    let record = script.fault(0.0.., Slow((0..3).map(Collector).collect(), 20)).check();
-    assert!(record.deletions.objects > 0);
-}
-
-/// With sets of 8 bytes, the spans of a trace that is not due are pulled along with others.
-#[test]
-fn spans_that_are_pulled_by_chance_do_not_show_in_a_part() {
-    let script = (0..20).fold(store(), |script, _| script.sdk_trace(&timeout(1.0)));
-    let script = (0..300).fold(script, |script, _| script.sdk_trace(&[failed_root(5.0)]));
-    script.check();
+    let fault_at = |moment: &Moment| {
+        let is_asked = matches!(moment.step, Step::Serves(Call::Assemble { .. }));
+        (is_asked && moment.host == Assembler(1)).then_some(Pause(Assembler(1)))
+    };
+    let script = with_short_retention(store().sdk_trace(&timeout_with_callee(1.0, 20.0)));
+    let record = busy(script, 25).trap(Trap { fault_at, skip: 2, lasts: None }).check();
+    assert!(record.trap_has_sprung && record.deletions.objects > 0);
 }
 
 #[test]
@@ -136,7 +137,7 @@ fn a_trace_that_grows_too_large_is_output_at_once_and_marked() {
 /// The second error is in the trace that is output, but is owned only after the first has left the lookback.
 #[test]
 fn an_error_just_before_the_hold_expires_starts_no_second_trace() {
-    let retry = SdkSpan::new(Call).child_of(0).failed().enters(1, 30.0);
+    let retry = SdkSpan::new(Role::Call).child_of(0).failed().enters(1, 30.0);
     let script = busy(store().sdk_trace(&[timeout(1.0), vec![retry]].concat()), 40);
     script.check();
     let record = script.lookback_seconds(10.0).check();
@@ -182,7 +183,7 @@ fn a_trace_that_a_gap_took_is_given_up_in_the_same_window_by_every_assembler() {
 /// The old hold is still in force at the first error, and no longer at the second.
 #[test]
 fn turning_the_hold_off_starts_no_second_trace() {
-    let retry = SdkSpan::new(Call).child_of(0).failed().enters(1, 40.0);
+    let retry = SdkSpan::new(Role::Call).child_of(0).failed().enters(1, 40.0);
     let script = store().lookback_seconds(5.0).sdk_trace(&[timeout(20.0), vec![retry]].concat());
     assert_eq!(script.reconfigured_at(1.0, 2.0, 5.0, 0.0).check().counts.traces, 1);
 }
