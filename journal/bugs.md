@@ -20,6 +20,10 @@ Each has a scenario in `crates/sim/tests/scripted/hold.rs`, and a planted bug th
 - **Two assemblers could make different parts after a gap.** A held trace whose errors the gap had taken was dropped from the list as soon
   as a link to it was pulled, and only a false match of a fingerprint pulls such a link. Found by reading, and shown by the checker
   `parts_are_reproducible`.
+- **A leader that had fallen behind could stall the cluster for good.** Another leader had finished its window, and retention had deleted
+  the list of held traces before that window. It asked for the part again and again, was told that the list was missing, and never
+  made the next plan, by which it would have learned that it was behind. It now looks for the part in the store. The checker
+  `progress_after_faults`, once in 25,000 seeds.
 
 ## Found by the simulation of the engine that cuts, indexes and plans
 

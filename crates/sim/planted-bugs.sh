@@ -337,3 +337,7 @@ plant release-forgets-an-earlier-hold turning_the_hold_off \
     'self.carried.is_some()' 'false'
 plant leaked-trace-is-pulled-again a_leaked_trace_id \
     'trace.bytes > PULLED_AGAIN_BYTES_MAX' 'false'
+
+file=cluster/src/coordinator/writing.rs
+plant deleted-list-is-awaited a_list_that_retention_has_deleted \
+    'plan.carried_parts > 0' 'false'

@@ -108,10 +108,13 @@ impl Driver<'_> {
         };
         let Assembler { store, watchdog, .. } = self.assembler;
         let call = Call::Assemble { window, shard: shard.index() };
+        // Once another leader has finished the window, retention may delete the list of held traces
+        // that it took over. The part can then no longer be made, and must be looked for instead.
+        let oldest_needed = WindowId(window.0 - u64::from(plan.carried_parts > 0));
         match self.assemblers.ask(order, &call, on_status).await {
             Ok((_, Answer::Assembled(summary))) => Ok(summary),
             Ok(_) => Err(StepError::malformed_answer(Cause::Assemblers)),
-            Err(error) => match watchdog.during(store.check_retained(window)).await {
+            Err(error) => match watchdog.during(store.check_retained(oldest_needed)).await {
                 Err(expired @ StoreError::Expired { .. }) => Err(expired.into()),
                 _ => Err(error.into()),
             },

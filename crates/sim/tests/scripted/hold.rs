@@ -8,7 +8,7 @@ use etg_core::Doubt;
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::Role::{self, Consumer, Internal, Message, Server, Timeout};
-use etg_sim::{Moment, Record, Script, SdkSpan, Step, Trap, seconds};
+use etg_sim::{Moment, Operation, Record, Script, SdkSpan, Step, Trap, seconds};
 
 /// Two files with a reach of 2 s and a hold of 30 s, and no lookback.
 fn store() -> Script {
@@ -200,4 +200,20 @@ fn a_leaked_trace_id_gets_the_same_late_records_from_every_assembler() {
     let parts = record.plans.iter().flat_map(|plan| &plan.part_summaries);
     assert!(parts.map(|part| part.carried).any(|it| it.traces > it.held));
     assert!(record.counts.late_spans > 0);
+}
+
+/// The leader is paused just after it has made a plan. Its stand-in finishes that window and the next,
+/// which releases the trace, and then dies. Retention has by then deleted the window before.
+#[test]
+fn a_leader_that_wakes_up_does_not_wait_for_a_list_that_retention_has_deleted() {
+    let fault_at = |moment: &Moment| {
+        let is_plan =
+            matches!(moment.step, Step::Learns(Operation::Write, it) if it.ends_with(".plan"));
+        (is_plan && moment.host == Assembler(0)).then_some(Pause(Assembler(0)))
+    };
+    let script = store().hold_seconds(6.0).lookback_seconds(60.0).sdk_trace(&timeout(1.0));
+    let script = with_short_retention(script).nodes(3, 2).fault(15.0.., Crash(Assembler(1)));
+    for skip in 3..8 {
+        script.clone().trap(Trap { fault_at, skip, lasts: Some(seconds(15.0)) }).check();
+    }
 }
