@@ -24,6 +24,8 @@ Each has a scenario in `crates/sim/tests/scripted/hold.rs`, and a planted bug th
   the list of held traces before that window. It asked for the part again and again, was told that the list was missing, and never
   made the next plan, by which it would have learned that it was behind. It now looks for the part in the store. The checker
   `progress_after_faults`, once in 25,000 seeds.
+- **On quiet streams, a trace that a link had settled waited 1.2 s for the next plan.** While traces are held, each cut with new records
+  now closes a window. The checker `wait_is_bounded`, twice in 25,000 seeds.
 
 ## Found by the simulation of the engine that cuts, indexes and plans
 

@@ -341,3 +341,7 @@ plant leaked-trace-is-pulled-again a_leaked_trace_id \
 file=cluster/src/coordinator/writing.rs
 plant deleted-list-is-awaited a_list_that_retention_has_deleted \
     'plan.carried_parts > 0' 'false'
+
+file=core/src/planner/planning.rs
+plant link-waits-for-the-next-plan a_consumer_in_another_trace \
+    'self.unplanned.has_moved && self.requests_under_way == 0' 'false'

@@ -84,8 +84,13 @@ impl Planner {
             // A window much shorter than the reach would mostly read what other windows own.
             lines >= self.window_lines(reach) || is_cut_indexed && lines >= (reach / 2).max(1)
         };
+        // A link from another trace can release a held trace at once. On busy streams this adds no
+        // window, as the watermark advances whenever a cut has been indexed.
+        let may_settle_held_trace =
+            self.unplanned.has_moved && self.requests_under_way == 0 && self.carried.held != 0;
         self.histories.iter().any(is_due_by_time)
             || self.is_held_trace_due()
+            || may_settle_held_trace
             || windows.bounds.reach.lines.is_some_and(is_due_by_lines)
     }
 

@@ -83,9 +83,11 @@ fn a_silent_peer_is_not_awaited() {
 #[test]
 fn a_consumer_in_another_trace_settles_a_message() {
     let message = SdkSpan::new(Message).child_of(0).enters(0, 1.0);
-    let consumer = SdkSpan::new(Consumer).linked_to(0, 1).enters(1, 10.0);
-    let script = store().sdk_trace(&[failed_root(1.0), message]).sdk_trace(&[consumer]);
-    script.waits_at_most(3.0).check();
+    for at in [10.0, 10.2, 10.4, 10.6, 10.8] {
+        let consumer = SdkSpan::new(Consumer).linked_to(0, 1).enters(1, at);
+        let script = store().sdk_trace(&[failed_root(1.0), message.clone()]).sdk_trace(&[consumer]);
+        script.waits_at_most(2.6).check();
+    }
 }
 
 #[test]
