@@ -90,6 +90,10 @@ pub struct Settings {
     /// it]
     #[arg(long, value_parser = humantime::parse_duration, requires = "resent", value_name = "DURATION")]
     pub resent_after: Option<Duration>,
+    /// OTLP: share of requests that all continue one trace, as when a context has leaked into a
+    /// thread pool, from 0 to 1. That trace never ends, so it breaks any reach
+    #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
+    pub leaked: f64,
 }
 
 /// How trace IDs are chosen. No two traces share one.
@@ -173,13 +177,14 @@ impl Settings {
             self.reach_time.max(self.resent_after) <= Some(DELAY_MAX),
             "--reach-time and --resent-after may be an hour at most"
         );
-        let needs_otlp = self.reach_time.is_some() || self.overrunning > 0.0 || self.resent > 0.0;
+        let otlp_shares = [self.overrunning, self.resent, self.leaked];
+        let needs_otlp = self.reach_time.is_some() || otlp_shares.iter().any(|&share| share > 0.0);
         ensure!(
             !needs_otlp || self.format != Encoding::Lines,
-            "--reach-time, --overrunning and --resent need --format otlp-proto or otlp-json"
+            "--reach-time, --overrunning, --resent and --leaked need --format otlp-proto or otlp-json"
         );
         let in_burst = self.burst.map_or(0.0, |burst| burst.share);
-        for share in [self.failing, self.fat_spans, in_burst, self.overrunning, self.resent] {
+        for share in [self.failing, self.fat_spans, in_burst].into_iter().chain(otlp_shares) {
             ensure!((0.0..=1.0).contains(&share), "a share must be from 0 to 1, not {share}");
         }
         [self.long_lines_in, self.errors_in]

@@ -233,6 +233,15 @@ fn resent_requests_are_exact_copies_that_can_come_late() {
 }
 
 #[test]
+fn a_leaked_trace_id_is_on_its_share_of_all_spans() {
+    let records = generate(&Settings { leaked: 0.1, ..with_reach_in_time() }, 100);
+    let spans = spans(&records);
+    let traces = group_by(&spans, |found| &found.span.trace_id);
+    let largest = traces.values().map(Vec::len).max().unwrap();
+    assert!((0.07..0.13).contains(&(largest as f64 / spans.len() as f64)), "{largest}");
+}
+
+#[test]
 fn an_instance_exports_when_its_batch_is_full_or_five_seconds_have_passed() {
     let records = generate(&with_reach_in_time(), 25);
     let spans = spans(&records);

@@ -91,7 +91,8 @@ fn take<const BYTES: usize>(rest: &mut &[u8]) -> Result<[u8; BYTES]> {
     Ok(rest.split_off(..BYTES).context("it is cut short")?.try_into()?)
 }
 
-fn take_request(rest: &mut &[u8]) -> Result<ExportTraceServiceRequest> {
+/// Takes a request, with the length before it, from the start of `rest`.
+pub fn take_request(rest: &mut &[u8]) -> Result<ExportTraceServiceRequest> {
     let length = u32::from_be_bytes(take(rest)?) as usize;
     Ok(Message::decode(rest.split_off(..length).context("it is cut short")?)?)
 }

@@ -9,6 +9,7 @@
 //!   into `etg`. The services keep a record of their own, and a [`Report`] holds the output against
 //!   it. The run can be saved as a timed capture.
 //! - [`replay`] (`etg-lab replay`) plays a timed capture into `etg` in real time, and reports the same.
+//!   For comparison, it can play the capture into the Collector's `tail_sampling` processor instead.
 //! - [`model`] (`etg-lab hold-model`) plays candidate rules for "this trace is over" against
 //!   captures, in a second and without `etg`.
 //!
@@ -26,6 +27,7 @@ mod sampler;
 mod services;
 mod streams;
 mod table;
+mod tail_sampling;
 mod traces;
 
 pub use judge::{Report, Tally};

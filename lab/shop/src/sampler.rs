@@ -9,6 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use etg_core::Doubt;
 use etg_harness::{Cluster, Etg, Network, Process, interrupt, run};
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 
@@ -45,6 +46,8 @@ pub struct Output {
     pub late_records: Vec<Printed>,
     /// The IDs of the failing traces that did not come out while the streams were open.
     pub overdue: BTreeSet<String>,
+    /// The IDs of the traces that were marked as possibly incomplete because their hold ran out.
+    pub held_to_limit: BTreeSet<String>,
 }
 
 /// A running `etg up`, and an `etg cat --follow` on its store.
@@ -116,7 +119,11 @@ impl Sampler {
         }
         let late = run(&mut self.etg.cat(&["--format=otlp-json", "--late"])?)?;
         let late_records = late.lines().map(|line| Printed::parse(now(), line));
-        Ok(Output { traces, late_records: late_records.collect::<Result<_>>()?, overdue: awaited })
+        let late_records = late_records.collect::<Result<_>>()?;
+        let mut held_to_limit = ids_held_to_limit(&self.log());
+        // The end of the streams cuts every hold short, so it must not count as the limit.
+        held_to_limit.retain(|id| !awaited.contains(id));
+        Ok(Output { traces, late_records, overdue: awaited, held_to_limit })
     }
 
     /// The next trace that `etg cat` prints, unless it exits or `deadline` passes first.
@@ -142,7 +149,33 @@ impl Sampler {
     }
 }
 
+/// The traces of which `etg cat` has warned in `log` that their hold ran out.
+fn ids_held_to_limit(log: &str) -> BTreeSet<String> {
+    let reason = Doubt::HoldExpired.to_string();
+    let warnings = log.lines().filter_map(|line| line.split_once(" is possibly incomplete: "));
+    let subjects = warnings.filter(|(_, reasons)| reasons.contains(&reason));
+    subjects.filter_map(|(subject, _)| subject.rsplit(' ').next()).map(str::to_owned).collect()
+}
+
 /// Whether `flags` give `name` a value, in either of the two spellings.
 pub fn has_flag(flags: &[String], name: &str) -> bool {
     flags.iter().any(|flag| flag.split('=').next() == Some(name))
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::Doubts;
+
+    use super::*;
+
+    #[test]
+    fn only_warnings_about_the_hold_name_a_trace_as_held_to_the_limit() {
+        let near_gap = Doubts::default().with(Doubt::NearGap, true);
+        let log = format!(
+            "WARN cat: trace aa is possibly incomplete: {}\n\
+             WARN cat: trace bb is possibly incomplete: {near_gap}\n",
+            near_gap.with(Doubt::HoldExpired, true),
+        );
+        assert_eq!(ids_held_to_limit(&log), BTreeSet::from(["aa".to_owned()]));
+    }
 }

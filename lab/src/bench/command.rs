@@ -54,6 +54,9 @@ pub struct Args {
     /// Give the cluster a reach in time instead. A wait then runs from a trace's last span
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     reach_time: Option<Duration>,
+    /// Put the streams into a Kafka topic, whatever the scenario says
+    #[arg(long)]
+    kafka: bool,
     /// Seed of the traffic [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
@@ -130,6 +133,7 @@ impl Args {
         setup.memory_bytes = self.memory.map_or(setup.memory_bytes, |size| size.as_u64());
         let chosen = self.store.clone().map(Choice::Given).or(self.local_bucket.map(Choice::Local));
         setup.bucket = chosen.or(setup.bucket);
+        setup.is_on_kafka |= self.kafka;
         setup.reach_time = self.reach_time.or(setup.reach_time);
         // Traffic with a reach in time must keep the cluster's, if that is the shorter.
         setup.traffic.reach_time = setup.traffic.reach_time.min(setup.reach_time);

@@ -6,7 +6,7 @@ use anyhow::Result;
 use etg_traffic::{Burst, Encoding, Ids};
 
 use super::running::{Running, Script};
-use super::setup::{Load, Setup};
+use super::setup::{LateSpans, Load, Setup};
 
 /// A named way to load a cluster.
 #[derive(Clone, Copy, Debug)]
@@ -98,7 +98,7 @@ pub const SCENARIOS: &[Scenario] = &[
         "The same, while the producers of one stream fall 10 s behind",
         |setup| {
             by_time(setup);
-            setup.has_late_spans = true;
+            setup.late_spans = LateSpans::Required;
         },
     )
     .with_script(delay_stream),
@@ -109,6 +109,32 @@ pub const SCENARIOS: &[Scenario] = &[
     ),
     Scenario::new("otlp-json", "The same in OTLP JSON, for 5 s", |setup| {
         (setup.traffic.format, setup.seconds) = (Encoding::OtlpJson, 5)
+    }),
+    Scenario::new(
+        "sdk-sale",
+        "Files of OTLP as SDKs export it: 250,000 spans/s for 8 collectors, with the default hold",
+        held_otlp,
+    ),
+    Scenario::new("sdk-burst", "The same with 1 trace in 5 failing", |setup| {
+        held_otlp(setup);
+        burst(setup);
+    }),
+    Scenario::new(
+        "sdk-timeouts",
+        "That burst, in which every failure is a timeout whose callee runs on for 12 to 20 s",
+        |setup| {
+            held_otlp(setup);
+            burst(setup);
+            (setup.traffic.overrunning, setup.late_spans) = (1.0, LateSpans::Allowed);
+        },
+    ),
+    Scenario::new("sdk-leaked-id", "sdk-sale with one trace ID on a tenth of all spans", |setup| {
+        held_otlp(setup);
+        (setup.traffic.leaked, setup.late_spans) = (0.1, LateSpans::Required);
+    }),
+    Scenario::new("sdk-resent", "sdk-sale with 2% of requests sent again 10 s later", |setup| {
+        held_otlp(setup);
+        (setup.traffic.resent, setup.traffic.resent_after) = (0.02, Some(Duration::from_secs(10)));
     }),
     Scenario::new(
         "kafka",
@@ -191,6 +217,14 @@ fn otlp_from_sdks(setup: &mut Setup) {
     let reach = Some(Duration::from_secs(5));
     (setup.traffic.format, setup.traffic.reach_time) = (Encoding::OtlpProto, reach);
     setup.reach_time = reach;
+}
+
+/// An eighth of the sale, with the same load for each collector, and the settings that are the default
+/// for OTLP in Kafka. It lasts longer than the hold, so that a trace which is held to the limit shows.
+fn held_otlp(setup: &mut Setup) {
+    otlp_from_sdks(setup);
+    (setup.traffic.streams, setup.traffic.rate, setup.collectors) = (8, 250_000, 8);
+    (setup.reach_time, setup.seconds) = (Some(Duration::from_secs(6)), 90);
 }
 
 fn delay_stream(running: &mut Running) -> Result<()> {

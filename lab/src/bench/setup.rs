@@ -41,6 +41,17 @@ pub enum Load {
     Idle,
 }
 
+/// Whether spans may come out in late records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LateSpans {
+    /// Producers keep the reach, so a span in a late record counts as missing from its trace.
+    Forbidden,
+    /// Producers break the reach, and it depends on the hold whether that makes spans late.
+    Allowed,
+    /// The scenario is about late records, and fails without any.
+    Required,
+}
+
 /// All that decides a trial, except its script.
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -54,8 +65,7 @@ pub struct Setup {
     pub fault: Fault,
     /// In place of the reach in lines. The traffic keeps it only if its own reach passes sooner.
     pub reach_time: Option<Duration>,
-    /// Whether the script makes producers break the reach.
-    pub has_late_spans: bool,
+    pub late_spans: LateSpans,
     pub wait_limit: Duration,
     /// A tighter limit, for all but 1 trace in 100.
     pub wait_p99_limit: Option<Duration>,
@@ -82,7 +92,7 @@ impl Setup {
             traffic: Settings { seed, ..Settings::default() },
             fault: Fault::default(),
             reach_time: None,
-            has_late_spans: false,
+            late_spans: LateSpans::Forbidden,
             wait_limit: Duration::from_secs(10),
             wait_p99_limit: None,
             program,
@@ -111,11 +121,14 @@ impl Setup {
 
     /// With a reach in time, no trace can be output before that time has passed. This sets the limit
     /// of the wait to the reach plus 2 s, or plus 5 s in a scenario whose own limit is above 2 s.
-    /// With the default reach of 5 s, the limit so stays within the promised 10 s.
+    /// With the default reaches of 5 and 6 s, the limit is never above the promised 10 s.
     pub fn allow_for_reach_time(&mut self) {
         let Some(reach) = self.reach_time else { return };
         let on_top_seconds = if self.wait_limit <= Duration::from_secs(2) { 2 } else { 5 };
         self.wait_limit = reach + Duration::from_secs(on_top_seconds);
+        if reach <= Duration::from_secs(6) {
+            self.wait_limit = self.wait_limit.min(Duration::from_secs(10));
+        }
         self.wait_p99_limit = None;
     }
 

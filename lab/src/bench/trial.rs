@@ -17,7 +17,7 @@ use super::output::{check_store, late_records};
 use super::progress::show_step;
 use super::running::{Findings, Running, Script};
 use super::scratch::Scratch;
-use super::setup::Setup;
+use super::setup::{LateSpans, Setup};
 
 const LOG_LINES_SHOWN: usize = 20;
 
@@ -75,8 +75,7 @@ fn run_in(setup: &Setup, script: Script, scratch: &Scratch) -> Result<Figures> {
         Some(broker) => broker.expected(input, &rules)?,
         None => Expected::from_streams_of(input, &scratch.streams(), &rules)?,
     };
-    // Elsewhere a span in a late record counts as missing from its trace.
-    if setup.has_late_spans {
+    if setup.late_spans != LateSpans::Forbidden {
         expected = expected.with_late_records(&late_records(&etg)?[..])?;
     }
     interrupt::check()?;
@@ -84,9 +83,10 @@ fn run_in(setup: &Setup, script: Script, scratch: &Scratch) -> Result<Figures> {
     figures.add_answer(&expected, &report, digest == followed.digest);
     figures.wait =
         timeline.and_then(|timeline| waits(setup, &followed, &expected, &timeline, &findings));
-    if setup.has_late_spans {
+    if setup.late_spans != LateSpans::Forbidden {
         let text = format!("{} spans are in late records", report.late_spans());
-        figures.checks.push(Check { name: "lateness", holds: report.late_spans() > 0, text });
+        let holds = setup.late_spans == LateSpans::Allowed || report.late_spans() > 0;
+        figures.checks.push(Check { name: "lateness", holds, text });
     }
     Ok(figures)
 }

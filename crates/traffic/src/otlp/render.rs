@@ -84,8 +84,7 @@ impl Renderer {
         let (template, seed) = (&model.templates[node.template as usize], request.seed(model));
         let span_id = |index: u16| derive(seed, index.into());
         let trace_id_of = |node: &Node| {
-            let (high, low) =
-                trace_id(&model.settings, request.first_span + u64::from(node.trace_root));
+            let (high, low) = trace_id(&model.settings, request.trace_number(model, node));
             u128::from(high) << 64 | u128::from(low)
         };
         let mut draw = Draw { shared_seed: seed, rng: Rng::with_seed(span_id(index)) };

@@ -15,6 +15,8 @@ use crate::traces::TREE_COUNT;
 
 /// Of the failures outside a burst, this share are timeouts, if the request has a remote call.
 const TIMEOUT_SHARE: f64 = 0.25;
+/// The number of the trace that `--leaked` puts requests into. No run has that many spans.
+const LEAKED_TRACE_NUMBER: u64 = 1 << 60;
 
 /// One request from outside, with all the work that it causes. That is one trace, and one more for
 /// each consumer that starts a linked trace. It is small because every queued span has a copy.
@@ -41,6 +43,15 @@ struct Failure {
 impl Request {
     pub fn seed(&self, model: &Model) -> u64 {
         derive(model.settings.seed, self.first_span)
+    }
+
+    /// The number from which the ID of the trace is made that the span `node` belongs to.
+    pub fn trace_number(&self, model: &Model, node: &Node) -> u64 {
+        let leaked = model.settings.leaked;
+        if leaked > 0.0 && Rng::with_seed(!self.seed(model)).f64() < leaked {
+            return LEAKED_TRACE_NUMBER;
+        }
+        self.first_span + u64::from(node.trace_root)
     }
 
     pub fn start_ns(&self, model: &Model) -> u64 {

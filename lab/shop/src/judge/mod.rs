@@ -9,7 +9,7 @@ use crate::sampler::{Output, Printed};
 use crate::table::{Table, percentile, share, wait_cells};
 use crate::traces::{Trace, hex};
 
-/// What became of a group of failing traces. Each trace is in exactly one of the three counts.
+/// What became of a group of failing traces. Each trace is in exactly one of the first three counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     /// Traces whose first output had every span that ever reached the streams.
@@ -18,6 +18,8 @@ pub struct Tally {
     pub completed_late: usize,
     /// Traces of which a span reached the streams and was never output.
     pub incomplete: usize,
+    /// Of all those, the traces that were output because their hold ran out.
+    pub held_to_limit: usize,
     /// For each whole trace, the time from the arrival of its last span until it was printed.
     pub waits: Vec<Duration>,
 }
@@ -37,6 +39,7 @@ impl Tally {
         self.whole += other.whole;
         self.completed_late += other.completed_late;
         self.incomplete += other.incomplete;
+        self.held_to_limit += other.held_to_limit;
         self.waits.extend(&other.waits);
     }
 }
@@ -78,7 +81,8 @@ impl Report {
         for (id, trace) in arrived.iter().filter(|(_, trace)| trace.first_error().is_some()) {
             let [printed, late] = [&mut traces, &mut late_records]
                 .map(|it| it.remove(id.as_str()).unwrap_or_default());
-            let tally = report.judge_trace(id, trace, &printed, &late);
+            let mut tally = report.judge_trace(id, trace, &printed, &late);
+            tally.held_to_limit = usize::from(output.held_to_limit.contains(id));
             let kind =
                 record.and_then(|it| it.kind_of(id)).unwrap_or_else(|| trace.describe_failure());
             report.kinds.entry(kind).or_default().add(&tally);
@@ -170,6 +174,7 @@ impl fmt::Display for Report {
             "Whole at first output",
             "Completed by late records",
             "Never completed",
+            "Held to the limit",
             "Wait p50",
             "p95",
             "p99",
@@ -177,7 +182,7 @@ impl fmt::Display for Report {
         let total = self.total();
         let kinds = self.kinds.iter().map(|(kind, tally)| (kind.as_str(), tally));
         for (kind, tally) in kinds.chain([("all", &total)]) {
-            let counts = [tally.whole, tally.completed_late, tally.incomplete];
+            let counts = [tally.whole, tally.completed_late, tally.incomplete, tally.held_to_limit];
             let shares = counts.map(|count| share(count, tally.traces()));
             let names = [kind.into(), tally.traces().to_string()];
             table.add(names.into_iter().chain(shares).chain(wait_cells(&tally.waits)));
