@@ -22,6 +22,11 @@ impl Planner {
         self.open(plan, true, now);
     }
 
+    /// The plan of the oldest window that is not finished, or else the newest plan.
+    pub fn oldest_plan(&self) -> Option<&Plan> {
+        self.open_windows.front().map(|open| &*open.plan).or(self.stored.as_deref())
+    }
+
     fn windows(&self) -> Windows<'_> {
         let (bounds, held_from) = (self.setup.settings.bounds, self.carried.reads_from);
         Windows { streams: &self.histories, cuts: &self.cuts, bounds, held_from }

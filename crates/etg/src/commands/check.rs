@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::grpc::{CallLimits, Credentials};
 use etg_cluster::protocol::Call;
 use etg_cluster::{CollectorLimits, Placement};
-use etg_core::{Format, StreamId};
+use etg_core::{Bounds, Format, StreamId};
 use etg_store::Manifest;
 use futures::future::join_all;
 
@@ -175,7 +175,10 @@ fn judge_memory(
         return Ok(sums);
     }
     let held_millis = behind.millis.unwrap_or(0) + reach.millis.unwrap_or(0) + 3_000;
-    let rate_max = room_spans.saturating_mul(1000) / held_millis;
+    // Beyond the lookback that is scanned, merged indexes take about a sixth as much for a span.
+    let scanned_millis = Bounds::SCANNED_MILLIS_MAX.max(reach.millis.unwrap_or(0));
+    let merged_millis = behind.millis.unwrap_or(0).saturating_sub(scanned_millis);
+    let rate_max = room_spans.saturating_mul(1000) / (held_millis - merged_millis / 6 * 5);
     let sums = format!("room for {} s of {rate_max} spans a second", held_millis / 1000);
     ensure!(rate.is_none_or(|rate| rate <= rate_max), "{sums}: {too_little}");
     Ok(sums)
