@@ -225,6 +225,8 @@ fn held_otlp(setup: &mut Setup) {
     otlp_from_sdks(setup);
     (setup.traffic.streams, setup.traffic.rate, setup.collectors) = (8, 250_000, 8);
     (setup.reach_time, setup.seconds) = (Some(Duration::from_secs(6)), 90);
+    // The third parties of the traffic send no spans, and a few failed calls to them look like timeouts.
+    setup.up_args.push("--silent-peer=*-provider.example".into());
 }
 
 fn delay_stream(running: &mut Running) -> Result<()> {
