@@ -348,8 +348,7 @@ fn other_marks_are_truthful(evidence: &Evidence) -> Result<(), String> {
             trace.read_at,
         );
 
-        (is_large || !trace.is_marked(Doubt::TooLargeToHold))
-            && (is_large || is_length_marked_rightly)
+        (is_large || !trace.is_marked(Doubt::TooLargeToHold) && is_length_marked_rightly)
             && if trace.is_marked(Doubt::NearSkippedRecord) { may_be_near } else { !is_near }
     })
 }
