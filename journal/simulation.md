@@ -26,6 +26,7 @@ scenario fixes the streams, the nodes' limits and the faults. Named checkers jud
 | 2,000,000,000 | Either of those, with retention so short that it overtakes readers and writers |
 | 3,000,000,000 | A Kafka topic: transactions, deletion, failing brokers, accepted gaps and backlogs |
 | 4,000,000,000 | OTLP in protobuf or JSON, in files or a topic |
+| 5,000,000,000 | OTLP with real trace structure, in a store that [holds traces](#held-traces) |
 
 One seed in ten is calm, and two have one fault of one node. Most others have up to twenty faults and absurd limits, such as
 blocks of one line, no room for an index, and pages of one byte. A run fails if for 30 s it gains neither output nor a plan that
@@ -46,6 +47,44 @@ has released, which must never halt the cluster, or deletes everything, after wh
 
 OTLP needed no checkers of its own. A span's name holds the line that it was made from, so the output is decoded back into
 lines. If it is right as lines, the reference also checks it as OTLP.
+
+## Held traces
+
+**Problem.** The hold was the first state that one window hands to the next, and no seed had it turned on. The checkers of the other
+kinds could not judge it either. They rest on a promise by the producers, and here there is none: what is owed depends on what the
+spans say.
+
+The generator therefore draws traces as services make them. It has timeouts whose callee comes seconds later or never, parents that
+are late or lost, callers from outside, messages whose consumer is a child or links from another trace, silent peers, background
+spans, further errors, copies, and records that cannot be decoded. Delays are drawn at and around the reach, the hold and the
+lookback, each of which may be the longest of the three. The hold may be zero and the lookback off. On top of the usual faults, a
+quarter of these seeds have very short retention, a third change the settings, a tenth have a gap, and up to a quarter end their
+streams while traces are held.
+
+| Option for the checkers | Why, or why not |
+|---|---|
+| Compute each trace's time of release with `etg-hold`, and compare | It shares the rule with the engine. And under faults the engine rightly releases later and with more spans, so there is no one answer |
+| Work the answer out from the plans | It would trust the logical times in the plans, which are among the things to be checked |
+| **Take each output as a claim, and check the claim against real times** | Chosen. An unmarked trace claims that a reach has passed since its last span and that it has no open end. One that is marked `hold_expired` claims that the hold has passed. Either must contain all that had entered by then |
+
+The checkers know each span's role from the generator, and never decode an attribute. With no fault or one, they also bound the wait
+from the moment when a trace was over. After each run, a new collector and a new assembler make every part again, with the opposite
+limits on fingerprint sets. Each digest must be the stored one.
+
+This found [seven bugs](bugs.md#found-by-the-simulation-of-held-traces). One output a trace twice, and one stalled the cluster for good.
+
+Two checkers were corrected after seeds had failed, and await a second reader:
+
+- `open_ends_are_shown_promptly` took the first snapshot for the first sight of a trace, even if the trace itself had come out before it.
+- `snapshots_precede_their_trace` demanded that a trace keep every span of its snapshots. A window that reads further back for one held
+  trace also shows older spans of another, and those can be gone by its release. The checker now demands the spans within the lookback,
+  and the guarantees say so. Keeping the others would let holds that overlap stop the lookback from ever moving.
+
+**Not checked:** when the settings change, a trace is owed only what the least of all settings promises. Silent peers and error rules
+never change. Traces of over 4 MiB occur only in scripts. Of a trace that began before a gap was accepted, only this is checked: if it has
+one error and lacks the mark for the gap, it has all that entered from a reach before that error until its release.
+
+HELD_NUMBERS
 
 ## Scripts instead of regression seeds
 
@@ -109,7 +148,7 @@ of genuine messages and objects. These runs predate the present engine, to which
 - *A test that passes and is about a mechanism guards that mechanism.* A paused leader was meant to wake up and find its
   records deleted. It heard of its successor first, and stepped down before it read anything.
 - *A backlog's cost shows at large sizes.* The worst case found was one that only just exceeded the collectors' memory.
-- *Faults would find a wrong answer.* None did. The first 100,000 seeds all passed, and all that later ones found was
+- *Faults would find a wrong answer.* None did, until traces were held. The first 100,000 seeds all passed, and all that later ones found was
   waiting. That took a wider draw, not more seeds: 64 collectors, and a copy that lags for good.
 - *A checksum makes a plan safe to use.* It only shows that someone wrote it.
 - *A block's turn cannot exceed its offset.* With a block size of one byte, empty blocks are closed too. Seed 395 caught

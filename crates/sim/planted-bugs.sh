@@ -235,7 +235,7 @@ plant plan-below-low-watermark-counts created_again_after_retention \
 
 file=store/src/part_writer.rs
 plant failed-page-counts whose_outcome_is_unknown \
-    'self.flush_pages().await?' '_ = self.flush_pages().await'
+    'try_join_all(pages.iter().map(|(name, page)| self.store.create(name, page))).await.map(drop)' 'try_join_all(pages.iter().map(|(name, page)| self.store.create(name, page))).await.map(drop).or(Ok(()))'
 
 file=store/src/output.rs
 plant reader-skips-missing-part a_part_is_not_written \
@@ -345,3 +345,7 @@ plant deleted-list-is-awaited a_list_that_retention_has_deleted \
 file=core/src/planner/planning.rs
 plant link-waits-for-the-next-plan a_consumer_in_another_trace \
     'self.unplanned.has_moved && self.requests_under_way == 0' 'false'
+
+file=cluster/src/assembler/node.rs
+plant cut-off-assembler-seems-healthy gets_no_more_parts \
+    'collectors.is_cut_off(collectors.silence() * CUT_OFF_FACTOR)' 'false'

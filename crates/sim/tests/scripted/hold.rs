@@ -213,7 +213,7 @@ fn a_leader_that_wakes_up_does_not_wait_for_a_list_that_retention_has_deleted() 
             matches!(moment.step, Step::Learns(Operation::Write, it) if it.ends_with(".plan"));
         (is_plan && moment.host == Assembler(0)).then_some(Pause(Assembler(0)))
     };
-    let script = store().hold_seconds(6.0).lookback_seconds(60.0).sdk_trace(&timeout(1.0));
+    let script = store().hold_seconds(6.5).lookback_seconds(60.0).sdk_trace(&timeout(1.0));
     let script = with_short_retention(script).nodes(3, 2).fault(15.0.., Crash(Assembler(1)));
     for skip in 3..8 {
         script.clone().trap(Trap { fault_at, skip, lasts: Some(seconds(15.0)) }).check();
