@@ -73,8 +73,10 @@ limits on fingerprint sets. Each digest must be the stored one.
 
 This found [seven bugs](bugs.md#found-by-the-simulation-of-held-traces). One output a trace twice, and one stalled the cluster for good.
 
-Two checkers were corrected after seeds had failed, and await a second reader:
+Three checkers were corrected after seeds had failed, and await a second reader:
 
+- `no_needless_mark` knew only the mark for a gap, and failed OTLP seeds that rightly had `near_skipped_record`. It now demands a cause
+  for each kind of mark.
 - `open_ends_are_shown_promptly` took the first snapshot for the first sight of a trace, even if the trace itself had come out before it.
 - `snapshots_precede_their_trace` demanded that a trace keep every span of its snapshots. A window that reads further back for one held
   trace also shows older spans of another, and those can be gone by its release. The checker now demands the spans within the lookback,

@@ -89,16 +89,23 @@ fn progress_after_faults(Evidence { record, .. }: &Evidence) -> Result<(), Strin
     })
 }
 
-/// Only a gap, or a store that began in the middle of a topic, makes traces possibly incomplete.
+/// A trace is marked as possibly incomplete only for a cause that the scenario has. A store that began
+/// in the middle of a topic counts as having a gap. Held traces have stricter checkers besides.
 fn no_needless_mark(Evidence { scenario, record }: &Evidence) -> Result<(), String> {
-    let mut partitions = scenario.world.streams.iter().flat_map(|stream| &stream.partition);
+    let world = &scenario.world;
+    let mut partitions = world.streams.iter().flat_map(|stream| &stream.partition);
     let has_gap = !record.gaps_accepted.is_empty() || partitions.any(|it| it.start_offset > 0);
-    let is_marked = match scenario.world.sdk_traffic {
-        // Held traces can have other marks, which have checkers of their own.
-        Some(_) => record.doubts.values().any(|it| it.iter().any(|it| it == Doubt::NearGap)),
-        None => !record.marked.is_empty(),
+    let has_cause = |doubt: Doubt| match doubt {
+        Doubt::NearGap => has_gap,
+        Doubt::NearSkippedRecord => world.has_undecodable_otlp(),
+        _ => world.sdk_traffic.is_some(),
     };
-    ensure(has_gap || !is_marked, || format!("{:?} is marked", record.marked))
+    let is_needless = |doubt| record.counts.by_doubt[doubt as usize] > 0 && !has_cause(doubt);
+    let may_have_marks = Doubt::ALL.into_iter().any(has_cause);
+    ensure(
+        !Doubt::ALL.into_iter().any(is_needless) && (may_have_marks || record.marked.is_empty()),
+        || format!("{:?} is marked, and the counts are {:?}", record.marked, record.counts),
+    )
 }
 
 fn slow_reader_ends(Evidence { scenario, record }: &Evidence) -> Result<(), String> {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits, Node};
 use etg_core::WindowId;
 use etg_store::{PartStatus, Store};
+use tokio::time::sleep;
 
 use super::nodes;
 use super::sim::{Sim, start_offsets};
@@ -21,6 +22,9 @@ const BUDGET_BYTES: usize = 512_000_000;
 pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
     sim.state().processes.values().for_each(|process| process.kill());
     sim.state().faults.clear();
+    let outages = sim.scenario.world.timing.iter().flat_map(|timing| &timing.outages);
+    let readable_from = outages.map(|outage| outage.during.end).max().unwrap_or_default();
+    sleep(readable_from.saturating_sub(sim.now())).await;
     sim.state().log_starts = start_offsets(&sim.scenario);
     let (store, manifest) = (Store::new(Arc::new(sim.archive.fork())), sim.manifest());
     let gaps = Store::new(Arc::new(sim.objects.clone())).gaps(&manifest).await;

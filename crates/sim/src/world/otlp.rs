@@ -95,6 +95,11 @@ fn parse(line: &str) -> (u128, u64, i32) {
     (id, start_time, if is_error { STATUS_CODE_ERROR } else { 0 })
 }
 
+/// An empty line is not malformed: it becomes a record without spans.
+pub fn is_malformed(line: &str) -> bool {
+    !line.is_empty() && parse(line).0 == 0
+}
+
 fn is_structured(line: &str) -> bool {
     line.contains("|kind=")
 }
