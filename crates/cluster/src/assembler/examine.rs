@@ -79,8 +79,8 @@ struct BufferedSpan {
     bytes: Range<usize>,
     /// No earlier window could see it.
     is_new: bool,
-    /// When it had entered, unless that is known to be more than a reach ago.
-    entered_by: Option<LogicalTime>,
+    /// By when and after when it entered, unless that is known to be more than a reach ago.
+    entered: Option<(LogicalTime, LogicalTime)>,
 }
 
 /// What a trace is to this window.
@@ -208,10 +208,10 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let ((stream, position), plan) = (key.place(), self.puller.plan);
         let ranges = &plan.streams[stream.index()];
         let is_new = position >= ranges.new_from;
-        let entered_by =
-            (position >= ranges.owned.end).then(|| self.arrivals.entered(key.place()).end);
+        let entered = (position >= ranges.owned.end).then(|| self.arrivals.entered(key.place()));
+        let entered = entered.map(|times| (times.end, times.start));
         let trace = self.trace.as_mut().expect("a span belongs to the current trace");
-        trace.last_unowned = trace.last_unowned.max(entered_by);
+        trace.last_unowned = trace.last_unowned.max(entered.map(|(by, _)| by));
 
         if std::mem::replace(&mut self.start_time, key.start_time()) != key.start_time()
             || self.seen.len() >= REMEMBERED_MAX
@@ -223,8 +223,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         if number != next_number {
             if let Some(place) = number.checked_sub(trace.spans_drained) {
                 let kept = &mut self.spans[place];
-                (kept.is_new, kept.entered_by) =
-                    (kept.is_new && is_new, kept.entered_by.min(entered_by));
+                (kept.is_new, kept.entered) = (kept.is_new && is_new, kept.entered.min(entered));
             }
             return Ok(());
         }
@@ -234,7 +233,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         if buffered + item.len() <= BUFFER_BYTES_MAX {
             self.items.extend_from_slice(item);
             let bytes = self.items.len() - item.len()..self.items.len();
-            self.spans.push(BufferedSpan { bytes, is_new, entered_by });
+            self.spans.push(BufferedSpan { bytes, is_new, entered });
             return Ok(());
         }
         let mut trace = self.trace.take().expect("it was just used");
@@ -336,8 +335,8 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let items = self.spans.iter().map(|span| &self.items[span.bytes.clone()]);
         let facts: Vec<_> = items.filter_map(|item| SpanFacts::of_item(format, item)).collect();
         let has_open_ends = !open_ends(&facts, &trace.linked, &hold.silent_peers).is_empty();
-        let last_arrival = self.spans.iter().filter_map(|span| span.entered_by).max();
-        let quiet_from = last_arrival.map(|entered| plan.outages.deadline(entered, reach));
+        let last_arrival = self.spans.iter().filter_map(|span| span.entered).max();
+        let quiet_from = last_arrival.map(|(by, _)| plan.outages.deadline(by, reach));
         let quiet_from = quiet_from.filter(|&time| time > plan.indexed_until && !plan.is_last());
 
         let (first_error, reads_from) = trace.origin(plan);
@@ -345,7 +344,14 @@ impl<'a, 'store> Examiner<'a, 'store> {
         // that would run out during an outage lasts until producers have had time to retry.
         let limit =
             plan.outages.deadline(first_error.plus(hold.millis.saturating_sub(reach)), reach);
-        let due = if has_open_ends { Some(limit) } else { quiet_from.map(|time| time.min(limit)) };
+        // After a fault, the time of a span is known only roughly. If the last one may have come early
+        // enough, then it is the fault that has used up the hold, and the trace gets its reach.
+        let may_be_in_time = last_arrival.is_some_and(|(_, after)| after.plus(reach) < limit);
+        let due = match quiet_from {
+            _ if has_open_ends => Some(limit),
+            Some(time) if may_be_in_time && hold.millis > reach => Some(time),
+            _ => quiet_from.map(|time| time.min(limit)),
+        };
         if let Some(due) = due.filter(|&due| !is_due(plan, due)) {
             // A trace that merely waits out the reach will be output within seconds. Most do, and a
             // snapshot of each would double what is stored.

@@ -10,6 +10,10 @@
 //!   to blame. A part may rightly take minutes, so an assembler is simply awaited. A collector's call
 //!   is hedged after a longer time, in case that collector alone has lost its source.
 //!
+//! Hedging a part doubles all its work, and the part of a backlog may take minutes, during which a busy
+//! machine is bound to be silent now and then. So the longer an assembler has worked on a part, the
+//! longer it may be silent, and a hedge is withdrawn if the first assembler recovers.
+//!
 //! Both delays grow with the latency that is usual at the time, and hedges have a budget. So when all
 //! nodes are overloaded, little is done twice. A wrong guess costs CPU, and never an answer.
 
@@ -19,7 +23,7 @@ use std::time::Duration;
 
 use etg_source::SourceError;
 use futures::future::join_all;
-use futures::stream::{self, BoxStream, SelectAll};
+use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
@@ -33,6 +37,10 @@ const SILENT_FACTOR: u32 = 4;
 const SLOW_FACTOR: u32 = 3;
 /// When so many nodes are all slow at one call, asking more will not help.
 const SLOW_ATTEMPTS_MAX: usize = 3;
+/// An assembler may be silent for this share of the time that it had worked on its part before.
+const PATIENCE_DIVISOR: u32 = 4;
+/// It has recovered once it has answered so many probes in a row.
+const PROBES_TO_RECOVER: u32 = 4;
 /// Each answered call earns this much of a hedge, and time earns one every `HEDGE_INTERVAL`.
 const HEDGES_PER_ANSWER: f64 = 0.05;
 const HEDGE_INTERVAL: Duration = Duration::from_millis(250);
@@ -89,7 +97,26 @@ struct Attempt {
     node: usize,
     started: Instant,
     is_silent: bool,
-    has_answered_probe: bool,
+    /// When it last answered a probe, and how many in a row it had answered by then.
+    last_answer: Option<(Instant, u32)>,
+    withdraw: AbortHandle,
+}
+
+impl Attempt {
+    fn record_answer(&mut self) {
+        let before = self.last_answer.filter(|_| !self.is_silent).map_or(0, |(_, count)| count);
+        (self.is_silent, self.last_answer) = (false, Some((Instant::now(), before + 1)));
+    }
+
+    fn has_recovered(&self) -> bool {
+        !self.is_silent && self.last_answer.is_some_and(|(_, count)| count >= PROBES_TO_RECOVER)
+    }
+
+    /// Whether its silence is still short beside the work that a hedge would have to repeat.
+    fn deserves_patience(&self) -> bool {
+        self.last_answer
+            .is_some_and(|(at, _)| at.elapsed() < (at - self.started) / PATIENCE_DIVISOR)
+    }
 }
 
 impl Peers {
@@ -158,15 +185,19 @@ impl Peers {
         };
         let (mut attempts, mut updates) = (Vec::<Attempt>::new(), SelectAll::new());
         let (mut errors, mut needs_attempt) = (Vec::new(), true);
+        let (is_part, mut withdrawn) = (matches!(call, Call::Assemble { .. }), Vec::new());
         loop {
-            if needs_attempt && let Some(node) = next_node() {
-                updates.push(self.attempt(node, call.clone(), !attempts.is_empty()));
+            if needs_attempt && let Some(node) = withdrawn.pop().or_else(&mut next_node) {
+                let attempt = self.attempt(node, call.clone(), !attempts.is_empty());
+                let (attempt, withdraw) = stream::abortable(attempt);
+                updates.push(attempt);
                 let started = Instant::now();
                 attempts.push(Attempt {
                     node,
                     started,
                     is_silent: false,
-                    has_answered_probe: false,
+                    last_answer: None,
+                    withdraw,
                 });
             }
             if attempts.is_empty() {
@@ -191,7 +222,13 @@ impl Peers {
                     continue;
                 }
                 Update::Working => {
-                    (attempts[place].is_silent, attempts[place].has_answered_probe) = (false, true);
+                    attempts[place].record_answer();
+                    if is_part && attempts[place].has_recovered() {
+                        for hedge in attempts.drain(place + 1..).rev() {
+                            hedge.withdraw.abort();
+                            withdrawn.push(hedge.node);
+                        }
+                    }
                     on_status(CallStatus::Working);
                 }
                 Update::Silent => {
@@ -209,7 +246,7 @@ impl Peers {
     /// The last of `attempts` has answered.
     fn on_answer(&self, attempts: &[Attempt]) {
         let (winner, earlier) = attempts.split_last().expect("one has answered");
-        if !winner.has_answered_probe {
+        if winner.last_answer.is_none() {
             self.record_latency(winner.started);
         }
         *self.unanswered_since.lock().unwrap() = None;
@@ -222,12 +259,16 @@ impl Peers {
     fn should_hedge(&self, attempts: &[Attempt], call: &Call) -> bool {
         let newest = attempts.last().expect("one has just been updated");
         let working = attempts.iter().filter(|attempt| !attempt.is_silent).count();
+        let is_part = matches!(call, Call::Assemble { .. });
+        if is_part && attempts.iter().any(Attempt::deserves_patience) {
+            return false;
+        }
         if working == 0 {
             // Many silent nodes in a row suggest that it is the caller that is cut off.
             let backoff = self.silence() * ((1 << (attempts.len() / 4).min(8)) - 1);
             return newest.started.elapsed() >= backoff && self.hedges.allows();
         }
-        !matches!(call, Call::Assemble { .. })
+        !is_part
             && working < SLOW_ATTEMPTS_MAX
             && newest.started.elapsed() >= self.silence() * SLOW_FACTOR
             && self.hedges.allows()
@@ -379,5 +420,63 @@ fn most_telling(errors: Vec<CallError>) -> CallError {
         }
         Some(error) => error,
         None => CallError::Declined("none is listed for it".into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use async_trait::async_trait;
+    use etg_core::WindowId;
+
+    use super::*;
+
+    /// An assembler that needs 20 s for a part, and stands still at the times `stuck_millis`.
+    struct Worker {
+        since: Instant,
+        stuck_millis: Vec<Range<u128>>,
+        worked_millis: AtomicU64,
+    }
+
+    #[async_trait]
+    impl Node for Worker {
+        async fn call(&self, call: Call) -> Result<Answer, CallError> {
+            let is_stuck = || {
+                self.stuck_millis.iter().any(|it| it.contains(&self.since.elapsed().as_millis()))
+            };
+            let mut steps_left = if call.is_control() { 0 } else { 200 };
+            while steps_left > 0 {
+                sleep(Duration::from_millis(100)).await;
+                steps_left -= u32::from(!is_stuck());
+                self.worked_millis.fetch_add(100, Relaxed);
+            }
+            Ok(Answer::Health(Health { is_stuck: is_stuck(), ..Health::default() }))
+        }
+    }
+
+    /// Which of two assemblers finishes a part, and for how long the second works on it.
+    async fn assemble(first_stuck_millis: Vec<Range<u128>>) -> (usize, u64) {
+        let workers = [first_stuck_millis, Vec::new()].map(|stuck_millis| {
+            Arc::new(Worker { since: Instant::now(), stuck_millis, worked_millis: 0.into() })
+        });
+        let nodes = workers.iter().map(|it| it.clone() as Arc<dyn Node>).collect();
+        let peers = Peers::new("assembler", nodes, Duration::from_millis(300));
+        let call = Call::Assemble { window: WindowId(0), shard: 0 };
+        let (node, _) = peers.ask(0..2, &call, |_| {}).await.unwrap();
+        (node, workers[1].worked_millis.load(Relaxed))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_part_is_not_made_twice_because_its_assembler_was_stuck_for_moments() {
+        let (node, hedged_millis) = assemble(vec![500..1_500, 8_000..9_500, 15_000..17_000]).await;
+        assert_eq!(node, 0);
+        assert!((1..2_000).contains(&hedged_millis), "{hedged_millis}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hedge_that_was_withdrawn_is_made_again() {
+        assert_eq!(assemble(vec![500..1_500, 8_000..u128::MAX]).await.0, 1);
     }
 }

@@ -9,6 +9,7 @@ use etg_otlp::proto::common::v1::{AnyValue, KeyValue, any_value};
 use etg_otlp::proto::trace::v1::span::SpanKind;
 use etg_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
 use prost::Message;
+use rustix::process::Signal;
 
 use crate::harness::{Process, SMALL_BUDGET_BYTES, World, linger};
 
@@ -126,6 +127,20 @@ fn a_trace_whose_awaited_span_never_comes_is_released_on_silent_streams_and_mark
         (cat(&world, "").0, cat(&world, "--late").0),
         (vec!["1:1,2".into()], vec!["1:3".into()])
     );
+}
+
+#[test]
+fn a_trace_that_became_whole_while_the_collectors_were_paused_is_not_marked() {
+    let world = World::new(2);
+    let mut up = world.up_live(&format!("{FLAGS} --hold 15s"));
+    send(&world, 0, &timeout(1, "seats"));
+    assert_eq!(await_marker(&world, &mut up, 901), [""; 0]);
+    world.collectors().iter().for_each(|node| node.signal(Signal::STOP));
+    send(&world, 1, &[callee(1)]);
+    linger(16);
+    world.collectors().iter().for_each(|node| node.signal(Signal::CONT));
+    assert_eq!(await_marker(&world, &mut up, 902), ["1:1,2,3"]);
+    assert_eq!(cat(&world, "").1, "");
 }
 
 #[test]

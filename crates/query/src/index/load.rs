@@ -111,6 +111,10 @@ impl Reader {
     /// further records are returned without their spans.
     pub fn load(&self, format: Format, id: TraceId, bytes_max: usize) -> Result<Option<Loaded>> {
         let records = self.records(id)?;
+        // Late records outlast their trace in retention, and by themselves they are no trace.
+        if records.iter().all(Stored::is_late) {
+            return Ok(None);
+        }
         let mut loaded = Loaded { error_rules: self.error_rules(&records)?, records, weight: 0 };
         for record in &mut loaded.records {
             let bytes = record.copy.len();
@@ -124,7 +128,7 @@ impl Reader {
             self.memory.add(weighted_bytes.saturating_sub(bytes), bytes_max);
             loaded.weight += weight(weighted_bytes, record.spans);
         }
-        Ok((!loaded.records.is_empty()).then_some(loaded))
+        Ok(Some(loaded))
     }
 
     /// The records that [`Self::load`] returns, without their spans.

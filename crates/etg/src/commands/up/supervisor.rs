@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use etg_status::Role;
@@ -10,12 +11,16 @@ use futures::future::{join_all, select_all};
 use serde::Serialize;
 use serde_json::json;
 use tokio::signal::unix::SignalKind;
+use tokio::time::timeout;
 use tracing::{info, warn};
 
 use super::process::{Entry, Event, Process};
 use crate::node::ending;
 
 const NODES_JSON: &str = "nodes.json";
+
+/// No node is restarted while the store is asked. If it does not answer, the end is noticed later.
+const END_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub enum Outcome {
     /// Every stream has ended and every trace is in the store.
@@ -48,7 +53,11 @@ impl Supervisor {
             match event {
                 // A node also exits successfully after SIGTERM, so check the store.
                 Event::Exited(status)
-                    if status.success() && matches!(store.has_ended().await, Ok(true)) =>
+                    if status.success()
+                        && matches!(
+                            timeout(END_CHECK_TIMEOUT, store.has_ended()).await,
+                            Ok(Ok(true))
+                        ) =>
                 {
                     return Ok(Outcome::Done);
                 }

@@ -198,6 +198,27 @@ fn it_follows_retention_in_a_bucket() {
     follows_retention(&world);
 }
 
+#[test]
+fn late_spans_of_a_trace_that_retention_has_deleted_are_not_served_as_a_trace() {
+    let world = World::new(1);
+    let query = Query::start(&world, "");
+    let mut up = world.up_live("--collectors 1 --reach 5 --lookback-lines 100000 --retain 3s");
+    world.append(0, span("a", 1, "pay", "error=1"));
+    world.pad_streams(10);
+    query.await_traces(1);
+    wait_for("the trace to expire", || {
+        world.pad_streams(10);
+        linger(1);
+        (get(&query.url, "/api/traces/a").0 == 404).then_some(())
+    });
+    world.append(0, span("a", 2, "straggler", "") + &span("b", 3, "pay", "error=1"));
+    world.end_streams();
+    up.succeeds();
+    wait_for("the last trace", || (get(&query.url, "/api/traces/b").0 == 200).then_some(()));
+    assert_eq!(get(&query.url, "/api/traces/a").0, 404);
+    assert_eq!(get(&query.url, "/api/etg/traces/a").0, 404);
+}
+
 fn follows_retention(world: &World) {
     let query = Query::start(world, "");
     let mut up = world.up_live("--collectors 1 --reach 5 --retain 3s");
