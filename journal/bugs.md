@@ -26,6 +26,8 @@ Each has a scenario in `crates/sim/tests/scripted/hold.rs`, and a planted bug th
   `progress_after_faults`, once in 25,000 seeds.
 - **On quiet streams, a trace that a link had settled waited 1.2 s for the next plan.** While traces are held, each cut with new records
   now closes a window. The checker `wait_is_bounded`, twice in 25,000 seeds.
+- **A new leader could store a plan that every node then refused as damaged**, which halted the cluster for good. Its first block had a vaguer
+  time than the block before, so `looks_back_from` lay before `reads_from`. The checker `nothing_looks_damaged`, once in 40,000 seeds.
 
 ## Found by the simulation of the engine that cuts, indexes and plans
 

@@ -71,7 +71,7 @@ The checkers know each span's role from the generator, and never decode an attri
 from the moment when a trace was over. After each run, a new collector and a new assembler make every part again, with the opposite
 limits on fingerprint sets. Each digest must be the stored one.
 
-This found [seven bugs](bugs.md#found-by-the-simulation-of-held-traces). One output a trace twice, and one stalled the cluster for good.
+This found [eight bugs](bugs.md#found-by-the-simulation-of-held-traces). One output a trace twice, and two stopped the cluster for good.
 
 Three checkers were corrected after seeds had failed, and await a second reader:
 
@@ -86,7 +86,14 @@ Three checkers were corrected after seeds had failed, and await a second reader:
 never change. Traces of over 4 MiB occur only in scripts. Of a trace that began before a gap was accepted, only this is checked: if it has
 one error and lacks the mark for the gap, it has all that entered from a reach before that error until its release.
 
-HELD_NUMBERS
+**Numbers.** After the first seven fixes, 40,000 fresh seeds ran: 20,000 from 5,000,100,000 and 20,000 from 5,000,200,000. A seed takes
+about 0.15 s of CPU. One seed found the eighth bug, and in one the simulator itself made parts again while a partition was still down. Three
+broke `wait_is_bounded`, and are **not fixed**:
+
+| Seed | What happens |
+|---|---|
+| 5,000,115,822 and 5,000,208,732 | The leader is lost while a transaction of 12 s hides records, and another transaction opens before its successor's first cut. The trace waits for both, and the checker allows for one. This follows from the [first limit below](#limits-that-the-simulation-showed) |
+| 5,000,119,190 | With no fault, a trace came out 1.013 s after its hold had expired, where the checker allows 1 s. Cuts are timed for the end of a reach, but not for the end of a hold |
 
 ## Scripts instead of regression seeds
 

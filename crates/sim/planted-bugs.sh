@@ -349,3 +349,7 @@ plant link-waits-for-the-next-plan a_consumer_in_another_trace \
 file=cluster/src/assembler/node.rs
 plant cut-off-assembler-seems-healthy gets_no_more_parts \
     'collectors.is_cut_off(collectors.silence() * CUT_OFF_FACTOR)' 'false'
+
+file=core/src/planner/planning.rs
+plant times-of-a-plan-are-out-of-order no_implausible_plan \
+    'windows.earliest_entry(&own_start).max(reads_from)' 'windows.earliest_entry(&own_start)'

@@ -160,6 +160,11 @@ impl Planner {
         let carried_shards = self.carried.traces.div_ceil(CARRIED_PER_SHARD).min(self.shards_max());
         let errors_max = windows.estimate(&read_start, &read_end).errors;
         let carried_shards = carried_shards.min(errors_max.max(1)) as u32;
+        let reads_from = windows.earliest_entry(&read_start);
+        // A new planner knows less about its first blocks than the last one did about those before them,
+        // so a later block can have an earlier bound on its time. The later of two bounds holds too.
+        let own_start = Windows { held_from: None, ..windows }.read_start(&start);
+        let looks_back_from = windows.earliest_entry(&own_start).max(reads_from);
         let part_bytes = self.finished_parts.iter().map(|part| part.bytes);
         Plan {
             window,
@@ -175,9 +180,8 @@ impl Planner {
             carried_parts,
             time: self.cuts.time_at(now),
             indexed_until: self.cuts.indexed_until.logical,
-            reads_from: windows.earliest_entry(&read_start),
-            looks_back_from: windows
-                .earliest_entry(&Windows { held_from: None, ..windows }.read_start(&start)),
+            reads_from,
+            looks_back_from,
             outages: self.cuts.outages.clone(),
             finished_below: self.open_windows.front().map_or(window, |open| open.plan.window),
             part_summaries: self.finished_parts.clone(),
