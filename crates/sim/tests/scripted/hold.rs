@@ -221,11 +221,11 @@ fn a_leader_that_wakes_up_does_not_wait_for_a_list_that_retention_has_deleted() 
 }
 
 /// The transaction keeps the saved watermark at 5 s. So the new leader knows of its first block only that
-/// it entered after 5 s, while the block before it, which is read for the held trace, has a time of 8 s.
+/// it entered after 5 s, while the block before it, which is read for the held trace, has a time of 7 s.
 #[test]
 fn a_block_with_a_vaguer_time_than_the_one_before_makes_no_implausible_plan() {
-    let script = Script::topic(2).reach_seconds(1.0).hold_seconds(30.0).lookback_seconds(5.0);
-    let script = script.sdk_trace(&timeout(8.0)).sdk_trace(&[failed_root(12.0)]);
+    let script = Script::topic(2).reach_seconds(1.0).hold_seconds(30.0).lookback_seconds(7.0);
+    let script = script.sdk_trace(&timeout(7.0)).sdk_trace(&[failed_root(10.2)]);
     script
         .transaction(1, 4.0..15.0)
         .transaction(1, 4.5..5.0)
