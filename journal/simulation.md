@@ -87,7 +87,7 @@ never change. Traces of over 4 MiB occur only in scripts. Of a trace that began 
 one error and lacks the mark for the gap, it has all that entered from a reach before that error until its release.
 
 **Numbers.** After the first seven fixes, 40,000 fresh seeds ran: 20,000 from 5,000,100,000 and 20,000 from 5,000,200,000. A seed takes
-about 0.15 s of CPU. One seed found the eighth bug, and in one the simulator itself made parts again while a partition was still down. Three
+about 0.15 s of CPU. One seed found the eighth bug, after whose fix 6,000 more passed. In one, the simulator itself made parts again while a partition was still down. Three
 broke `wait_is_bounded`, and are **not fixed**:
 
 | Seed | What happens |
