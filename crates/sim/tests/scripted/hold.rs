@@ -228,5 +228,5 @@ fn a_block_with_a_vaguer_time_than_the_one_before_makes_no_implausible_plan() {
     let script = script.sdk_trace(&timeout(7.0)).sdk_trace(&[failed_root(10.2)]);
     let script = script.transaction(1, 4.0..15.0).transaction(1, 4.5..5.0);
     // The broker delays the first cut, so that the two blocks leave the lookback at different times.
-    script.fault(10.0.., Crash(Assembler(0))).fault(10.3..13.0, BrokerDown(0)).check();
+    script.fault(10.0.., Crash(Assembler(0))).fault(10.0..13.0, BrokerDown(0)).check();
 }
