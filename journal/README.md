@@ -66,4 +66,5 @@ was doing other work too. Every answer was right.
 - [The lab](lab.md): benchmarks and checkers are a program of their own, on one harness.
 - [The stalls of the first engine](stalls.md): a black-box test for each, and how it failed.
 - [The size of the engine](engine-size.md): what was simplified after the rewrite, and what was not worth it.
+- [Changed fault tests](changed-tests.md): an independent reading of each test that was changed after it had failed.
 - [Bugs](bugs.md): each one, and what found it.

@@ -43,7 +43,10 @@ None of these gave a wrong answer. Each has a scenario in `crates/sim/tests/scri
 - **An end that no readable copy reached was taken back only if the short copy was asked last.** Otherwise traces waited until
   the longer copy was back. Found while writing the scenario for that mechanism.
 
-Checkers and generators that were changed along with that engine, and await a second reader:
+Checkers and generators that were changed along with that engine are listed below. [An independent reading](changed-tests.md) found the first
+three changes sound. Two others hide real weaknesses, which the guarantees now state: after a fault, a reach can start again at the end of a
+transaction, and collectors with too little memory read the streams many times. The limits of 8 spans in a record and of 10 s for a shutdown
+(the default is 25 s) leave less tested than real use has.
 
 - `never_before_the_reach` also accepts a reach in lines that is counted from a trace's first span, if there is no lookback.
   That is early output, and the same proof that `never_before_proof` has always accepted.

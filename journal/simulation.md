@@ -73,7 +73,8 @@ limits on fingerprint sets. Each digest must be the stored one.
 
 This found [eight bugs](bugs.md#found-by-the-simulation-of-held-traces). One output a trace twice, and two stopped the cluster for good.
 
-Three checkers were corrected after seeds had failed, and await a second reader:
+Three checkers were corrected after seeds had failed. [An independent reading](changed-tests.md) found that the first two were wrong, and
+are now as strict as the guarantees. The third is weaker than it was, and gives way to a real limit, which the guarantees state.
 
 - `no_needless_mark` knew only the mark for a gap, and failed OTLP seeds that rightly had `near_skipped_record`. It now demands a cause
   for each kind of mark.

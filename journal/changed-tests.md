@@ -1,0 +1,85 @@
+# Fault tests that were changed after they had failed
+
+**Problem.** When a fault test fails, the system is to be fixed. A test may be replaced only if it was itself wrong, by one that is as
+strict, and someone who did not write the change must check that. Several checkers and generators were changed while the engine was
+rewritten and while the hold was added.
+
+**Method.** An independent reading compared each change in `git log -p` with [the guarantees](../docs/guarantees.md) and with the engine's
+code. It also read the records of the outside check. Nothing was built or run, so no failing seed was replayed.
+
+**Result.** The reading found no change that hides a lost, repeated or silently partial trace. Three changes hide real weaknesses, and the
+guarantees now state each of them. Several others leave less tested than before, and one promise was narrowed.
+
+## Changes that hide a real weakness
+
+- **After a fault, a wait counts from the end of a transaction that opened within the reach** (134a5cf, after seed 3,000,004,121). The
+  checker was right, and the system falls short of it. Only the leader knows when hidden records entered, so its successor starts their
+  reach again. The relaxed rule is no weaker than the first engine's, and promise 3 is about healthy nodes, for which it did not change. But
+  it allows up to one more reach after any fault, not only after the loss of the leader. Two [seeds with held traces](simulation.md#held-traces)
+  still fail for the same cause.
+- **The traffic after a backlog was thinned to one error a second** (b9ae06b). This is a lighter workload under the same limit of three
+  passes over the streams. No document promises that limit to collectors that lack room for the index, so the test asked for too much. But
+  what it showed is real: such collectors read the streams again and again, and these seeds no longer try a backlog followed by such traffic.
+- **`snapshots_precede_their_trace` no longer demands spans from before the lookback** (9cc9aa2). Those were never promised, and all
+  others are still demanded. But a user can see a span in a trace that is still arriving, and then miss it in the output. The guarantees
+  already said so.
+
+## Changes that leave less tested
+
+- **At most 8 spans in an OTLP record** (fa8202b). Large records are valid input, so the generator was not wrong. The failures are recorded
+  as slow but steady work under tiny limits, which would make the rule of 30 s without progress the thing to mend. The reading could not
+  confirm that cause. No seed now combines faults with records of hundreds of spans, as real SDKs send; tests with real processes do have them.
+- **Replies of at least 150 bytes for OTLP** (b50e7ac). This is a fair scaling, as an item is several times as long as a line, and lines keep
+  their 25 bytes. The same commit also draws a tiny plan cache for 8% of cramped assemblers instead of a third, which the journal had not
+  mentioned. That case is still drawn, but less often.
+- **A shutdown is limited to 10 s** (134a5cf). The simulator was wrong to have no limit, since real nodes have `--drain`. But its default is
+  25 s, and was so then. A collector that drains takes no new blocks, so the simulation does not show the longest delay that the default allows.
+- **When the settings change, the checkers of held traces demand only the least of all settings** (1876f67). They are as strict as before if
+  nothing changes. Otherwise they check less than the guarantees promise. They also accept a needless `hold_expired` in any run with a fault,
+  which is why only the outside check found that defect.
+- **Two scripts of held traces and one benchmark were eased** (06848f1). `a_held_trace_does_not_make_each_window_of_a_backlog_read_it_again`
+  allows 3.5 passes instead of 3, as it needs three whole ones. It must keep to that at two sizes, so it still shows that the cost does not
+  grow with the number of windows. `a_held_trace_does_not_make_windows_grow_with_a_long_lookback` has three times the room for indexes, under
+  the same limit on waits. A planted bug names each of them. `kafka-failing-restart` went from 100,000 to 40,000 spans a second, to be "a rate
+  that two collectors sustain". That is a lighter workload, and its passing says nothing about the higher rate.
+
+## Tests that were wrong, and whose replacements are as strict
+
+| Change | Finding |
+|---|---|
+| `never_before_the_reach` accepts a reach in lines from a trace's first span (56ec7f7) | The guarantees allow this if there is no lookback, and the checker has the same condition. `never_cut_short` is unchanged |
+| `named_reach_covers` and the count of early traces were removed | The guarantees promise neither figure. The count of all traces is checked instead |
+| The calm limit is the reach and 1 s. With no fault, a wait counts from one reach before a transaction's end | Both are stricter than before |
+| `no_needless_mark` demands a cause for each kind of mark (051c3e4) | It predated `near_skipped_record`. With no cause, any mark still fails. Where traces are not held, it takes the kinds from the store's own counts, and does not check how near the cause is |
+| `open_ends_are_shown_promptly` accepts the trace itself (696d03f) | A snapshot of a second trace comes after the first trace, so it cannot excuse a late one |
+| Parts are made again only once all outages are over (051c3e4) | No part can be made from a partition that is down. Every digest is still compared |
+| `World::texts` leaves out copies of OTLP spans | Copies are promised to count once. It drops only a line that came before with the same resource, and none in the format of lines. A copy in the output now fails |
+| The simulated bucket lets `merged-indexes/` be deleted and made again (9d659d9) | These objects are a documented cache, and the exemption came with them. All other objects are checked as before. It is wider than needed: overwriting one would pass too, though the code only ever creates them |
+| `a_stand_in_reads_only_the_pieces_*` allowed 1.01 passes, then 1.5, and now 600 KiB read again (d55441b, 4d44d16) | Four pieces of 128 kB are far more than 1% of this stream, so 1.01 did not follow from the design, and nor did 1.5. The present limit does, is tighter than 1.5, and is below one whole block |
+| The lab's faults ask `etg status` for the leader and its first standby (f9aaba4) | This is stricter, as a fixed ID could miss the leader. Limits and lengths are the same, and the run fails if no such node is shown. The half cuts still choose by even and odd IDs, so they can leave the leader and its standby connected if those are 2 and 0 |
+| The lab's broker takes records of up to 100 MB (ddabf4b) | The broker refused the generator's records before `etg` saw them. The load is unchanged |
+| The outside check's `otlp-storm` looks for "record that could not be" instead of "decoded" | The trace had the right mark in other words. The new text still tells that reason from the others |
+
+## The outside check of held traces
+
+**`otlp-s3` and `otlp-s3-all`.** In `otlp-s3`, signals never reached the assemblers, and 15 or 16 whole traces were marked `hold_expired`. With
+that mended, as `otlp-s3-all`, the failure vanished. The likely reason is that a new leader loses the time since the last plan, which lengthens
+the hold. So the second scenario is no replacement for the first, and it was right to keep both. The defect was real. 8b2576c addresses it in
+the assembler, and adds `a_trace_that_became_whole_while_the_collectors_were_paused_is_not_marked`. The records that were read predate that fix.
+
+**`outage-pause-collectors`, and the rewording of the guarantees in 8b2576c.** The scenario has a hold of 30 s and one error a second. It pauses
+all collectors from 25 s to 38 s, and sends the missing parents at 40 s. The nine traces whose errors entered in the first 9 s came out without
+their parents.
+
+Promise 4 holds here. Those holds ran out between 31 s and 39 s, so a healthy cluster would have output the same nine traces without their
+parents, only sooner. The file could be written throughout. Each of the nine was marked, there were nine late records, and the other 15 traces
+were whole. The fault delayed traces, and took no span from any of them.
+
+The earlier wording, "while a stream cannot be reached", could fairly be read to include this case. So the rewording withdrew a promise
+instead of mending the system, and the scenario as written still fails. The reading also found that the new wording promised too much in two
+ways, and corrected both:
+
+- It said that a trace gets every span that entered during a fault of `etg`'s nodes. That is so while no cuts are made, as in this scenario.
+  But if a window is planned on time and only its part is delayed, the trace lacks what entered after that plan.
+- An outage of a stream lengthens a hold only if the leader sees it, through a collector, for 1.2 s (`OUTAGE_MIN`). One that falls wholly within
+  a time when no collector answers is not recorded. The simulation's checkers excuse this too.
