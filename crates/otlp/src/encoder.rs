@@ -100,7 +100,9 @@ impl Encoder {
         if self.format == Format::Lines {
             return item.into();
         }
-        let Some((resource, _, span)) = self.decoded_span(item) else { return Cow::default() };
+        let strict = self.as_protobuf(item).and_then(|parts| to_line::decode_shown(&parts));
+        let lenient = || self.decoded_span(item).map(|(resource, _, span)| (resource, span));
+        let Some((resource, span)) = strict.or_else(lenient) else { return Cow::default() };
         to_line::line(&resource, &span, self.is_error(item)).into_bytes().into()
     }
 

@@ -2,18 +2,53 @@
 
 use std::fmt::Write;
 
+use etg_core::otlp::Level;
+use etg_core::otlp::protobuf::{self, Fields};
 use opentelemetry_proto::tonic::common::v1::KeyValue;
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
 use opentelemetry_proto::tonic::resource::v1::Resource;
 use opentelemetry_proto::tonic::trace::v1::Span;
+use prost::Message;
+
+use crate::parts::Parts;
+
+const SERVICE_KEY: &str = "service.name";
+const HOST_KEY: &str = "host.name";
+
+/// Decodes the span of an item in protobuf, and those attributes of its resource that a line shows.
+/// Returns `None` if the strict decoder rejects any of them.
+///
+/// A real resource has some 25 attributes and is larger than its span, so decoding all of it would
+/// be most of the cost of a line.
+pub fn decode_shown(item: &Parts<'_>) -> Option<(Resource, Span)> {
+    // The field `resource` of `ResourceSpans`, `attributes` of `Resource`, and `key` of `KeyValue`
+    // all have the number 1.
+    fn first_fields(message: &[u8]) -> impl Iterator<Item = &[u8]> {
+        Fields(message).intact().filter_map(|field| match field {
+            (1, protobuf::Value::Bytes(bytes)) => Some(bytes),
+            _ => None,
+        })
+    }
+    let is_shown = |key: &[u8]| key == SERVICE_KEY.as_bytes() || key == HOST_KEY.as_bytes();
+    let pairs = first_fields(&item.context[Level::Resource as usize]).flat_map(first_fields);
+    let shown = pairs.filter(|pair| first_fields(pair).any(is_shown));
+    let attributes = shown.map(|pair| KeyValue::decode(pair).ok()).collect::<Option<_>>()?;
+    Some((Resource { attributes, ..Resource::default() }, Span::decode(&*item.span).ok()?))
+}
 
 /// Formats `span` as a line, without a newline.
 pub fn line(resource: &Resource, span: &Span, is_error: bool) -> String {
     let resource = |key: &str| {
         let mut attributes = resource.attributes.iter();
-        escaped(&attributes.find(|pair| pair.key == key).map(text).unwrap_or_default(), "|")
+        escaped(&attributes.find(|pair| pair.key == key).map(text).unwrap_or_default())
     };
-    let tag = |key: &str, value: &str| format!("{}={}", escaped(key, "&="), escaped(value, "&"));
+    let tag = |key: &str, value: &str| {
+        let mut tag = String::with_capacity(key.len() + 1 + value.len());
+        push_escaped(&mut tag, key, *b"&=");
+        tag.push('=');
+        push_escaped(&mut tag, value, *b"&&");
+        tag
+    };
     let message = span.status.iter().map(|status| &status.message).filter(|text| !text.is_empty());
     let mut tags: Vec<_> = message.map(|message| tag("error.message", message)).collect();
     tags.extend(span.attributes.iter().map(|pair| tag(&pair.key, &text(pair))));
@@ -30,9 +65,9 @@ pub fn line(resource: &Resource, span: &Span, is_error: bool) -> String {
             const_hex::encode(&span.parent_span_id)
         },
         (span.end_time_unix_nano.saturating_sub(span.start_time_unix_nano) / 1000).to_string(),
-        resource("service.name"),
-        escaped(&span.name, "|"),
-        resource("host.name"),
+        resource(SERVICE_KEY),
+        escaped(&span.name),
+        resource(HOST_KEY),
         tags.join("&"),
     ];
     fields.join("|")
@@ -61,15 +96,19 @@ fn value_text(value: Option<&Value>) -> String {
     }
 }
 
-/// Percent-encodes newlines and the characters in `separators`.
-fn escaped(text: &str, separators: &str) -> String {
+/// Percent-encodes newlines and the separator of fields.
+fn escaped(text: &str) -> String {
     let mut out = String::with_capacity(text.len());
-    for character in text.chars() {
-        if character == '\n' || separators.contains(character) {
-            write!(out, "%{:02X}", character as u8).expect("a string can grow");
-        } else {
-            out.push(character);
-        }
-    }
+    push_escaped(&mut out, text, *b"||");
     out
+}
+
+/// Appends `text`, with newlines and two ASCII separators percent-encoded. The two may be the same.
+fn push_escaped(out: &mut String, text: &str, [first, second]: [u8; 2]) {
+    let mut start = 0;
+    for at in memchr::memchr3_iter(b'\n', first, second, text.as_bytes()) {
+        write!(out, "{}%{:02X}", &text[start..at], text.as_bytes()[at]).expect("a string can grow");
+        start = at + 1;
+    }
+    out.push_str(&text[start..]);
 }
