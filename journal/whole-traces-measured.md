@@ -1,0 +1,69 @@
+# Whole traces, measured
+
+**Problem.** The rule for holding traces was [chosen with a model](when-a-real-trace-is-over.md). This entry holds the
+real program against the targets, compares it with the Collector's `tail_sampling`, and measures what holding costs.
+
+**Result.** With default settings, 99.3 to 100% of the two shops' failing traces are whole at their first output, late
+records complete all the others, and the 95th percentile wait is 6.4 s. Holding adds about a tenth to the CPU of a sale,
+and a quarter to a third in a burst. A burst of timeouts needs more assemblers than `etg up` starts by default.
+
+## How whole, and how soon
+
+A trace is **whole** if its first output has every span that ever reaches the streams. Its **wait** runs from the arrival
+of its last span until `etg cat --follow` printed it, and is given for whole traces only. "Before" is commit 04489a2 with
+its defaults, a reach of 5 s and a lookback of 30 s. "After" has a reach of 6 s, a hold of 60 s and a lookback of 5 minutes
+(commit e2b4d84, or the merge just before it). On the shop, its bank is named as a silent peer.
+[The model's entry](when-a-real-trace-is-over.md#the-data) describes the three sources of spans.
+
+Each row is one run. They ran side by side on a machine of 32 cores that was heavily overloaded by other work.
+
+| Spans | Sampler | Failing traces | Whole | Completed later | Never completed | Held to the limit | Wait p50 | Wait p95 |
+|---|---|---|---|---|---|---|---|---|
+| Trial | `etg` before | 1,871 | 77.28% | 22.72% | 0.00% |  | 3.0 s | 5.7 s |
+|  | **`etg` after** | 1,871 | 99.31% | 0.69% | 0.00% | 0.00% | 6.2 s | 6.4 s |
+|  | `etg` after, through Kafka | 1,871 | 99.31% | 0.69% | 0.00% | 0.00% | 6.2 s | 6.4 s |
+|  | `tail_sampling`, 10 s | 1,871 | 92.94% | 6.36% | 0.69% |  | 6.4 s | 9.3 s |
+|  | `tail_sampling`, 30 s | 1,871 | 100.00% | 0.00% | 0.00% |  | 26.1 s | 29.3 s |
+| Shop, seed 1 | `etg` before | 2,473 | 76.83% | 20.74% | 2.43% |  | 4.2 s | 5.8 s |
+|  | **`etg` after** | 2,473 | 100.00% | 0.00% | 0.00% | 0.24% | 6.3 s | 6.4 s |
+|  | `etg` after, bank not named | 2,473 | 100.00% | 0.00% | 0.00% | 5.10% | 6.2 s | 55.3 s |
+|  | `tail_sampling`, 10 s | 2,473 | 88.96% | 9.02% | 2.02% |  | 7.0 s | 9.9 s |
+|  | `tail_sampling`, 30 s | 2,473 | 97.57% | 1.21% | 1.21% |  | 26.2 s | 29.9 s |
+| Shop, seed 2 | `etg` before | 2,474 | 71.71% | 25.87% | 2.43% |  | 4.6 s | 5.8 s |
+|  | **`etg` after** | 2,474 | 99.92% | 0.08% | 0.00% | 0.20% | 6.2 s | 6.4 s |
+|  | `tail_sampling`, 10 s | 2,474 | 90.42% | 8.08% | 1.50% |  | 8.5 s | 10.4 s |
+|  | `tail_sampling`, 30 s | 2,474 | 97.57% | 1.21% | 1.21% |  | 26.4 s | 30.4 s |
+| Shop, seed 3 | `etg` before | 2,472 | 71.84% | 25.73% | 2.43% |  | 3.6 s | 5.7 s |
+|  | **`etg` after** | 2,472 | 99.80% | 0.20% | 0.00% | 0.24% | 6.2 s | 6.4 s |
+|  | `tail_sampling`, 10 s | 2,472 | 90.98% | 7.28% | 1.74% |  | 6.5 s | 9.4 s |
+|  | `tail_sampling`, 30 s | 2,472 | 97.57% | 1.21% | 1.21% |  | 26.2 s | 29.4 s |
+| Demo | `etg` before | 1,258 | 96.26% | 3.66% | 0.08% |  | 5.0 s | 5.2 s |
+|  | **`etg` after** | 1,258 | 96.26% | 3.74% | 0.00% | 0.24% | 6.3 s | 6.4 s |
+|  | `tail_sampling`, 10 s | 1,258 | 96.50% | 3.50% | 0.00% |  | 9.8 s | 10.7 s |
+|  | `tail_sampling`, 30 s | 1,258 | 98.89% | 1.11% | 0.00% |  | 29.7 s | 30.7 s |
+| Live shop, seed 1 | **`etg` after** | 2,473 | 99.88% | 0.12% | 0.00% | 0.32% | 6.2 s | 6.4 s |
+| Live shop, seed 2 | **`etg` after** | 2,474 | 99.80% | 0.20% | 0.00% | 0.24% | 6.2 s | 6.4 s |
+| Live shop, seed 3 | **`etg` after** | 2,471 | 99.88% | 0.12% | 0.00% | 0.24% | 6.2 s | 6.4 s |
+
+```sh
+cargo build --release -p etg -p etg-lab && PATH=$PWD/target/release:$PATH
+etg-lab shop --duration 5m --seed 1 --capture shop1.zst -- --silent-peer localhost
+etg-lab replay shop1.zst -- --silent-peer localhost          # add --into kafka for a topic
+etg-lab replay shop1.zst --etg OLD_BUILD -- --reach-time 5s
+etg-lab replay shop1.zst --tail-sampling 10s
+etg-lab replay --untimed astronomy-oteltraces.zst
+```
+
+- **The targets are met**: 99% whole on both shops, the rest completed by late records, a 95th percentile under 8 s, and
+  under 1% of the demo held to the limit. No run of the new program had a violation.
+- **The model was right** about the trial (99.31%) and the demo (0.24% held) to the last digit. It was too cautious about
+  the engine's own delay, which it put at 0.5 s. The measured 95th percentile is the model's 6.4 s.
+- **A silent peer must be named.** Otherwise one trace in twenty of the shop waits for the whole hold.
+- **The hold does nothing for the demo**, whose partial traces show no sign of being unfinished. There, `tail_sampling`
+  at 30 s has more whole traces than `etg`, and so it has on the trial. The price is a wait of 30 s for every trace.
+  The demo's arrival times are estimates. The old program output some of its traces twice, and failed the check.
+- **`tail_sampling` loses traces.** It decides a fixed time after a trace's *first* span, so it drops a trace whose error
+  comes later: 13 of the trial's and 37 to 50 of each shop run at 10 s, and the 30 slow requests of each shop run at 30 s.
+  Once it has kept a trace it passes later spans on at once, which the table counts as completed later.
+
+The Collector was version 0.165.0 in a single process. It got the spans directly over HTTP, and had room for all traces.
