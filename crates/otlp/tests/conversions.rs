@@ -221,3 +221,29 @@ fn a_value_too_deep_for_json_becomes_a_string_that_says_so_and_loses_nothing() {
         assert_eq!(rest.value, Some(nested(25)));
     }
 }
+
+#[test]
+fn a_line_shows_the_service_and_host_among_other_attributes_and_escapes_separators() {
+    let text = |key: &str, text: &str| pair(key.into(), Some(Value::StringValue(text.into())));
+    let attributes =
+        vec![text("os", "service.name"), text("host.name", "h|1"), text("service.name", "wéb")];
+    let span = Span {
+        trace_id: vec![0xa1; 16],
+        span_id: vec![0x1f; 8],
+        name: "GET\n|".into(),
+        attributes: vec![text("a=&b", "c=é&d")],
+        ..Span::default()
+    };
+    let resource_spans = vec![ResourceSpans {
+        resource: Some(Resource { attributes, ..Resource::default() }),
+        scope_spans: vec![ScopeSpans { spans: vec![span], ..ScopeSpans::default() }],
+        ..ResourceSpans::default()
+    }];
+    let item = ExportTraceServiceRequest { resource_spans }.encode_to_vec();
+    let json = encoder(Format::OtlpProto).json([&item[..]]);
+    let (trace_id, span_id) = ("a1".repeat(16), "1f".repeat(8));
+    let expected = format!("{trace_id}|0|{span_id}|0|0|wéb|GET%0A%7C|h%7C1|a%3D%26b=c=é%26d");
+    for (format, item) in [(Format::OtlpProto, item), (Format::OtlpJson, json)] {
+        assert_eq!(String::from_utf8_lossy(&encoder(format).line(&item)), expected);
+    }
+}
