@@ -67,3 +67,51 @@ etg-lab replay --untimed astronomy-oteltraces.zst
   Once it has kept a trace it passes later spans on at once, which the table counts as completed later.
 
 The Collector was version 0.165.0 in a single process. It got the spans directly over HTTP, and had room for all traces.
+
+## What holding costs
+
+The traffic is the generator's [realistic OTLP](realistic-traffic.md) in files: 70 s at 250,000 spans a second, for 8 collectors
+and the default of 2 assemblers. That is the load of each collector in the whole sale. In the sale 1 trace in 200 fails, and in
+the burst 1 in 5. In "timeouts", each failure of that burst is a timeout whose callee runs on for 12 to 20 s.
+
+The table has the range of three runs with fresh seeds, at commit e2b4d84. Five or six runs at a time shared a virtual
+machine of 32 AMD EPYC cores that did nothing else, so the CPU times are best compared with each other. **Every answer was
+checked, and right.** Waits run from a trace's last span. CPU is in seconds for a million spans, of all nodes.
+
+| Traffic | Hold | Lookback | CPU | Of that, assemblers | Wait p50 (s) | Wait p99 (s) | Longest wait (s) | Store (MB) |
+|---|---|---|---|---|---|---|---|---|
+| Sale | 0 s | 30 s | 0.72 to 0.80 | 0.16 to 0.18 | 4.5 to 4.7 | 6.5 | 6.5 | 15 to 16 |
+| | 60 s | 30 s | 0.77 to 0.89 | 0.19 to 0.21 | 6.3 | 6.5 | 6.6 | 16 to 17 |
+| | 60 s | 5 min | 0.74 to 0.86 | 0.19 to 0.21 | 6.3 | 6.5 | 6.6 | 16 to 17 |
+| Burst | 0 s | 30 s | 5.4 to 6.0 | 3.3 to 3.5 | 5.8 to 8.4 | 8.2 to 11.6 | **10.3 to 12.6** | 637 to 656 |
+| | 60 s | 30 s | 6.7 to 7.5 | 4.2 to 4.5 | 7.4 to 10.4 | 9.9 to 14.1 | **12.2 to 16.7** | 645 to 666 |
+| | 60 s | 5 min | 6.6 to 7.3 | 4.2 to 4.4 | 7.4 to 10.1 | 9.6 to 13.5 | **11.8 to 15.9** | 645 to 666 |
+| Timeouts | 0 s | 30 s | 7.5 to 8.1 | 4.5 to 4.6 | 7.2 to 7.6 | 9.0 to 9.4 | **9.7 to 10.4** | 670 to 690 |
+| | 60 s | 30 s | 10.4 to 10.7 | 6.9 to 7.0 | 11.5 to 14.7 | 20.0 to 23.1 | **21.7 to 25.5** | 1,897 to 1,998 |
+| | 60 s | 5 min | 10.5 to 10.9 | 7.1 | 11.2 to 14.8 | 21.2 to 24.6 | **22.8 to 27.4** | 1,905 to 2,016 |
+| Sale, 2% sent again | 60 s | 5 min | 0.79 to 0.89 | 0.20 to 0.22 | 6.3 | 6.5 | 6.5 to 6.6 | 16 to 17 |
+| Sale, leaked ID | 60 s | 5 min | 1.5 to 1.8 | 0.65 to 0.87 | 6.3 to 6.4 | 8.5 to 9.2 | **10.3 to 11.0** | 395 to 405 |
+
+```sh
+etg-lab bench sdk-sale sdk-burst sdk-timeouts --seconds 70 -- --hold 0s --lookback 30s
+etg-lab bench sdk-sale sdk-burst sdk-timeouts --seconds 70 -- --hold 60s --lookback 30s
+etg-lab bench sdk-sale sdk-burst sdk-timeouts sdk-resent --seconds 70
+etg-lab bench sdk-leaked-id --seconds 70 --rate 320000 --collectors 10
+```
+
+- **The hold adds 7 to 13% to the sale's CPU, 24 to 26% to the burst's, and 32 to 39% with timeouts**, comparing runs with the
+  same seed. Most traces are pulled twice: when their error is a reach old, and again when their last span is.
+- **With timeouts, the hold makes every trace whole.** Without it, some 955,000 spans came out in 275,000 late records.
+  With it there was none. The store is three times as large, because it has snapshots of the traces that are still arriving.
+- **The longer lookback cost nothing here**, but a run of 70 s fills less than a quarter of it.
+  [The long lookback](long-lookback.md) has its own measurements.
+- **Requests that are sent again cost nothing.** The copies came 10 s after their originals, which is beyond the reach.
+  No trace had a span twice, and no late record was expected or needed.
+- **A leaked trace ID**, on a tenth of 320,000 spans a second, doubles the CPU for each span. Its 2 million later spans all came out in late records.
+- No assembler took more than 150 MB, and no collector more than 84 MB.
+
+The generator's third parties send no spans, and the scenarios name them as silent peers. Without that, 5 of a burst's
+17,498 traces were held until the streams ended, each for a failed call to a third party that had lasted over 100 ms.
+
+### The waits over 10 s
+
