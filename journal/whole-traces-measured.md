@@ -5,7 +5,7 @@ real program against the targets, compares it with the Collector's `tail_samplin
 
 **Result.** With default settings, 99.3 to 100% of the two shops' failing traces are whole at their first output, late
 records complete all the others, and the 95th percentile wait is 6.4 s. Holding adds about a tenth to the CPU of a sale,
-and a quarter to a third in a burst. A burst of timeouts needs more assemblers than `etg up` starts by default.
+and a quarter or more in a burst. A burst of timeouts at 250,000 spans a second misses the aim of 10 s.
 
 ## How whole, and how soon
 
@@ -101,7 +101,7 @@ etg-lab bench sdk-leaked-id --seconds 70 --rate 320000 --collectors 10
 
 - **The hold adds 7 to 13% to the sale's CPU, 24 to 26% to the burst's, and 32 to 39% with timeouts**, comparing runs with the
   same seed. Most traces are pulled twice: when their error is a reach old, and again when their last span is.
-- **With timeouts, the hold makes every trace whole.** Without it, some 955,000 spans came out in 275,000 late records.
+- **With timeouts, the hold makes every trace whole.** Without it, some 955,000 spans came out in about 275,000 late records.
   With it there was none. The store is three times as large, because it has snapshots of the traces that are still arriving.
 - **The longer lookback cost nothing here**, but a run of 70 s fills less than a quarter of it.
   [The long lookback](long-lookback.md) has its own measurements.
@@ -115,3 +115,42 @@ The generator's third parties send no spans, and the scenarios name them as sile
 
 ### The waits over 10 s
 
+A wait includes the time that the one `etg cat --format lines` takes to print. That took about 15 µs for each span, because it
+decoded the whole resource of each. In the burst it used a full core and fell behind, with or without the hold. With the
+leaked ID, it took some 2.5 s over the first output of that trace, while all other traces queued behind it. It now decodes
+only the two attributes of the resource that a line shows, which has halved its CPU time.
+
+These runs are of commit 3f21ff6, with that change and default settings, on the same kind of machine. They are **shorter**:
+35 s, and 25 s for the last two rows. A cluster that falls behind steadily therefore looks better here than above.
+
+| Traffic | Runs | CPU | Wait p50 (s) | Wait p99 (s) | Longest wait (s) |
+|---|---|---|---|---|---|
+| Sale, leaked ID | 3 | 1.5 to 1.7 | 6.3 | 7.0 to 7.4 | 8.4 to 9.1 |
+| Burst | 3 | 5.9 to 7.2 | 7.0 to 7.3 | 7.6 to 8.4 | 8.6 to 9.6 |
+| Timeouts | 1 | 10.1 | 8.7 | 10.8 | **11.2** |
+| Timeouts, 4 assemblers | 1 | 10.3 | 8.6 | 12.2 | **13.0** |
+| The whole sale: 2M spans/s, 64 collectors | 3 | 0.71 to 0.76 | 6.3 to 6.4 | 6.9 to 7.1 | 7.4 to 7.6 |
+| Sale from Kafka, 250,000 spans/s | 3 | 2.1 to 2.5 | 6.4 | 6.7 to 6.8 | 6.8 |
+
+```sh
+etg-lab bench sdk-leaked-id --seconds 35 --rate 320000 --collectors 10
+etg-lab bench sdk-burst sdk-timeouts --seconds 35
+etg-lab bench sdk-timeouts --seconds 35 -- --assemblers 4
+etg-lab bench sdk-sale --seconds 25 --rate 2000000 --streams 16 --collectors 64
+etg-lab bench sdk-sale --seconds 25 --kafka
+```
+
+All those answers were right. Two more runs of each row of timeouts were stopped after 98 s, the time allowed for a run and
+its check together, and gave no figures. On an overloaded machine, two runs of 20 s with the leaked ID waited at most 10.9 and 11.1 s
+before the change, and 8.9 and **10.8 s** after it.
+
+## What is still open
+
+- **A burst of timeouts misses the 10 s.** The assemblers need 7 CPU-s for a million spans, so two are nearly saturated at this rate.
+  The guess that four would cure it was wrong in the one run that tried. The likely cause, which is not confirmed, is that windows
+  which hold traces run one after another, and get few shards: the planner sizes them by their new errors and by the length
+  of the list of held traces, and not by the spans that are pulled again.
+- **By its CPU alone, a burst at 2M spans/s needs 7 to 10 cores of assemblers**, where the default is 4 assemblers. It was not run.
+- **The first output of a leaked trace still delays all others by 2 to 3 s**, once. That output holds all the trace's spans
+  so far, so the delay should grow with the rate, and with the time for which the ID leaked before its first error.
+- A pulled span carries its whole resource, so even without the hold the nodes exchange about five times the bytes of the failing spans.
