@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use etg_traffic::{Burst, Encoding, Ids};
 
+use super::faults::rerun_after;
 use super::running::{Running, Script};
 use super::setup::{Load, Setup};
 
@@ -155,12 +156,34 @@ pub const SCENARIOS: &[Scenario] = &[
         "kafka-failing-backlog",
         "8M such spans for two collectors, in traces of 4 spans of which 1 in 5 fails",
         |setup| {
-            otlp_on_kafka(setup, 2);
-            (setup.load, setup.seconds, setup.collectors) = (Load::Backlog, 4, 2);
-            (setup.traffic.failing, setup.traffic.trace_spans) = (0.2, Some(4));
+            failing_otlp_on_kafka(setup);
+            (setup.load, setup.seconds) = (Load::Backlog, 4);
         },
     ),
+    Scenario::new(
+        "kafka-failing-restart",
+        "100,000 such spans/s for 90 s. The cluster is down for the first 20, and waits count from then",
+        |setup| {
+            failing_otlp_on_kafka(setup);
+            (setup.traffic.rate, setup.traffic.reach, setup.seconds) = (100_000, 20_000, 90);
+            setup.fault.length = Duration::from_secs(20);
+            setup.catch_up_limit = Duration::from_secs(60);
+        },
+    )
+    .with_script(start_late),
 ];
+
+fn failing_otlp_on_kafka(setup: &mut Setup) {
+    otlp_on_kafka(setup, 2);
+    (setup.collectors, setup.traffic.failing, setup.traffic.trace_spans) = (2, 0.2, Some(4));
+}
+
+/// Leaves the cluster a backlog that has built up while no planner ran, on streams that go on.
+fn start_late(running: &mut Running) -> Result<()> {
+    running.outage(|running| {
+        rerun_after(running, running.setup.fault.length, running.setup.collectors)
+    })
+}
 
 /// The rate is a quarter of the sale's, so that the feed keeps up with 512 partitions too. A feed that
 /// falls seconds behind writes its partitions so unevenly that it breaks the reach itself.

@@ -69,6 +69,8 @@ pub struct Setup {
     pub wait_limit: Duration,
     /// A tighter limit, for all but 1 trace in 100.
     pub wait_p99_limit: Option<Duration>,
+    /// What a scenario with a reach in time allows on top of that, for working off a backlog.
+    pub catch_up_limit: Duration,
     pub program: PathBuf,
     pub collectors: u32,
     pub memory_bytes: u64,
@@ -95,6 +97,7 @@ impl Setup {
             has_late_spans: false,
             wait_limit: Duration::from_secs(10),
             wait_p99_limit: None,
+            catch_up_limit: Duration::ZERO,
             program,
             collectors: 64,
             memory_bytes: BUDGET_BYTES_DEFAULT,
@@ -125,7 +128,7 @@ impl Setup {
     pub fn allow_for_reach_time(&mut self) {
         let Some(reach) = self.reach_time else { return };
         let on_top_seconds = if self.wait_limit <= Duration::from_secs(2) { 2 } else { 5 };
-        self.wait_limit = reach + Duration::from_secs(on_top_seconds);
+        self.wait_limit = reach + Duration::from_secs(on_top_seconds) + self.catch_up_limit;
         self.wait_p99_limit = None;
     }
 

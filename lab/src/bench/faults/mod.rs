@@ -12,6 +12,7 @@ mod table;
 
 use std::time::Duration;
 
+pub use self::nodes::rerun_after;
 pub use self::table::{FAULTS, SOAK};
 /// The healthy time before a fault.
 const LEAD: Duration = Duration::from_secs(2);

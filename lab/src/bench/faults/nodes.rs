@@ -117,13 +117,16 @@ pub fn restart_each(running: &mut Running) -> Result<()> {
 
 pub fn kill_all_and_rerun(running: &mut Running) -> Result<()> {
     running.pass(2 * LEAD)?;
-    running.outage(|running| {
-        // The supervisor comes last, as its death would take the others from under us.
-        signal(&running.nodes(|_| true), Signal::KILL)?;
-        running.cluster.kill_children();
-        fs::remove_dir_all(running.scratch.run_dir())?;
-        running.pass(running.setup.fault.length / 2)?;
-        let collectors = running.setup.collectors / 2 + 5;
-        launch::up(&mut running.cluster, running.setup, running.scratch, collectors)
-    })
+    let (pause, collectors) = (running.setup.fault.length / 2, running.setup.collectors / 2 + 5);
+    running.outage(|running| rerun_after(running, pause, collectors))
+}
+
+/// Kills every node, and after `pause` starts a cluster with so many `collectors` on the same store.
+pub fn rerun_after(running: &mut Running, pause: Duration, collectors: u32) -> Result<()> {
+    // The supervisor comes last, as its death would take the others from under us.
+    signal(&running.nodes(|_| true), Signal::KILL)?;
+    running.cluster.kill_children();
+    fs::remove_dir_all(running.scratch.run_dir())?;
+    running.pass(pause)?;
+    launch::up(&mut running.cluster, running.setup, running.scratch, collectors)
 }
