@@ -27,6 +27,7 @@ mod malformed;
 pub mod otlp;
 mod plan;
 pub mod planner;
+mod revision;
 mod rules;
 mod settings;
 mod skim;
@@ -50,6 +51,7 @@ pub use index::{
 };
 pub use malformed::{Malformed, MalformedLine};
 pub use plan::{OutputCounts, PartSummary, Plan, RestartPoint, StreamPlan, WindowId};
+pub use revision::{Revision, UnsafeChange};
 pub use rules::{Rule, RuleError, Rules};
 pub use settings::{Bounds, Distance, Settings};
 pub use stream::{Cursor, Framing, Interval, Offset, Position, Positions, StreamEnd, StreamId};

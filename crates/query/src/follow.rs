@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use etg_core::{LogicalTime, WindowId};
 use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, Traces};
+use etg_trace::Decoder;
 use tracing::{info, warn};
 
 use crate::app::{App, Source};
@@ -133,7 +134,7 @@ fn follow(app: &App, source: &Source) -> Result<()> {
 
 fn write(app: &App, source: &Source, mut writer: Writer, work: mpsc::Receiver<Work>) -> Result<()> {
     let merge_late_records = |writer: &mut Writer| {
-        let input = (source.manifest.input, &source.decoder);
+        let input = source.manifest.input;
         writer.merge_late_records(&source.index.reader()?, input, app.limits.trace_bytes)
     };
     merge_late_records(&mut writer)?;
@@ -197,6 +198,7 @@ impl Follower<'_> {
         let Source { store, manifest, .. } = self.source;
         let mut traces =
             Traces::new(store.clone(), manifest.input, at).with_sections(Sections::WithArriving);
+        let mut decoder = Decoder::new(manifest.input, manifest.rules());
         let (mut checked, mut committed) = (None::<Instant>, Instant::now());
         // An idle follower has also read the empty windows after `at`.
         let (mut is_idle, mut read_below) = (false, at.window);
@@ -226,7 +228,8 @@ impl Follower<'_> {
                         self.commit()?;
                         self.sender.send(Work::CaughtUp)?;
                     }
-                    self.batcher.push(piece, &self.source.decoder)?;
+                    decoder.follow(&piece.plan);
+                    self.batcher.push(piece, &decoder)?;
                     let is_full = self.batcher.bytes() > self.app.limits.batch_bytes;
                     if is_full || polled_at - committed > COMMIT_INTERVAL {
                         self.commit()?;

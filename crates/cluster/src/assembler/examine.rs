@@ -111,7 +111,7 @@ impl Trace {
     fn origin(&self, plan: &Plan) -> (LogicalTime, LogicalTime) {
         match self.carried {
             Some(Carried::Held { first_error, reads_from, .. }) => (first_error, reads_from),
-            _ => (self.first_owned_error.unwrap_or(plan.reads_from), plan.reads_from),
+            _ => (self.first_owned_error.unwrap_or(plan.reads_from), plan.looks_back_from),
         }
     }
 }
@@ -306,7 +306,10 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let quiet_from = quiet_from.filter(|&time| time > plan.indexed_until && !plan.is_last());
 
         let (first_error, reads_from) = trace.origin(plan);
-        let limit = first_error.plus(hold.millis);
+        // An awaited span cannot enter while the streams are out of reach. So, like a reach, a hold
+        // that would run out during an outage lasts until producers have had time to retry.
+        let limit =
+            plan.outages.deadline(first_error.plus(hold.millis.saturating_sub(reach)), reach);
         let due = if has_open_ends { Some(limit) } else { quiet_from.map(|time| time.min(limit)) };
         if let Some(due) = due.filter(|&due| !is_due(plan, due)) {
             // A trace that merely waits out the reach will be output within seconds. Most do, and a
@@ -320,7 +323,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
                 is_shown,
             };
         }
-        let lookback = plan.settings.bounds.lookback.and_then(|it| it.millis).unwrap_or(reach);
+        let lookback = plan.lookback_millis(first_error).unwrap_or(reach);
         let began_before = facts.iter().any(|span| span.duration > Duration::from_millis(lookback));
         let is_cut_short = has_open_ends || quiet_from.is_some() && hold.millis > reach;
         let doubts = doubts.with(Doubt::HoldExpired, is_cut_short);

@@ -1,12 +1,14 @@
 //! Loads a trace's spans from the index's own compressed copy.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use etg_core::{Doubts, Format, TraceId, WindowId};
+use etg_core::{Doubts, Format, Rule, Rules, TraceId, WindowId};
+use etg_otlp::Encoder;
 use etg_store::Checkpoint;
-use etg_trace::Completeness;
+use etg_trace::{Completeness, Decoder};
 
 use super::reader::Reader;
 use super::schema::weight;
@@ -20,6 +22,8 @@ const RECORDS_MAX: usize = 1_000;
 pub struct Loaded {
     /// In the order of the output. There is at least one.
     pub records: Vec<Stored>,
+    /// The rules of the windows that have output it.
+    error_rules: Vec<Rule>,
     weight: usize,
 }
 
@@ -70,6 +74,16 @@ impl Loaded {
         marks.with_open_ends(format, self.items(format), silent_peers.unwrap_or_default())
     }
 
+    /// A decoder that marks errors by the rules under which the trace was output.
+    pub fn decoder(&self, format: Format) -> Decoder {
+        Decoder::new(format, Rules::new(&self.error_rules))
+    }
+
+    /// An encoder that does the same.
+    pub fn encoder(&self, format: Format) -> Encoder {
+        Encoder::new(format, Rules::new(&self.error_rules))
+    }
+
     /// The weight of the loaded spans, which is what counts against the memory limit.
     pub fn bytes(&self) -> usize {
         self.weight
@@ -96,7 +110,8 @@ impl Reader {
     /// also matches, because Jaeger's clients add and drop them. Once `bytes_max` have been loaded,
     /// further records are returned without their spans.
     pub fn load(&self, format: Format, id: TraceId, bytes_max: usize) -> Result<Option<Loaded>> {
-        let mut loaded = Loaded { records: self.records(id)?, weight: 0 };
+        let records = self.records(id)?;
+        let mut loaded = Loaded { error_rules: self.error_rules(&records)?, records, weight: 0 };
         for record in &mut loaded.records {
             let bytes = record.copy.len();
             if loaded.weight < bytes_max {
@@ -127,6 +142,20 @@ impl Reader {
         let padded = || ids().find(|other| other.equals_padded(id));
         let id = ids().find(|&other| other == id).or_else(padded);
         Ok(rows.into_iter().filter(|row| Some(row.0) == id).map(|row| row.1).collect())
+    }
+
+    /// The rules of all windows that have output one of `records`.
+    fn error_rules(&self, records: &[Stored]) -> Result<Vec<Rule>> {
+        let query = "SELECT rules FROM error_rules WHERE window <= ? ORDER BY window DESC LIMIT 1";
+        let mut all = BTreeSet::new();
+        for record in records {
+            for (rules,) in self.rows::<(String,)>(query, [record.checkpoint.window.0])? {
+                for rule in rules.split_terminator('\n') {
+                    all.insert(rule.parse().context(DamagedCopy)?);
+                }
+            }
+        }
+        Ok(all.into_iter().collect())
     }
 
     fn copy(&self, row: i64, range: Range<usize>) -> Result<Vec<u8>> {

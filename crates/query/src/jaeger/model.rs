@@ -68,13 +68,14 @@ pub fn write_trace(
     let warnings = (!warnings.is_empty()).then_some(&warnings[..]);
     // Clients display the warnings of spans rather than the trace's, so the first span repeats them.
     let (mut processes, mut span_warnings) = (HashMap::new(), warnings);
+    let encoder = loaded.encoder(format);
     for item in loaded.items(format) {
-        let Some((resource, scope, span)) = source.encoder.decoded_span(item) else { continue };
+        let Some((resource, scope, span)) = encoder.decoded_span(item) else { continue };
         json.extend((!processes.is_empty()).then_some(b','));
         let process = process(resource)?;
         let number = processes.len() + 1;
         let process_id = processes.entry(process).or_insert_with(|| format!("p{number}"));
-        let is_error = source.encoder.is_error(item);
+        let is_error = encoder.is_error(item);
         let span = convert(span, scope, is_error, &trace_id, process_id);
         serde_json::to_writer(&mut *json, &JaegerSpan { warnings: span_warnings.take(), ..span })?;
     }
