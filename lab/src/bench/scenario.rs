@@ -9,6 +9,9 @@ use super::faults::rerun_after;
 use super::running::{Running, Script};
 use super::setup::{Load, Setup};
 
+/// Long enough for windows to have errors in their lookback, and traces that are held.
+const UP_BEFORE_RESTART: Duration = Duration::from_secs(15);
+
 /// A named way to load a cluster.
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
@@ -162,15 +165,15 @@ pub const SCENARIOS: &[Scenario] = &[
     ),
     Scenario::new(
         "kafka-failing-restart",
-        "100,000 such spans/s for 90 s. The cluster is down for the first 20, and waits count from then",
+        "100,000 such spans/s. After 15 s the cluster is down for --fault-seconds; waits count from then",
         |setup| {
             failing_otlp_on_kafka(setup);
-            (setup.traffic.rate, setup.traffic.reach, setup.seconds) = (100_000, 20_000, 90);
-            setup.fault.length = Duration::from_secs(20);
+            (setup.traffic.rate, setup.traffic.reach) = (100_000, 20_000);
+            setup.seconds = UP_BEFORE_RESTART.as_secs() + setup.fault.length.as_secs() + 75;
             setup.catch_up_limit = Duration::from_secs(60);
         },
     )
-    .with_script(start_late),
+    .with_script(restart),
 ];
 
 fn failing_otlp_on_kafka(setup: &mut Setup) {
@@ -179,7 +182,8 @@ fn failing_otlp_on_kafka(setup: &mut Setup) {
 }
 
 /// Leaves the cluster a backlog that has built up while no planner ran, on streams that go on.
-fn start_late(running: &mut Running) -> Result<()> {
+fn restart(running: &mut Running) -> Result<()> {
+    running.pass(UP_BEFORE_RESTART)?;
     running.outage(|running| {
         rerun_after(running, running.setup.fault.length, running.setup.collectors)
     })
