@@ -9,6 +9,9 @@
 //! - No span of it has entered for a reach, and it has no open end (see the crate `etg-hold`).
 //! - The hold has passed since its first error entered, or all streams have ended.
 //!
+//! A window that is [postponed](crate::Plan::is_postponed) during a backlog does not count: it decides
+//! nothing, and hands the list on as it is.
+//!
 //! # Invariants
 //!
 //! 1. A window's parts are a function of its plan, the streams, and the lists in the parts of the

@@ -60,6 +60,10 @@ pub struct Plan {
     /// How many parts the window before has, if they hand any traces on to this one. Otherwise 0.
     #[serde(default)]
     pub carried_parts: u32,
+    /// The window leaves all decisions on held traces to a later one, even on those that are due. It
+    /// owns nothing and has no new range, so its parts only hand on the lists that they were handed.
+    #[serde(default)]
+    pub is_postponed: bool,
 
     /// The logical time at which the plan was made.
     pub time: LogicalTime,
@@ -179,7 +183,9 @@ impl Plan {
                 && (highest_owned.0 == 0
                     || self.settings.bounds.lines_alone().is_none_or(is_past_reach))
         };
+        let has_no_work = |it: &StreamPlan| it.owned.is_empty() && it.new_range().is_empty();
         self.streams.iter().all(is_sound)
+            && (!self.is_postponed || self.streams.iter().all(has_no_work) && !self.is_last())
             && self.first_plan_needed.max(self.finished_below) <= self.window
             && self.revision.number <= i64::MAX as u64
             && u64::from(self.shards)

@@ -277,6 +277,8 @@ impl Follower<'_> {
         let hold_millis = plan.settings.hold.as_ref().map_or(0, |hold| hold.millis);
         let time = match self.app.runtime.block_on(store.count_held(&plan))? {
             Some(0) => LogicalTime(u64::MAX),
+            // Its traces may be held for longer than the hold.
+            _ if plan.is_postponed => LogicalTime(0),
             _ => LogicalTime(plan.indexed_until.0.saturating_sub(hold_millis)),
         };
         self.commit()?;

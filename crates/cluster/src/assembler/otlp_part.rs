@@ -32,6 +32,9 @@ pub async fn make<'store>(
     sorter: &mut Sorter,
     mut part: PartWriter<'store>,
 ) -> Result<PartWriter<'store>, CallError> {
+    if puller.plan.is_postponed {
+        return hand_on(puller, store, part).await;
+    }
     let (plan, survey) = (puller.plan, Survey::take(puller).await?);
     part.set_part_doubts(survey.doubts);
     let follows_earlier = plan.settings.bounds.lookback.is_some() || plan.carried_parts > 0;
@@ -88,6 +91,28 @@ pub async fn make<'store>(
     drop(sorted);
     sorter.clear();
     examiner.finish().await
+}
+
+/// Fills the part of a postponed window, which copies the shard's list and reads nothing else.
+async fn hand_on<'store>(
+    puller: &Puller<'_>,
+    store: &Store,
+    mut part: PartWriter<'store>,
+) -> Result<PartWriter<'store>, CallError> {
+    let (&Puller { plan, plans, shard, .. }, mut steps) = (puller, 0);
+    for previous in shard.overlapping(plan.shards, plan.carried_parts) {
+        let mut pages = plans.watchdog.during(CarriedPages::open(store, plan, previous)).await?;
+        while let Some(traces) = plans.watchdog.during(pages.next()).await? {
+            for trace in traces {
+                if plan.shard_of(trace.id.fingerprint()) == Some(shard) && part.push_carried(trace)
+                {
+                    plans.watchdog.during(part.flush_pages()).await?;
+                }
+                yield_now_and_then(&mut steps).await;
+            }
+        }
+    }
+    Ok(part)
 }
 
 /// Gives `sorter` the shard's traces that the window before has handed on, and adds those that are

@@ -48,10 +48,13 @@ impl Planner {
         if !(is_due || is_old || self.is_plan_full()) {
             return None;
         }
-        if !has_ended && windows.should_grow(&end, self.capacity.searchable_spans) {
+        let is_growing = !has_ended && windows.should_grow(&end, self.capacity.searchable_spans);
+        if is_growing {
             (end, is_due) = (windows.start(), false);
         }
-        let plan = self.plan(&end, is_old && !is_due, now);
+        let is_postponed = !has_ended && self.should_postpone(&end, is_due, is_growing);
+        is_due &= !is_postponed;
+        let plan = self.plan(&end, is_old && !is_due, is_postponed, now);
         if !(is_due || self.is_plan_full() || is_old && self.has_news(&plan)) {
             return None;
         }
@@ -89,6 +92,31 @@ impl Planner {
             || windows.bounds.reach.lines.is_some_and(is_due_by_lines)
     }
 
+    /// Whether a plan whose owned range ends at `end` should only list the new blocks.
+    ///
+    /// Where traces are held, even a window that owns nothing has work in proportion to all that it
+    /// reads: one late span, or one trace that falls due, makes it search all of that. While a backlog
+    /// is indexed, plans are made merely to get its error spans out of memory, and their number grows
+    /// with the backlog too. The total would be quadratic. So such windows leave their work to a later
+    /// one, which does it once.
+    ///
+    /// The delay has a bound. It takes some position that is indexed but not owned, the watermark
+    /// passes that within a reach, and a window that owns anything is never postponed.
+    fn should_postpone(&self, end: &[Position], is_due: bool, is_growing: bool) -> bool {
+        let (windows, indexed) =
+            (self.windows(), Vec::from_iter(self.histories.iter().map(History::end)));
+        if self.setup.settings.reach_and_hold().is_none()
+            || end != windows.start()
+            || end == indexed
+        {
+            return false;
+        }
+        let is_still_indexing = !is_due && (self.is_plan_full() || self.requests_under_way > 0);
+        let would_read_again = is_growing
+            || windows.estimate(end, &indexed).spans > self.capacity.searchable_spans / 2;
+        is_still_indexing || would_read_again
+    }
+
     fn is_held_trace_due(&self) -> bool {
         self.carried.next_due.is_some_and(|due| due <= self.cuts.indexed_until.logical)
     }
@@ -115,10 +143,20 @@ impl Planner {
     }
 
     /// The plan of the next window, if its owned range ends at `end`.
-    fn plan(&self, end: &[Position], is_watermark_slow: bool, now: Instant) -> Plan {
+    fn plan(
+        &self,
+        end: &[Position],
+        is_watermark_slow: bool,
+        is_postponed: bool,
+        now: Instant,
+    ) -> Plan {
         let (windows, window) = (self.windows(), self.next_window());
         let start = windows.start();
-        let (read_start, read_end) = (windows.read_start(&start), windows.read_end(end));
+        let read_start = windows.read_start(&start);
+        let read_end = match is_postponed {
+            true => self.histories.iter().map(|history| history.read.end).collect(),
+            false => windows.read_end(end),
+        };
         let mut first_plan_needed = window;
         let streams =
             self.histories.iter().zip(ranges(&start, end).zip(ranges(&read_start, &read_end)));
@@ -167,6 +205,7 @@ impl Planner {
             shard_key: self.setup.shard_key,
             errors_max,
             carried_parts,
+            is_postponed,
             time: self.cuts.time_at(now),
             indexed_until: self.cuts.indexed_until.logical,
             reads_from: windows.earliest_entry(&read_start),

@@ -200,7 +200,13 @@ impl Planner {
     /// Whether enough was indexed for a plan. Indexing pauses until that plan is on its way.
     pub(super) fn is_plan_full(&self) -> bool {
         let Unplanned { entries, spans, error_bytes, .. } = &self.unplanned;
-        *spans >= self.window_spans()
+        // Windows that may hold traces are assembled one after another, and each goes through all
+        // that is held. With small collectors, they would otherwise be dozens a second.
+        let spans_min = match self.setup.settings.reach_and_hold() {
+            Some(_) => self.setup.pace.window_spans_max / 32,
+            None => 0,
+        };
+        *spans >= self.window_spans().max(spans_min)
             || *error_bytes >= self.setup.pace.error_bytes_max / 4
             || entries.len() >= PLAN_BLOCKS_MAX
     }

@@ -18,6 +18,7 @@ pub fn plan(window: u64, shards: u32) -> Arc<Plan> {
         shard_key: 0,
         errors_max: shards.into(),
         carried_parts: 0,
+        is_postponed: false,
         time: Default::default(),
         indexed_until: Default::default(),
         reads_from: Default::default(),
