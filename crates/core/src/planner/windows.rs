@@ -146,11 +146,15 @@ impl Windows<'_> {
     /// wait longer than one of half a minute would.
     pub fn should_grow(&self, end: &[Position], searchable_spans: u64) -> bool {
         let Some(reach) = self.bounds.reach.millis else { return false };
-        let mut bounds = self.bounds;
-        if let Some(Distance { millis: Some(millis), .. }) = &mut bounds.lookback {
-            *millis = Bounds::SCANNED_MILLIS_MAX.max(reach).min(*millis);
+        let (mut bounds, mut held_from) = (self.bounds, self.held_from);
+        let scanned_millis = Bounds::SCANNED_MILLIS_MAX.max(reach);
+        if let Some(Distance { millis: Some(millis), .. }) = &mut bounds.lookback
+            && *millis > scanned_millis
+        {
+            // What is read only for the sake of held traces is older still.
+            (*millis, held_from) = (scanned_millis, None);
         }
-        Windows { bounds, ..*self }.would_read_much_again(end, searchable_spans, reach)
+        Windows { bounds, held_from, ..*self }.would_read_much_again(end, searchable_spans, reach)
     }
 
     fn would_read_much_again(&self, end: &[Position], searchable_spans: u64, reach: u64) -> bool {
