@@ -40,33 +40,50 @@ pub struct Content {
     frames: Vec<u8>,
     pending: Vec<u8>,
     bytes: usize,
+    /// Nothing is compressed until [`Envelope::new`] is called, which may be on another thread.
+    is_lazy: bool,
 }
 
 impl Default for Content {
     fn default() -> Self {
         let compressor = zstd::bulk::Compressor::new(ZSTD_LEVEL).expect(IN_MEMORY);
-        Self { compressor, frames: Vec::new(), pending: Vec::with_capacity(FRAME_BYTES), bytes: 0 }
+        Self {
+            compressor,
+            frames: Vec::new(),
+            pending: Vec::with_capacity(FRAME_BYTES),
+            bytes: 0,
+            is_lazy: false,
+        }
     }
 }
 
 impl Content {
+    /// Content that is compressed only when it is put into an [`Envelope`].
+    pub fn lazy() -> Self {
+        Self { is_lazy: true, ..Self::default() }
+    }
+
     pub fn push(&mut self, bytes: &[u8]) {
         self.bytes += bytes.len();
         // Split a very large span across frames. Otherwise both buffers would grow to its size.
         for piece in bytes.chunks(FRAME_BYTES) {
-            if self.pending.len() + piece.len() > FRAME_BYTES {
-                self.end_frame();
+            if self.pending.len() + piece.len() > FRAME_BYTES && !self.is_lazy {
+                self.compress_pending();
             }
             self.pending.extend_from_slice(piece);
         }
     }
 
-    fn end_frame(&mut self) {
-        let end = self.frames.len() as u64;
-        self.frames.reserve(zstd::zstd_safe::compress_bound(self.pending.len()));
-        let mut frames = Cursor::new(&mut self.frames);
-        frames.set_position(end);
-        self.compressor.compress_to_buffer(&self.pending, &mut frames).expect(IN_MEMORY);
+    fn compress_pending(&mut self) {
+        // Empty content is one empty frame.
+        let empty = self.pending.is_empty().then_some(&[][..]);
+        for frame in self.pending.chunks(FRAME_BYTES).chain(empty) {
+            let end = self.frames.len() as u64;
+            self.frames.reserve(zstd::zstd_safe::compress_bound(frame.len()));
+            let mut frames = Cursor::new(&mut self.frames);
+            frames.set_position(end);
+            self.compressor.compress_to_buffer(frame, &mut frames).expect(IN_MEMORY);
+        }
         self.pending.clear();
     }
 }
@@ -75,7 +92,7 @@ impl Envelope {
     /// Wraps `content`, with a `header` that can be read without decompressing the content.
     pub fn new(header: &impl Serialize, mut content: Content) -> Self {
         assert!(content.bytes <= CONTENT_BYTES_MAX, "no reader would accept this object");
-        content.end_frame();
+        content.compress_pending();
         Self::wrap(header, content.frames)
     }
 
@@ -162,9 +179,10 @@ mod tests {
     #[test]
     fn content_of_many_frames_reads_as_one() {
         let pieces = [vec![1; FRAME_BYTES + 1], vec![2; 9], vec![3; FRAME_BYTES], vec![4; 9]];
-        let mut content = Content::default();
-        pieces.iter().for_each(|piece| content.push(piece));
-        assert!(Envelope::new(&(), content).content() == Some(pieces.concat()));
+        for mut content in [Content::default(), Content::lazy()] {
+            pieces.iter().for_each(|piece| content.push(piece));
+            assert!(Envelope::new(&(), content).content() == Some(pieces.concat()));
+        }
     }
 
     #[test]

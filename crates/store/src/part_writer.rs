@@ -4,12 +4,17 @@ use etg_core::{
     CarriedSummary, CarriedTrace, Doubts, Format, PartSummary, Shard, TraceId, WindowId,
 };
 use futures::future::try_join_all;
+use tokio::task::JoinHandle;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::envelope::{CONTENT_BYTES_MAX, Content, Envelope};
 use crate::part::{CARRIED, Header, PageHeader, page_name};
 use crate::store::part_name;
 use crate::{PartStatus, Section, Store, StoreError, StoredPlan};
+
+/// Pages that are smaller than this are not divided further for the sake of speed.
+const BACKGROUND_PAGE_BYTES_MIN: usize = 8 << 20;
+const NO_PANIC: &str = "writing a page does not panic";
 
 /// Writes one part. Its sections may be filled in any order, a trace at a time, but within a section
 /// traces must be sorted by ID. Dropping the writer leaves nothing that a reader would see.
@@ -26,6 +31,16 @@ pub struct PartWriter<'a> {
     section: Section,
     /// The current trace, if there are doubts about it.
     doubted: Option<(u128, Doubts)>,
+    /// See [`Self::write_in_background`].
+    is_in_background: bool,
+    /// The pages that are being compressed and stored meanwhile.
+    background: Option<JoinHandle<Result<Vec<StoredPage>, StoreError>>>,
+}
+
+struct StoredPage {
+    section: usize,
+    checksum: u64,
+    bytes: u64,
 }
 
 /// The page of one section that is being filled.
@@ -38,8 +53,10 @@ struct SectionBuffer {
 }
 
 impl SectionBuffer {
-    fn push(&mut self, bytes: &[u8]) {
-        self.content.get_or_insert_default().push(bytes);
+    fn push(&mut self, bytes: &[u8], is_lazy: bool) {
+        self.content
+            .get_or_insert_with(if is_lazy { Content::lazy } else { Content::default })
+            .push(bytes);
         self.digest.update(bytes);
     }
 }
@@ -64,6 +81,8 @@ impl<'a> PartWriter<'a> {
             page_bytes: page_bytes.min(CONTENT_BYTES_MAX / 2),
             section: Section::Traces,
             doubted: None,
+            is_in_background: false,
+            background: None,
         }
     }
 
@@ -86,7 +105,7 @@ impl<'a> PartWriter<'a> {
     #[must_use]
     pub fn push_span(&mut self, item: &[u8]) -> bool {
         let buffer = &mut self.buffers[self.section as usize];
-        self.format.frame(item, |bytes| buffer.push(bytes));
+        self.format.frame(item, |bytes| buffer.push(bytes, self.is_in_background));
         buffer.doubts.extend(self.doubted.filter(|it| buffer.doubts.last() != Some(it)));
         self.header.counts.late_spans += u64::from(self.section == Section::Late);
         self.is_full_after(item.len() + 1)
@@ -95,7 +114,7 @@ impl<'a> PartWriter<'a> {
     /// Ends the current trace.
     pub fn end_trace(&mut self) {
         let buffer = &mut self.buffers[self.section as usize];
-        self.format.frame(&[], |bytes| buffer.push(bytes));
+        self.format.frame(&[], |bytes| buffer.push(bytes, self.is_in_background));
         let doubts = self.doubted.take().unwrap_or_default().1;
         if !doubts.is_empty() {
             buffer.digest.update(&[doubts.0]);
@@ -110,7 +129,7 @@ impl<'a> PartWriter<'a> {
     /// Hands a trace on to the next window. Call [`Self::flush_pages`] when this returns true.
     #[must_use]
     pub fn push_carried(&mut self, trace: CarriedTrace) -> bool {
-        self.buffers[CARRIED].push(&trace.to_bytes());
+        self.buffers[CARRIED].push(&trace.to_bytes(), self.is_in_background);
         self.header.carried = self.header.carried.and(CarriedSummary::of(trace.state));
         self.is_full_after(CarriedTrace::BYTES)
     }
@@ -127,17 +146,56 @@ impl<'a> PartWriter<'a> {
 
     /// Writes what is buffered to the store, as a page of each section, which frees its memory.
     pub async fn flush_pages(&mut self) -> Result<(), StoreError> {
-        let mut pages = Vec::new();
-        for (buffer, checksums) in self.buffers.iter_mut().zip(&mut self.header.pages) {
-            let Some(content) = buffer.content.take() else { continue };
-            let header = PageHeader { doubts: std::mem::take(&mut buffer.doubts) };
-            let page = Envelope::new(&header, content);
-            checksums.push(page.checksum());
-            self.header.pages_bytes += page.bytes().len() as u64;
-            pages.push((page_name(self.window, self.shard, page.checksum()), page));
-        }
+        self.await_background().await?;
+        let take = |(section, buffer): (usize, &mut SectionBuffer)| {
+            let content = buffer.content.take()?;
+            Some((section, PageHeader { doubts: std::mem::take(&mut buffer.doubts) }, content))
+        };
+        let pages = Vec::from_iter(self.buffers.iter_mut().enumerate().filter_map(take));
         self.buffered_bytes = 0;
-        try_join_all(pages.iter().map(|(name, page)| self.store.create(name, page))).await.map(drop)
+        let compress = move || {
+            let pages = pages.into_iter();
+            pages
+                .map(|(section, header, content)| (section, Envelope::new(&header, content)))
+                .collect()
+        };
+        let (window, shard) = (self.window, self.shard);
+        if self.is_in_background {
+            let (compressed, store) = (tokio::task::spawn_blocking(compress), self.store.clone());
+            self.background = Some(tokio::spawn(async move {
+                create_pages(&store, window, shard, compressed.await.expect(NO_PANIC)).await
+            }));
+        } else {
+            let pages = create_pages(self.store, window, shard, compress()).await?;
+            self.list(pages);
+        }
+        Ok(())
+    }
+
+    /// From now on, pages are compressed on another thread, and are stored while the next are filled.
+    ///
+    /// That is worth it only in a large part, because bytes are cheapest to compress while they are in
+    /// the processor's cache. Pages become a third as large, so that the one being filled, the one
+    /// being compressed and its compressed form together take no more memory than was allowed.
+    pub fn write_in_background(&mut self) {
+        if !self.is_in_background && self.page_bytes >= BACKGROUND_PAGE_BYTES_MIN {
+            (self.is_in_background, self.page_bytes) = (true, self.page_bytes / 3);
+        }
+    }
+
+    async fn await_background(&mut self) -> Result<(), StoreError> {
+        if let Some(task) = self.background.take() {
+            self.list(task.await.expect(NO_PANIC)?);
+        }
+        Ok(())
+    }
+
+    /// Lists stored pages in the header.
+    fn list(&mut self, pages: Vec<StoredPage>) {
+        for StoredPage { section, checksum, bytes } in pages {
+            self.header.pages[section].push(checksum);
+            self.header.pages_bytes += bytes;
+        }
     }
 
     /// Publishes the part and returns its summary. If another writer published the part first, the
@@ -146,6 +204,7 @@ impl<'a> PartWriter<'a> {
         let traces = &mut self.buffers[Section::Traces as usize];
         let (content, doubts) = (traces.content.take(), std::mem::take(&mut traces.doubts));
         self.flush_pages().await?;
+        self.await_background().await?;
         let header = Header { digest: self.digest(), doubts, ..self.header };
         let part = Envelope::new(&header, content.unwrap_or_default());
         if !self.store.create(&part_name(self.window, self.shard), &part).await?
@@ -156,4 +215,19 @@ impl<'a> PartWriter<'a> {
         }
         Ok(header.part_summary(self.window, part.bytes().len() as u64))
     }
+}
+
+/// Stores `pages`, each of which comes with the number of its section.
+async fn create_pages(
+    store: &Store,
+    window: WindowId,
+    shard: Shard,
+    pages: Vec<(usize, Envelope)>,
+) -> Result<Vec<StoredPage>, StoreError> {
+    try_join_all(pages.into_iter().map(|(section, page)| async move {
+        let (checksum, bytes) = (page.checksum(), page.bytes().len() as u64);
+        store.create(&page_name(window, shard, checksum), &page).await?;
+        Ok(StoredPage { section, checksum, bytes })
+    }))
+    .await
 }

@@ -82,6 +82,9 @@ pub async fn make<'store>(
     let on_earlier_span = &mut |_, position| Evidence::of_span(plan, position);
     puller.pull(&examined, |it| it.read.start..it.new_from, sorter, on_earlier_span).await?;
 
+    if sorter.has_spilled() {
+        part.write_in_background();
+    }
     let mut examiner = Examiner::new(puller, Arrivals::of(puller).await?, part);
     let (mut sorted, mut steps) = (sorter.sorted().await?, 0);
     while let Some((key, item)) = sorted.next()? {

@@ -124,6 +124,9 @@ impl<'store> PartMaker<'_, 'store> {
 
     /// Empties the sorter of spans, and writes those of each trace whose evidence passes `rule`.
     async fn write_sorted(&mut self, rule: fn(Evidence) -> bool) -> Result<(), CallError> {
+        if self.sorters.spans.has_spilled() {
+            self.part.write_in_background();
+        }
         let (mut sorted, mut steps) = (self.sorters.spans.sorted().await?, 0);
         let (mut trace, mut evidence, mut is_open) = (None, Evidence::NONE, false);
         while let Some((key, item)) = sorted.next()? {

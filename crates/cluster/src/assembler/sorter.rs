@@ -165,6 +165,11 @@ impl Sorter {
         Ok(())
     }
 
+    /// Whether it was given more than fits its memory.
+    pub fn has_spilled(&self) -> bool {
+        self.runs_added > 0
+    }
+
     /// All that was pushed. Call [`Self::clear`] before pushing more.
     pub async fn sorted(&mut self) -> Result<Sorted<'_>, SpillError> {
         if !self.runs.is_empty() {
