@@ -1,5 +1,9 @@
 //! Sorts any amount of spans in bounded memory: in place if they fit, or else by merging sorted runs
 //! from temporary files. A merge holds only the runs' keys, as each of their items may be megabytes.
+//!
+//! While a run is written, nothing can be added to its batch, and all collectors would wait. So once
+//! a large sorter has spilled, it divides its memory into two batches, and fills one while another
+//! thread writes the other.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -9,10 +13,11 @@ use std::ops::Range;
 
 use etg_core::{Evidence, Position, StreamId, TraceId};
 use etg_hold::SpanId;
+use tokio::task::JoinHandle;
 
 use crate::protocol::CallError;
 
-/// So many runs are merged into one, which bounds the open files.
+/// So many runs are merged into one, which bounds the open files. Runs of half the size get twice that.
 const RUNS_MERGED: usize = 32;
 const RUN_BUFFER_BYTES: usize = 32 << 10;
 /// A larger span is a run of its own, so that a batch never grows by it.
@@ -114,6 +119,8 @@ pub struct Sorter {
     /// Oldest first.
     runs: Vec<File>,
     runs_added: usize,
+    /// The newest run while it is being written, and then its batch.
+    writing: Option<JoinHandle<(Result<File, SpillError>, Batch)>>,
 }
 
 /// Spans in memory.
@@ -127,6 +134,15 @@ impl Batch {
     fn sort(&mut self) {
         self.spans
             .sort_unstable_by(|(a, at), (b, bt)| (a, at.start, at.end).cmp(&(b, bt.start, bt.end)));
+    }
+
+    /// Writes the spans to a temporary file, and returns that and the emptied batch.
+    fn into_run(mut self) -> (Result<File, SpillError>, Self) {
+        self.sort();
+        let run = Sorted::Batch { batch: &self, next: 0 }.into_run();
+        self.items.clear();
+        self.spans.clear();
+        (run, self)
     }
 
     /// Touches the next few items. In sorted order each is a cache miss, and this overlaps them.
@@ -146,7 +162,7 @@ impl Batch {
 impl Sorter {
     pub fn new(bytes_max: usize) -> Self {
         assert!(bytes_max < 1 << 31, "offsets into a batch have 32 bits");
-        Self { bytes_max, batch: Batch::default(), runs: Vec::new(), runs_added: 0 }
+        Self { bytes_max, batch: Batch::default(), runs: Vec::new(), runs_added: 0, writing: None }
     }
 
     pub async fn push(&mut self, key: SortKey, item: &[u8]) -> Result<(), SpillError> {
@@ -154,13 +170,15 @@ impl Sorter {
             self.spill().await?;
             return self.add_run(Sorted::One(Some((key, item))).into_run()?).await;
         }
+        let is_halved = self.has_two_batches() && self.has_spilled();
+        let bytes_max = if is_halved { self.bytes_max / 2 } else { self.bytes_max };
         let Batch { items, spans } = &mut self.batch;
         let start = items.len() as u32;
         items.extend_from_slice(item);
         spans.push((key, start..items.len() as u32));
         // Each list has its own limit, as neither gives its memory back.
-        if items.len() > self.bytes_max / 4 * 3 || size_of_val(&spans[..]) > self.bytes_max / 3 {
-            self.spill().await?;
+        if items.len() > bytes_max / 4 * 3 || size_of_val(&spans[..]) > bytes_max / 3 {
+            if is_halved { self.start_spill().await? } else { self.spill().await? }
         }
         Ok(())
     }
@@ -193,29 +211,52 @@ impl Sorter {
         self.batch.spans.clear();
     }
 
+    /// Whether half of its memory is still worth handing to another thread.
+    fn has_two_batches(&self) -> bool {
+        self.bytes_max / 2 > 2 * INLINE_BYTES_MAX
+    }
+
+    /// Returns once all that was pushed is in runs.
     async fn spill(&mut self) -> Result<(), SpillError> {
-        let (mut batch, run);
-        batch = std::mem::take(&mut self.batch);
+        self.finish_spill().await?;
+        let batch = std::mem::take(&mut self.batch);
         let bytes = batch.items.len() + size_of_val(&batch.spans[..]);
-        let write_run = move || {
-            batch.sort();
-            (Sorted::Batch { batch: &batch, next: 0 }.into_run(), batch)
-        };
-        (run, self.batch) = off_thread_if_large(bytes, write_run).await;
-        self.clear();
+        let (run, emptied) = off_thread_if_large(bytes, move || batch.into_run()).await;
+        // This batch may have the whole memory, which must be given back to make room for two.
+        if !self.has_two_batches() {
+            self.batch = emptied;
+        }
         self.add_run(run?).await
+    }
+
+    /// Has another thread write the batch, and goes on with the other one.
+    #[allow(clippy::disallowed_methods, reason = "a simulation never has so much to sort")]
+    async fn start_spill(&mut self) -> Result<(), SpillError> {
+        let emptied = self.finish_spill().await?;
+        let full = std::mem::replace(&mut self.batch, emptied);
+        self.writing = Some(tokio::task::spawn_blocking(move || full.into_run()));
+        Ok(())
+    }
+
+    /// Waits for the run that is being written, if there is one. Returns an empty batch.
+    async fn finish_spill(&mut self) -> Result<Batch, SpillError> {
+        let Some(writing) = self.writing.take() else { return Ok(Batch::default()) };
+        let (run, emptied) = writing.await.expect("sorting does not panic");
+        self.add_run(run?).await?;
+        Ok(emptied)
     }
 
     /// Merges runs of like size, so that each span is written again only a logarithmic number of times.
     async fn add_run(&mut self, run: File) -> Result<(), SpillError> {
         self.runs.push(run);
         self.runs_added += 1;
+        let merged = if self.has_two_batches() { 2 * RUNS_MERGED } else { RUNS_MERGED };
         let mut added = self.runs_added;
-        while added.is_multiple_of(RUNS_MERGED) {
-            let runs = self.runs.split_off(self.runs.len() - RUNS_MERGED);
+        while added.is_multiple_of(merged) {
+            let runs = self.runs.split_off(self.runs.len() - merged);
             let merge = move || Sorted::of_runs(runs)?.into_run();
             self.runs.push(off_thread_if_large(self.bytes_max * RUNS_MERGED, merge).await?);
-            added /= RUNS_MERGED;
+            added /= merged;
         }
         Ok(())
     }
@@ -312,6 +353,25 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[tokio::test]
+    async fn runs_that_are_written_meanwhile_keep_their_order() {
+        let mut sorter = Sorter::new(5 * INLINE_BYTES_MAX);
+        assert!(sorter.has_two_batches());
+        let key = |trace| SortKey::of_span(TraceId::new(trace, 1), 0, StreamId(0), Position(0));
+        // One item is a run of its own, and must not overtake the run that is being written.
+        let length = |number| if number == 4001 { 2 * BATCHED_BYTES_MAX } else { 10_000 };
+        let item = |number: u32| number.to_le_bytes().repeat(length(number) / 4);
+        for number in 0..6000 {
+            sorter.push(key(u128::from(number % 2)), &item(number)).await.unwrap();
+        }
+        let mut sorted = sorter.sorted().await.unwrap();
+        for number in (0..6000).step_by(2).chain((1..6000).step_by(2)) {
+            let expected = (key(u128::from(number % 2)), &item(number)[..]);
+            assert!(sorted.next().unwrap() == Some(expected), "{number}");
+        }
+        assert!(sorted.next().unwrap().is_none());
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(64))]
