@@ -11,9 +11,10 @@ use crate::{DecodeError, Fingerprint};
 
 /// Keeps a message from making its reader use much memory.
 const COUNT_MAX: usize = 1 << 20;
-/// With this many buckets, 16 kB, a small filter passes so few hints that [`Filter::find`] skips
-/// nearly every group of fingerprints.
-const BUCKETS_MIN: usize = 2048;
+/// A small filter has a table with an entry for each value of a fingerprint's top 16 bits.
+const PREFIXES: usize = 1 << 16;
+/// With more values than this, the table would rule out less than the buckets' hints do.
+const SMALL_COUNT_MAX: usize = PREFIXES / 32;
 /// How many fingerprints [`Filter::find`] tests without a branch.
 const GROUP: usize = 16;
 const MALFORMED: DecodeError = DecodeError("filter");
@@ -26,6 +27,9 @@ pub struct Filter {
     values: Vec<u32>,
     /// The values are in buckets by their top bits, about one to a bucket.
     buckets: Vec<Bucket>,
+    /// In a small filter, whether any fingerprint with these top bits passes. Looking that up takes
+    /// two instructions, where a bucket's hints take about ten.
+    prefixes: Option<Box<[bool; PREFIXES]>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,13 +71,19 @@ impl Filter {
     /// The filter in a message made by [`Self::encode`].
     pub fn decode(message: &[u8]) -> Result<Self, DecodeError> {
         let (bits, values) = decode_values(message).ok_or(MALFORMED)?;
-        let mut buckets =
-            vec![Bucket::default(); values.len().next_power_of_two().max(BUCKETS_MIN)];
+        let mut buckets = vec![Bucket::default(); values.len().next_power_of_two()];
         for (index, &value) in values.iter().enumerate().rev() {
             let (bucket, hint) = place(value, buckets.len());
             buckets[bucket] = Bucket { hints: buckets[bucket].hints | hint, first: index as u32 };
         }
-        Ok(Self { bits, values, buckets })
+        let prefixes = (values.len() <= SMALL_COUNT_MAX).then(|| {
+            let mut prefixes = vec![false; PREFIXES];
+            // A value of fewer than 16 bits stands for several prefixes.
+            let count = (PREFIXES as u64 >> bits).max(1) as usize;
+            values.iter().for_each(|&value| prefixes[prefix(value)..][..count].fill(true));
+            prefixes.try_into().expect("it has that length")
+        });
+        Ok(Self { bits, values, buckets, prefixes })
     }
 
     /// Whether a span with this fingerprint may be wanted.
@@ -89,10 +99,13 @@ impl Filter {
     /// The places in `fingerprints` of those that pass, in order.
     ///
     /// Every window runs this over all spans of the lookback, and nearly none of them pass. So it
-    /// first tests a whole group's hints, which takes no branch for each fingerprint.
+    /// first tests a whole group's prefixes or hints, which takes no branch for each fingerprint.
     pub fn find<'a>(&'a self, fingerprints: &'a [Fingerprint]) -> impl Iterator<Item = usize> + 'a {
         let kept_bits = u32::MAX << (32 - self.bits);
         let has_hint = move |group: &[Fingerprint]| {
+            if let (Some(prefixes), Ok(group)) = (&self.prefixes, <&[_; GROUP]>::try_from(group)) {
+                return group.iter().fold(false, |any, it| any | prefixes[prefix(it.0)]);
+            }
             let hints = group.iter().map(|fingerprint| {
                 let (bucket, hint) = place(fingerprint.0 & kept_bits, self.buckets.len());
                 self.buckets[bucket].hints & hint
@@ -111,6 +124,11 @@ impl Filter {
         let (_, values) = decode_values(message).filter(|list| list.0 == bits).ok_or(MALFORMED)?;
         Ok(values.into_iter().map(Fingerprint).collect())
     }
+}
+
+#[inline]
+fn prefix(value: u32) -> usize {
+    (value >> 16) as usize
 }
 
 #[inline]
