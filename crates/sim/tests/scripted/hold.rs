@@ -165,3 +165,35 @@ fn a_longer_lookback_marks_no_trace_that_was_within_the_shorter() {
     let record = script.reconfigured_at(10.0, 2.0, 60.0, 30.0).check();
     assert_eq!(marks(&record, Doubt::BeganBeforeLookback), 0);
 }
+
+/// Spans of the held trace are spread over the whole backlog. So each of the many windows that are made
+/// while the backlog is indexed would pull that trace again, from all of the backlog so far.
+#[test]
+fn a_held_trace_does_not_make_each_window_of_a_backlog_read_it_again() {
+    for traces in [2_000, 8_000] {
+        let script = Script::topic(2).nodes(2, 1).small_collectors().reach_seconds(2.0);
+        let script = script.hold_seconds(30.0).lookback_seconds(60.0);
+        let at = |number: u32, count: u32| 6.0 + 4.0 * f64::from(number) / f64::from(count);
+        let work = (0..100).map(|n| SdkSpan::new(Internal).child_of(0).enters(1, at(n, 100)));
+        let script = script.sdk_trace(&Vec::from_iter(timeout(1.0).into_iter().chain(work)));
+        let script = (0..traces).fold(script, |script, number| {
+            script
+                .sdk_trace(&[SdkSpan::new(Server).enters(number as usize % 2, at(number, traces))])
+        });
+        let script = script.layout(|layout| layout.pace.window_spans_max = 3_200);
+        let record = script.fault(5.0..11.0, Crash(Assembler(0))).reads_at_most(3.0).check();
+        assert!(record.plans.iter().any(|plan| plan.is_postponed && plan.carried_parts > 0));
+    }
+}
+
+/// The steady traffic of half a minute fits the collectors, and that of the whole lookback does not.
+#[test]
+fn a_held_trace_does_not_make_windows_grow_with_a_long_lookback() {
+    let script = Script::topic(2).nodes(2, 1).small_collectors().reach_seconds(2.0);
+    let script = script.hold_seconds(30.0).lookback_seconds(300.0);
+    let script =
+        (0..28).fold(script, |script, n| script.sdk_trace(&timeout(f64::from(10 * n + 1))));
+    let healthy = |n| [SdkSpan::new(Server).enters(1, f64::from(n) / 8.0)];
+    let script = (1..2_400).fold(script, |script, n| script.sdk_trace(&healthy(n)));
+    script.waits_at_most(3.0).check();
+}
