@@ -331,3 +331,11 @@ plant time-of-a-hold-is-not-saved does_not_start_a_hold_again \
 file=core/src/plan.rs
 plant old-lookback-is-forgotten a_longer_lookback_marks_no_trace \
     'self.revision.kept_millis.unwrap_or(0)' '0'
+
+file=cluster/src/assembler/examine.rs
+plant links-by-chance-touch-a-trace given_up_in_the_same_window \
+    'is_new() && trace.role(plan) != Role::Unwanted' 'is_new()'
+plant release-forgets-an-earlier-hold turning_the_hold_off \
+    'self.carried.is_some()' 'false'
+plant leaked-trace-is-pulled-again a_leaked_trace_id \
+    'trace.bytes > PULLED_AGAIN_BYTES_MAX' 'false'

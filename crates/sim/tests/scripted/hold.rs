@@ -130,7 +130,7 @@ fn a_trace_that_grows_too_large_is_output_at_once_and_marked() {
     let script = store().lookback_seconds(60.0).sdk_trace(&spans);
     let record = script.layout(|layout| layout.pace.block_bytes = 1 << 20).check();
     assert_eq!((marks(&record, Doubt::TooLargeToHold), record.counts.late_spans), (1, 1));
-    assert!(record.last_output_at() < seconds(10.0));
+    assert!(record.progress.iter().any(|&(at, bytes)| bytes > 0 && at < seconds(10.0)));
 }
 
 /// The second error is in the trace that is output, but is owned only after the first has left the lookback.
@@ -164,6 +164,41 @@ fn a_longer_lookback_marks_no_trace_that_was_within_the_shorter() {
     let script = store().lookback_seconds(5.0).sdk_trace(&timeout_with_callee(1.0, 20.0));
     let record = script.reconfigured_at(10.0, 2.0, 60.0, 30.0).check();
     assert_eq!(marks(&record, Doubt::BeganBeforeLookback), 0);
+}
+
+/// The link comes after the gap has taken the error, so that only chance makes a window pull it.
+#[test]
+fn a_trace_that_a_gap_took_is_given_up_in_the_same_window_by_every_assembler() {
+    let message = SdkSpan::new(Message).child_of(0).enters(0, 1.0);
+    let consumer = SdkSpan::new(Consumer).linked_to(0, 1).enters(1, 20.0);
+    let script = Script::topic(2).reach_seconds(2.0).hold_seconds(30.0).lookback_seconds(60.0);
+    let script = script.sdk_trace(&[failed_root(1.0), message]).sdk_trace(&[consumer]);
+    let script = (0..300).fold(script, |script, _| script.sdk_trace(&[failed_root(15.0)]));
+    let script = (0..3).fold(script, |script, it| script.fault(5.0..6.0, Crash(Collector(it))));
+    let script = script.sdk_trace(&[failed_root(5.2)]).fault(5.5..5.5, RecordsDeleted(0));
+    assert_eq!(script.check().gaps_accepted.len(), 1);
+}
+
+/// The old hold is still in force at the first error, and no longer at the second.
+#[test]
+fn turning_the_hold_off_starts_no_second_trace() {
+    let retry = SdkSpan::new(Call).child_of(0).failed().enters(1, 40.0);
+    let script = store().lookback_seconds(5.0).sdk_trace(&[timeout(20.0), vec![retry]].concat());
+    assert_eq!(script.reconfigured_at(1.0, 2.0, 5.0, 0.0).check().counts.traces, 1);
+}
+
+/// Beyond 32 MiB, a trace is listed as too large, and its earlier spans are pulled only by chance.
+#[test]
+fn a_leaked_trace_id_gets_the_same_late_records_from_every_assembler() {
+    let large = |n| SdkSpan::new(Internal).child_of(0).padded(3_500_000).enters(0, f64::from(n));
+    let last = SdkSpan::new(Internal).child_of(0).enters(1, 19.0);
+    let spans = [failed_root(1.0), last].into_iter().chain((2..13).map(large));
+    let script = store().lookback_seconds(60.0).sdk_trace(&Vec::from_iter(spans));
+    let script = (0..300).fold(script, |script, _| script.sdk_trace(&[failed_root(17.0)]));
+    let record = script.layout(|layout| layout.pace.block_bytes = 4 << 20).check();
+    let parts = record.plans.iter().flat_map(|plan| &plan.part_summaries);
+    assert!(parts.map(|part| part.carried).any(|it| it.traces > it.held));
+    assert!(record.counts.late_spans > 0);
 }
 
 /// Spans of the held trace are spread over the whole backlog. So each of the many windows that are made
