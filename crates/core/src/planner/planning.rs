@@ -116,7 +116,7 @@ impl Planner {
         {
             return false;
         }
-        let is_still_indexing = !is_due && (self.is_plan_full() || self.requests_under_way > 0);
+        let is_still_indexing = self.is_plan_full() || !is_due && self.requests_under_way > 0;
         let would_read_again = is_growing
             || windows.estimate(end, &indexed).spans > self.capacity.searchable_spans / 2;
         is_still_indexing || would_read_again
