@@ -235,7 +235,7 @@ plant plan-below-low-watermark-counts created_again_after_retention \
 
 file=store/src/part_writer.rs
 plant failed-page-counts whose_outcome_is_unknown \
-    'try_join_all(pages.iter().map(|(name, page)| self.store.create(name, page))).await.map(drop)' 'try_join_all(pages.iter().map(|(name, page)| self.store.create(name, page))).await.map(drop).or(Ok(()))'
+    'store.create(&page_name(window, shard, checksum), &page).await?' '_ = store.create(&page_name(window, shard, checksum), &page).await'
 
 file=store/src/output.rs
 plant reader-skips-missing-part a_part_is_not_written \
@@ -265,7 +265,9 @@ plant pulled-items-are-not-kept spans_that_were_pulled_before \
 
 file=core/src/planner/windows.rs
 plant windows-grow-with-the-whole-lookback a_backlog_waits_no_longer \
-    'Bounds::SCANNED_MILLIS_MAX.max(reach).min(*millis)' '*millis'
+    '*millis > scanned_millis' 'false'
+plant held-traces-make-windows-grow windows_grow_with_a_long_lookback \
+    '(scanned_millis, None)' '(scanned_millis, held_from)'
 
 file=core/src/planner/history.rs
 plant oldest-summary-grows-for-ever with_many_partitions \
@@ -343,6 +345,8 @@ plant deleted-list-is-awaited a_list_that_retention_has_deleted \
     'plan.carried_parts > 0' 'false'
 
 file=core/src/planner/planning.rs
+plant backlog-windows-are-not-postponed each_window_of_a_backlog \
+    'is_still_indexing || would_read_again' 'false'
 plant link-waits-for-the-next-plan a_consumer_in_another_trace \
     'self.unplanned.has_moved && self.requests_under_way == 0' 'false'
 
