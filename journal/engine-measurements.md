@@ -28,8 +28,7 @@ etg-lab bench sale --seconds 20; etg-lab bench burst --seconds 10; etg-lab bench
 | | Wait, p99 (s) | 6.27, 6.28, 6.27 | 5.45, 5.46, 5.45 |
 
 The sale costs no more than before. It was 3 to 5% cheaper in each pair, but the ranges overlap. **A burst costs 6% more and a
-reach in time 20% more**, nearly all of it in the collectors. Neither was profiled. For the reach in time, the likely cause
-is also the reason for the shorter wait: there is a window every 0.4 s, and each searches the whole lookback.
+reach in time 20% more**, nearly all of it in the collectors. [The last section](#second-round-profiles-and-fixes) follows this up.
 
 ## Faults
 
@@ -116,4 +115,99 @@ whole machine, 28% of the samples were the kernel clearing fresh pages for the n
 measurement should be repeated with the broker on a machine of its own.
 
 The failing backlog is far from the broker's rate. Two assemblers write a fifth of all spans there, and use two thirds of the
-CPU, while the cluster as a whole keeps only about one core busy. What they wait for was not found out.
+CPU, while the cluster as a whole keeps only about one core busy. The next section says why.
+
+## Second round: profiles and fixes
+
+By now OTLP traces were [held](../ARCHITECTURE.md#holding-otlp-traces), and the default lookback was 5 minutes. In this section
+"before" is 6fd6658. Profiles are from `perf record -a`. The small machines differed in speed by up to a factor of two, and
+each varied by a quarter from run to run, so only figures from one machine are compared.
+
+### A failing backlog that ends
+
+Its time was already in proportion to its size: with 64MiB for all nodes, 2M, 4M and 8M spans took 12.3, 25.6 and 53.2 s.
+It is slow because nothing overlapped. A backlog has no times, so all of it is one window. That window has one shard, because
+each further shard would make collectors fetch the topic once more. And its one assembler did one thing after another: it
+pulled, stopped pulling to write a run of the external sort, and at the end merged, compressed and stored each page in turn.
+Of the assemblers' samples, 42% were the kernel clearing fresh pages (for the runs and the store), and 13% were zstd.
+
+Now another thread writes a run while the pull goes on, and compresses and stores a page while the next is filled. Both
+start only once a part has outgrown its memory, and both divide the memory that they had. A 64MiB assembler has too little
+to divide, and gains nothing. On the slowest machine, 2M and 4M spans took it 31 and 68 s.
+
+| `kafka-failing-backlog --spans 4000000`, in turn | Before | After |
+|---|---|---|
+| Seconds | 18.9, 16.5, 29.4 | 14.3, 12.7, 13.6 |
+| Times fetched | 2.14, 2.14, 2.13 | 2.15, 2.14, 2.14 |
+
+That is 0.3M spans a second, and **still far from the broker's rate**. Going further needs several assemblers to share one
+pass over the topic, which was not built.
+
+### A failing backlog on streams that go on
+
+This was quadratic, and the new scenario `kafka-failing-restart` shows it. There were three causes.
+
+1. While a backlog is indexed, a plan is made whenever enough error IDs have piled up. Each such window pulled any held trace
+   that had a new span, and searched the whole backlog so far to do it. Now these windows are postponed: they only list their
+   blocks and copy the list of held traces. In the simulator, one held trace made a backlog be read 8 to 20 times, and now
+   at most 3.5 times at either size.
+2. A plan was also made for each eighth of what the collectors' byte caches hold. With 64MiB that was 25 windows a second,
+   one after another. Once they took seconds each, the cluster never caught up. Where traces are held, that limit is now at
+   least 131,072 spans.
+3. The rule that lets a window grow counts only the last half minute of the lookback, as the rest is in merged indexes. But a
+   single held trace made it count all five minutes. Steady traffic then looked like a backlog, and windows waited for
+   up to 70 s. This was found by reading the code, and confirmed in the simulator.
+
+```sh
+etg-lab bench kafka-failing-restart --fault-seconds 50 [--memory 64MiB -- --assembler-memory 64MiB]
+```
+
+Waits count from the restart. A window is published as a whole, so a backlog's first and last trace come out together, apart
+from those that are held. Each figure is a single run.
+
+| Memory of a node | Backlog | Program | Wait, p99 (s) | Times fetched |
+|---|---|---|---|---|
+| 512 MB | 2M spans | Before | 16.0 | 2.91 |
+| | 2M spans | After | 20.0 | 2.85 |
+| | 4M spans | After | 31.2 | 2.89 |
+| 64MiB | 2M spans | Before | Not finished 300 s after the streams ended | |
+| | 1M spans | After | 56.6 | **4.64** |
+| | 2M spans | After | 68.7, 65.8 | **4.69, 4.69** |
+| | 4M spans | After | 76.6 | **4.69** |
+
+With the default memory this backlog fits the collectors' indexes, and the fixes gain nothing. Its window was out 10 s after
+the restart before them, and 12 s after it with them.
+
+**With 64MiB the aim of 3 fetches is missed**, and so is the scenario's limit of 70 s for the longest wait (87 to 97 s),
+though the fetches no longer grow with the backlog. Two such collectors cannot keep the indexes of even half a minute of
+this traffic. So besides being indexed and pulled, each block is read once more for its merged index, and again wherever a
+held trace is released. Merging a block's index while it is first in memory would save one of these passes.
+
+### The plain backlog
+
+With 64 collectors, 57% of their samples were the kernel clearing the fresh pages of their byte caches, which together take
+in the whole backlog. That cost ends once the caches are full. Eight collectors needed 1.1 µs of CPU a span where 64 needed
+2.6 to 3.1. Transparent huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) made no clear difference: 9.2 against 11.8 s with
+64 collectors, and 11.5 against 7.3 s with eight. Nothing was changed.
+
+With all the fixes of this section, `kafka-backlog --spans 10000000` was read at 1.44, 1.55 and 1.58M spans a second on 8 cores,
+and fetched 1.23 to 1.36 times. Before them, one run on that machine gave 1.51M. **5M spans a second are still not shown**, and
+the scenario has still not been run on an idle machine of 32 cores.
+
+### CPU on files
+
+With a reach in time, scanning the lookback's fingerprints took more than twice the share that it had at 04489a2, because
+there is a window every 0.4 s. Those windows are also why the wait is 0.8 s shorter. A small filter now has a table of 16-bit
+prefixes, so that the scan is one lookup for each fingerprint. On a small machine, the collectors of `by-time --seconds 10`
+took 227, 218 and 219 ns a span at 04489a2, then 282, 280 and 255 before this change, and 268, 251 and 252 after it.
+
+On 32 cores, in turn, with `etg-lab bench by-time sale burst --seconds 8`, the CPU of all nodes in ns a span was:
+
+| Scenario | 04489a2 | Now |
+|---|---|---|
+| `sale` | 268, 270, 284 | 237, 259, 257 |
+| `by-time` | 269, 243, 253 | 263, 279, 287 |
+| `burst` | 659, 640, 643 | 622, 706, 702 |
+
+The sale is no worse. **By the medians, a reach in time still costs 10% more and a burst 9% more**, though the ranges overlap.
+The burst was not profiled.
