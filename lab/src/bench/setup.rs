@@ -79,6 +79,8 @@ pub struct Setup {
     pub wait_limit: Duration,
     /// A tighter limit, for all but 1 trace in 100.
     pub wait_p99_limit: Option<Duration>,
+    /// What a scenario with a reach in time allows on top of that, for working off a backlog.
+    pub catch_up_limit: Duration,
     pub program: PathBuf,
     pub collectors: u32,
     pub memory_bytes: u64,
@@ -105,6 +107,7 @@ impl Setup {
             late_spans: LateSpans::Forbidden,
             wait_limit: Duration::from_secs(10),
             wait_p99_limit: None,
+            catch_up_limit: Duration::ZERO,
             program,
             collectors: 64,
             memory_bytes: BUDGET_BYTES_DEFAULT,
@@ -139,6 +142,7 @@ impl Setup {
         if reach <= Duration::from_secs(6) {
             self.wait_limit = self.wait_limit.min(Duration::from_secs(10));
         }
+        self.wait_limit += self.catch_up_limit;
         self.wait_p99_limit = None;
     }
 
