@@ -296,11 +296,11 @@ file=cluster/src/assembler/examine.rs
 plant last-window-holds-traces the_end_of_the_streams_releases \
     'plan.settings.reach_and_hold().is_none() || plan.is_last()' 'plan.settings.reach_and_hold().is_none()'
 plant copies-count-as-arrivals copies_neither_prolong \
-    'kept.entered_by.min(entered_by)' 'kept.entered_by.max(entered_by)'
+    'kept.entered.min(entered)' 'kept.entered.max(entered)'
 plant copies-are-late copies_neither_prolong \
     'kept.is_new && is_new' 'kept.is_new || is_new'
 plant reach-runs-from-first-span each_further_span_restarts \
-    'self.spans.iter().filter_map(|span| span.entered_by).max()' 'None'
+    'self.spans.iter().filter_map(|span| span.entered).max()' 'None'
 plant chatter-outlasts-the-hold each_further_span_restarts \
     'time.min(limit)' 'time'
 plant cut-off-chatter-is-not-marked each_further_span_restarts \
