@@ -169,13 +169,13 @@ plant silence-is-too-short ten_times_slower \
 plant latency-is-not-capped a_long_pause \
     'started.elapsed().min(2 * self.silence())' 'started.elapsed()'
 plant slow-source-counts-as-latency slow_brokers_do_not \
-    '!winner.has_answered_probe' 'true'
+    'winner.last_answer.is_none()' 'true'
 plant slow-call-is-never-hedged alone_has_lost_the_brokers \
     'working < SLOW_ATTEMPTS_MAX' 'false'
 plant slow-call-is-hedged-without-end ever_more_collectors \
     'working < SLOW_ATTEMPTS_MAX' 'true'
 plant parts-are-hedged not_made_twice \
-    '!matches!(call, Call::Assemble { .. })' 'true'
+    '!is_part' 'true'
 plant cut-off-caller-never-backs-off does_not_call_every_collector \
     'newest.started.elapsed() >= backoff' 'true'
 plant hedge-is-not-probed-at-once several_silent_collectors \
