@@ -191,8 +191,12 @@ in the whole backlog. That cost ends once the caches are full. Eight collectors 
 64 collectors, and 11.5 against 7.3 s with eight. Nothing was changed.
 
 With all the fixes of this section, `kafka-backlog --spans 10000000` was read at 1.44, 1.55 and 1.58M spans a second on 8 cores,
-and fetched 1.23 to 1.36 times. Before them, one run on that machine gave 1.51M. **5M spans a second are still not shown**, and
-the scenario has still not been run on an idle machine of 32 cores.
+and fetched 1.23 to 1.36 times. Before them, one run on that machine gave 1.51M.
+
+On 32 cores, which the broker shared, the full 20M spans were read at **2.79, 4.90 and 5.03M spans a second**, with the start
+included, and were fetched 1.55 to 1.59 times. So the aim of 5M was met in one run of three. The first run was the first to
+use that machine's memory, and its collectors took 4.7 µs of CPU a span against 1.5 and 1.4 in the others. Plain consumers
+were not timed there.
 
 ### CPU on files
 
