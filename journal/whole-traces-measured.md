@@ -142,12 +142,13 @@ etg-lab bench sdk-sale --seconds 25 --kafka
 
 All those answers were right. Two more runs of each row of timeouts were stopped after 98 s, the time allowed for a run and
 its check together, and gave no figures. On an overloaded machine, two runs of 20 s with the leaked ID waited at most 10.9 and 11.1 s
-before the change, and 8.9 and **10.8 s** after it.
+before the change, and 8.9 and **10.8 s** after it. There, 25 s of the burst waited at most 12.8 s before and 9.8 s after,
+and 25 s of timeouts **14.8 s** after it, with two assemblers as with four.
 
 ## What is still open
 
 - **A burst of timeouts misses the 10 s.** The assemblers need 7 CPU-s for a million spans, so two are nearly saturated at this rate.
-  The guess that four would cure it was wrong in the one run that tried. The likely cause, which is not confirmed, is that windows
+  The guess that four would cure it was wrong in both runs that tried. The likely cause, which is not confirmed, is that windows
   which hold traces run one after another, and get few shards: the planner sizes them by their new errors and by the length
   of the list of held traces, and not by the spans that are pulled again.
 - **By its CPU alone, a burst at 2M spans/s needs 7 to 10 cores of assemblers**, where the default is 4 assemblers. It was not run.
