@@ -1,6 +1,7 @@
 // The failures view: what is failing, where and when it began, and an example trace.
 
 import { change, go, link, newestOnly, parameters, period, remember } from './api.js';
+import { howToConnect } from './connect.js';
 import { empty, figure, fill, h, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
 import { age, count, moment, percent, plural, rate } from './format.js';
 import { createPlot, sparkline } from './plot.js';
@@ -177,7 +178,7 @@ export function createFailures() {
     const fresh = await getOverview('/etg/groups', period());
     if (!fresh) return;
     overview = fresh;
-    if (!overview.groups.length) return fill(element, nothing(status));
+    if (!overview.groups.length) return refill(element, nothing(status));
     if (!list.isConnected) fill(element, body);
     refill(words, headline(overview));
     fill(total, ` · ${count(overview.group_count)}`);
@@ -269,6 +270,7 @@ function nothing(status) {
       h('code', 'etg up'),
       ' has made it.',
     );
+  if (!status.traces && status.otlp_endpoint) return howToConnect(status.otlp_endpoint, status.cluster?.counts);
   if (!status.traces)
     return empty(
       'No error traces yet',

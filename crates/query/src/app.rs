@@ -26,6 +26,8 @@ pub struct Options {
     pub memory_bytes: u64,
     /// For asking the nodes how they are doing, if they use TLS.
     pub cluster_tls: Option<Tls>,
+    /// The URL at which the cluster receives spans. The page shows it until there is a trace.
+    pub otlp_endpoint: Option<String>,
 }
 
 /// The shares of the memory budget.

@@ -77,6 +77,11 @@ impl Report {
         self
     }
 
+    /// The kinds of flaw that were found.
+    pub fn flaws(&self) -> impl Iterator<Item = Flaw> {
+        self.flaws.keys().copied()
+    }
+
     /// How many cases of `flaw` were found.
     pub fn count(&self, flaw: Flaw) -> u64 {
         self.flaws.get(&flaw).map_or(0, |cases| cases.count)

@@ -23,8 +23,9 @@ const KAFKA_REACH_TIME: Duration = Duration::from_secs(5);
 /// Write span streams like those of a ticket sale, as a backlog or live
 #[derive(clap::Args, Debug)]
 pub struct Args {
-    /// Folder for the stream files, or kafka://HOST:PORT,../TOPIC with a partition for each stream
-    #[arg(value_name = "DIR|TOPIC")]
+    /// Folder for the stream files, kafka://HOST:PORT,../TOPIC with a partition for each stream, or
+    /// http://HOST:PORT of a receiver of OTLP over HTTP, with a connection for each stream
+    #[arg(value_name = "DIR|TOPIC|URL")]
     dir: PathBuf,
     /// A file of librdkafka's settings: TLS, SASL, compression.type and so on
     #[arg(long, value_name = "FILE")]
@@ -78,7 +79,11 @@ impl clap::Args for ReachWasGiven {
 
 impl Args {
     fn topic_address(&self) -> Option<&str> {
-        self.dir.to_str().filter(|text| text.contains("://"))
+        self.dir.to_str().filter(|text| text.contains("://") && self.endpoint().is_none())
+    }
+
+    fn endpoint(&self) -> Option<&str> {
+        self.dir.to_str().filter(|text| text.starts_with("http://"))
     }
 
     /// The settings, with what the other arguments imply for them.
@@ -86,6 +91,9 @@ impl Args {
         let mut settings = self.settings.clone();
         if let Some(seconds) = self.seconds {
             settings.spans = seconds.saturating_mul(settings.rate);
+        }
+        if self.endpoint().is_some() && settings.format == Encoding::Lines {
+            settings.format = Encoding::OtlpProto;
         }
         let is_otlp_in_kafka = self.topic_address().is_some() && settings.format != Encoding::Lines;
         if is_otlp_in_kafka && !self.reach_was_given.0 {
@@ -101,6 +109,7 @@ pub fn run(args: Args) -> Result<()> {
     let topic = address.map(|address| topic(address, args.kafka_config.as_deref())).transpose()?;
     let streams = match (topic, args.only.as_slice()) {
         (Some(topic), only) => Streams::in_topic(&topic, &settings, only)?,
+        (None, only) if let Some(url) = args.endpoint() => Streams::to_endpoint(url, &settings, only)?,
         (None, []) => Streams::create(&args.dir, &settings)?,
         (None, only) => Streams::create_only(&args.dir, &settings, only)?,
     };
@@ -134,6 +143,10 @@ pub fn run(args: Args) -> Result<()> {
     // In OTLP, streams differ in load, so the share of some of them is only known on average.
     let is_exact = settings.format == Encoding::Lines || count == settings.streams as u64;
     let about = if is_exact { "" } else { "about " };
+    if args.endpoint().is_some() {
+        eprintln!("Sent {about}{spans} spans ({bytes} before compression) to {dir}{remark}.");
+        return Ok(());
+    }
     eprintln!("Wrote {about}{spans} spans ({bytes}) to {count} streams in {dir}{remark}.");
     if settings.format != Encoding::Lines {
         let reach = match settings.reach_time {

@@ -48,7 +48,11 @@ impl Feed {
         let cost = cost + if is_on_kafka { KAFKA_COST } else { 0 };
         let wanted =
             settings.rate.saturating_mul(cost).div_ceil(SPANS_PER_SECOND_PER_THREAD) as usize;
-        let threads = wanted.min(thread::available_parallelism()?.get());
+        let threads = match streams.writers[0].destination {
+            // These threads spend most of their time waiting for acknowledgements.
+            Destination::Endpoint(_) => streams.writers.len(),
+            _ => wanted.min(thread::available_parallelism()?.get()),
+        };
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
         let controls = Arc::<Controls>::default();
         let feeder = Feeder {

@@ -1,9 +1,9 @@
 //! A deterministic generator of spans, for tests, benchmarks and demonstrations. It simulates
 //! Lanternfare, a fictional ticket seller with 400 services, during a sale.
 //!
-//! [`Settings`] decide every byte. [`Streams`] creates files or connects to a Kafka [`Topic`], and
-//! then either writes everything at once or starts a live [`Feed`], which ends with a [`Timeline`]
-//! of what was written when. [`Rounds`] makes the same bytes in memory.
+//! [`Settings`] decide every byte. [`Streams`] creates files, or connects to a Kafka [`Topic`] or
+//! an OTLP endpoint, and then either writes everything at once or starts a live [`Feed`], which ends
+//! with a [`Timeline`] of what was written when. [`Rounds`] makes the same bytes in memory.
 //!
 //! ```
 //! use etg_traffic::{Settings, Streams};
@@ -28,6 +28,7 @@
 
 mod command;
 mod encoding;
+mod endpoint;
 mod feed;
 mod lines;
 mod otlp;

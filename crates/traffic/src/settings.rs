@@ -42,8 +42,9 @@ pub struct Settings {
     /// Share of traces that fail, from 0 to 1
     #[arg(long, default_value_t = 0.005, value_name = "SHARE")]
     pub failing: f64,
-    /// A time in which traces fail for a common cause, such as 10s,5s,0.2
-    #[arg(long, value_name = "START,LENGTH,SHARE")]
+    /// A time in which traces fail for a common cause, such as 10s,5s,0.2. With a fourth value,
+    /// such as 1m, it comes back that often
+    #[arg(long, value_name = "START,LENGTH,SHARE[,PERIOD]")]
     pub burst: Option<Burst>,
     /// Give every trace this many spans [default: a heavy tail with a mean near 20]
     #[arg(long, value_name = "N")]
@@ -112,6 +113,8 @@ pub struct Burst {
     pub length: Duration,
     /// The share of traces that fail meanwhile, in place of the usual one.
     pub share: f64,
+    /// If set, the burst begins again whenever this much time has passed since it last began.
+    pub period: Option<Duration>,
 }
 
 impl Settings {
@@ -204,8 +207,11 @@ impl Default for Settings {
 }
 
 impl Burst {
-    pub(crate) fn covers(&self, time: Duration) -> bool {
-        time.checked_sub(self.start).is_some_and(|since| since < self.length)
+    /// Whether the burst is going on at `time`, which is counted from the first span.
+    pub fn covers(&self, time: Duration) -> bool {
+        let period_ns = self.period.unwrap_or(Duration::MAX).as_nanos().max(1);
+        let since_start = time.checked_sub(self.start);
+        since_start.is_some_and(|since| since.as_nanos() % period_ns < self.length.as_nanos())
     }
 }
 
@@ -213,13 +219,16 @@ impl FromStr for Burst {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let [start, length, share] = text.split(',').collect::<Vec<_>>()[..] else {
-            bail!("expected a start, a length and a share, such as 10s,5s,0.2");
+        let (start, length, share, period) = match text.split(',').collect::<Vec<_>>()[..] {
+            [start, length, share] => (start, length, share, None),
+            [start, length, share, period] => (start, length, share, Some(period)),
+            _ => bail!("expected a start, a length and a share, such as 10s,5s,0.2"),
         };
         Ok(Self {
             start: humantime::parse_duration(start)?,
             length: humantime::parse_duration(length)?,
             share: share.parse().context("the share is not a number")?,
+            period: period.map(humantime::parse_duration).transpose()?,
         })
     }
 }

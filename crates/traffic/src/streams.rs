@@ -4,9 +4,10 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use crate::encoding::Encoding;
+use crate::endpoint::Endpoint;
 use crate::lines::LineSource;
 use crate::otlp::OtlpSource;
 use crate::settings::Settings;
@@ -54,6 +55,18 @@ impl Streams {
             (topic.partitions(settings.streams, settings.format)?.into_iter().enumerate())
                 .filter(|(stream, _)| only.is_empty() || only.contains(stream))
                 .map(|(stream, partition)| Writer::new(stream, Destination::Partition(partition)));
+        Ok(Self::new(settings, writers.collect()))
+    }
+
+    /// Streams that each send their records to the OTLP receiver at `url`, over a connection of
+    /// their own: those named in `only`, or all if that is empty.
+    pub fn to_endpoint(url: &str, settings: &Settings, only: &[usize]) -> Result<Self> {
+        settings.validate()?;
+        only.iter().try_for_each(|&stream| settings.validate_stream(stream))?;
+        ensure!(settings.format == Encoding::OtlpProto, "an endpoint needs --format otlp-proto");
+        let writers = (0..settings.streams)
+            .filter(|stream| only.is_empty() || only.contains(stream))
+            .map(|stream| Writer::new(stream, Destination::Endpoint(Endpoint::new(url))));
         Ok(Self::new(settings, writers.collect()))
     }
 

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 
+use crate::endpoint::Endpoint;
 use crate::timeline::Growth;
 use crate::topic::Partition;
 
@@ -30,6 +31,7 @@ pub struct Step {
 pub enum Destination {
     File(PathBuf, File),
     Partition(Partition),
+    Endpoint(Endpoint),
     /// They stay in the buffer until [`Writer::take_buffer`] is called.
     Memory,
 }
@@ -121,6 +123,13 @@ impl Writer {
             Destination::Memory => return Ok(()),
             // Kafka has no partial records, so nothing is withheld.
             Destination::Partition(partition) => partition.send(&self.buffer)?,
+            // A receiver gives requests positions of its own, so there is no history to keep.
+            Destination::Endpoint(endpoint) => {
+                endpoint.send(&self.buffer)?;
+                self.buffer.clear();
+                self.written_bytes += bytes as u64;
+                return Ok(());
+            }
             Destination::File(path, file) => {
                 bytes -= withheld_bytes;
                 growth.records -= u64::from(withheld_bytes > 0);
@@ -139,7 +148,7 @@ impl Writer {
     pub fn end(&mut self) -> Result<()> {
         self.flush(0)?;
         match &self.destination {
-            Destination::Memory => {}
+            Destination::Memory | Destination::Endpoint(_) => {}
             Destination::Partition(partition) => partition.flush()?,
             Destination::File(path, _) => {
                 let path = path.with_added_extension("done");

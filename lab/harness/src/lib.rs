@@ -44,7 +44,7 @@ pub use lan::Lan;
 pub use loopback::{free_address, free_port, http_get};
 pub use meter::{Meter, Samples, Usage, sample};
 pub use network::Network;
-pub use node::{ASSEMBLER, COLLECTOR, Node, SUPERVISOR};
+pub use node::{ASSEMBLER, COLLECTOR, Node, RECEIVER, SUPERVISOR};
 pub use process::{Exit, Process, run, send_signal};
 pub use proxy::{Fate, Proxy};
 pub use relay::{Direction, Relay};

@@ -15,6 +15,8 @@ use crate::{http_get, proc, wait_until};
 pub const COLLECTOR: &str = "collector";
 /// An assembler's role in `nodes.json`.
 pub const ASSEMBLER: &str = "assembler";
+/// An OTLP receiver's role in `nodes.json`.
+pub const RECEIVER: &str = "receiver";
 /// The role that the harness gives to `etg up` itself, which is not in `nodes.json`.
 pub const SUPERVISOR: &str = "supervisor";
 
@@ -29,9 +31,11 @@ pub struct Node {
     pub id: u32,
     /// Its process ID, which changes with each restart.
     pub pid: u32,
-    /// Where other nodes reach it.
+    /// Where it is reached. An exporter has no address.
+    #[serde(default)]
     pub addr: String,
-    /// Where it serves its metrics.
+    /// Where it serves its metrics, if it has any.
+    #[serde(default)]
     pub metrics: String,
     /// The command line that brings it back.
     pub argv: Vec<String>,

@@ -200,5 +200,5 @@ fn delay_stream(running: &mut Running) -> Result<()> {
 }
 
 fn burst(setup: &mut Setup) {
-    setup.traffic.burst = Some(Burst { start: Duration::ZERO, length: Duration::MAX, share: 0.2 });
+    setup.traffic.burst = Some(Burst { start: Duration::ZERO, length: Duration::MAX, share: 0.2, period: None });
 }

@@ -10,6 +10,7 @@ use etg_export::{kafka, otlp};
 use etg_kafka::Address;
 
 use crate::flags::{KafkaConfigFlag, StoreFlag};
+use crate::node::supervised;
 use crate::{allocator, log};
 
 /// Headers come from the environment, because every user of the machine can read a command line.
@@ -104,6 +105,7 @@ enum Protocol {
 pub async fn run(command: Command) -> Result<()> {
     allocator::return_freed_memory();
     log::start("export".into());
+    supervised::die_with_supervisor()?;
     match command {
         Command::Kafka(args) => to_kafka(args).await,
         Command::Otlp(args) => to_otlp(args).await,
@@ -172,7 +174,8 @@ fn size_bytes(text: &str) -> Result<usize, &'static str> {
     size.map(|size| size.0 as usize).ok_or("write a size from 1KiB to 64MiB")
 }
 
-fn url(text: &str) -> Result<String, &'static str> {
+/// Parses the URL of an OTLP endpoint.
+pub fn url(text: &str) -> Result<String, &'static str> {
     if text.contains('@') {
         return Err("give credentials in OTEL_EXPORTER_OTLP_HEADERS, not in the URL");
     }

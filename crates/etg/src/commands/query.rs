@@ -11,6 +11,7 @@ use etg_query::{Access, Listener, Options};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::flags::{MEMORY_DEFAULT, StoreFlag, TlsFlags, memory_bytes};
+use crate::node::supervised;
 use crate::{allocator, log};
 
 #[derive(clap::Args)]
@@ -38,10 +39,14 @@ pub struct Args {
     /// For the view of the cluster: the folder of certificates that its nodes use, if they do
     #[arg(long, value_name = "DIR")]
     tls: Option<PathBuf>,
+    /// Where the cluster receives spans. An empty page then shows how to connect an SDK
+    #[arg(long, value_name = "URL")]
+    otlp_endpoint: Option<String>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     log::start("query".into());
+    supervised::die_with_supervisor()?;
     allocator::return_freed_memory();
     let index_folder = args.index.map_or_else(default_index_folder, Ok)?;
     let cluster_tls = args.tls.as_deref().map(TlsFlags::read).transpose()?;
@@ -58,6 +63,7 @@ pub async fn run(args: Args) -> Result<()> {
         index_folder,
         memory_bytes: args.memory,
         cluster_tls,
+        otlp_endpoint: args.otlp_endpoint,
     };
     // There is nothing to save at exit, because the index is consistent after every commit.
     tokio::select! {

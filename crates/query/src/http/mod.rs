@@ -43,6 +43,7 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
         "format.js": SCRIPT,
         "api.js": SCRIPT,
         "plot.js": SCRIPT,
+        "connect.js": SCRIPT,
         "failures.js": SCRIPT,
         "traces.js": SCRIPT,
         "trace.js": SCRIPT,

@@ -28,18 +28,19 @@ pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, ApiError
         "has_caught_up": has_caught_up,
         "traces": traces.unwrap_or(0),
         "index": freshness,
+        "otlp_endpoint": app.options.otlp_endpoint,
     })))
 }
 
 /// The cluster's status: everything that `etg status` knows if the parameter `nodes` is given, and
-/// otherwise only the verdict.
+/// otherwise only the verdict and the totals.
 pub async fn cluster(State(app): State<Arc<App>>, params: Parameters) -> Json<Value> {
     let Some(source) = app.source() else { return Json(json!({})) };
     let cluster = match params.text("nodes") {
         Some(_) => source.observer.status().await,
         None => {
-            let verdict = source.verdict_observer.status().await.verdict;
-            ClusterStatus { verdict, ..ClusterStatus::default() }
+            let ClusterStatus { verdict, counts, .. } = source.verdict_observer.status().await;
+            ClusterStatus { verdict, counts, ..ClusterStatus::default() }
         }
     };
     let tone = match cluster.verdict.condition {

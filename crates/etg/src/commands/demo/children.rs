@@ -2,47 +2,48 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, PipeReader};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::process::{ExitStatus, Stdio};
+use std::process::Stdio;
 use std::sync::mpsc::{self, Receiver};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{env, mem, thread};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
 const PAGE_ADDRESS: &str = "127.0.0.1:16686";
+const ANY_PORT: &str = "127.0.0.1:0";
+/// The generated services export more often than real SDKs do, so traces need not wait as long. The
+/// lookback and the retention keep the scratch folder small, however long the demonstration runs.
+const UP_FLAGS: [&str; 3] = ["--reach-time=3s", "--lookback=30s", "--retain-size=200MB"];
 /// How long a child has to exit after SIGTERM, before it is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_LINES_SHOWN: usize = 20;
 
-/// One trace as `etg cat` printed it, with the empty line that ends it.
-pub struct Trace {
-    pub text: Vec<u8>,
-    pub printed_at: Instant,
-}
+/// The traces that an `etg cat --follow` prints, each as a call tree with an empty line after it.
+pub type Trees = Receiver<Vec<u8>>;
 
-/// The traces that an `etg cat --follow` prints. The channel closes when the command exits.
-pub type Traces = Receiver<Trace>;
+/// Where the cluster can be reached.
+pub struct Urls {
+    pub receiver: String,
+    pub page: String,
+}
 
 /// The child processes, which all keep their files in one folder.
 pub struct Children {
     program: PathBuf,
     folder: PathBuf,
     up: Option<Child>,
-    readers: Vec<Child>,
+    cat: Option<Child>,
 }
 
 impl Children {
     pub fn new(folder: &Path) -> Result<Self> {
-        let (program, folder) = (env::current_exe()?, folder.into());
-        Ok(Self { program, folder, up: None, readers: Vec::new() })
-    }
-
-    pub fn streams(&self) -> PathBuf {
-        self.folder.join("streams")
+        Ok(Self { program: env::current_exe()?, folder: folder.into(), up: None, cat: None })
     }
 
     fn log(&self) -> PathBuf {
@@ -52,83 +53,65 @@ impl Children {
     fn etg(&self, words: &[&str]) -> Command {
         let mut etg = Command::new(&self.program);
         etg.args(words).arg("--store").arg(self.folder.join("store"));
-        etg.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true);
+        etg.env_remove(crate::config::VARIABLE).kill_on_drop(true);
+        etg.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
         etg
     }
 
-    fn start_reader(&mut self, mut command: Command) -> Result<BufReader<PipeReader>> {
-        let (output, writer) = io::pipe()?;
-        self.readers.push(command.stdout(writer).spawn()?);
-        Ok(BufReader::new(output))
-    }
-
-    /// Starts `etg query`, on its usual port if that is free, and returns its address.
-    pub async fn serve_page(&mut self) -> Result<String> {
-        for address in [PAGE_ADDRESS, "127.0.0.1:0"] {
-            let mut query = self.etg(&["query", "--listen", address]);
-            query.arg("--index").arg(self.folder.join("index"));
-            let output = self.start_reader(query)?;
-            if let Some(url) = tokio::task::spawn_blocking(|| output.lines().next()).await? {
-                return Ok(url?);
-            }
-        }
-        bail!("`etg query` did not start")
-    }
-
-    /// Starts `etg up`, and waits until all its nodes listen.
-    pub async fn start_cluster(&mut self, collectors: u32, reach: u64) -> Result<()> {
+    /// Starts `etg up`, and waits until all its nodes listen. The page gets its usual port if that is
+    /// free. The receiver never does, so that no real service sends spans into a scratch folder.
+    pub async fn start_cluster(&mut self) -> Result<Urls> {
+        let page = if TcpListener::bind(PAGE_ADDRESS).is_ok() { PAGE_ADDRESS } else { ANY_PORT };
         let run_dir = self.folder.join("run");
-        let mut up = self.etg(&["up", "--follow", "--memory=128MB"]);
-        up.args([format!("--collectors={collectors}"), format!("--reach={reach}")]);
-        up.arg("--streams").arg(self.streams()).arg("--run-dir").arg(&run_dir);
+        let mut up = self.etg(&["up", "--listen-otlp", ANY_PORT, "--page", page]);
+        up.args(UP_FLAGS).arg("--run-dir").arg(&run_dir);
         self.up = Some(up.stderr(File::create(self.log())?).spawn()?);
-        while !run_dir.join("nodes.json").exists() {
+        let nodes: Vec<Value> = loop {
+            if let Ok(json) = fs::read(run_dir.join("nodes.json")) {
+                break serde_json::from_slice(&json)?;
+            }
             self.check_cluster()?;
             sleep(Duration::from_millis(10)).await;
-        }
-        Ok(())
+        };
+        let url = |role: &str| {
+            let node = nodes.iter().find(|node| node["role"] == role);
+            let address = node.and_then(|node| node["addr"].as_str());
+            address.map(|it| format!("http://{it}")).with_context(|| format!("no {role} is running"))
+        };
+        Ok(Urls { receiver: url("receiver")?, page: url("query")? })
     }
 
-    /// Fails if `etg up` has failed.
+    /// Fails if `etg up` has exited. Its log is about to be deleted, so the error quotes its end.
     pub fn check_cluster(&mut self) -> Result<()> {
-        let status = self.up.as_mut().expect("the cluster was started").try_wait()?;
-        status.map_or(Ok(()), |status| self.require_success(status))
-    }
-
-    /// Waits for `etg up` to finish. Returns the CPU time of the whole cluster, where that is known.
-    pub async fn await_cluster(&mut self) -> Result<Option<Duration>> {
-        let status = self.up.as_mut().expect("the cluster was started").wait().await?;
-        self.require_success(status)?;
-        Ok(cpu_of_reaped_children())
-    }
-
-    /// The log is about to be deleted, and its end usually says what went wrong.
-    fn require_success(&self, status: ExitStatus) -> Result<()> {
-        ensure!(status.success(), {
-            let log = fs::read_to_string(self.log()).unwrap_or_default();
-            let lines: Vec<_> = log.lines().collect();
-            let last = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
-            format!("`etg up` failed ({status}). Its log ends:\n{last}")
-        });
-        Ok(())
+        let up = self.up.as_mut().expect("the cluster was started");
+        let Some(status) = up.try_wait()? else { return Ok(()) };
+        let log = fs::read_to_string(self.log()).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let last = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
+        bail!("`etg up` failed ({status}). Its log ends:\n{last}")
     }
 
     /// Follows the store as call trees, for people to read.
-    pub fn follow_trees(&mut self) -> Result<Traces> {
+    pub fn follow_trees(&mut self) -> Result<Trees> {
         let mut cat = self.etg(&["cat", "--follow"]);
         // It writes to our pipe, and cannot see the terminal behind it.
         cat.envs(console::colors_enabled().then_some(("CLICOLOR_FORCE", "1")));
-        self.start_reader(cat).map(read_traces)
+        let (output, writer) = io::pipe()?;
+        self.cat = Some(cat.stdout(writer).spawn()?);
+        Ok(read_trees(BufReader::new(output)))
     }
 
-    /// Follows the store as span lines, for the final check.
-    pub fn follow_lines(&mut self) -> Result<Traces> {
-        self.start_reader(self.etg(&["cat", "--follow", "--format=lines"])).map(read_traces)
+    /// What `etg cat --format items` prints now, with `flags` added.
+    pub async fn items(&self, flags: &[&str]) -> Result<Vec<u8>> {
+        let output = self.etg(&["cat", "--format=items"]).args(flags).output().await?;
+        let reason = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`etg cat` failed: {}", reason.trim());
+        Ok(output.stdout)
     }
 
     /// Stops every child and waits for it, so that none writes into the folder while it is deleted.
     pub async fn stop(self) {
-        for mut child in self.up.into_iter().chain(self.readers) {
+        for mut child in self.up.into_iter().chain(self.cat) {
             // Errors mean that the child has exited already.
             if let Some(pid) = child.id().and_then(|pid| Pid::from_raw(pid as i32)) {
                 _ = kill_process(pid, Signal::TERM);
@@ -138,25 +121,16 @@ impl Children {
     }
 }
 
-fn read_traces(mut output: BufReader<PipeReader>) -> Traces {
-    let (sender, traces) = mpsc::channel();
+fn read_trees(mut output: BufReader<PipeReader>) -> Trees {
+    let (sender, trees) = mpsc::channel();
     thread::spawn(move || {
         let mut text = Vec::new();
         while let Ok(line_bytes @ 1..) = output.read_until(b'\n', &mut text) {
             if line_bytes == 1 {
                 // Reading goes on when nobody listens, so that `etg cat` meets no broken pipe.
-                _ = sender.send(Trace { text: mem::take(&mut text), printed_at: Instant::now() });
+                _ = sender.send(mem::take(&mut text));
             }
         }
     });
-    traces
-}
-
-/// The CPU time of the children that we have waited for, and of theirs: `cutime` and `cstime` in
-/// proc(5), which count hundredths of a second. `None` on a system without `/proc`.
-fn cpu_of_reaped_children() -> Option<Duration> {
-    let stat = fs::read_to_string("/proc/self/stat").ok()?;
-    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(13).take(2);
-    let ticks: Option<u64> = times.map(|ticks| ticks.parse::<u64>().ok()).sum();
-    Some(Duration::from_millis(10 * ticks?))
+    trees
 }

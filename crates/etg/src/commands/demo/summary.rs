@@ -1,72 +1,68 @@
-//! The check at the end of the demonstration, and its closing words.
+//! The check at the end of a demonstration of limited length, and the closing words.
 
 use std::env;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use console::style;
-use etg_reference::{Expected, Rules};
-use etg_traffic::Timeline;
+use etg_reference::{Expected, Flaw, Input, Report, Rules};
+use etg_traffic::{Settings, Streams};
 use indicatif::{DecimalBytes, HumanCount};
+use tokio::time::sleep;
 
-use super::children::Trace;
+use super::children::Children;
 
-/// The figures of a demonstration whose output was right.
-pub struct Summary {
-    expected: Expected,
-    /// For each trace, the time from when every stream had passed it until it was printed. Sorted.
-    waits: Vec<Duration>,
-    stream_bytes: u64,
+/// How long the last traces may take to come out. It exceeds the default hold.
+const PATIENCE: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Generates `traffic` once more, as files in `folder`, and fails unless the cluster outputs exactly
+/// what the naive reference finds in them. Returns the verdict, as text.
+pub async fn check(traffic: &Settings, folder: &Path, children: &mut Children) -> Result<String> {
+    let sent_bytes = Streams::create(folder, traffic)?.write_backlog()?;
+    let deadline = Instant::now() + PATIENCE;
+    let expect = || Expected::from_streams_of(Input::OtlpProto, folder, &Rules::default());
+    let mut expected = expect()?;
+    loop {
+        children.check_cluster()?;
+        let (output, late) = (children.items(&[]).await?, children.items(&["--late"]).await?);
+        // On a machine that is too busy to keep the reach, some spans come out as late records.
+        if !late.is_empty() {
+            expected = expect()?.with_late_records(&late[..])?;
+        }
+        let report = expected.check(&output[..])?;
+        if has_right_spans(&report) {
+            break;
+        }
+        ensure!(Instant::now() < deadline, "the output is wrong\n{report}");
+        sleep(POLL_INTERVAL).await;
+    }
+    std::fs::remove_dir_all(folder)?;
+    Ok(format!(
+        "{} A naive second program read all {} spans again.\n\
+         It found the same {} error traces, each once and whole: {} of the {} that were sent.\n",
+        style("Every answer is right.").green().bold(),
+        HumanCount(expected.spans()),
+        HumanCount(expected.traces()),
+        DecimalBytes(expected.failing_bytes()),
+        DecimalBytes(sent_bytes),
+    ))
 }
 
-impl Summary {
-    /// Fails unless `output` is exactly what the naive reference finds in the folder `streams`.
-    pub fn check(streams: &Path, output: &[Trace], timeline: &Timeline) -> Result<Self> {
-        let expected = Expected::from_streams(streams, &Rules::default())?;
-        let texts: Vec<_> = output.iter().map(|trace| &trace.text[..]).collect();
-        let report = expected.check(&texts.concat()[..])?;
-        ensure!(report.is_right(), "the output is wrong\n{report}");
+/// Spans with equal start times are output in the order in which they were received, which the
+/// files cannot tell. So the order within a trace is the one thing that is not compared.
+fn has_right_spans(report: &Report) -> bool {
+    report.flaws().all(|flaw| flaw == Flaw::Misordered)
+}
 
-        let wait = |trace: &Trace| {
-            let id = trace.text.split(|&byte| byte == b'|').next()?;
-            let passed_at = timeline.all_reached(expected.highest_position(id)?);
-            Some(trace.printed_at.saturating_duration_since(passed_at))
-        };
-        let mut waits: Vec<_> = output.iter().filter_map(wait).collect();
-        waits.sort_unstable();
-        Ok(Self { expected, waits, stream_bytes: timeline.bytes })
-    }
-
-    /// `cores` is how many cores the cluster kept busy on average.
-    pub fn text(&self, cores: Option<f64>) -> String {
-        let mut text = format!(
-            "{} A naive second program read all {} spans again.\n\
-             It found the same {} error traces: each once, whole and in order.\n\n",
-            style("Every answer is right.").green().bold(),
-            HumanCount(self.expected.spans()),
-            HumanCount(self.expected.traces()),
-        );
-        if let Some(longest) = self.waits.last() {
-            let [median, longest] =
-                [self.waits[self.waits.len() / 2], *longest].map(|wait| wait.as_secs_f64());
-            text +=
-                &format!("  Wait  {median:.2} s for the median trace, {longest:.2} s at most\n");
-        }
-        if let Some(percent) = cores.map(|cores| 100.0 * cores) {
-            text += &format!("  Cost  {percent:.0}% of one core, for the whole cluster\n");
-        }
-        let [kept, all] = [self.expected.failing_bytes(), self.stream_bytes].map(DecimalBytes);
-        text += &format!("  Kept  {kept} of {all}, before compression\n\n");
-
-        let etg = program_as_typed();
-        text + &format!(
-            "{}\n  {etg} generate streams\n  \
-             {etg} up --streams streams --store store --run-dir run\n  \
-             {etg} query --store store\n",
-            style("Next, take the same steps by hand:").bold(),
-        )
-    }
+/// What to try after the demonstration.
+pub fn next_steps() -> String {
+    format!(
+        "{}\n  {} up\n  export OTEL_EXPORTER_OTLP_ENDPOINT=http://127.0.0.1:4318\n",
+        style("Next, send it your own service's spans:").bold(),
+        program_as_typed(),
+    )
 }
 
 /// This program's path, relative to the current folder if it lies within that.
