@@ -1,9 +1,9 @@
-//! A short run of the test shop: real OpenTelemetry SDKs, the Collector and Kafka, with the output
-//! held against the shop's own record.
+//! A short run of the test shop: real OpenTelemetry SDKs, either through the Collector and Kafka or
+//! straight to the receiver, with the output held against the shop's own record.
 
 use std::time::Duration;
 
-use etg_shop::Load;
+use etg_shop::{Load, Protocol};
 use etg_shop::run::{Args, measure};
 
 const FAILING_KINDS: [&str; 16] = [
@@ -29,11 +29,22 @@ const FAILING_KINDS: [&str; 16] = [
 /// with a background thread can be partial, unless the machine is so busy that an SDK exports late.
 #[test]
 fn failing_traces_come_out_once_and_nearly_all_whole_and_late_records_hold_the_rest() {
+    run_and_judge(None);
+}
+
+/// Left to themselves, the Python SDKs use gRPC and those of Node.js use HTTP. Both send to one port.
+#[test]
+fn the_same_holds_for_sdks_that_are_told_nothing_but_the_receivers_endpoint() {
+    run_and_judge(Some(Protocol::Default));
+}
+
+fn run_and_judge(direct: Option<Protocol>) {
     // One round of the shop's 200 orders, with the slow requests cut from 50 s to 12 s.
     let (duration, slow_request) = (Duration::from_secs(10), Duration::from_secs(12));
     let args = Args {
         load: Load { duration, rate: 20, seed: 1, slow_request },
         capture: None,
+        direct,
         otlp_endpoint: None,
         // The hold is short, as the traces of the process that crashes wait for all of it.
         etg_flags: vec!["--hold=20s".into(), "--silent-peer=localhost".into()],

@@ -6,8 +6,8 @@
 //!
 //! - [`run`] (`etg-lab shop`) starts the shop's Node.js and Python services from `services/`, places
 //!   orders that fail in many ways, and sends the spans through an OpenTelemetry Collector and Kafka
-//!   into `etg`. The services keep a record of their own, and a [`Report`] holds the output against
-//!   it. The run can be saved as a timed capture.
+//!   into `etg`, or straight to its receiver. The services keep a record of their own, and a
+//!   [`Report`] holds the output against it. The run can be saved as a timed capture.
 //! - [`replay`] (`etg-lab replay`) plays a timed capture into `etg` in real time, and reports the same.
 //! - [`model`] (`etg-lab hold-model`) plays candidate rules for "this trace is over" against
 //!   captures, in a second and without `etg`.
@@ -15,6 +15,7 @@
 //! The rule that the model chose is the crate [`etg_hold`].
 
 mod capture;
+mod direct;
 mod install;
 mod judge;
 pub mod model;
@@ -30,4 +31,4 @@ mod traces;
 
 pub use judge::{Report, Tally};
 pub use orders::Load;
-pub use services::SILENT_PEER;
+pub use services::{Protocol, SILENT_PEER};

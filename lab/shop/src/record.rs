@@ -7,12 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
 
 #[derive(Deserialize)]
 struct Line {
+    /// Since 1970. Records that were made by earlier versions have no times.
+    #[serde(default)]
+    time_ms: u64,
     pid: u32,
     trace: String,
     span: String,
@@ -34,6 +38,8 @@ enum Event {
 /// A span that has ended.
 #[derive(Clone, Copy, Debug)]
 pub struct EndedSpan {
+    /// When it ended, since 1970.
+    pub at: Duration,
     pub is_error: bool,
     /// Whether its process crashed later, perhaps before it had exported the span.
     pub process_crashed: bool,
@@ -88,14 +94,15 @@ impl Record {
         let crashed: BTreeSet<u32> = crashes.map(|line| line.pid).collect();
         let mut traces = BTreeMap::<_, RecordedTrace>::new();
         let (mut running_spans, mut queued_jobs) = (0_i64, 0_i64);
-        for Line { pid, trace, span, event } in lines {
+        for Line { time_ms, pid, trace, span, event } in lines {
             let (trace, process_crashed) =
                 (traces.entry(trace).or_default(), crashed.contains(&pid));
             match event {
                 Event::Started => running_spans += i64::from(!process_crashed),
                 Event::Ended { error } => {
                     running_spans -= i64::from(!process_crashed);
-                    trace.spans.insert(span, EndedSpan { is_error: error, process_crashed });
+                    let at = Duration::from_millis(time_ms);
+                    trace.spans.insert(span, EndedSpan { at, is_error: error, process_crashed });
                 }
                 Event::Named { kind } => trace.kind = Some(kind),
                 Event::JobQueued => queued_jobs += 1,

@@ -49,7 +49,7 @@ pub fn run(args: &Args, etg: &Path, output: &mut dyn Write) -> Result<()> {
             Box::new(Files::create(folder.path())?)
         }
     };
-    let sampler = Sampler::start(etg, &*streams, &flags, folder.path())?;
+    let sampler = Sampler::start(etg, streams.flags(), &flags, folder.path())?;
 
     let (started, first_arrival) = (Instant::now(), batches[0].arrival);
     for batch in &mut batches {

@@ -1,4 +1,4 @@
-//! `etg-lab shop`: the shop's spans go through a Collector and Kafka into `etg`.
+//! `etg-lab shop`: the shop's spans go through a Collector and Kafka into `etg`, or straight to it.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -11,12 +11,13 @@ use anyhow::{Result, ensure};
 use etg_harness::interrupt;
 
 use crate::capture::{self, Batch, spans_of};
+use crate::direct;
 use crate::judge::Report;
 use crate::orders::Load;
 use crate::record::Record;
 use crate::sampler::Sampler;
-use crate::services::Shop;
-use crate::streams::Topic;
+use crate::services::{Export, Protocol, Shop};
+use crate::streams::{Streams, Topic};
 use crate::traces::{self, hex};
 
 /// Twice the delay with which SDKs export by default.
@@ -33,6 +34,10 @@ pub struct Args {
     /// Save what reached Kafka as a timed capture, and the shop's record beside it
     #[arg(long, value_name = "FILE.zst")]
     pub capture: Option<PathBuf>,
+    /// Send straight to etg's receiver, without a Collector or Kafka
+    #[arg(long, value_name = "PROTOCOL", num_args = 0..=1, default_missing_value = "default")]
+    #[arg(conflicts_with_all = ["capture", "otlp_endpoint"])]
+    pub direct: Option<Protocol>,
     /// Run only the shop, and send its spans to this endpoint of OTLP over HTTP
     #[arg(long, value_name = "URL", conflicts_with_all = ["capture", "etg_flags"])]
     pub otlp_endpoint: Option<String>,
@@ -45,7 +50,7 @@ pub struct Args {
 pub fn run(args: &Args, etg: &Path, output: &mut dyn Write) -> Result<()> {
     if let Some(endpoint) = &args.otlp_endpoint {
         let folder = tempfile::tempdir()?;
-        let shop = Shop::open(endpoint, folder.path())?;
+        let shop = Shop::open(Export::traces_to(endpoint), folder.path())?;
         let record = shop.serve(&args.load.orders())?;
         thread::sleep(LAST_BATCHES_TIME);
         writeln!(output, "The shop made {} traces.", record.traces.len())?;
@@ -57,14 +62,17 @@ pub fn run(args: &Args, etg: &Path, output: &mut dyn Write) -> Result<()> {
     Ok(())
 }
 
-/// Runs the shop, the Collector, Kafka and the program `etg`, and judges the output.
+/// Runs the shop, the program `etg` and whatever lies between them, and judges the output.
 pub fn measure(args: &Args, etg: &Path) -> Result<Report> {
+    if let Some(protocol) = args.direct {
+        return direct::measure(&args.load, protocol, etg, &args.etg_flags);
+    }
     let folder = tempfile::tempdir()?;
     let folder = folder.path();
     let topic = Topic::create(folder)?;
     let (_collector, endpoint) = topic.start_collector(folder)?;
-    let sampler = Sampler::start(etg, &topic, &args.etg_flags, folder)?;
-    let shop = Shop::open(&endpoint, folder)?;
+    let sampler = Sampler::start(etg, topic.flags(), &args.etg_flags, folder)?;
+    let shop = Shop::open(Export::traces_to(&endpoint), folder)?;
 
     let record = shop.serve(&args.load.orders())?;
     ensure!(record.crashes > 0, "the shipping service was meant to crash, and did not");

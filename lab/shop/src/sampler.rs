@@ -1,6 +1,6 @@
 //! Runs `etg up` on the streams, and notes what `etg cat` prints and when.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -57,10 +57,11 @@ pub struct Sampler {
 }
 
 impl Sampler {
-    /// Starts both, and waits until the nodes listen. `flags` are added to those of `etg up`.
+    /// Starts both, and waits until the nodes listen. `input_flags` tell `etg up` where its spans
+    /// come from, and `flags` are the user's.
     pub fn start(
         program: &Path,
-        streams: &dyn Streams,
+        input_flags: Vec<String>,
         flags: &[String],
         folder: &Path,
     ) -> Result<Self> {
@@ -68,7 +69,7 @@ impl Sampler {
         let etg = Etg { log, ..Etg::on_folder(program, folder.join("store")) };
         let mut cluster = Cluster::new(etg.clone(), folder.join("run"), Network::Shared);
         cluster.start_supervisor(|up| {
-            up.args(streams.flags()).args(flags);
+            up.args(input_flags).args(flags);
             if !has_flag(flags, "--collectors") {
                 up.arg("--collectors=4");
             }
@@ -114,9 +115,34 @@ impl Sampler {
         while let Some(trace) = self.next_trace(deadline)? {
             traces.push(trace);
         }
+        Ok(Output { traces, late_records: self.late_records()?, overdue: awaited })
+    }
+
+    /// For a run that never ends: waits until the `expected` spans, which are given by trace, have
+    /// come out in traces or in late records. What does not come in time is left for the judge to report.
+    pub fn await_spans(
+        mut self,
+        expected: impl Iterator<Item = (String, BTreeSet<String>)>,
+    ) -> Result<Output> {
+        let mut awaited: BTreeMap<_, _> = expected.collect();
+        let (mut output, deadline) = (Output::default(), Instant::now() + PATIENCE);
+        while awaited.values().any(|spans| !spans.is_empty()) && Instant::now() < deadline {
+            while let Some(trace) = self.next_trace(Instant::now() + 10 * POLL_INTERVAL)? {
+                output.traces.push(trace);
+            }
+            output.late_records = self.late_records()?;
+            for piece in output.traces.iter().chain(&output.late_records) {
+                if let Some(spans) = awaited.get_mut(&piece.trace_id) {
+                    spans.retain(|span| !piece.span_ids.contains(span));
+                }
+            }
+        }
+        Ok(output)
+    }
+
+    fn late_records(&self) -> Result<Vec<Printed>> {
         let late = run(&mut self.etg.cat(&["--format=otlp-json", "--late"])?)?;
-        let late_records = late.lines().map(|line| Printed::parse(now(), line));
-        Ok(Output { traces, late_records: late_records.collect::<Result<_>>()?, overdue: awaited })
+        late.lines().map(|line| Printed::parse(now(), line)).collect()
     }
 
     /// The next trace that `etg cat` prints, unless it exits or `deadline` passes first.

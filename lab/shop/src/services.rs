@@ -26,6 +26,45 @@ pub const SILENT_PEER: &str = "localhost";
 /// How much longer than planned an order, or the work that it leaves behind, may take.
 const PATIENCE: Duration = Duration::from_secs(120);
 
+/// How the SDKs carry OTLP.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Protocol {
+    /// Each SDK's own choice: gRPC in Python, and HTTP in Node.js
+    Default,
+    /// Protobuf over HTTP, in all services
+    Http,
+    /// gRPC, in all services
+    Grpc,
+}
+
+/// What the SDKs are told about exporting.
+pub struct Export {
+    pub endpoint: String,
+    pub protocol: Protocol,
+    /// Whether metrics and logs are turned off. Otherwise they go to the same endpoint.
+    pub is_traces_only: bool,
+}
+
+impl Export {
+    /// Only traces, over HTTP.
+    pub fn traces_to(endpoint: &str) -> Self {
+        Self { endpoint: endpoint.into(), protocol: Protocol::Http, is_traces_only: true }
+    }
+
+    fn variables(&self) -> Vec<(&str, &str)> {
+        let mut variables = vec![("OTEL_EXPORTER_OTLP_ENDPOINT", self.endpoint.as_str())];
+        match self.protocol {
+            Protocol::Default => {}
+            Protocol::Http => variables.push(("OTEL_EXPORTER_OTLP_PROTOCOL", "http/protobuf")),
+            Protocol::Grpc => variables.push(("OTEL_EXPORTER_OTLP_PROTOCOL", "grpc")),
+        }
+        if self.is_traces_only {
+            variables.extend([("OTEL_METRICS_EXPORTER", "none"), ("OTEL_LOGS_EXPORTER", "none")]);
+        }
+        variables
+    }
+}
+
 /// The running shop. Dropping it kills its processes, with whatever they have not exported.
 pub struct Shop {
     launcher: Launcher,
@@ -34,10 +73,9 @@ pub struct Shop {
 }
 
 impl Shop {
-    /// Starts the services, which export to `endpoint` by OTLP over HTTP. Their logs, queues and
-    /// record go into `folder`.
-    pub fn open(endpoint: &str, folder: &Path) -> Result<Self> {
-        let launcher = Launcher::new(endpoint, folder)?;
+    /// Starts the services. Their logs, queues and record go into `folder`.
+    pub fn open(export: Export, folder: &Path) -> Result<Self> {
+        let launcher = Launcher::new(export, folder)?;
         let (programs, ports) = (&launcher.programs, &launcher.ports);
         let mut payments = programs.python("payments.py");
         payments.env("OTEL_SEMCONV_STABILITY_OPT_IN", "http,database");
@@ -128,12 +166,12 @@ struct Ports {
 struct Launcher {
     programs: Programs,
     ports: Ports,
-    endpoint: String,
+    export: Export,
     folder: PathBuf,
 }
 
 impl Launcher {
-    fn new(endpoint: &str, folder: &Path) -> Result<Self> {
+    fn new(export: Export, folder: &Path) -> Result<Self> {
         let programs = Programs::install(&folder.join("services"))?;
         let ports = Ports {
             bank: free_port()?,
@@ -143,7 +181,7 @@ impl Launcher {
             payments: free_port()?,
             shipping: free_port()?,
         };
-        Ok(Self { programs, ports, endpoint: endpoint.into(), folder: folder.into() })
+        Ok(Self { programs, ports, export, folder: folder.into() })
     }
 
     fn record_path(&self) -> PathBuf {
@@ -175,10 +213,7 @@ impl Launcher {
         let local = |port| format!("http://127.0.0.1:{port}");
         command
             .env("OTEL_SERVICE_NAME", name)
-            .env("OTEL_EXPORTER_OTLP_ENDPOINT", &self.endpoint)
-            .env("OTEL_EXPORTER_OTLP_PROTOCOL", "http/protobuf")
-            .env("OTEL_METRICS_EXPORTER", "none")
-            .env("OTEL_LOGS_EXPORTER", "none")
+            .envs(self.export.variables())
             .env("no_proxy", "127.0.0.1,localhost")
             .env("SHOP_RECORD", self.record_path())
             .env("SHOP_QUEUE_FILE", self.folder.join("queues.sqlite"))

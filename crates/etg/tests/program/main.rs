@@ -34,6 +34,7 @@ mod status;
 mod storage;
 mod terminal;
 mod time;
+mod up_receiving;
 mod verify;
 mod windows;
 mod wrong_input;

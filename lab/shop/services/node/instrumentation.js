@@ -1,6 +1,7 @@
 // Loaded with `node --require`, before the service. Batching and export are the SDK's defaults.
 
-const { OTLPTraceExporter } = require("@opentelemetry/exporter-trace-otlp-proto");
+const transport = process.env.OTEL_EXPORTER_OTLP_PROTOCOL === "grpc" ? "grpc" : "proto";
+const { OTLPTraceExporter } = require(`@opentelemetry/exporter-trace-otlp-${transport}`);
 const { ExpressInstrumentation } = require("@opentelemetry/instrumentation-express");
 const { HttpInstrumentation } = require("@opentelemetry/instrumentation-http");
 const { UndiciInstrumentation } = require("@opentelemetry/instrumentation-undici");

@@ -10,7 +10,7 @@ const file = fs.openSync(process.env.SHOP_RECORD, "a");
 
 function append(event, span, fields) {
   const { traceId, spanId } = span.spanContext();
-  const line = { event, pid: process.pid, trace: traceId, span: spanId, ...fields };
+  const line = { event, time_ms: Date.now(), pid: process.pid, trace: traceId, span: spanId, ...fields };
   fs.writeSync(file, JSON.stringify(line) + "\n");
 }
 

@@ -7,6 +7,7 @@ mix and a crash loses none. `src/record.rs` reads the file.
 
 import json
 import os
+import time
 
 from opentelemetry import trace
 from opentelemetry.sdk.trace import SpanProcessor
@@ -17,7 +18,8 @@ _FILE = os.open(os.environ["SHOP_RECORD"], os.O_WRONLY | os.O_APPEND | os.O_CREA
 def _append(event, span, **fields):
     context = span.get_span_context()
     ids = {"trace": f"{context.trace_id:032x}", "span": f"{context.span_id:016x}"}
-    os.write(_FILE, (json.dumps({"event": event, "pid": os.getpid(), **ids, **fields}) + "\n").encode())
+    line = {"event": event, "time_ms": time.time_ns() // 1_000_000, "pid": os.getpid(), **ids, **fields}
+    os.write(_FILE, (json.dumps(line) + "\n").encode())
 
 
 def name_trace(kind):

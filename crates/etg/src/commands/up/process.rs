@@ -2,14 +2,13 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::read_to_string;
+use std::io::{self, read_to_string};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use etg_status::Role;
 use serde::Serialize;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::{Child, Command};
@@ -27,20 +26,40 @@ pub fn path_text(path: &Path) -> Result<String> {
     text.map_err(|path| anyhow!("rename {path:?}: it is not UTF-8"))
 }
 
-/// A loopback port that is reserved for one node, even while the node is dead.
+/// What a process is for. It is written in lower case, and is then also the name of its command.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum Role {
+    Collector,
+    Assembler,
+    Receiver,
+    Query,
+    Export,
+}
+
+/// A port that is reserved for one node, even while the node is dead.
 ///
 /// The socket is bound but not listening. The kernel then never hands the port to a process that
 /// asks for a free one, but lets the node bind it by number, because both set `SO_REUSEADDR`.
 pub struct Port {
-    address: SocketAddr,
+    pub address: SocketAddr,
     _socket: Option<TcpSocket>,
 }
 
 impl Port {
+    /// Reserves a free port on loopback.
     pub fn reserve() -> Result<Self> {
-        let socket = TcpSocket::new_v4().context("too many nodes; raise `ulimit -n`")?;
+        Self::reserve_at((Ipv4Addr::LOCALHOST, 0).into())
+            .context("cannot get a loopback port; if there are many nodes, raise `ulimit -n`")
+    }
+
+    /// Reserves `address`, or a free port on its host if its port is 0. This fails if another
+    /// program listens there.
+    pub fn reserve_at(address: SocketAddr) -> io::Result<Self> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into()).context("cannot get a loopback port")?;
+        socket.bind(address)?;
         // On systems other than Linux, holding the socket would prevent the node from binding the
         // port.
         let address = socket.local_addr()?;
@@ -60,15 +79,18 @@ pub struct Entry {
     pub role: Role,
     id: usize,
     pid: u32,
-    addr: SocketAddr,
-    /// Where it serves metrics, health and readiness.
-    pub metrics: SocketAddr,
+    /// Where it listens. Of a receiver's addresses, this is the first. An exporter has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    addr: Option<SocketAddr>,
+    /// Where it serves metrics, health and readiness. Readers of the store have no such port.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub metrics: Option<SocketAddr>,
     argv: Vec<String>,
 }
 
 pub struct Process {
     pub entry: Entry,
-    _ports: [Port; 2],
+    _ports: Vec<Port>,
     child: Option<Child>,
     started: Instant,
     restart_delay: Duration,
@@ -85,15 +107,22 @@ pub enum Event {
 }
 
 impl Process {
-    pub fn new(role: Role, id: usize, port: Port, flags: &[&str]) -> Result<Self> {
-        let program = path_text(&std::env::current_exe()?)?;
-        let head = [&program, role.name(), "--listen", &port.to_string()];
-        let metrics = Port::reserve()?;
-        let tail = ["--metrics", &metrics.to_string()];
-        let argv = head.iter().chain(flags).chain(&tail).map(|&word| word.to_owned()).collect();
+    /// A process that listens on `ports`, and has `words` on its command line as well.
+    pub fn new(role: Role, id: usize, mut ports: Vec<Port>, words: &[&str]) -> Result<Self> {
+        let mut argv = vec![path_text(&std::env::current_exe()?)?, role.to_string()];
+        let listen_flag = if role == Role::Receiver { "--listen-otlp" } else { "--listen" };
+        argv.extend(ports.iter().flat_map(|port| [listen_flag.into(), port.to_string()]));
+        argv.extend(words.iter().map(|&word| word.to_owned()));
+        let (addr, mut metrics) = (ports.first().map(|port| port.address), None);
+        if !matches!(role, Role::Query | Role::Export) {
+            let port = Port::reserve()?;
+            argv.extend(["--metrics".into(), port.to_string()]);
+            metrics = Some(port.address);
+            ports.push(port);
+        }
         Ok(Self {
-            entry: Entry { role, id, pid: 0, addr: port.address, metrics: metrics.address, argv },
-            _ports: [port, metrics],
+            entry: Entry { role, id, pid: 0, addr, metrics, argv },
+            _ports: ports,
             child: None,
             started: Instant::now(),
             restart_delay: Duration::ZERO,
@@ -119,8 +148,9 @@ impl Process {
 
     /// Returns when the node accepts connections, or has exited.
     pub async fn wait_until_listening(&mut self) {
+        let Some(address) = self.entry.addr else { return };
         while self.child.as_mut().is_some_and(|child| matches!(child.try_wait(), Ok(None))) {
-            if TcpStream::connect(self.entry.addr).await.is_ok() {
+            if TcpStream::connect(address).await.is_ok() {
                 return;
             }
             tokio::time::sleep(Duration::from_millis(5)).await;
@@ -152,7 +182,8 @@ impl Process {
         Ok(Event::RestartIsDue)
     }
 
-    /// Kills the node. It has nothing to save, and SIGKILL also stops a process that is paused.
+    /// Kills the node. It has nothing to save: even a receiver has stored all that it has
+    /// acknowledged. And SIGKILL also stops a process that is paused.
     pub async fn kill(&mut self) {
         if let Some(mut child) = self.child.take() {
             _ = child.kill().await;
@@ -162,6 +193,6 @@ impl Process {
 
 impl fmt::Display for Process {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} {}", self.entry.role.name(), self.entry.id)
+        write!(f, "{} {}", self.entry.role, self.entry.id)
     }
 }

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use etg_status::Role;
+use etg_status::words::several;
 use etg_store::Store;
 use futures::future::{join_all, select_all};
 use serde::Serialize;
@@ -12,7 +12,7 @@ use serde_json::json;
 use tokio::signal::unix::SignalKind;
 use tracing::{info, warn};
 
-use super::process::{Entry, Event, Process};
+use super::process::{Entry, Event, Process, Role};
 use crate::node::ending;
 
 const NODES_JSON: &str = "nodes.json";
@@ -36,8 +36,10 @@ impl Supervisor {
         Self { processes, run_dir: run_dir.into(), restarts }
     }
 
-    pub async fn run(&mut self, store: &Store) -> Result<Outcome> {
+    /// Runs the nodes until the work is done. `on_start` is called once they all listen.
+    pub async fn run(&mut self, store: &Store, on_start: impl FnOnce()) -> Result<Outcome> {
         self.start_all().await?;
+        on_start();
         let mut ended = std::pin::pin!(ending::ended(store));
         loop {
             let events = self.processes.iter_mut().map(|process| Box::pin(process.next_event()));
@@ -65,7 +67,7 @@ impl Supervisor {
         }
     }
 
-    /// Starts the collectors, and only then the assemblers, which would otherwise fail over from
+    /// Starts the collectors, and only then the others, because assemblers would fail over from
     /// collectors that are not listening yet.
     async fn start_all(&mut self) -> Result<()> {
         // The file of an earlier run would name processes that are gone.
@@ -79,8 +81,14 @@ impl Supervisor {
             }
         }
         self.write_nodes_json()?;
-        let (assemblers, list) = (self.processes.len() - collectors, self.nodes_json());
-        info!("{collectors} collectors and {assemblers} assemblers are up: {}", list.display());
+        let count = |role: Role| {
+            let count = self.processes.iter().filter(|it| it.entry.role == role).count();
+            (count > 0).then(|| several(count as u64, &role.to_string()))
+        };
+        let counts = [Role::Receiver, Role::Collector].into_iter().filter_map(count);
+        let first = counts.collect::<Vec<_>>().join(", ");
+        let (last, list) = (count(Role::Assembler).unwrap_or_default(), self.nodes_json());
+        info!("{first} and {last} are up: {}", list.display());
         Ok(())
     }
 
@@ -105,9 +113,10 @@ impl Supervisor {
     fn write_nodes_json(&self) -> Result<()> {
         let entries: Vec<_> = self.processes.iter().map(|process| &process.entry).collect();
         // In the form of Prometheus's `file_sd_configs`.
-        let targets = self.processes.iter().map(|process| {
+        let targets = self.processes.iter().filter_map(|process| {
             let Entry { role, metrics, .. } = process.entry;
-            json!({"targets": [metrics], "labels": {"role": role, "node": process.to_string()}})
+            let labels = json!({"role": role, "node": process.to_string()});
+            Some(json!({"targets": [metrics?], "labels": labels}))
         });
         self.replace("targets.json", &targets.collect::<Vec<_>>())?;
         self.replace(NODES_JSON, &entries)
