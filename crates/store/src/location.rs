@@ -26,6 +26,16 @@ pub enum Location {
 }
 
 impl Location {
+    /// The location called `name` within this one.
+    pub fn join(&self, name: &str) -> Self {
+        match self {
+            Self::Folder(root) => Self::Folder(root.join(name)),
+            Self::Bucket { bucket, prefix } => {
+                Self::Bucket { bucket: bucket.clone(), prefix: prefix.clone().join(name) }
+            }
+        }
+    }
+
     /// Opens the store without making a request. Returns `None` for a folder that does not exist.
     pub fn open(&self) -> Result<Option<Store>, StoreError> {
         match self {

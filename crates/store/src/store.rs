@@ -115,6 +115,11 @@ impl Store {
         Ok(Self { folder: Some(LocalFolder::new(root.canonicalize()?)), ..Self::new(objects) })
     }
 
+    /// The objects themselves, for the log of requests, which has a format of its own.
+    pub fn objects(&self) -> Arc<dyn ObjectStore> {
+        self.objects.clone()
+    }
+
     /// How long a reader should sleep between polls, when it has seen no new output for `quiet`.
     pub fn poll_interval(&self, quiet: Duration) -> Duration {
         match self.is_billed {

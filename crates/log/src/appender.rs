@@ -1,0 +1,174 @@
+//! Gathers concurrent requests into segments (group commit).
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use etg_core::otlp::RECORD_BYTES_MAX;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::log::Log;
+use crate::objects::blocking;
+use crate::segment::{Compression, REQUESTS_MAX, Request};
+use crate::unpack::{ZSTD_CONTENT_BYTES_MAX, ZSTD_WINDOW_LOG_MAX};
+use crate::writer::{AppendError, Writer};
+
+/// A write that takes longer fails its requests. OTLP clients give up after 10 s by default.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A segment takes no more requests once they decompress to this much. A cursor counts those bytes in 32 bits.
+const DECOMPRESSED_BYTES_MAX: usize = 256 << 20;
+/// What a request in the queue takes besides its body.
+const QUEUED_OVERHEAD_BYTES: usize = 256;
+const FOLDER_WRITE_INTERVAL: Duration = Duration::from_millis(5);
+const BUCKET_WRITE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What an [`Appender`] keeps to.
+#[derive(Clone, Copy, Debug)]
+pub struct AppendLimits {
+    /// Appends fail as [`AppendError::Full`] while all slots together hold this much above their floors.
+    ///
+    /// An appender learns of the others' writes only from time to time. So several of them can exceed
+    /// the limit by a sixteenth, plus one segment each.
+    pub log_bytes_max: u64,
+    /// The most that is queued or being written at once. Beyond it, [`Appender::append`] waits. A
+    /// segment takes no more requests once it has half of this.
+    pub queued_bytes_max: usize,
+    /// The least time between the starts of two writes, unless a segment fills up sooner. A longer time
+    /// means fewer requests to pay for, and later acknowledgements. By default it is 5 ms in a folder,
+    /// and 250 ms in a bucket.
+    pub write_interval: Option<Duration>,
+}
+
+impl Default for AppendLimits {
+    fn default() -> Self {
+        Self { log_bytes_max: u64::MAX, queued_bytes_max: 32 << 20, write_interval: None }
+    }
+}
+
+/// Appends requests to a log. Clones share one queue, and one write is in flight for all of them.
+#[derive(Clone, Debug)]
+pub struct Appender {
+    queue: mpsc::UnboundedSender<Queued>,
+    /// One permit for each byte that may be queued.
+    room: Arc<Semaphore>,
+    queued_bytes_max: usize,
+}
+
+struct Queued {
+    request: Request,
+    outcome: oneshot::Sender<Result<(), AppendError>>,
+    _room: OwnedSemaphorePermit,
+}
+
+impl Log {
+    /// Starts an appender on the current Tokio runtime. It writes to `preferred_slot`, which it adds to
+    /// the log if necessary, until it finds another appender writing there.
+    pub fn appender(&self, preferred_slot: u32, limits: AppendLimits) -> Appender {
+        let (queue, queued) = mpsc::unbounded_channel();
+        let writer = Writer::new(self.clone(), preferred_slot, limits.log_bytes_max);
+        let interval = limits.write_interval.unwrap_or(match self.objects.folder {
+            Some(_) => FOLDER_WRITE_INTERVAL,
+            None => BUCKET_WRITE_INTERVAL,
+        });
+        let queued_bytes_max = limits.queued_bytes_max.clamp(1, 1 << 30);
+        tokio::spawn(write_all(writer, queued, interval, queued_bytes_max / 2));
+        Appender { queue, room: Arc::new(Semaphore::new(queued_bytes_max)), queued_bytes_max }
+    }
+}
+
+impl Appender {
+    /// Returns `Ok` only once `request` is durable. If the future is dropped, or fails as
+    /// [`AppendError::Unavailable`], the request may or may not be in the log.
+    pub async fn append(&self, request: Request) -> Result<(), AppendError> {
+        assert!(
+            request.decompressed_bytes <= RECORD_BYTES_MAX,
+            "no reader could index this request"
+        );
+        let bytes = (request.body.len() + QUEUED_OVERHEAD_BYTES).min(self.queued_bytes_max);
+        let room = self.room.clone().acquire_many_owned(bytes as u32).await;
+        let (outcome, answer) = oneshot::channel();
+        let _room = room.expect("the semaphore is never closed");
+        // If the writing task has ended, this drops `outcome`, which is reported below.
+        _ = self.queue.send(Queued { request, outcome, _room });
+        answer.await.unwrap_or_else(|_| Err(AppendError::Unavailable("it is shutting down".into())))
+    }
+}
+
+/// Writes whatever is queued, until the last [`Appender`] is dropped.
+async fn write_all(
+    mut writer: Writer,
+    mut queue: mpsc::UnboundedReceiver<Queued>,
+    interval: Duration,
+    segment_bytes: usize,
+) {
+    let mut due = Instant::now();
+    while let Some(first) = queue.recv().await {
+        let mut batch = gather(first, &mut queue, due, segment_bytes).await;
+        // A client that has given up will send its request again, so storing it would store it twice.
+        batch.retain(|queued| !queued.outcome.is_closed());
+        if batch.is_empty() {
+            continue;
+        }
+        due = Instant::now() + interval;
+        let write = async {
+            let mut requests = Vec::with_capacity(batch.len());
+            for queued in &batch {
+                let request = with_small_window(queued.request.clone()).await;
+                requests
+                    .push(request.map_err(|error| AppendError::Unavailable(error.to_string()))?);
+            }
+            writer.write(&requests).await
+        };
+        let outcome = timeout(WRITE_TIMEOUT, write).await.unwrap_or_else(|_| {
+            Err(AppendError::Unavailable(format!("a write took over {WRITE_TIMEOUT:?}")))
+        });
+        for queued in batch {
+            _ = queued.outcome.send(outcome.clone());
+        }
+    }
+}
+
+/// Takes requests from `queue` until they fill a segment, or until it is empty and the write is `due`.
+async fn gather(
+    first: Queued,
+    queue: &mut mpsc::UnboundedReceiver<Queued>,
+    due: Instant,
+    segment_bytes: usize,
+) -> Vec<Queued> {
+    let (mut batch, mut next) = (Vec::new(), Some(first));
+    let (mut stored_bytes, mut decompressed_bytes) = (0, 0);
+    while let Some(queued) = next.take() {
+        stored_bytes += queued.request.body.len();
+        decompressed_bytes += queued.request.decompressed_bytes;
+        batch.push(queued);
+        let is_full = batch.len() == REQUESTS_MAX
+            || stored_bytes >= segment_bytes
+            || decompressed_bytes >= DECOMPRESSED_BYTES_MAX;
+        next = match is_full {
+            true => None,
+            false if Instant::now() >= due => queue.try_recv().ok(),
+            false => timeout_at(due, queue.recv()).await.ok().flatten(),
+        };
+    }
+    batch
+}
+
+/// Compresses a large zstd request anew. Its sender chose the window, which every reader would have to
+/// hold in memory, and the smallest collector has no room for that beside the request itself.
+async fn with_small_window(request: Request) -> io::Result<Request> {
+    if request.compression != Compression::Zstd
+        || request.decompressed_bytes <= ZSTD_CONTENT_BYTES_MAX
+    {
+        return Ok(request);
+    }
+    blocking(move || {
+        let mut decoder = zstd::Decoder::with_buffer(&request.body[..])?;
+        decoder.window_log_max(ZSTD_WINDOW_LOG_MAX)?;
+        let content = io::Read::take(decoder, request.decompressed_bytes as u64);
+        // Level 1 has a window of 512 KiB.
+        let body = zstd::encode_all(content, 1)?.into();
+        Ok(Request { body, ..request })
+    })
+    .await
+}

@@ -1,0 +1,85 @@
+//! Which slots exist, and below which number each may have been deleted.
+//!
+//! A floor is an empty object whose name has all the information, so one listing reads the floors of
+//! all slots. The highest floor of a slot counts. A leader that has been replaced can thus add a lower
+//! floor, but can never lower the one that counts, as it could by overwriting an object.
+//!
+//! A floor is deleted only after a higher one was created, and a listing cannot miss both. A bucket lists
+//! in ascending order, so the higher one is still ahead when the lower one is found missing. A local file
+//! system returns a directory of this size in a single system call.
+
+use etg_core::Offset;
+use etg_store::StoreError;
+
+use crate::objects::Objects;
+
+/// A log has at most this many slots.
+pub const SLOTS_MAX: u32 = 256;
+const DIRECTORY: &str = "floors";
+/// Sorts after the name of every floor.
+const ALL: &str = "~";
+
+/// A point between two segments of a slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mark {
+    /// The number of the segment after it.
+    pub segment: Offset,
+    /// The size of all segments that the slot has ever had before it.
+    pub total_bytes: u64,
+}
+
+/// The floor of each slot, at some time during [`Floors::read`].
+#[derive(Clone, Debug, Default)]
+pub struct Floors(Vec<Mark>);
+
+impl Floors {
+    /// Fails if there are none. A log is created with one slot, so it must have been removed or unmounted.
+    pub async fn read(objects: &Objects) -> Result<Self, StoreError> {
+        let floors = Self::highest(&objects.list(DIRECTORY, ALL).await?);
+        if floors.0.is_empty() {
+            return Err(StoreError::Unavailable("its log is gone, or is not mounted".into()));
+        }
+        Ok(floors)
+    }
+
+    fn highest(names: &[String]) -> Self {
+        let mut floors = Vec::new();
+        for (slot, floor) in names.iter().filter_map(|name| parse(name)) {
+            floors.resize(floors.len().max(slot as usize + 1), Mark::default());
+            floors[slot as usize] = floor.max(floors[slot as usize]);
+        }
+        Self(floors)
+    }
+
+    /// Durably records that `slot` exists, and that its floor is at least `floor`.
+    pub async fn record(objects: &Objects, slot: u32, floor: Mark) -> Result<(), StoreError> {
+        let name = format!("{DIRECTORY}/{slot:03}-{:012}-{}", floor.segment, floor.total_bytes);
+        objects.ensure(&name.into(), Default::default()).await
+    }
+
+    /// Deletes all but the highest floor of each slot, and returns those that remain, which are durable.
+    pub async fn prune(objects: &Objects) -> Result<Self, StoreError> {
+        let mut names = objects.list(DIRECTORY, ALL).await?;
+        let floors = Self::highest(&names);
+        // Another leader may have linked one of these floors, and not have synced it yet.
+        objects.make_durable(&format!("{DIRECTORY}/{ALL}").into()).await?;
+        names.retain(|name| parse(name).is_some_and(|(slot, floor)| floor < floors.of(slot)));
+        objects.delete(DIRECTORY, names).await?;
+        Ok(floors)
+    }
+
+    pub fn slot_count(&self) -> u32 {
+        self.0.len() as u32
+    }
+
+    pub fn of(&self, slot: u32) -> Mark {
+        self.0.get(slot as usize).copied().unwrap_or_default()
+    }
+}
+
+fn parse(name: &str) -> Option<(u32, Mark)> {
+    let (slot, rest) = name.split_once('-')?;
+    let (segment, total_bytes) = rest.split_once('-')?;
+    let floor = Mark { segment: segment.parse().ok()?, total_bytes: total_bytes.parse().ok()? };
+    Some((slot.parse().ok().filter(|&slot| slot < SLOTS_MAX)?, floor))
+}

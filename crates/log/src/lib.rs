@@ -1,0 +1,47 @@
+//! A durable, replayable log of OTLP requests, in a folder or a bucket.
+//!
+//! Receivers write to it through an [`Appender`], collectors read it as a [`LogSource`], and the leader
+//! deletes what no window needs any more with [`Log::trim`]. There is no server, lease or replication:
+//! all coordination rests on creating an object only if it is absent.
+//!
+//! The log consists of numbered *slots*, which are to the engine what a topic's partitions are. A slot
+//! is a series of immutable *segments*, numbered from 0 without gaps, and a segment holds the requests
+//! of one write, still compressed. A slot's *floor* is the lowest segment number that is still in use.
+//!
+//! | Object | Holds |
+//! |---|---|
+//! | `id` | A random number, which the store's manifest repeats |
+//! | `segments/S/N` | Segment N of slot S |
+//! | `floors/S-N-BYTES` | Nothing. Its name says that slot S exists, that its floor is at least N, and how large the segments below N were |
+//!
+//! # Invariants
+//!
+//! 1. **A request is acknowledged only once its segment is durable**, and its slot is listed in `floors`.
+//! 2. **Segment N+1 is written only after N was seen to exist.** A write with an unknown outcome is
+//!    settled by reading the segment back. So a slot has no gaps, and its end is the first missing number.
+//! 3. **Any appender may write to any slot.** One that loses the race for a number moves to the next
+//!    slot. So an appender that is dead or paused blocks nobody.
+//! 4. **Ends come from the objects, never from appenders**, and count only segments that are durable.
+//! 5. **A floor is recorded before anything below it is deleted, and floors only rise.** Deleting a
+//!    segment makes its number free again, so a process that has slept may find it missing, or may even
+//!    create it. Whoever has created a segment or found one missing therefore reads the floor
+//!    *afterwards*, and disregards the result if the number is below the floor.
+//! 6. **The segment just below the floor is kept**, so a slot always has its newest segment. Its header
+//!    has the running total of bytes from which the next segment's is computed.
+
+mod appender;
+mod floors;
+mod log;
+mod objects;
+mod reader;
+mod segment;
+mod source;
+mod unpack;
+mod writer;
+
+pub use appender::{AppendLimits, Appender};
+pub use floors::SLOTS_MAX;
+pub use log::Log;
+pub use segment::{Compression, Request};
+pub use source::LogSource;
+pub use writer::AppendError;

@@ -1,0 +1,148 @@
+//! The [`Log`] handle: creating a log, finding where its slots end, and deleting old segments.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use etg_core::Offset;
+use etg_store::{Location, StoreError};
+use futures::future::try_join_all;
+use object_store::ObjectStore;
+
+use crate::floors::{Floors, Mark};
+use crate::objects::Objects;
+use crate::segment::{self, HEADER_BYTES_MAX, Header};
+
+const ID: &str = "id";
+
+/// A handle on a log. It is cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Log {
+    pub(crate) objects: Objects,
+}
+
+impl Log {
+    /// Opens the log at `location` without making a request. A folder must exist.
+    pub fn open(location: &Location) -> Result<Self, StoreError> {
+        let missing = || StoreError::Unavailable(format!("there is no log in {location}"));
+        let store = location.open()?.ok_or_else(missing)?.objects();
+        let folder = match location {
+            Location::Folder(root) => Some(root.clone()),
+            Location::Bucket { .. } => None,
+        };
+        Ok(Self { objects: Objects { store, folder } })
+    }
+
+    /// A log on `store`, whose writes must be durable once they are visible, and whose listings must be
+    /// in ascending order.
+    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+        Self { objects: Objects { store, folder: None } }
+    }
+
+    /// Makes a log with one empty slot and the ID `id`, unless there is a log already. Returns the ID
+    /// that it has afterwards.
+    pub async fn initialise(&self, id: u64) -> Result<u64, StoreError> {
+        Floors::record(&self.objects, 0, Mark::default()).await?;
+        self.objects.ensure(&ID.into(), format!("{id:016x}\n").into()).await?;
+        self.id().await?.ok_or_else(|| damaged(ID))
+    }
+
+    /// The ID that tells this log from all others, or `None` if it was never initialised.
+    pub async fn id(&self) -> Result<Option<u64>, StoreError> {
+        let Some(text) = self.objects.read(&ID.into(), 0..16).await? else { return Ok(None) };
+        let id = str::from_utf8(&text).ok().and_then(|text| u64::from_str_radix(text, 16).ok());
+        id.map(Some).ok_or_else(|| damaged(ID))
+    }
+
+    /// For each slot, the numbers of its segments from its floor to its end.
+    pub async fn extents(&self) -> Result<Vec<Range<Offset>>, StoreError> {
+        let floors = Floors::read(&self.objects).await?;
+        let slots = 0..floors.slot_count();
+        let known = slots.clone().map(|slot| (slot, floors.of(slot).segment)).collect();
+        let (ends, floors) = self.find_ends(known).await?;
+        Ok(slots.zip(ends).map(|(slot, end)| floors.of(slot).segment..end).collect())
+    }
+
+    /// Raises each slot's floor to its number in `needed_from`, and deletes the segments below it, except
+    /// for the newest of them. Any number of processes may do this at once, and may die at any point.
+    pub async fn trim(&self, needed_from: &[Offset]) -> Result<(), StoreError> {
+        let floors = Floors::read(&self.objects).await?;
+        let rising = (0..).zip(needed_from).filter(|&(slot, &it)| it > floors.of(slot).segment);
+        try_join_all(rising.map(|(slot, &segment)| async move {
+            // If the segment before it is gone, another process has raised the floor further.
+            let Some(floor) = self.mark(slot, segment).await? else { return Ok(()) };
+            Floors::record(&self.objects, slot, floor).await
+        }))
+        .await?;
+        let floors = Floors::prune(&self.objects).await?;
+        let delete = |slot| self.delete_below(slot, floors.of(slot).segment.saturating_sub(1));
+        try_join_all((0..floors.slot_count()).map(delete)).await.map(drop)
+    }
+
+    /// Goes by a listing, so that it also finds what killed or late writers have left behind.
+    async fn delete_below(&self, slot: u32, segment: Offset) -> Result<(), StoreError> {
+        let directory = segment::directory(slot);
+        let names = self.objects.list(&directory, &segment::file_name(segment)).await?;
+        self.objects.delete(&directory, names).await
+    }
+
+    /// Finds the ends of some slots, given for each a number that it is known to have reached. Every
+    /// segment that existed before the call lies before its slot's end. The floors that are returned
+    /// were read last, so they also count every slot that existed before the call.
+    pub(crate) async fn find_ends(
+        &self,
+        mut known: Vec<(u32, Offset)>,
+    ) -> Result<(Vec<Offset>, Floors), StoreError> {
+        loop {
+            let searches = known.iter().map(|&(slot, from)| self.first_missing(slot, from));
+            let ends = try_join_all(searches).await?;
+            let floors = Floors::read(&self.objects).await?;
+            // A number below the floor may be missing because it was deleted, and is then not the end.
+            if known.iter().zip(&ends).all(|(&(slot, _), &end)| end >= floors.of(slot).segment) {
+                return Ok((ends, floors));
+            }
+            for ((slot, from), end) in known.iter_mut().zip(ends) {
+                *from = end.max(floors.of(*slot).segment);
+            }
+        }
+    }
+
+    /// An exponential search from `known`, and then a binary search. It takes one request if nothing is new.
+    async fn first_missing(&self, slot: u32, known: Offset) -> Result<Offset, StoreError> {
+        let (mut present_below, mut missing) = (known, None);
+        while missing != Some(present_below) {
+            let leap = present_below + (present_below - known).saturating_sub(2);
+            let probe = missing.map_or(leap, |missing| u64::midpoint(present_below, missing));
+            if self.objects.exists(&segment::name(slot, probe)).await? {
+                present_below = probe + 1;
+            } else {
+                missing = Some(probe);
+            }
+        }
+        Ok(present_below)
+    }
+
+    /// The point before `segment`, or `None` if the segment before that point is missing.
+    pub(crate) async fn mark(
+        &self,
+        slot: u32,
+        segment: Offset,
+    ) -> Result<Option<Mark>, StoreError> {
+        let Some(previous) = segment.checked_sub(1) else { return Ok(Some(Mark::default())) };
+        let header = self.header(slot, previous).await?;
+        Ok(header.map(|header| Mark { segment, total_bytes: header.total_bytes }))
+    }
+
+    pub(crate) async fn header(
+        &self,
+        slot: u32,
+        segment: Offset,
+    ) -> Result<Option<Header>, StoreError> {
+        let name = segment::name(slot, segment);
+        let start = self.objects.read(&name, 0..HEADER_BYTES_MAX as u64).await?;
+        start.map(|start| Header::decode(&start).ok_or_else(|| damaged(name.as_ref()))).transpose()
+    }
+}
+
+fn damaged(name: &str) -> StoreError {
+    StoreError::Damaged { object: format!("the log's {name}"), defect: "damaged" }
+}

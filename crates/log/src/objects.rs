@@ -1,0 +1,120 @@
+//! The few operations on objects that the log needs, alike for a folder and a bucket.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use etg_store::StoreError;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+
+#[derive(Clone, Debug)]
+pub struct Objects {
+    pub store: Arc<dyn ObjectStore>,
+    /// Set if the objects are files. A file can be seen before it is durable, unlike an object in a bucket.
+    pub folder: Option<PathBuf>,
+}
+
+impl Objects {
+    /// Creates `name` if it is absent, and returns whether this call is known to have done so. `false`
+    /// does not prove that the object exists, because S3 answers alike while another write is under way.
+    pub async fn create(&self, name: &Path, content: PutPayload) -> Result<bool, StoreError> {
+        match self.store.put_opts(name, content, PutMode::Create.into()).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Makes sure that `name` exists durably, whoever has created it.
+    pub async fn ensure(&self, name: &Path, content: PutPayload) -> Result<(), StoreError> {
+        if !self.create(name, content).await? && !self.exists(name).await? {
+            return Err(StoreError::Unavailable(format!("writes of {name} collided")));
+        }
+        self.make_durable(name).await
+    }
+
+    pub async fn exists(&self, name: &Path) -> Result<bool, StoreError> {
+        Ok(if_found(self.store.head(name).await)?.is_some())
+    }
+
+    /// Reads as much of `range` as the object has, or returns `None` if there is no such object.
+    pub async fn read(&self, name: &Path, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
+        let options = object_store::GetOptions::new().with_range(Some(range));
+        if_found(async { self.store.get_opts(name, options).await?.bytes().await }.await)
+    }
+
+    /// Makes an object that is visible survive a loss of power, with all others in its directory. Its
+    /// writer synced the bytes before linking them, but may not have synced the directories yet.
+    pub async fn make_durable(&self, name: &Path) -> Result<(), StoreError> {
+        let Some(root) = &self.folder else { return Ok(()) };
+        let (file, levels) = (root.join(name.as_ref()), name.parts().count());
+        let sync = move || {
+            file.ancestors().skip(1).take(levels).try_for_each(|it| File::open(it)?.sync_all())
+        };
+        Ok(blocking(sync).await?)
+    }
+
+    /// The names in `directory` that sort before `limit`, in no particular order.
+    ///
+    /// In a folder this reads only the directory. The listing of `object_store` would then look at each
+    /// file, and leave out those that were deleted in between, so that it could miss both an old floor
+    /// and the one that replaces it. It would also hide the staging files of killed writers.
+    pub async fn list(&self, directory: &str, limit: &str) -> Result<Vec<String>, StoreError> {
+        let Some(root) = &self.folder else {
+            // A bucket lists in ascending order, so the pages after `limit` are never requested.
+            let objects = self.store.list(Some(&directory.into()));
+            let names = objects.map_ok(|it| it.location.filename().unwrap_or_default().to_owned());
+            let names = names.try_take_while(|name| future::ok(name.as_str() < limit));
+            return Ok(names.try_collect().await?);
+        };
+        let directory = root.join(directory);
+        let list = move || {
+            let name = |entry: std::fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+            std::fs::read_dir(directory)?.map(|entry| entry.map(name)).collect()
+        };
+        let mut names: Vec<String> = match blocking(list).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            names => names?,
+        };
+        names.retain(|name| name.as_str() < limit);
+        Ok(names)
+    }
+
+    /// Deletes those of `names` in `directory` that exist.
+    pub async fn delete(&self, directory: &str, names: Vec<String>) -> Result<(), StoreError> {
+        let Some(root) = &self.folder else {
+            let directory = Path::from(directory);
+            let names = names.into_iter().map(move |name| Ok(directory.clone().join(name)));
+            let mut deletions = self.store.delete_stream(stream::iter(names).boxed());
+            while let Some(deletion) = deletions.next().await {
+                if_found(deletion)?;
+            }
+            return Ok(());
+        };
+        let directory = root.join(directory);
+        let remove = move |name| match std::fs::remove_file(directory.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        };
+        Ok(blocking(move || names.into_iter().try_for_each(remove)).await?)
+    }
+}
+
+pub async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}
+
+fn if_found<T>(result: object_store::Result<T>) -> Result<Option<T>, StoreError> {
+    match result {
+        Ok(value) => Ok(Some(value)),
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}

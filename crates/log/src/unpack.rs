@@ -1,0 +1,148 @@
+//! Turns one stored request into a record, piece by piece, so that neither is ever held whole.
+
+use std::io::{self, BufRead, Read};
+
+use bytes::{Buf, Bytes};
+use etg_source::{Change, SourceError};
+use flate2::bufread::MultiGzDecoder;
+
+use crate::segment::{Compression, Entry, LENGTH_BYTES};
+
+/// A zstd decoder touches its window only as far as it has decompressed. So a request of up to this size
+/// may have any window, and appenders give larger requests a small one.
+pub const ZSTD_CONTENT_BYTES_MAX: usize = 4 << 20;
+/// The largest window that the library takes.
+pub const ZSTD_WINDOW_LOG_MAX: u32 = 30;
+
+/// The stored bytes of a request that were fetched and not yet decompressed. When they run out before the
+/// request does, reading fails with `WouldBlock`, from which both decoders can resume.
+#[derive(Default)]
+struct Input {
+    piece: Bytes,
+    /// How many stored bytes come after `piece`.
+    missing_bytes: usize,
+}
+
+impl BufRead for Input {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        match self.piece.is_empty() && self.missing_bytes > 0 {
+            true => Err(io::ErrorKind::WouldBlock.into()),
+            false => Ok(&self.piece),
+        }
+    }
+
+    fn consume(&mut self, bytes: usize) {
+        self.piece.advance(bytes);
+    }
+}
+
+impl Read for Input {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.fill_buf()?.read(buffer)?;
+        self.consume(bytes);
+        Ok(bytes)
+    }
+}
+
+enum Decoder {
+    Plain(Input),
+    Gzip(Box<MultiGzDecoder<Input>>),
+    Zstd(zstd::Decoder<'static, Input>),
+}
+
+/// A request that is being read as a record: its length, and then its decompressed body.
+pub struct Unpacker {
+    entry: Entry,
+    decoder: Decoder,
+    /// Of the stored bytes that were fed so far.
+    checksum: u32,
+    /// How many bytes of the record were produced so far.
+    produced_bytes: usize,
+    /// Set once the decoder has failed. Whether the segment is damaged is known only at the request's end.
+    failure: Option<io::Error>,
+}
+
+impl Unpacker {
+    pub fn new(entry: Entry) -> io::Result<Self> {
+        let input = Input { piece: Bytes::new(), missing_bytes: entry.stored_bytes as usize };
+        let decoder = match entry.compression {
+            Compression::None => Decoder::Plain(input),
+            Compression::Gzip => Decoder::Gzip(Box::new(MultiGzDecoder::new(input))),
+            Compression::Zstd => {
+                let mut decoder = zstd::Decoder::with_buffer(input)?;
+                decoder.window_log_max(ZSTD_WINDOW_LOG_MAX)?;
+                Decoder::Zstd(decoder)
+            }
+        };
+        Ok(Self { entry, decoder, checksum: 0, produced_bytes: 0, failure: None })
+    }
+
+    fn input(&mut self) -> &mut Input {
+        match &mut self.decoder {
+            Decoder::Plain(input) => input,
+            Decoder::Gzip(decoder) => decoder.get_mut(),
+            Decoder::Zstd(decoder) => decoder.get_mut(),
+        }
+    }
+
+    /// How many of the request's stored bytes are yet to be fed.
+    pub fn missing_bytes(&mut self) -> usize {
+        self.input().missing_bytes
+    }
+
+    /// Takes the next stored bytes of the request. Call it only after [`Self::read`] has returned 0.
+    pub fn feed(&mut self, piece: Bytes) {
+        self.checksum = crc32c::crc32c_append(self.checksum, &piece);
+        let input = self.input();
+        input.missing_bytes -= piece.len();
+        input.piece = piece;
+    }
+
+    /// Whether the decoder has nothing more to give, so that only [`Self::finish`] is left.
+    pub fn is_exhausted(&self) -> bool {
+        self.failure.is_some() || self.produced_bytes == record_bytes(&self.entry)
+    }
+
+    /// Fills the start of `buffer`, which is not empty. Returns 0 if it must be fed first, or is exhausted.
+    pub fn read(&mut self, buffer: &mut [u8]) -> usize {
+        if self.is_exhausted() {
+            return 0;
+        }
+        let room = buffer.len().min(record_bytes(&self.entry) - self.produced_bytes);
+        let (buffer, length) = (&mut buffer[..room], self.entry.decompressed_bytes.to_be_bytes());
+        let result = match &mut self.decoder {
+            _ if self.produced_bytes < LENGTH_BYTES => {
+                (&length[self.produced_bytes..]).read(buffer)
+            }
+            Decoder::Plain(input) => input.read(buffer),
+            Decoder::Gzip(decoder) => decoder.read(buffer),
+            Decoder::Zstd(decoder) => decoder.read(buffer),
+        };
+        match result {
+            Ok(0) => self.failure = Some(io::ErrorKind::UnexpectedEof.into()),
+            Ok(bytes) => {
+                self.produced_bytes += bytes;
+                return bytes;
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Err(error) => self.failure = Some(error),
+        }
+        0
+    }
+
+    /// Says whether the record was right. All stored bytes must have been fed.
+    pub fn finish(self) -> Result<(), SourceError> {
+        match self.failure {
+            _ if self.checksum != self.entry.checksum => Err(Change::Replaced.into()),
+            Some(error) => {
+                Err(SourceError::Unavailable(format!("a request cannot be decompressed: {error}")))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// The size of a request as a record.
+pub fn record_bytes(entry: &Entry) -> usize {
+    LENGTH_BYTES + entry.decompressed_bytes as usize
+}

@@ -1,0 +1,210 @@
+//! Writes one segment at a time: chooses the slot, settles unknown outcomes, and keeps the size limit.
+
+use std::time::Duration;
+
+use etg_store::StoreError;
+use futures::future::try_join_all;
+use object_store::PutPayload;
+use tokio::time::{Instant, sleep};
+use tracing::info;
+
+use crate::floors::{Floors, Mark, SLOTS_MAX};
+use crate::log::Log;
+use crate::segment::{self, Request, WriteId};
+
+/// How often a segment is sent while each attempt fails and the segment is then found missing.
+const ATTEMPTS_MAX: u32 = 3;
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(50);
+/// While the log is full, its size is measured again no more often than this.
+const FULL_INTERVAL: Duration = Duration::from_secs(1);
+/// Between two measurements of the log's size, all writers together add at most its limit divided by this.
+const MEASUREMENTS_PER_LIMIT: u64 = 16;
+
+/// Why a request was not acknowledged. In each case the client should send it again later.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AppendError {
+    /// The log has reached its size limit. The request was not stored.
+    #[error("the log has reached its size limit")]
+    Full,
+    /// The log could not be written. The request may have been stored nevertheless.
+    #[error("the log cannot be written: {0}")]
+    Unavailable(String),
+}
+
+impl AppendError {
+    /// How long the client should wait before it tries again.
+    pub fn retry_after(&self) -> Duration {
+        match self {
+            Self::Full => Duration::from_secs(5),
+            Self::Unavailable(_) => Duration::from_secs(1),
+        }
+    }
+}
+
+impl From<StoreError> for AppendError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Unavailable(reason) => Self::Unavailable(reason),
+            error => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+/// The writing end of one appender. Its futures may be dropped at any point: a write that lands later is
+/// found by the next one, which tries the same number.
+pub struct Writer {
+    log: Log,
+    log_bytes_max: u64,
+    id: WriteId,
+    slot: u32,
+    /// Where this writer's next segment goes, or `None` if it must first look for the slot's end.
+    next: Option<Mark>,
+    floors: Floors,
+    /// The end of each slot when the size was last measured. That of this writer's slot is kept current.
+    ends: Vec<Mark>,
+    measured_at: Option<Instant>,
+    /// What this writer has added since then.
+    unmeasured_bytes: u64,
+}
+
+impl Writer {
+    pub fn new(log: Log, slot: u32, log_bytes_max: u64) -> Self {
+        Self {
+            log,
+            log_bytes_max,
+            id: WriteId { writer: fastrand::u64(..), write: 0 },
+            slot: slot % SLOTS_MAX,
+            next: None,
+            floors: Floors::default(),
+            ends: Vec::new(),
+            measured_at: None,
+            unmeasured_bytes: 0,
+        }
+    }
+
+    /// Stores `requests` as one segment, and returns once that is durable and certain to be read.
+    pub async fn write(&mut self, requests: &[Request]) -> Result<(), AppendError> {
+        let bytes = segment::size(requests);
+        self.check_room(bytes).await?;
+        loop {
+            let at = match self.next {
+                Some(next) => next,
+                None => self.join_slot().await?,
+            };
+            let after = Mark { segment: at.segment + 1, total_bytes: at.total_bytes + bytes };
+            self.id.write += 1;
+            let winner =
+                self.create(at, segment::encode(self.id, after.total_bytes, requests)).await?;
+            if winner != self.id {
+                // If the winner is a write that this writer had given up on, the slot is not contested.
+                self.next = None;
+                if winner.writer != self.id.writer {
+                    let contested = self.slot;
+                    self.slot = (contested + 1) % SLOTS_MAX;
+                    info!(
+                        "another receiver writes to slot {contested}; moving to slot {}",
+                        self.slot
+                    );
+                }
+                continue;
+            }
+            (self.next, self.ends[self.slot as usize]) = (Some(after), after);
+            self.unmeasured_bytes += bytes;
+            self.floors = Floors::read(&self.log.objects).await?;
+            if at.segment >= self.floors.of(self.slot).segment {
+                return Ok(());
+            }
+            // The number may have been free only because its segment was deleted. Nobody would read
+            // what was just written, and the next trim deletes it.
+            self.next = None;
+            return Err(AppendError::Unavailable(
+                "this receiver has fallen behind the deletion of old segments".into(),
+            ));
+        }
+    }
+
+    /// Makes sure that readers know of this writer's slot, and finds its end.
+    async fn join_slot(&mut self) -> Result<Mark, StoreError> {
+        // This fails if the log is gone. Recording the slot would then begin a log that nobody reads.
+        Floors::read(&self.log.objects).await?;
+        Floors::record(&self.log.objects, self.slot, Mark::default()).await?;
+        self.measure().await?;
+        let vanished = || StoreError::Unavailable(format!("slot {} is not listed", self.slot));
+        Ok(*self.next.insert(*self.ends.get(self.slot as usize).ok_or_else(vanished)?))
+    }
+
+    /// Tries to create the segment after `at`, and returns which write has created it. If that is this
+    /// write, the segment is durable.
+    async fn create(&self, at: Mark, content: PutPayload) -> Result<WriteId, StoreError> {
+        let (objects, name) = (&self.log.objects, segment::name(self.slot, at.segment));
+        let mut failure = StoreError::Unavailable(format!("writes of {name} collided"));
+        for attempt in 0..ATTEMPTS_MAX {
+            if attempt > 0 {
+                sleep(ATTEMPT_INTERVAL).await;
+            }
+            match objects.create(&name, content.clone()).await {
+                Ok(true) if !self.may_have_new_directory() => return Ok(self.id),
+                Ok(_) => {}
+                Err(error) => failure = error,
+            }
+            // Even a refusal may be the answer to a retry of this very write, whose first answer was lost.
+            if let Some(header) = self.log.header(self.slot, at.segment).await? {
+                objects.make_durable(&name).await?;
+                return Ok(header.id);
+            }
+        }
+        Err(failure)
+    }
+
+    /// Creating a file syncs its own directory. The directories above it may have been made by a process
+    /// that died before it synced them, so the first write after each measurement syncs those too.
+    fn may_have_new_directory(&self) -> bool {
+        self.log.objects.folder.is_some() && self.unmeasured_bytes == 0
+    }
+
+    /// Fails if `bytes` more would take the log beyond its limit. An empty log takes any segment, so
+    /// that a limit below the size of a request cannot refuse it for ever.
+    async fn check_room(&mut self, bytes: u64) -> Result<(), AppendError> {
+        let has_room = |writer: &Self| {
+            let size = writer.size();
+            size == 0 || size.saturating_add(bytes) <= writer.log_bytes_max
+        };
+        let slots = u64::from(self.floors.slot_count().max(1));
+        let is_due = match self.measured_at {
+            None => true,
+            Some(at) if !has_room(self) => {
+                self.unmeasured_bytes > 0 || at.elapsed() >= FULL_INTERVAL
+            }
+            Some(_) => self.unmeasured_bytes >= self.log_bytes_max / MEASUREMENTS_PER_LIMIT / slots,
+        };
+        if is_due {
+            self.measure().await?;
+        }
+        if has_room(self) { Ok(()) } else { Err(AppendError::Full) }
+    }
+
+    /// The size of all segments from the floors on, as far as this writer knows.
+    fn size(&self) -> u64 {
+        let of_slot = |(slot, end): (u32, &Mark)| {
+            end.total_bytes.saturating_sub(self.floors.of(slot).total_bytes)
+        };
+        (0..).zip(&self.ends).map(of_slot).sum()
+    }
+
+    /// Reads the floor and the end of every slot.
+    async fn measure(&mut self) -> Result<(), StoreError> {
+        let floors = Floors::read(&self.log.objects).await?;
+        let known = |slot: u32| {
+            let end = self.ends.get(slot as usize).copied().unwrap_or_default();
+            (slot, end.segment.max(floors.of(slot).segment))
+        };
+        let (ends, floors) =
+            self.log.find_ends((0..floors.slot_count()).map(known).collect()).await?;
+        let marks =
+            try_join_all((0..).zip(ends).map(|(slot, end)| self.log.mark(slot, end))).await?;
+        let deleted = || StoreError::Unavailable("the newest segment of a slot is missing".into());
+        self.ends = marks.into_iter().collect::<Option<_>>().ok_or_else(deleted)?;
+        (self.floors, self.measured_at, self.unmeasured_bytes) = (floors, Some(Instant::now()), 0);
+        Ok(())
+    }
+}
