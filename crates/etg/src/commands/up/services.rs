@@ -1,0 +1,176 @@
+//! What `etg up` runs besides collectors and assemblers: OTLP receivers, the page, and an exporter.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+
+use anyhow::{Result, anyhow, ensure};
+use etg_store::Location;
+
+use super::process::{Port, Process, Role, path_text};
+use crate::commands::export;
+use crate::commands::receiver::{AccessFlags, listen_address};
+use crate::terminal::{BOLD, DIM};
+
+/// The ports on which OpenTelemetry's SDKs expect gRPC and HTTP. A receiver takes both on either.
+const OTLP_PORTS: [u16; 2] = [4317, 4318];
+/// Jaeger's port, which Grafana and others expect.
+const PAGE_PORT: u16 = 16686;
+
+#[derive(clap::Args)]
+pub struct ServiceFlags {
+    /// Start a receiver that takes OTLP here, over both gRPC and HTTP. May be repeated. --streams then
+    /// says where to keep the log of requests, if not with the store [default without --streams:
+    /// 127.0.0.1:4317 and 127.0.0.1:4318]
+    #[arg(long, value_name = "HOST:PORT", value_parser = listen_address)]
+    pub listen_otlp: Vec<SocketAddr>,
+    /// Serve the page and Jaeger's API at this loopback address [default without --store: 127.0.0.1:16686]
+    #[arg(long, value_name = "HOST:PORT", value_parser = listen_address)]
+    page: Option<SocketAddr>,
+    /// Also send the error traces to this OTLP endpoint, such as http://localhost:14317. It takes the
+    /// OTEL_EXPORTER_OTLP_* variables of `etg export otlp`, and uses gRPC unless those say otherwise
+    #[arg(long, value_name = "URL", value_parser = export::url)]
+    forward_to: Option<String>,
+    #[command(flatten)]
+    access: AccessFlags,
+}
+
+/// The services of one run, with their ports reserved.
+pub struct Services<'a> {
+    flags: &'a ServiceFlags,
+    /// The ports of each receiver.
+    receivers: Vec<Vec<Port>>,
+    page: Option<Port>,
+}
+
+/// The flags that `etg up` passes on to the services.
+pub struct Inherited<'a> {
+    pub store: &'a str,
+    pub run_dir: &'a Path,
+    pub for_receivers: &'a [String],
+    pub for_page: &'a [String],
+}
+
+impl ServiceFlags {
+    /// Reserves the ports, so that a taken one is reported before anything is created or started.
+    /// The arguments say whether a receiver and a page are wanted even if no flag asks for them.
+    pub fn reserve(&self, wants_receiver: bool, wants_page: bool) -> Result<Services<'_>> {
+        let on_loopback = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+        let receivers = match &self.listen_otlp[..] {
+            [] if wants_receiver => vec![OTLP_PORTS.map(on_loopback).to_vec()],
+            addresses => addresses.iter().map(|&address| vec![address]).collect(),
+        };
+        let page = self.page.or(wants_page.then(|| on_loopback(PAGE_PORT)));
+        self.access.check(&receivers.concat())?;
+        ensure!(
+            page.is_none_or(|address| address.ip().is_loopback()),
+            "--page must be on loopback; to share the page, run `etg query` with TLS and a token"
+        );
+        // Reservations do not exclude each other, so this would otherwise show only as a dying node.
+        let all: Vec<_> = receivers.iter().flatten().chain(&page).collect();
+        for (index, address) in all.iter().enumerate().filter(|(_, it)| it.port() != 0) {
+            ensure!(!all[..index].contains(address), "{address} is given twice");
+        }
+        let reserve_all = |addresses: Vec<_>| {
+            addresses.into_iter().map(|it| reserve(it, "--listen-otlp")).collect::<Result<_>>()
+        };
+        let services = Services {
+            flags: self,
+            receivers: receivers.into_iter().map(reserve_all).collect::<Result<_>>()?,
+            page: page.map(|address| reserve(address, "--page")).transpose()?,
+        };
+        ensure!(
+            !services.forwards_to_itself(),
+            "--forward-to names this run's own receiver; give the backend another port"
+        );
+        Ok(services)
+    }
+}
+
+fn reserve(address: SocketAddr, flag: &str) -> Result<Port> {
+    Port::reserve_at(address).map_err(|error| match error.kind() {
+        io::ErrorKind::AddrInUse => anyhow!(
+            "{address} is taken by another program; stop that, or choose another port with {flag} {}:PORT",
+            address.ip()
+        ),
+        _ => anyhow!("cannot listen on {address}: {error}; give {flag} another address"),
+    })
+}
+
+impl Services<'_> {
+    pub fn receiver_count(&self) -> usize {
+        self.receivers.len()
+    }
+
+    /// A backend on the same machine has the same default ports, so this mistake is easy to make.
+    fn forwards_to_itself(&self) -> bool {
+        let host_and_port = self.flags.forward_to.as_ref().and_then(|url| url.split('/').nth(2));
+        let target = host_and_port.and_then(|text| listen_address(text).ok());
+        self.receivers.iter().flatten().any(|port| Some(port.address) == target)
+    }
+
+    /// The URL to give an SDK. Of the two default ports it has the second, which is that for HTTP.
+    fn endpoint(&self) -> Option<String> {
+        let scheme = if self.flags.access.uses_tls() { "https" } else { "http" };
+        Some(format!("{scheme}://{}", self.receivers.first()?.last()?))
+    }
+
+    /// Says where to send spans and where to look. It is empty if this run has no such place.
+    pub fn directions(&self, store: &Location) -> String {
+        let mut text = String::new();
+        let mut say = |label: &str, value: &str, remark: &str| {
+            text += &format!("  {label:<14}{BOLD}{value}{BOLD:#}\n");
+            if !remark.is_empty() {
+                text += &format!("  {:<14}{DIM}{remark}{DIM:#}\n", "");
+            }
+        };
+        if let Some(endpoint) = self.endpoint() {
+            let addresses: Vec<_> = self.receivers.iter().flatten().map(Port::to_string).collect();
+            let remark = format!("OTLP over gRPC or HTTP, on {}", addresses.join(" or "));
+            say("Send spans", &format!("OTEL_EXPORTER_OTLP_ENDPOINT={endpoint}"), &remark);
+        }
+        let cat = format!("etg cat --follow --store {}", as_typed(store));
+        match &self.page {
+            Some(page) => say("See failures", &format!("http://{page}"), &format!("or: {cat}")),
+            None if self.receivers.is_empty() => return String::new(),
+            None => say("See failures", &cat, ""),
+        }
+        if let Some(url) = &self.flags.forward_to {
+            say("Forwarding to", url, "");
+        }
+        format!("\n{text}\n")
+    }
+
+    pub fn into_processes(self, inherited: &Inherited) -> Result<Vec<Process>> {
+        let (mut processes, endpoint) = (Vec::new(), self.endpoint());
+        let access = self.flags.access.words()?;
+        for (id, ports) in self.receivers.into_iter().enumerate() {
+            let slot = id.to_string();
+            let mut words = vec!["--store", inherited.store, "--id", &slot];
+            words.extend(inherited.for_receivers.iter().chain(&access).map(String::as_str));
+            processes.push(Process::new(Role::Receiver, id, ports, &words)?);
+        }
+        if let Some(port) = self.page {
+            let index = path_text(&inherited.run_dir.join("index"))?;
+            let mut words = vec!["--store", inherited.store, "--index", &index];
+            words.extend(endpoint.iter().flat_map(|url| ["--otlp-endpoint", url]));
+            words.extend(inherited.for_page.iter().map(String::as_str));
+            processes.push(Process::new(Role::Query, 0, vec![port], &words)?);
+        }
+        if let Some(url) = &self.flags.forward_to {
+            let words = ["otlp", "--store", inherited.store, "--to", url];
+            processes.push(Process::new(Role::Export, 0, Vec::new(), &words)?);
+        }
+        Ok(processes)
+    }
+}
+
+/// A folder relative to the current one if it lies within that, and otherwise the whole location.
+fn as_typed(store: &Location) -> String {
+    match (store, std::env::current_dir()) {
+        (Location::Folder(path), Ok(current)) if let Ok(near) = path.strip_prefix(&current) => {
+            Path::new(".").join(near).display().to_string()
+        }
+        _ => store.to_string(),
+    }
+}
