@@ -58,9 +58,9 @@ impl CollectorLimits {
     /// The same, with more for indexes where a store looks far back and the byte cache is of no use.
     pub fn for_store(memory_bytes: u64, manifest: &Manifest) -> Self {
         let (mut limits, data_bytes) = (Self::within(memory_bytes), data_bytes(memory_bytes));
-        let is_cache_unused = match manifest.topic {
-            Some(_) => manifest.settings.bounds.reach.millis >= Some(CACHED_MILLIS_MAX),
-            None => manifest.settings.bounds.needs_time(),
+        let is_cache_unused = match manifest.is_costly_to_read() {
+            true => manifest.settings.bounds.reach.millis >= Some(CACHED_MILLIS_MAX),
+            false => manifest.settings.bounds.needs_time(),
         };
         if is_cache_unused {
             let spare_bytes = (data_bytes / 2).saturating_sub(READING_BYTES);
@@ -71,7 +71,9 @@ impl CollectorLimits {
         limits.index_bytes = limits.index_bytes.min(data_bytes - record_bytes);
         // Only OTLP's traces are held, and so pulled more than once.
         let bounds = manifest.settings.bounds;
-        if manifest.topic.is_some() && manifest.input != Format::Lines && bounds.lookback.is_some()
+        if manifest.is_costly_to_read()
+            && manifest.input != Format::Lines
+            && bounds.lookback.is_some()
         {
             limits.reading.item_bytes = limits.index_bytes / 4;
             limits.index_bytes -= limits.reading.item_bytes;

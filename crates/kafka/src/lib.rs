@@ -31,9 +31,10 @@ mod topic;
 mod unzstd;
 
 pub use client::{Client, Edge, TopicInfo};
+pub use etg_source::Ending;
 pub use records::Delimiter;
 pub use settings::{Address, Properties};
-pub use topic::{Ending, Topic};
+pub use topic::Topic;
 
 fn failure(reason: impl ToString) -> std::io::Error {
     std::io::Error::other(reason.to_string())

@@ -1,13 +1,12 @@
 //! A topic as a [`Source`]: which broker is asked for what, and what its answer proves.
 
 use std::collections::{HashMap, VecDeque};
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_core::{Cursor, Interval, StreamEnd, StreamId};
-use etg_source::{Change, Ends, Filled, More, Reader, Readers, Source, SourceError};
+use etg_source::{Change, Ending, Ends, Filled, More, Reader, Readers, Source, SourceError};
 use futures::{FutureExt, StreamExt, stream};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::FetchRequest;
@@ -31,17 +30,6 @@ const PREFETCH_BYTES_MAX: usize = 4 << 20;
 const BROKER_SHARE_BYTES_MIN: usize = 512 << 10;
 /// The first version of Fetch in which a broker tells that its log has diverged from what was read.
 const FETCH_VERSION_WITH_EPOCH: i16 = 12;
-
-/// When a partition's high watermark counts as its final end.
-#[derive(Clone, Debug)]
-pub enum Ending {
-    /// A topic has no end of its own.
-    Never,
-    /// As soon as it is asked for.
-    Now,
-    /// Once this file exists.
-    Once(PathBuf),
-}
 
 /// The partitions of one topic.
 pub struct Topic {
@@ -205,11 +193,7 @@ impl Source for Topic {
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
         // The file first, as a high watermark that was listed before it could miss the last write.
-        let is_final = match &self.ending {
-            Ending::Never => false,
-            Ending::Now => true,
-            Ending::Once(file) => file.try_exists()?,
-        };
+        let is_final = self.ending.is_due()?;
         let metadata = self.metadata(Duration::ZERO, Wait::Briefly).await?;
         // A broker that is cut off does not hear of new partitions.
         if !metadata.has_quorum {

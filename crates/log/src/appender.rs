@@ -67,9 +67,9 @@ impl Log {
     pub fn appender(&self, preferred_slot: u32, limits: AppendLimits) -> Appender {
         let (queue, queued) = mpsc::unbounded_channel();
         let writer = Writer::new(self.clone(), preferred_slot, limits.log_bytes_max);
-        let interval = limits.write_interval.unwrap_or(match self.objects.folder {
-            Some(_) => FOLDER_WRITE_INTERVAL,
-            None => BUCKET_WRITE_INTERVAL,
+        let interval = limits.write_interval.unwrap_or(match self.is_billed() {
+            true => BUCKET_WRITE_INTERVAL,
+            false => FOLDER_WRITE_INTERVAL,
         });
         let queued_bytes_max = limits.queued_bytes_max.clamp(1, 1 << 30);
         tokio::spawn(write_all(writer, queued, interval, queued_bytes_max / 2));

@@ -38,6 +38,11 @@ impl Log {
         Self { objects: Objects { store, folder: None } }
     }
 
+    /// Whether each request costs money, as in a bucket.
+    pub fn is_billed(&self) -> bool {
+        self.objects.folder.is_none()
+    }
+
     /// Makes a log with one empty slot and the ID `id`, unless there is a log already. Returns the ID
     /// that it has afterwards.
     pub async fn initialise(&self, id: u64) -> Result<u64, StoreError> {

@@ -77,7 +77,7 @@ impl<'a> SlotReader<'a> {
     /// Says why `segment`, which is known to have existed, cannot be read.
     async fn explain_missing(&self, segment: Offset) -> SourceError {
         match Floors::read(&self.log.objects).await.map(|floors| floors.of(self.slot).segment) {
-            Ok(floor) if segment < floor => Change::Deleted(segment..floor).into(),
+            Ok(floor) if segment < floor => Change::Trimmed(segment..floor).into(),
             Ok(_) => Change::Shrunk.into(),
             Err(error) => unavailable(error),
         }

@@ -1,11 +1,10 @@
 //! A log as a [`Source`], whose streams are its slots and whose offsets are segment numbers.
 
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use etg_core::{Interval, StreamEnd, StreamId};
-use etg_source::{Ends, Reader, Readers, Source, SourceError};
+use etg_source::{Ending, Ends, Reader, Readers, Source, SourceError};
 use futures::{StreamExt, stream};
 
 use crate::floors::SLOTS_MAX;
@@ -20,17 +19,17 @@ const OPENED_AT_ONCE: usize = 8;
 #[derive(Debug)]
 pub struct LogSource {
     log: Log,
-    stop_file: Option<PathBuf>,
+    ending: Ending,
     /// For each slot, an end up to which its segments are known to be durable.
     known_ends: Vec<AtomicU64>,
 }
 
 impl Log {
-    /// The log as a source. Once `stop_file` exists, the slots' present ends count as final, and
+    /// The log as a source. Once `ending` is due, the slots' present ends count as final, and
     /// whatever is appended afterwards is never read.
-    pub fn source(&self, stop_file: Option<PathBuf>) -> LogSource {
+    pub fn source(&self, ending: Ending) -> LogSource {
         let known_ends = (0..SLOTS_MAX).map(|_| AtomicU64::new(0)).collect();
-        LogSource { log: self.clone(), stop_file, known_ends }
+        LogSource { log: self.clone(), ending, known_ends }
     }
 }
 
@@ -43,7 +42,7 @@ impl Source for LogSource {
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
         // The file first, as an end that was found before it could miss the last write.
-        let is_final = self.stop_file.as_ref().map_or(Ok(false), |file| file.try_exists())?;
+        let is_final = self.ending.is_due()?;
         let known = |stream: &StreamId| match self.known_ends.get(stream.index()) {
             Some(end) => Ok((stream.0, end.load(Relaxed))),
             None => Err(SourceError::Unavailable(format!("a log has no slot {}", stream.0))),

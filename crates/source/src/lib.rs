@@ -1,7 +1,8 @@
 //! Reads span streams, one block at a time.
 //!
-//! A [`Source`] is where the bytes come from. [`Files`] is the one made of `*.log` files, and the
-//! crate `etg-kafka` has the one for a topic. Nothing above this crate asks which it has.
+//! A [`Source`] is where the bytes come from. [`Files`] is the one made of `*.log` files, the crate
+//! `etg-kafka` has the one for a topic, and `etg-log` the one for the log of requests. Nothing above this
+//! crate asks which it has.
 //!
 //! A [`BlockReader`] turns an interval of any source into a [`CachedBlock`], which keeps only an
 //! index. The few spans that turn out to be wanted are read again: from the file, or, if the source
@@ -19,4 +20,7 @@ pub use block_reader::{BlockReader, NewBlock, ReaderLimits};
 pub use cached_block::CachedBlock;
 pub use etg_core::planner::Stop;
 pub use files::{Files, TAIL_CHECKSUM_BYTES};
-pub use source::{Change, Ends, Filled, More, Reader, Readers, Source, SourceError, check_cursor};
+pub use source::{
+    Change, Ending, Ends, Filled, More, Reader, Readers, Source, SourceError, check_cursor,
+    open_one,
+};

@@ -3,10 +3,11 @@
 //! To the engine, every stream is a sequence of bytes: lines that end in a newline, or records that
 //! follow their length. A source whose records have boundaries of their own, as Kafka's do, adds that
 //! framing as it reads. It is shaped for three kinds of source: files, a Kafka topic, and a log of
-//! numbered segments in an object store, where an offset would be a segment's number.
+//! numbered segments in an object store, where an offset is a segment's number.
 
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 
 use async_trait::async_trait;
 use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
@@ -37,6 +38,28 @@ pub trait Source: Send + Sync {
     /// empty. A remote source makes one request to each server for all intervals that it has there.
     /// The caller expects to read about `wanted_bytes` of each.
     fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a>;
+}
+
+/// When the present ends count as final, in a source that has no end of its own.
+#[derive(Clone, Debug)]
+pub enum Ending {
+    /// The source is followed for ever.
+    Never,
+    /// As soon as they are asked for.
+    Now,
+    /// Once this file exists.
+    Once(PathBuf),
+}
+
+impl Ending {
+    /// Whether ends that are found after this call are final.
+    pub fn is_due(&self) -> io::Result<bool> {
+        match self {
+            Self::Never => Ok(false),
+            Self::Now => Ok(true),
+            Self::Once(file) => file.try_exists(),
+        }
+    }
 }
 
 /// What [`Source::open`] returns.
@@ -125,6 +148,9 @@ pub enum Change {
     /// The topic no longer has these offsets.
     #[error("has lost what is still needed: Kafka has deleted offsets {} to {}", .0.start, .0.end.saturating_sub(1))]
     Deleted(Range<Offset>),
+    /// The log of requests no longer has these segments.
+    #[error("no longer has segments {} to {}, which were deleted once no window needed them", .0.start, .0.end.saturating_sub(1))]
+    Trimmed(Range<Offset>),
 }
 
 impl Change {
@@ -132,6 +158,7 @@ impl Change {
     pub fn with_remedy(&self) -> String {
         match self {
             Self::Deleted(_) => format!("{self}; to go on without them, run `etg accept-gap`"),
+            Self::Trimmed(_) => self.to_string(),
             _ => format!("{self}; restore the stream, or start a new store"),
         }
     }
@@ -153,7 +180,8 @@ pub async fn check_cursor(
     open_one(source, &interval, 1).await.map(drop)
 }
 
-pub(crate) async fn open_one<'a>(
+/// Opens a reader for a single interval.
+pub async fn open_one<'a>(
     source: &'a dyn Source,
     interval: &'a [Interval; 1],
     wanted_bytes: usize,

@@ -155,7 +155,11 @@ impl Situation<'_> {
                 (Condition::NoCollector, format!("No collector answers for {unreadable}"))
             }
             (Cause::Source, _) => {
-                let source = if self.manifest.topic.is_some() { "Kafka" } else { "disk" };
+                let source = match (&self.manifest.topic, &self.manifest.log) {
+                    (Some(_), _) => "Kafka",
+                    (_, Some(_)) => "the log of requests",
+                    (None, None) => "disk",
+                };
                 let summary = format!("Reading from {source} fails for {unreadable}");
                 (Condition::SourceUnavailable, summary)
             }

@@ -10,6 +10,7 @@
 //! | `gaps/N` | A [`Gap`](etg_core::Gap) in a topic that an operator has accepted |
 //! | `low-watermarks/N` | The Nth [`LowWatermark`]: where the output starts, once retention has deleted some |
 //! | `merged-indexes/N-DIGEST` | A collector's index of some blocks that plans up to N list. It is only a cache |
+//! | `log/...` | The log of requests (crate `etg-log`), if the store has one and it is not kept elsewhere |
 //! | `exports/NAME/...` | An exporter's [`CheckpointLog`] |
 //! | `cluster-info`, `halt` | The cluster info and the reason for a halt. Only these are replaced, and no output depends on them |
 //! | `end` | Says that the streams have ended and every part is there |
@@ -46,7 +47,7 @@ pub use checkpoint_log::CheckpointLog;
 pub use error::StoreError;
 pub use location::Location;
 pub use low_watermark::LowWatermark;
-pub use manifest::{Manifest, TopicOrigin};
+pub use manifest::{LogOrigin, Manifest, TopicOrigin};
 pub use output::{Next, Output};
 pub use part::{CarriedPages, Page, PartStatus, Section, Sections};
 pub use part_writer::PartWriter;

@@ -17,6 +17,9 @@ pub struct Manifest {
     pub streams: Vec<String>,
     /// Set if the streams are a Kafka topic's partitions. More of them may then be added.
     pub topic: Option<TopicOrigin>,
+    /// Set if the streams are the slots of a log of requests. More of them may then be added.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log: Option<LogOrigin>,
     /// The settings with which the store began. [`Store::settings_log`](crate::Store::settings_log) has
     /// the later ones, and each plan records those of its own window.
     pub settings: Settings,
@@ -33,18 +36,49 @@ pub struct TopicOrigin {
     pub start_offsets: Vec<Offset>,
 }
 
+/// Which log of requests a store was made from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogOrigin {
+    /// The log's ID, which tells it from any other log.
+    pub id: u64,
+    /// Whether the log is kept under [`Self::DIRECTORY`] in the store. Otherwise, every command that
+    /// needs the log is told where it is.
+    pub is_with_store: bool,
+}
+
+impl LogOrigin {
+    /// Where in a store its log is kept.
+    pub const DIRECTORY: &str = "log";
+
+    /// What to call the stream that is a slot of a log.
+    pub fn stream_name(slot: u32) -> String {
+        format!("slot-{slot}")
+    }
+}
+
 impl Manifest {
     /// The version that this program reads and writes.
     pub const VERSION: u32 = 2;
 
     /// The manifest of a new store for files of lines.
     pub fn new(id: u64, streams: Vec<String>, settings: Settings) -> Self {
-        Self { version: Self::VERSION, id, input: Format::Lines, streams, topic: None, settings }
+        let (version, input) = (Self::VERSION, Format::Lines);
+        Self { version, id, input, streams, topic: None, log: None, settings }
     }
 
     /// Whether every offset of a stream is the start of a record, so that reading can begin anywhere.
     pub fn has_record_offsets(&self) -> bool {
-        self.topic.is_some()
+        self.topic.is_some() || self.log.is_some()
+    }
+
+    /// Whether streams may be added after the store was made.
+    pub fn may_gain_streams(&self) -> bool {
+        self.topic.is_some() || self.log.is_some()
+    }
+
+    /// Whether reading a span again means fetching or decompressing it again, so that collectors cache bytes.
+    pub fn is_costly_to_read(&self) -> bool {
+        self.topic.is_some() || self.log.is_some()
     }
 
     /// Which spans were errors when the store began. [`Plan::rules`](etg_core::Plan::rules) has a window's.
@@ -54,7 +88,10 @@ impl Manifest {
 
     /// What to call a stream, also one that was added since the store was made.
     pub fn stream_name(&self, stream: StreamId) -> String {
-        let added = || format!("{}-{}", self.topic.as_ref().map_or("", |it| &it.name), stream.0);
+        let added = || match &self.topic {
+            Some(topic) => format!("{}-{}", topic.name, stream.0),
+            None => LogOrigin::stream_name(stream.0),
+        };
         self.streams.get(stream.index()).cloned().unwrap_or_else(added)
     }
 }

@@ -93,7 +93,8 @@ impl Driver<'_> {
             pace,
         };
         let is_foreign = |plan: &Plan| {
-            let has_added = plan.streams.len() > manifest.streams.len() && manifest.topic.is_none();
+            let has_added =
+                plan.streams.len() > manifest.streams.len() && !manifest.may_gain_streams();
             plan.streams.len() < manifest.streams.len() || has_added
         };
         if let Some((plan, _)) = latest.as_ref().filter(|(plan, _)| is_foreign(plan)) {

@@ -40,7 +40,7 @@ impl Driver<'_> {
                         Err(_) => streams.push(stream),
                     }
                 }
-                if stream_count as usize > known && self.assembler.manifest.topic.is_some() {
+                if stream_count as usize > known && self.assembler.manifest.may_gain_streams() {
                     let added = stream_count as usize - known;
                     info!("there are {stream_count} streams now, {added} of them new");
                     streams.extend((known as u32..stream_count).map(StreamId));

@@ -21,7 +21,9 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) = args.store.open().await?;
     args.streams.check(&manifest)?;
-    let Source::Topic(address) = &args.streams.source else { bail!("only a topic can have gaps") };
+    let Some(Source::Topic(address)) = &args.streams.source else {
+        bail!("only a topic can have gaps")
+    };
     let client = args.streams.config.client(address)?;
     let unreadable = || format!("cannot read {address}");
     let id = client.describe().await.with_context(unreadable)?.id;

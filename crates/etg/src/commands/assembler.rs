@@ -13,9 +13,9 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use super::init;
-use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, memory_after_connections};
+use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, memory_after_connections, open_log};
 use crate::node::members::{MemberFlags, Membership};
-use crate::node::{NodeFlags, terminated, topic};
+use crate::node::{NodeFlags, terminated, topic, trimming};
 
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -28,7 +28,8 @@ pub struct Args {
     id: Option<usize>,
     #[command(flatten)]
     pub members: MemberFlags,
-    /// What the collectors read. If it is a topic, progress is published there
+    /// What the collectors read. If it is a topic, progress is published there. If it is a log of
+    /// requests that is not kept with the store, this is required, as the leader deletes old segments
     #[arg(long, value_name = "DIR|TOPIC")]
     streams: Option<Source>,
     /// The consumer group whose offsets show the progress
@@ -58,6 +59,12 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         Some(Source::Topic(address)) => Some(args.kafka.client(address)?),
         _ => None,
     };
+    let log = match manifest.log {
+        Some(_) => {
+            Some(open_log(args.streams.as_ref(), &args.node.store.location, &manifest).await?)
+        }
+        None => None,
+    };
     let watch = Arc::new(Watch::new(assembler.clone(), store.clone(), manifest.clone()));
     monitor.set_watch(watch.clone());
     let mut terminated = std::pin::pin!(terminated(&monitor)?);
@@ -84,6 +91,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         served = args.node.serve(monitor.serve(assembler.clone()), CallLimits::ASSEMBLER, &store, &manifest) => served,
         planned = plan => planned,
         never = topic::publish(&assembler, client.as_ref(), &args.group) => match never {},
+        never = trimming::trim(&assembler, log.as_ref()) => match never {},
         never = topic::watch_compaction(&assembler, client.as_ref(), &monitor) => match never {},
     }
 }

@@ -29,8 +29,8 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let name = format!("collector {}", args.node.listen);
     let (store, manifest) = args.node.start(name, &monitor).await?;
     init::check_config(&store, &manifest, cli).await?;
-    let source = &args.streams.source;
-    monitor.set_following(args.end.follows(source));
+    let source = args.streams.source.as_ref();
+    monitor.set_following(args.end.follows(&manifest));
     let _following = match supervised::is_supervised() {
         true => None,
         false => {
@@ -45,10 +45,13 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
             run.guard(credentials, OnUnresponsive::Proceed).await?
         }
     };
-    if let Source::Folder(folder) = source {
+    if let (Some(Source::Folder(folder)), None) = (source, manifest.log) {
         monitor.set_folder(std::path::absolute(folder)?.display().to_string());
     }
-    let source = args.streams.open(&manifest, &args.end, args.node.memory)?;
+    let source = args
+        .streams
+        .open(&args.node.store.location, &manifest, &args.end, args.node.memory)
+        .await?;
     let mut current = manifest.clone();
     // Only speed depends on this, so a collector does not wait for a store that is away just now.
     if let Ok(Some((_, settings))) = store.newest_settings(1).await {

@@ -6,13 +6,14 @@ use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::MEMORY_BYTES_MIN;
 use etg_core::{Format, Rule, Settings, StreamId};
 use etg_kafka::Edge;
-use etg_source::{SourceError, check_cursor};
-use etg_store::{Location, Manifest, Store};
+use etg_log::Log;
+use etg_source::{Change, SourceError, check_cursor};
+use etg_store::{Location, LogOrigin, Manifest, Store};
 use tracing::warn;
 
 use crate::config::{self, Config};
 use crate::flags::bounds::{self, BoundsFlags};
-use crate::flags::{EndFlags, Source, StoreFlag, StreamsFlags};
+use crate::flags::{EndFlags, Source, StoreFlag, StreamsFlags, log_location};
 use crate::node::members;
 
 /// Keeps clap from taking the inner list for a list of values.
@@ -25,8 +26,12 @@ pub struct Args {
     pub streams: StreamsFlags,
     #[command(flatten)]
     pub store: StoreFlag,
+    /// The streams are a log of the requests that `etg receiver` takes. It is kept with the store, or
+    /// where --streams says
+    #[arg(long)]
+    pub request_log: bool,
     /// How the streams are encoded: lines, otlp-proto or otlp-json [default: lines for files,
-    /// otlp-proto for Kafka]
+    /// otherwise otlp-proto]
     #[arg(long, value_name = "FORMAT")]
     input: Option<Format>,
     /// The names of all streams, such as s{00..15}.log, if their files are not all on this machine
@@ -43,8 +48,13 @@ pub struct Args {
 }
 
 pub async fn run(args: &Args) -> Result<(Store, Manifest)> {
-    let wanted = args.wanted().await?;
+    let mut wanted = args.wanted().await?;
     let store = create(&args.store.location).await?;
+    if let Some(origin) = &mut wanted.log
+        && store.manifest().await?.is_none()
+    {
+        origin.id = args.create_log(&store).await?;
+    }
     let manifest = store.initialise(&wanted).await?;
     let current = args.check_fits(&store, &manifest, &wanted).await?;
     warn_if_outdated(&current, &wanted.settings);
@@ -54,12 +64,47 @@ pub async fn run(args: &Args) -> Result<(Store, Manifest)> {
 impl Args {
     /// What the flags alone say of the manifest.
     pub fn settings(&self) -> Result<Manifest> {
-        let is_topic = matches!(self.streams.source, Source::Topic(_));
-        let input = self.input.unwrap_or(if is_topic { Format::OtlpProto } else { Format::Lines });
-        let settings = self.bounds.resolve(is_topic, input, self.error_rules.clone())?;
+        let source = &self.streams.source;
+        let is_log = self.request_log || matches!(source, Some(Source::Bucket(_)));
+        ensure!(is_log || source.is_some(), "give --streams, or --request-log to receive OTLP");
+        let is_live = is_log || matches!(source, Some(Source::Topic(_)));
+        let input = self.input.unwrap_or(if is_live { Format::OtlpProto } else { Format::Lines });
+        let settings = self.bounds.resolve(is_live, input, self.error_rules.clone())?;
+        if is_log {
+            ensure!(
+                input == Format::OtlpProto,
+                "a log of requests holds otlp-proto; leave out --input"
+            );
+            ensure!(self.stream_names.is_empty(), "--stream-names is for files");
+            log_location(source.as_ref(), &self.store.location)?;
+            bounds::check_log_drains(&settings)?;
+        }
+        // The log's ID is known only once the log is made.
+        let log = is_log.then_some(LogOrigin { id: 0, is_with_store: source.is_none() });
         // Without TLS, knowing it is all that a caller needs. So it must not follow from the time.
         let id = getrandom::u64().context("the system gives no random numbers")?;
-        Ok(Manifest { input, ..Manifest::new(id, Vec::new(), settings) })
+        Ok(Manifest { input, log, ..Manifest::new(id, Vec::new(), settings) })
+    }
+
+    /// Makes the log of a new `store`, and returns its ID. The log comes before the manifest, so that a
+    /// node that finds a manifest finds its log too.
+    async fn create_log(&self, store: &Store) -> Result<u64> {
+        let location = log_location(self.streams.source.as_ref(), &self.store.location)?;
+        let unusable = || format!("cannot keep the log of requests in {location}");
+        let objects = location.create().with_context(unusable)?;
+        if self.streams.source.is_some() {
+            objects.prove_conditional_write(fastrand::u64(..)).await.with_context(unusable)?;
+        }
+        let log = Log::open(&location)?;
+        let id = log.initialise(fastrand::u64(..)).await.with_context(unusable)?;
+        // Each of two stores would delete segments that the other still needs. If there is a manifest
+        // by now, another `etg init` has made this very store, and its receivers have been quick.
+        let is_empty = log.extents().await?.iter().all(|extent| extent.end == 0);
+        ensure!(
+            is_empty || store.manifest().await?.is_some(),
+            "{location} holds the log of another store; give --streams a place of its own"
+        );
+        Ok(id)
     }
 
     /// The manifest of a new store, with the streams as they are now.
@@ -68,7 +113,10 @@ impl Args {
             let start = if self.start_at_end { Edge::End } else { Edge::Start };
             return self.streams.describe(self.settings()?, start).await;
         }
-        ensure!(matches!(self.streams.source, Source::Folder(_)), "--stream-names is for files");
+        ensure!(
+            matches!(self.streams.source, Some(Source::Folder(_))),
+            "--stream-names is for files"
+        );
         let streams = BTreeSet::from_iter(self.stream_names.concat()).into_iter().collect();
         Ok(Manifest { streams, ..self.settings()? })
     }
@@ -101,12 +149,18 @@ impl Args {
         stored: &Manifest,
         wanted: &Manifest,
     ) -> Result<Settings> {
+        ensure!(
+            stored.log.is_some() == wanted.log.is_some(),
+            "the store was {} from a log of requests; give its own streams, or start a new store",
+            if stored.log.is_some() { "made" } else { "not made" }
+        );
         self.streams.check(stored)?;
         let current = check_settings(store, stored, wanted).await?;
         check_names(stored, wanted)?;
         // Streams that are named are on other machines, whose collectors check them.
         if self.stream_names.is_empty() {
-            let source = self.streams.open(stored, &EndFlags::default(), MEMORY_BYTES_MIN)?;
+            let (location, end) = (&self.store.location, EndFlags::default());
+            let source = self.streams.open(location, stored, &end, MEMORY_BYTES_MIN).await?;
             check_streams(store, stored, &*source).await?;
         }
         Ok(current)
@@ -120,6 +174,9 @@ pub async fn check_config(store: &Store, stored: &Manifest, cli: &clap::Command)
     let Ok(init) = Config::load(&path, cli)?.args::<Args>(cli, "init") else {
         return Ok(());
     };
+    if init.streams.source.is_none() && !init.request_log {
+        return Ok(());
+    }
     let (wanted, place) = (init.settings()?, || format!("in {}", path.display()));
     let current = check_settings(store, stored, &wanted).await.with_context(place)?;
     warn_if_outdated(&current, &wanted.settings);
@@ -208,7 +265,8 @@ async fn check_streams(
     for (id, cursor) in cursors.filter(|&(id, cursor)| cursor.offset >= gaps.resume_at(id)) {
         let name = manifest.stream_name(id);
         match check_cursor(source, id, cursor).await {
-            Ok(()) => {}
+            // A running cluster has gone on since that plan, and has deleted what lay at its cursor.
+            Ok(()) | Err(SourceError::Changed(Change::Trimmed(_))) => {}
             Err(SourceError::Changed(change)) => bail!("stream {name} {}", change.with_remedy()),
             Err(error) => bail!("cannot read stream {name}: {error}"),
         }

@@ -13,8 +13,8 @@ use crate::flags::StoreFlag;
 #[derive(clap::Args)]
 #[command(
     after_help = "What lies before NEEDED FROM is never read again, except by `etg repair`, \
-    which reads from REPAIR FROM. Neither ever goes back. An offset is a file's byte, or a \
-    partition's offset. Free the start of a file with `fallocate --punch-hole`: its bytes must stay \
+    which reads from REPAIR FROM. Neither ever goes back. An offset is a file's byte, a \
+    partition's offset, or a segment's number in a log of requests, which etg trims by itself. Free the start of a file with `fallocate --punch-hole`: its bytes must stay \
     where they are."
 )]
 pub struct Args {
@@ -80,6 +80,7 @@ async fn rows(store: &Store, manifest: &Manifest) -> Result<Vec<Row>, StoreError
         let start = starts.get(index).copied().unwrap_or_default();
         let offset = match &manifest.topic {
             Some(topic) => start.offset.max(topic.start_offsets.get(index).copied().unwrap_or(0)),
+            None if manifest.log.is_some() => start.offset,
             // A file is recognised by the bytes just before a block.
             None => start.offset.saturating_sub(TAIL_CHECKSUM_BYTES as u64),
         };

@@ -52,6 +52,9 @@ impl Args {
         if let Some(hold) = settings.hold.as_mut().filter(|_| self.no_silent_peers) {
             hold.silent_peers.clear();
         }
+        if manifest.log.is_some() {
+            bounds::check_log_drains(&settings)?;
+        }
         Ok(settings)
     }
 }

@@ -28,7 +28,8 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) = args.store.open().await?;
     store.prove_conditional_write(fastrand::u64(..)).await?;
-    let source = args.streams.open(&manifest, &EndFlags::default(), MEMORY_BYTES_PER_ROLE)?;
+    let (location, end) = (&args.store.location, EndFlags::default());
+    let source = args.streams.open(location, &manifest, &end, MEMORY_BYTES_PER_ROLE).await?;
     let limits = CollectorLimits::for_store(MEMORY_BYTES_PER_ROLE, &manifest);
     let collector = Arc::new(Collector::new(source, manifest.input, limits, 0));
     let limits = AssemblerLimits::within(MEMORY_BYTES_PER_ROLE);

@@ -1,13 +1,18 @@
 //! `etg verify`: holds a store against what the naive reference makes of its streams.
 
+use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::ops::Range;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use etg_core::{Cursor, Interval, StreamEnd, StreamId};
 use etg_kafka::{Client, Edge};
+use etg_log::Log;
 use etg_reference::{Expected, Flaw, Input, Report, Rules};
+use etg_source::{Ending, Filled, More, open_one};
 use etg_store::{Manifest, Output, Sections, Store};
+use tempfile::TempDir;
 
 use super::cat;
 use crate::flags::{Source, StoreFlag, StreamsFlags};
@@ -54,8 +59,18 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let input = manifest.input.to_string().parse()?;
     let rules = Rules::parse(&rules)?;
     let mut expected = match &args.streams.source {
-        Source::Folder(folder) => Expected::from_streams_of(input, folder, &rules)?,
-        Source::Topic(address) => {
+        Some(Source::Folder(folder)) if manifest.log.is_none() => {
+            Expected::from_streams_of(input, folder, &rules)?
+        }
+        None | Some(Source::Folder(_) | Source::Bucket(_)) => {
+            let log = args.streams.open_log(&args.store.location, &manifest).await?;
+            Expected::from_streams_of(
+                input,
+                copy_log(&log, &store, is_finished).await?.path(),
+                &rules,
+            )?
+        }
+        Some(Source::Topic(address)) => {
             let properties = args.streams.config.properties()?.for_librdkafka()?;
             let config = properties.with_brokers(address).collect();
             let client = args.streams.config.client(address)?;
@@ -109,6 +124,33 @@ async fn offsets(
     };
     let starts = manifest.topic.iter().flat_map(|topic| topic.start_offsets.iter().copied());
     Ok(starts.chain(std::iter::repeat(0)).zip(ends).map(|(start, end)| start..end).collect())
+}
+
+/// Copies what the store is to hold of each slot into a temporary file, which the reference can read.
+async fn copy_log(log: &Log, store: &Store, is_finished: bool) -> Result<TempDir> {
+    let mut extents = log.extents().await?;
+    ensure!(
+        extents.iter().all(|extent| extent.start == 0),
+        "the oldest segments of the log were deleted, so the output cannot be checked against it"
+    );
+    if let Some(last) = store.latest_plan().await?.filter(|_| is_finished) {
+        extents = last.streams.iter().map(|stream| 0..stream.indexed.offset).collect();
+    }
+    let (folder, source) = (TempDir::new()?, log.source(Ending::Never));
+    let mut buffer = vec![0; READ_BYTES];
+    for (stream, extent) in (0..).map(StreamId).zip(extents) {
+        let mut file = File::create(folder.path().join(format!("{:03}.log", stream.0)))?;
+        let interval = [Interval { stream, from: Cursor::at(0), until: StreamEnd::at(extent.end) }];
+        let mut reader = open_one(&source, &interval, usize::MAX).await?;
+        loop {
+            let Filled { bytes, more } = reader.read(&mut buffer, usize::MAX).await?;
+            file.write_all(&buffer[..bytes])?;
+            if more == More::None {
+                break;
+            }
+        }
+    }
+    Ok(folder)
 }
 
 /// Checks the first `output_bytes` of what `etg cat --format items` would print.

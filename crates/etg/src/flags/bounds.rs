@@ -53,9 +53,9 @@ fn millis(text: &str) -> Result<u64, String> {
 }
 
 impl BoundsFlags {
-    /// With the defaults for `input` in files, or in Kafka if `is_topic`.
-    pub fn resolve(&self, is_topic: bool, input: Format, rules: Vec<Rule>) -> Result<Settings> {
-        let bounds = self.bounds(is_topic, input)?;
+    /// With the defaults for `input` in files, or in a topic or a log if `is_live`.
+    pub fn resolve(&self, is_live: bool, input: Format, rules: Vec<Rule>) -> Result<Settings> {
+        let bounds = self.bounds(is_live, input)?;
         let defaults = Hold { millis: HOLD_MILLIS, silent_peers: Vec::new() };
         Ok(Settings { hold: self.hold(input, bounds, defaults), ..Settings::new(bounds, rules) })
     }
@@ -95,13 +95,13 @@ impl BoundsFlags {
         }
     }
 
-    fn bounds(&self, is_topic: bool, input: Format) -> Result<Bounds> {
+    fn bounds(&self, is_live: bool, input: Format) -> Result<Bounds> {
         let (reach_millis, lookback_millis) = match input {
             Format::Lines => (REACH_MILLIS, LOOKBACK_MILLIS),
             _ => (OTLP_REACH_MILLIS, OTLP_LOOKBACK_MILLIS),
         };
         let reach = match (self.reach, self.reach_time) {
-            (None, None) if is_topic => Distance::millis(reach_millis),
+            (None, None) if is_live => Distance::millis(reach_millis),
             (None, None) => Distance::lines(REACH_LINES),
             (lines, millis) => Distance { lines, millis },
         };
@@ -116,6 +116,17 @@ impl BoundsFlags {
         };
         checked(reach, lookback)
     }
+}
+
+/// Fails if a log of requests could stay full for ever under `settings`. A full log takes no requests, so
+/// only the passing of time can make its segments unneeded.
+pub fn check_log_drains(settings: &Settings) -> Result<()> {
+    let Bounds { reach, lookback } = settings.bounds;
+    ensure!(
+        reach.millis.is_some() && lookback.is_none_or(|lookback| lookback.millis.is_some()),
+        "a log of requests needs its reach and its lookback in time; give --reach-time and --lookback"
+    );
+    Ok(())
 }
 
 fn checked(reach: Distance, lookback: Option<Distance>) -> Result<Bounds> {

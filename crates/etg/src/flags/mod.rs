@@ -10,5 +10,5 @@ pub mod tls;
 pub use self::memory::{MEMORY_DEFAULT, memory_after_connections, memory_bytes};
 pub use self::retention::RetentionFlags;
 pub use self::store::StoreFlag;
-pub use self::streams::{EndFlags, KafkaConfigFlag, Source, StreamsFlags};
+pub use self::streams::{EndFlags, KafkaConfigFlag, Source, StreamsFlags, log_location, open_log};
 pub use self::tls::TlsFlags;

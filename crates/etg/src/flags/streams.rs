@@ -1,35 +1,94 @@
-//! `--streams`: a folder of files or a Kafka topic, and the flags that go with it.
+//! `--streams`: a folder of files, a Kafka topic or a log of requests, and the flags that go with it.
 
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use etg_core::Format;
 use etg_kafka::{Address, Client, Delimiter, Edge, Ending, Properties, Topic};
+use etg_log::Log;
 use etg_source::Files;
-use etg_store::{Manifest, TopicOrigin};
+use etg_store::{Location, LogOrigin, Manifest, StoreError, TopicOrigin};
+use tracing::warn;
 
 /// The share of a budget that zstd's window may take. At the smallest budget that is 8 MiB, the window of
 /// levels up to 19 and of Go's clients. It comes out of the slack, which grows twice as fast.
 const BUDGET_PER_ZSTD_WINDOW: u64 = 8;
+const LOG_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const LOG_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// Where the streams are.
 #[derive(Clone, Debug)]
 pub enum Source {
+    /// Files, or a log of requests. The store's manifest says which.
     Folder(PathBuf),
     Topic(Address),
+    /// A log of requests in a bucket.
+    Bucket(Location),
 }
 
 impl FromStr for Source {
-    type Err = &'static str;
+    type Err = String;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        if text.contains("://") {
-            text.parse().map(Self::Topic)
+        if text.starts_with("s3://") {
+            text.parse().map(Self::Bucket)
+        } else if text.contains("://") {
+            Ok(Self::Topic(text.parse()?))
         } else {
             Ok(Self::Folder(text.into()))
         }
     }
+}
+
+/// Where the log of requests is, given `--streams` and `--store`.
+pub fn log_location(streams: Option<&Source>, store: &Location) -> Result<Location> {
+    match streams {
+        None => Ok(store.join(LogOrigin::DIRECTORY)),
+        Some(Source::Folder(folder)) => Ok(Location::Folder(std::path::absolute(folder)?)),
+        Some(Source::Bucket(location)) => Ok(location.clone()),
+        Some(Source::Topic(_)) => {
+            bail!("a log of requests is kept in a folder or in s3://BUCKET/PREFIX, not in a topic")
+        }
+    }
+}
+
+/// Opens the log of requests that the store at `store` was made from, and fails if `streams` names any
+/// other. A receiver that wrote to another log would acknowledge spans that nobody reads.
+///
+/// It waits for a while if the log's bucket is unavailable, so that a brief outage does not end a node.
+pub async fn open_log(
+    streams: Option<&Source>,
+    store: &Location,
+    manifest: &Manifest,
+) -> Result<Log> {
+    let origin = manifest.log.context(
+        "the store was not made from a log of requests; make one with `etg init --request-log`",
+    )?;
+    ensure!(
+        streams.is_some() || origin.is_with_store,
+        "the store's log of requests is kept elsewhere; give its folder or bucket as --streams"
+    );
+    let location = log_location(streams, store)?;
+    let log = Log::open(&location)?;
+    let deadline = Instant::now() + LOG_WAIT_MAX;
+    let id = loop {
+        match log.id().await {
+            Err(error @ StoreError::Unavailable(_))
+                if log.is_billed() && Instant::now() < deadline =>
+            {
+                warn!("waiting for the log in {location}: {error}");
+                tokio::time::sleep(LOG_RETRY_INTERVAL).await;
+            }
+            id => break id.with_context(|| format!("cannot read {location}"))?,
+        }
+    };
+    ensure!(
+        id == Some(origin.id),
+        "{location} is not the log of requests that the store was made from; give that, or start a new store"
+    );
+    Ok(log)
 }
 
 #[derive(clap::Args)]
@@ -52,33 +111,39 @@ impl KafkaConfigFlag {
 
 #[derive(clap::Args)]
 pub struct StreamsFlags {
-    /// A folder with a *.log file for each stream, or kafka://HOST:PORT,../TOPIC
+    /// A folder with a *.log file for each stream, or kafka://HOST:PORT,../TOPIC. For a log of
+    /// requests, its folder or s3://BUCKET/PREFIX, unless it is kept with the store
     #[arg(long = "streams", value_name = "DIR|TOPIC")]
-    pub source: Source,
+    pub source: Option<Source>,
     #[command(flatten)]
     pub config: KafkaConfigFlag,
 }
 
 #[derive(clap::Args, Default)]
 pub struct EndFlags {
-    /// Keep reading as files grow: one ends when NAME.log.done appears. A topic is always followed
+    /// Keep reading as files grow: one ends when NAME.log.done appears. A topic or a log is always followed
     #[arg(long)]
     pub follow: bool,
-    /// Take the topic's present end for its last, and finish the store
+    /// Take the present end of a topic or a log for its last, and finish the store
     #[arg(long, conflicts_with_all = ["follow", "stop_file"])]
     pub stop_at_end: bool,
-    /// Follow the topic until this file exists, then do as --stop-at-end
+    /// Follow a topic or a log until this file exists, then do as --stop-at-end
     #[arg(long, value_name = "FILE")]
     pub stop_file: Option<PathBuf>,
 }
 
 impl EndFlags {
-    /// Whether it waits to be told of the streams' end, rather than taking their present one.
-    pub fn follows(&self, source: &Source) -> bool {
-        match source {
-            Source::Folder(_) => self.follow,
-            Source::Topic(_) => !self.stop_at_end,
+    fn ending(&self) -> Ending {
+        match &self.stop_file {
+            Some(file) => Ending::Once(file.clone()),
+            None if self.stop_at_end => Ending::Now,
+            None => Ending::Never,
         }
+    }
+
+    /// Whether it waits to be told of the streams' end, rather than taking their present one.
+    pub fn follows(&self, manifest: &Manifest) -> bool {
+        if manifest.has_record_offsets() { !self.stop_at_end } else { self.follow }
     }
 }
 
@@ -86,7 +151,11 @@ impl StreamsFlags {
     /// A manifest like `settings`, with the streams that there are now.
     pub async fn describe(&self, settings: Manifest, start: Edge) -> Result<Manifest> {
         match &self.source {
-            Source::Folder(folder) => {
+            _ if settings.log.is_some() => {
+                Ok(Manifest { streams: vec![LogOrigin::stream_name(0)], ..settings })
+            }
+            None | Some(Source::Bucket(_)) => bail!("give --streams a folder or a topic"),
+            Some(Source::Folder(folder)) => {
                 let shown = folder.display();
                 let streams = Files::list(folder).with_context(|| {
                     format!(
@@ -99,7 +168,7 @@ impl StreamsFlags {
                 );
                 Ok(Manifest { streams, ..settings })
             }
-            Source::Topic(address) => {
+            Some(Source::Topic(address)) => {
                 let (client, name) = (self.config.client(address)?, address.topic.clone());
                 let unreadable = || format!("cannot read {address}");
                 let id = client.describe().await.with_context(unreadable)?.id;
@@ -118,8 +187,13 @@ impl StreamsFlags {
     /// Fails unless the store was made from streams of this kind, and from this topic.
     pub fn check(&self, manifest: &Manifest) -> Result<()> {
         match (&self.source, &manifest.topic) {
-            (Source::Folder(_), None) => Ok(()),
-            (Source::Topic(address), Some(topic)) if address.topic == topic.name => Ok(()),
+            (Some(Source::Topic(_)), _) if manifest.log.is_some() => {
+                bail!("the store was made from a log of requests; give that, or start a new store")
+            }
+            _ if manifest.log.is_some() => Ok(()),
+            (Some(Source::Folder(_)), None) => Ok(()),
+            (Some(Source::Topic(address)), Some(topic)) if address.topic == topic.name => Ok(()),
+            (None, _) => bail!("give --streams, as the store was not made from a log of requests"),
             (_, Some(topic)) => {
                 bail!(
                     "the store was made from topic {}; give that, or start a new store",
@@ -130,24 +204,26 @@ impl StreamsFlags {
         }
     }
 
-    /// The streams of `manifest`, for a reader with a budget of `memory_bytes`.
-    pub fn open(
+    /// The log of requests of the store at `store`. See [`open_log`].
+    pub async fn open_log(&self, store: &Location, manifest: &Manifest) -> Result<Log> {
+        open_log(self.source.as_ref(), store, manifest).await
+    }
+
+    /// The streams of the store at `store`, for a reader with a budget of `memory_bytes`.
+    pub async fn open(
         &self,
+        store: &Location,
         manifest: &Manifest,
         end: &EndFlags,
         memory_bytes: u64,
     ) -> Result<Box<dyn etg_source::Source>> {
         self.check(manifest)?;
         let address = match &self.source {
-            Source::Topic(address) => address,
-            Source::Folder(folder) => {
+            Some(Source::Topic(address)) => address,
+            Some(Source::Folder(folder)) if manifest.log.is_none() => {
                 return Ok(Box::new(Files::new(folder, &manifest.streams, end.follow)));
             }
-        };
-        let ending = match &end.stop_file {
-            Some(file) => Ending::Once(file.clone()),
-            None if end.stop_at_end => Ending::Now,
-            None => Ending::Never,
+            _ => return Ok(Box::new(self.open_log(store, manifest).await?.source(end.ending()))),
         };
         let delimiter = if manifest.input == Format::OtlpProto {
             Delimiter::Length
@@ -160,7 +236,7 @@ impl StreamsFlags {
             client,
             id,
             delimiter,
-            ending,
+            end.ending(),
             memory_bytes / BUDGET_PER_ZSTD_WINDOW,
         )))
     }

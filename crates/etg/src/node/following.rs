@@ -29,7 +29,7 @@ pub struct Run<'a> {
     pub store: &'a Store,
     pub location: &'a Location,
     pub manifest: &'a Manifest,
-    pub source: &'a Source,
+    pub source: Option<&'a Source>,
     pub end: &'a EndFlags,
 }
 
@@ -53,18 +53,18 @@ impl Run<'_> {
             Location::Folder(folder) => Some(folder),
             Location::Bucket { .. } => None,
         };
-        if self.end.follows(self.source) {
+        if self.end.follows(self.manifest) {
             return Ok(match folder {
                 Some(folder) => mark(folder).await,
                 None => None,
             });
         }
         let (have_ended, remedy) = match self.source {
-            Source::Folder(streams) => {
+            Some(Source::Folder(streams)) if self.manifest.log.is_none() => {
                 let streams = Files::new(streams, &self.manifest.streams, true);
                 (streams.have_ended()?, "give --follow too")
             }
-            Source::Topic(_) => (false, "leave out --stop-at-end"),
+            _ => (false, "leave out --stop-at-end"),
         };
         if have_ended || self.store.has_ended().await? {
             return Ok(None);

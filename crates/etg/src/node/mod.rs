@@ -7,6 +7,7 @@ pub mod members;
 mod metrics;
 pub mod supervised;
 pub mod topic;
+pub mod trimming;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -70,15 +70,24 @@ pub async fn explain(
     let name = |stream| sanitize(&manifest.stream_name(stream), NAME_CHARS_MAX);
     let search = async |source| {
         let config = KafkaConfigFlag { kafka_config: args.kafka.kafka_config.clone() };
-        in_streams::find(&StreamsFlags { source, config }, (store, manifest), ids, progress).await
+        in_streams::find(
+            &StreamsFlags { source, config },
+            (&args.cluster.store.location, store, manifest),
+            ids,
+            progress,
+        )
+        .await
     };
     let folders = observer.stream_folders().await;
     let own_folder = folders.iter().map(PathBuf::from).find(|folder| folder.is_dir());
     let found = match (args.streams.clone(), own_folder) {
         _ if is_held || waiting_error.is_some() => None,
-        (Some(source), _) => Some(search(source).await.context("cannot search the streams")?),
+        (source @ Some(_), _) => Some(search(source).await.context("cannot search the streams")?),
         // This machine's folder of that name may hold only some of the streams, or others.
-        (None, Some(folder)) => search(Source::Folder(folder)).await.ok(),
+        (None, Some(folder)) => search(Some(Source::Folder(folder))).await.ok(),
+        (None, None) if manifest.log.is_some_and(|log| log.is_with_store) => {
+            search(None).await.ok()
+        }
         (None, None) => None,
     };
     let low_watermark = store.low_watermark().await?.window;
@@ -161,6 +170,11 @@ fn with_error(
 
 fn without_error(found: &TraceInStreams, progress: &StoredProgress) -> (State, String) {
     let Some(lowest) = found.lowest else {
+        if found.is_trimmed {
+            let sentence = "What is left of the log has no span of it. It is healthy and older than the \
+                lookback, retention has deleted it, it has not come yet, or the ID is wrong.";
+            return (State::NoErrorSeen, sentence.into());
+        }
         let positions = several(found.ends.iter().sum(), "position");
         return (
             State::NotInStreams,

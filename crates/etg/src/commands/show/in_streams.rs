@@ -9,7 +9,7 @@ use etg_core::planner::IndexRequest;
 use etg_core::{Block, Cursor, Filter, Format, Interval, Offset, Rules, StreamId, TraceId};
 use etg_source::{BlockReader, NewBlock, Stop, check_cursor};
 use etg_status::StoredProgress;
-use etg_store::{Manifest, Store};
+use etg_store::{Location, Manifest, Store};
 use indicatif::ProgressBar;
 
 use crate::flags::{EndFlags, StreamsFlags};
@@ -19,6 +19,8 @@ const MEMORY_BYTES: u64 = 128 << 20;
 /// What the streams hold of a trace.
 #[derive(Default)]
 pub struct TraceInStreams {
+    /// Whether the streams are a log whose oldest segments were deleted, and so were not searched.
+    pub is_trimmed: bool,
     pub spans: u64,
     /// The lowest position of any of its spans.
     pub lowest: Option<u64>,
@@ -51,13 +53,17 @@ struct Search<'a> {
 /// Reads all streams from their start to their present end.
 pub async fn find(
     flags: &StreamsFlags,
-    (store, manifest): (&Store, &Manifest),
+    (location, store, manifest): (&Location, &Store, &Manifest),
     ids: &BTreeSet<TraceId>,
     progress: &StoredProgress,
 ) -> Result<TraceInStreams> {
     // A last line without its newline counts only if the cluster has counted it.
     let end = EndFlags { follow: !progress.has_ended, ..EndFlags::default() };
-    let source = flags.open(manifest, &end, MEMORY_BYTES)?;
+    let source = flags.open(location, manifest, &end, MEMORY_BYTES).await?;
+    let log = match manifest.log {
+        Some(_) => Some(flags.open_log(location, manifest).await?),
+        None => None,
+    };
     let filter = Filter::encode(u32::BITS, ids.iter().map(|id| id.fingerprint()));
     let positions = progress.streams.iter().map(|stream| stream.totals.positions).sum();
     let search = Search {
@@ -74,7 +80,12 @@ pub async fn find(
     };
     let (gaps, mut found) = (store.gaps(manifest).await?, TraceInStreams::default());
     for (id, planned) in (0..).map(StreamId).zip(&progress.streams) {
-        let searched = search.read_stream(id, gaps.resume_at(id), planned.indexed).await;
+        let start = match &log {
+            Some(log) => log.extents().await?.get(id.index()).map_or(0, |extent| extent.start),
+            None => gaps.resume_at(id),
+        };
+        found.is_trimmed |= log.is_some() && start > 0;
+        let searched = search.read_stream(id, start, planned.indexed).await;
         let (matches, up_to_indexed) =
             searched.with_context(|| format!("stream {}", manifest.stream_name(id)))?;
         // After a gap, the search begins at a position that is not 0. The plan tells the position of

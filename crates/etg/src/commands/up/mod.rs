@@ -87,7 +87,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         )
     })?;
     let (store, manifest) = init::run(&args.init).await?;
-    let (location, source) = (&args.init.store.location, &args.init.streams.source);
+    let (location, source) = (&args.init.store.location, args.init.streams.source.as_ref());
     let run = Run { store: &store, location, manifest: &manifest, source, end: &args.end };
     let credentials = Credentials { store_id: manifest.id, tls: tls.clone() };
     let _following = run.guard(credentials, OnUnresponsive::Refuse).await?;
@@ -107,7 +107,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     match outcome? {
         Outcome::Done => {
             // Nothing reads a stream after its end, so check once more that none has grown since.
-            if args.end.follow && matches!(source, Source::Folder(_)) {
+            if args.end.follow && !manifest.has_record_offsets() {
                 init::run(&args.init).await?;
             }
             _ = timeout(PLAN_CHECK_TIMEOUT, audit).await;
@@ -160,17 +160,21 @@ impl Args {
     /// The stream flags for collectors and for assemblers. Secrets stay in the Kafka configuration
     /// file.
     fn streams_flags(&self) -> Result<[Vec<String>; 2]> {
-        let (streams, mut for_assemblers) = match &self.init.streams.source {
-            Source::Folder(folder) => (process::path_text(folder)?, Vec::new()),
-            Source::Topic(address) => {
-                (address.to_string(), vec!["--group".into(), self.group.clone()])
-            }
+        let source = &self.init.streams.source;
+        let mut flags = match source {
+            Some(Source::Folder(folder)) => vec!["--streams".into(), process::path_text(folder)?],
+            Some(Source::Topic(address)) => vec!["--streams".into(), address.to_string()],
+            Some(Source::Bucket(location)) => vec!["--streams".into(), location.to_string()],
+            None => Vec::new(),
         };
-        let mut flags = vec!["--streams".into(), streams];
         flags.extend(file_flag("--kafka-config", &self.init.streams.config.kafka_config)?);
-        if !for_assemblers.is_empty() {
-            for_assemblers.extend(flags.clone());
-        }
+        let for_assemblers = match source {
+            Some(Source::Topic(_)) => {
+                [vec!["--group".into(), self.group.clone()], flags.clone()].concat()
+            }
+            Some(Source::Folder(_)) if !self.init.request_log => Vec::new(),
+            _ => flags.clone(),
+        };
         flags.extend(self.end.follow.then(|| "--follow".into()));
         flags.extend(self.end.stop_at_end.then(|| "--stop-at-end".into()));
         flags.extend(file_flag("--stop-file", &self.end.stop_file)?);

@@ -1,0 +1,41 @@
+//! Deletes the segments of the log of requests that no window needs any more.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use etg_cluster::Assembler;
+use etg_log::Log;
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+const FOLDER_INTERVAL: Duration = Duration::from_secs(1);
+/// Longer, because each round takes a few requests for each slot, which cost money.
+const BUCKET_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Trims `log` while `assembler` is the leader.
+///
+/// The offsets come from stored plans, and no later plan reads anything before them. So they are safe
+/// even if this leader has been replaced. The planner stores plans as time passes even if no request
+/// comes, so a log that is full, and therefore idle, drains once the lookback has passed.
+pub async fn trim(assembler: &Assembler, log: Option<&Log>) -> Infallible {
+    let Some(log) = log else { return std::future::pending().await };
+    let (mut trimmed, mut was_failing) = (Vec::new(), false);
+    loop {
+        sleep(if log.is_billed() { BUCKET_INTERVAL } else { FOLDER_INTERVAL }).await;
+        let Some(progress) = assembler.progress() else { continue };
+        let needed = Vec::from_iter(progress.streams.iter().map(|stream| stream.needed_offset));
+        if needed == trimmed {
+            continue;
+        }
+        let result = log.trim(&needed).await;
+        match &result {
+            Err(error) if !was_failing => warn!("cannot delete old segments of the log: {error}"),
+            Ok(()) if was_failing => info!("old segments of the log are deleted again"),
+            _ => {}
+        }
+        was_failing = result.is_err();
+        if result.is_ok() {
+            trimmed = needed;
+        }
+    }
+}
