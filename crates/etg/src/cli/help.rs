@@ -4,6 +4,8 @@ use clap::Command;
 
 /// A command, what an example does, and the example without `etg` and the command.
 const EXAMPLES: &[(&str, &str, &str)] = &[
+    ("up", "Receive OTLP on ports 4317 and 4318, and serve the page", ""),
+    ("up", "Also send the error traces on to Jaeger", "--forward-to http://jaeger:4317"),
     ("up", "Work through some files, and exit", "--streams streams --store store --run-dir run"),
     (
         "up",
@@ -58,7 +60,9 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
         "--store store --listen 0.0.0.0:7400 --tls tls --collectors 'c{0..63}:7400' --assemblers a0:7400,a1:7400",
     ),
     ("generate", "A million spans on four streams", "streams --streams 4 --spans 1000000"),
-    ("demo", "Run for half a minute", "--seconds 30"),
+    ("generate", "A minute of live OTLP for `etg up`", "http://127.0.0.1:4318 --live --rate 20000 --seconds 60"),
+    ("demo", "Run until Ctrl-C", ""),
+    ("demo", "Run for half a minute, and check every answer", "--seconds 30"),
     ("completions", "For this bash, with `source <(...)` around it", "bash"),
     ("completions", "For fish, into ~/.config/fish/completions/etg.fish", "fish"),
 ];
@@ -70,7 +74,7 @@ pub fn with_examples(cli: Command, path: &str) -> Command {
     let examples = EXAMPLES.iter().filter(|(command, ..)| *command == path);
     let examples: Vec<_> = examples
         .map(|(_, what, words)| {
-            format!("  # {what}\n{}", continued(&format!("  etg {path} {words}")))
+            format!("  # {what}\n{}", continued(format!("  etg {path} {words}").trim_end()))
         })
         .collect();
     let cli = cli.mut_subcommands(|sub| {
@@ -116,7 +120,7 @@ mod tests {
     fn every_example_parses() {
         for (command, _, words) in EXAMPLES {
             let line = format!("etg {command} {words}").replace('\'', "");
-            if let Err(error) = Cli::try_parse_from(line.split(' ')) {
+            if let Err(error) = Cli::try_parse_from(line.split_whitespace()) {
                 panic!("{line}: {error}");
             }
         }

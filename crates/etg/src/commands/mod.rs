@@ -30,7 +30,7 @@ use crate::{log, terminal};
 pub enum Command {
     /// Watch error traces come out of live traffic
     Demo(demo::Args),
-    /// Run a whole cluster on this machine
+    /// Run a whole cluster on this machine. With no flags, it receives OTLP and serves the page
     Up(up::Args),
     /// Serve the web page and Jaeger's HTTP API for a store
     Query(query::Args),

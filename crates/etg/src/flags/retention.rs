@@ -41,6 +41,11 @@ impl RetentionFlags {
         Retention { age: self.retain, bytes: self.retain_size, interval }
     }
 
+    /// Sets `--retain-size`, unless it was given.
+    pub fn limit_size_by_default(&mut self, bytes: u64) {
+        self.retain_size.get_or_insert(bytes);
+    }
+
     /// The same flags, for an assembler's command line.
     pub fn words(&self) -> Vec<String> {
         let age = self.retain.map(|age| format!("--retain={}ms", age.as_millis()));

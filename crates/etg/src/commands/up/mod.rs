@@ -1,26 +1,32 @@
 //! `etg up`: starts a cluster's nodes as processes on this machine, and keeps them running.
 //!
 //! It takes no part in the work. On many machines, Kubernetes or systemd stands in its place.
+//!
+//! - `services` decides on the receivers, the page and the exporter, and says where to find them.
+//! - `data_folder` has the defaults of a run without `--store`, as on a laptop.
+//! - `supervisor` starts and restarts each `process`, and `progress` draws a bar during a backlog.
 
+mod data_folder;
 mod process;
 mod progress;
+mod services;
 mod supervisor;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::grpc::Credentials;
 use etg_core::{Counts, Format};
 use etg_status::Observer;
-use etg_status::Role;
-use etg_store::{Location, Store, StoreError};
+use etg_store::{Location, Manifest, Store, StoreError};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tracing::{error, info};
 
-use self::process::{Port, Process};
+use self::process::{Port, Process, Role};
+use self::services::{Inherited, ServiceFlags, Services};
 use self::supervisor::{Outcome, Supervisor};
 use super::init;
 use crate::flags::{
@@ -30,24 +36,34 @@ use crate::flags::{
 use crate::log::{self, LogFlags};
 use crate::node::following::{OnUnresponsive, Run};
 use crate::node::topic;
+use crate::terminal;
 
 /// How long a finished run waits for the check for lost plans.
 const PLAN_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+const COLLECTORS_DEFAULT_MAX: u16 = 64;
 
 #[derive(clap::Args)]
+#[command(mut_arg("location", data_folder::with_default))]
 pub struct Args {
+    // It must come before `init`, whose parser removes `--store` from the matches.
+    #[command(flatten)]
+    in_data_folder: data_folder::IsInUse,
+    #[command(flatten)]
+    services: ServiceFlags,
     #[command(flatten)]
     init: init::Args,
-    /// Where nodes.json and Prometheus's targets.json go. Nothing in it is needed by a later run
-    #[arg(long, value_name = "DIR")]
+    /// Where nodes.json and Prometheus's targets.json go, and the page's index. Nothing in it is
+    /// needed by a later run
+    #[arg(long, value_name = "DIR", default_value = data_folder::RUN_DIR)]
     run_dir: PathBuf,
-    /// How many collectors share the reading
-    #[arg(long, value_name = "N", default_value_t = 64, value_parser = node_count())]
-    collectors: u16,
-    /// The most memory that each collector may use
+    /// How many collectors share the reading [default: 4 for each file or partition and 2 for each
+    /// receiver, up to 64; 1 without --store]
+    #[arg(long, value_name = "N", value_parser = node_count())]
+    collectors: Option<u16>,
+    /// The most memory that each collector and each receiver may use
     #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
     memory: u64,
-    /// How many assemblers there are [default: one for 16 collectors, from 2 to 16]
+    /// How many assemblers there are [default: one for 16 collectors, from 2 to 16; 1 without --store]
     #[arg(long, value_name = "N", value_parser = node_count())]
     assemblers: Option<u16>,
     /// The most memory that each assembler may use
@@ -74,8 +90,11 @@ fn node_count() -> clap::builder::RangedI64ValueParser<u16> {
     clap::value_parser!(u16).range(1..=4096)
 }
 
-pub async fn run(args: Args) -> Result<ExitCode> {
-    memory_after_connections(args.assembler_memory, args.collectors.into(), "--assembler-memory")?;
+pub async fn run(mut args: Args) -> Result<ExitCode> {
+    let wants_receiver = args.apply_defaults()?;
+    let services = args.services.reserve(wants_receiver, args.in_data_folder.0)?;
+    let collectors = args.collectors.unwrap_or(COLLECTORS_DEFAULT_MAX);
+    memory_after_connections(args.assembler_memory, collectors.into(), "--assembler-memory")?;
     let tls = args.tls.as_deref().map(TlsFlags::read).transpose()?;
     args.log.start("up".into());
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -87,6 +106,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         )
     })?;
     let (store, manifest) = init::run(&args.init).await?;
+    ensure!(
+        !wants_receiver || !store.has_ended().await?,
+        "this store was finished, so no further span could be output; start a new store"
+    );
     let (location, source) = (&args.init.store.location, args.init.streams.source.as_ref());
     let run = Run { store: &store, location, manifest: &manifest, source, end: &args.end };
     let credentials = Credentials { store_id: manifest.id, tls: tls.clone() };
@@ -95,12 +118,14 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let observer =
         || Observer::new(store.clone(), manifest.clone(), tls.clone()).without_collectors();
 
-    let mut supervisor = Supervisor::new(args.processes()?, &args.run_dir, !args.no_restart);
+    let directions = services.directions(location);
+    let processes = args.processes(&manifest, services)?;
+    let mut supervisor = Supervisor::new(processes, &args.run_dir, !args.no_restart);
     let outcome = tokio::select! {
         biased;
         _ = interrupt.recv() => Ok(Outcome::Signal(SignalKind::interrupt())),
         _ = terminate.recv() => Ok(Outcome::Signal(SignalKind::terminate())),
-        outcome = supervisor.run(&store) => outcome,
+        outcome = supervisor.run(&store, || _ = terminal::print(&directions)) => outcome,
         never = progress::show(log::is_interactive().then(observer)) => match never {},
     };
     supervisor.stop_all().await;
@@ -123,12 +148,41 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 }
 
 impl Args {
+    /// Fills in the defaults that depend on other flags. Returns whether the run receives OTLP, which
+    /// it does if it is told where to listen, or if it is given nothing else to read.
+    fn apply_defaults(&mut self) -> Result<bool> {
+        let has_streams = self.init.streams.source.is_some() || self.init.request_log;
+        let receives = !has_streams || !self.services.listen_otlp.is_empty();
+        ensure!(receives || !self.in_data_folder.0, "give --store, the place for the output");
+        ensure!(
+            !receives || !self.end.stop_at_end && self.end.stop_file.is_none(),
+            "spans that a receiver acknowledged after the end would be lost; to finish the store, stop \
+             the receivers, and run `etg up --request-log --stop-at-end` without --listen-otlp"
+        );
+        self.init.request_log |= receives;
+        if self.in_data_folder.0 {
+            self.collectors.get_or_insert(1);
+            self.assemblers.get_or_insert(1);
+            self.retention.limit_size_by_default(data_folder::TRACES_BYTES);
+        }
+        Ok(receives)
+    }
+
+    fn collector_count(&self, manifest: &Manifest, services: &Services) -> u16 {
+        let wanted = match manifest.log {
+            Some(_) => 2 * services.receiver_count().max(1),
+            None => 4 * manifest.streams.len().max(1),
+        };
+        self.collectors.unwrap_or(wanted.min(COLLECTORS_DEFAULT_MAX.into()) as u16)
+    }
+
     /// The nodes to start, collectors first. Each command line is complete, so it can be run by
     /// hand.
-    fn processes(&self) -> Result<Vec<Process>> {
+    fn processes(&self, manifest: &Manifest, services: Services) -> Result<Vec<Process>> {
         let ports = |count| (0..count).map(|_| Port::reserve()).collect::<Result<Vec<_>>>();
-        let collectors = ports(self.collectors)?;
-        let assemblers = ports(self.assemblers.unwrap_or((self.collectors / 16).clamp(2, 16)))?;
+        let collector_count = self.collector_count(manifest, &services);
+        let collectors = ports(collector_count)?;
+        let assemblers = ports(self.assemblers.unwrap_or((collector_count / 16).clamp(2, 16)))?;
         let list = |ports: &[Port]| ports.iter().map(Port::to_string).collect::<Vec<_>>().join(",");
         let peers = ["--collectors", &list(&collectors), "--assemblers", &list(&assemblers)];
         let store = match &self.init.store.location {
@@ -136,37 +190,50 @@ impl Args {
             bucket => bucket.to_string(),
         };
         let retention = self.retention.words();
-        let for_all = [self.log.words(), file_flag("--tls", &self.tls)?].concat();
+        let tls = file_flag("--tls", &self.tls)?;
         let [for_collectors, for_assemblers] =
-            self.streams_flags()?.map(|flags| [flags, for_all.clone()].concat());
+            self.streams_flags()?.map(|flags| [flags, self.log.words(), tls.clone()].concat());
 
         let mut processes = Vec::new();
         for (id, port) in collectors.into_iter().enumerate() {
             let memory = self.memory.to_string();
             let mut flags = vec!["--store", &store, "--memory", &memory];
             flags.extend(for_collectors.iter().map(String::as_str));
-            processes.push(Process::new(Role::Collector, id, port, &flags)?);
+            processes.push(Process::new(Role::Collector, id, vec![port], &flags)?);
         }
         for (id, port) in assemblers.into_iter().enumerate() {
             let (place, memory) = (id.to_string(), self.assembler_memory.to_string());
             let flags = [&["--store", &store, "--id", &place, "--memory", &memory][..], &peers];
             let mut flags = flags.concat();
             flags.extend(for_assemblers.iter().chain(&retention).map(String::as_str));
-            processes.push(Process::new(Role::Assembler, id, port, &flags)?);
+            processes.push(Process::new(Role::Assembler, id, vec![port], &flags)?);
         }
+        let memory = vec!["--memory".into(), self.memory.to_string()];
+        processes.extend(services.into_processes(&Inherited {
+            store: &store,
+            run_dir: &self.run_dir,
+            for_receivers: &[self.streams_flag()?, memory, self.log.words()].concat(),
+            for_page: &tls,
+        })?);
         Ok(processes)
+    }
+
+    /// `--streams` with an absolute path, or nothing if the flag was not given.
+    fn streams_flag(&self) -> Result<Vec<String>> {
+        let value = match &self.init.streams.source {
+            Some(Source::Folder(folder)) => process::path_text(folder)?,
+            Some(Source::Topic(address)) => address.to_string(),
+            Some(Source::Bucket(location)) => location.to_string(),
+            None => return Ok(Vec::new()),
+        };
+        Ok(vec!["--streams".into(), value])
     }
 
     /// The stream flags for collectors and for assemblers. Secrets stay in the Kafka configuration
     /// file.
     fn streams_flags(&self) -> Result<[Vec<String>; 2]> {
         let source = &self.init.streams.source;
-        let mut flags = match source {
-            Some(Source::Folder(folder)) => vec!["--streams".into(), process::path_text(folder)?],
-            Some(Source::Topic(address)) => vec!["--streams".into(), address.to_string()],
-            Some(Source::Bucket(location)) => vec!["--streams".into(), location.to_string()],
-            None => Vec::new(),
-        };
+        let mut flags = self.streams_flag()?;
         flags.extend(file_flag("--kafka-config", &self.init.streams.config.kafka_config)?);
         let for_assemblers = match source {
             Some(Source::Topic(_)) => {

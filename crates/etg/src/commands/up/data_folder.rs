@@ -1,0 +1,39 @@
+//! The folder `etg-data`, in which `etg up` keeps everything if it is given no `--store`.
+
+use clap::parser::ValueSource;
+use clap::{Arg, ArgMatches, Command, FromArgMatches};
+
+pub const STORE: &str = "etg-data/store";
+pub const RUN_DIR: &str = "etg-data/run";
+/// The default of `--retain-size` there. The page's index shrinks with the store.
+pub const TRACES_BYTES: u64 = 1_000_000_000;
+/// The default of `--log-size` there.
+pub const LOG_BYTES: u64 = 2_000_000_000;
+
+/// Gives `--store`, which other commands require, its default.
+pub fn with_default(store: Arg) -> Arg {
+    store.required(false).default_value(STORE)
+}
+
+/// Whether `--store` has its default value because it was not given. This adds no flag of its own.
+pub struct IsInUse(pub bool);
+
+impl FromArgMatches for IsInUse {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        Ok(Self(matches.value_source("location") == Some(ValueSource::DefaultValue)))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|updated| *self = updated)
+    }
+}
+
+impl clap::Args for IsInUse {
+    fn augment_args(command: Command) -> Command {
+        command
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        command
+    }
+}
