@@ -49,6 +49,7 @@ pub use hold::{Carried, CarriedSummary, CarriedTrace, Hold};
 pub use id::{Fingerprint, Shard, TraceId};
 pub use index::{
     BlockIndex, Item, Layout, MergedIndex, MergedIndexBuilder, PackedIndex, RECORD_INDEX_BYTES_MAX,
+    SpanCounts,
 };
 pub use malformed::{Malformed, MalformedLine};
 pub use plan::{OutputCounts, PartSummary, Plan, RestartPoint, StreamPlan};

@@ -2,9 +2,16 @@
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD, Engine};
 use etg_core::otlp::json::{Reader, Value};
+use etg_core::otlp::protobuf::put_header;
 use prost::encoding::{bool, bytes, double, fixed32, fixed64, int32, int64, uint32};
 
-use crate::schema::{Kind, Message};
+use crate::schema::{Kind, Message, REQUEST};
+
+/// Converts a whole `ExportTraceServiceRequest` from OTLP JSON to protobuf. Every field that OTLP
+/// defines is kept. Unknown fields and values of the wrong type are left out.
+pub fn request_from_json(json: &[u8]) -> Vec<u8> {
+    message(&REQUEST, json)
+}
 
 /// Converts a JSON object to the protobuf message that `schema` describes.
 pub fn message(schema: &Message, json: &[u8]) -> Vec<u8> {
@@ -21,7 +28,10 @@ pub fn members(schema: &Message, json: &[u8]) -> Vec<u8> {
 fn put_fields(schema: &Message, reader: &mut Reader<'_>, out: &mut Vec<u8>) -> Option<()> {
     reader.object(|reader, key, _| {
         let key = key.unescaped();
-        match schema.fields.iter().find(|(_, name, _)| is_spelling_of(&key, name)) {
+        // Before OTLP 0.19, the scopes of a resource had another name.
+        let is_old_name = is_spelling_of(&key, "instrumentationLibrarySpans");
+        let key = if is_old_name { b"scopeSpans" } else { &*key };
+        match schema.fields.iter().find(|(_, name, _)| is_spelling_of(key, name)) {
             Some(&(number, _, kind)) => put_field(number, kind, reader, out),
             None => reader.skip(),
         }
@@ -42,9 +52,17 @@ fn put_field(number: u32, kind: Kind, reader: &mut Reader<'_>, out: &mut Vec<u8>
             reader.array(|reader| put_field(number, element, reader, out))?;
         }
         (Kind::One(schema), b'{') => {
-            let mut message = Vec::new();
-            put_fields(schema, reader, &mut message)?;
-            bytes::encode(number, &message, out);
+            // The message is written in place, and its header is inserted once its length is known.
+            // A buffer for each level would double the memory that a large request takes.
+            let start = out.len();
+            if put_fields(schema, reader, out).is_none() {
+                out.truncate(start);
+                return None;
+            }
+            let length = out.len() - start;
+            put_header(number, length, out);
+            let header_bytes = out.len() - start - length;
+            out[start..].rotate_right(header_bytes);
         }
         _ => _ = put_scalar(number, kind, reader.value()?, out),
     }
@@ -54,8 +72,12 @@ fn put_field(number: u32, kind: Kind, reader: &mut Reader<'_>, out: &mut Vec<u8>
 fn put_scalar(number: u32, kind: Kind, value: Value<'_>, out: &mut Vec<u8>) -> Option<()> {
     match (kind, value) {
         (Kind::Text, Value::Text(text)) => {
-            let text = String::from_utf8_lossy(&text.unescaped()).into_owned();
-            bytes::encode(number, &text.into_bytes(), out);
+            let text = text.unescaped();
+            let pieces = text.utf8_chunks().flat_map(|chunk| {
+                [chunk.valid(), if chunk.invalid().is_empty() { "" } else { "\u{fffd}" }]
+            });
+            put_header(number, pieces.clone().map(str::len).sum(), out);
+            pieces.for_each(|piece| out.extend_from_slice(piece.as_bytes()));
         }
         (Kind::Id, Value::Text(hex)) => {
             bytes::encode(number, &const_hex::decode(hex.unescaped()).ok()?, out);

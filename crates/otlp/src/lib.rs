@@ -30,4 +30,5 @@ pub use opentelemetry_proto::tonic as proto;
 pub use proto::collector::trace::v1::ExportTraceServiceRequest;
 
 pub use self::encoder::{Encoder, JsonWriter};
+pub use self::from_json::request_from_json;
 pub use self::weight::weighted_bytes;

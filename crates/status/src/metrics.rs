@@ -51,6 +51,10 @@ fn label(key: &'static str, value: &str) -> Labels {
 pub fn render(monitor: &Monitor) -> String {
     let mut scrape = Scrape::default();
     add_node(&mut scrape, monitor);
+    add_certificates(&mut scrape, monitor);
+    if let Some(register) = monitor.more_metrics.get() {
+        register(&mut scrape.0);
+    }
     if let Some(watch) = monitor.watch.get()
         && let Some(overview) = watch.overview(false)
     {
@@ -87,6 +91,17 @@ fn add_node(scrape: &mut Scrape, monitor: &Monitor) {
     scrape.counters("etg_calls", "Calls that were answered", each(|t| t.answered.get() as f64));
     scrape.counters("etg_calls_failed", "Calls that failed", each(|t| t.failed.get() as f64));
     scrape.counters("etg_call_seconds", "The time that calls took", each(|t| t.seconds.get()));
+}
+
+fn add_certificates(scrape: &mut Scrape, monitor: &Monitor) {
+    let certificates = monitor.certificates.lock().unwrap();
+    if !certificates.is_empty() {
+        scrape.gauges(
+            "etg_certificate_expiry_timestamp_seconds",
+            "Unix time at which the first certificate in a file expires",
+            certificates.iter().map(|(file, &expiry)| (label("file", file), expiry as f64)),
+        );
+    }
 }
 
 /// Every assembler serves these, so that they do not vanish with the leader.

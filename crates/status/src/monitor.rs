@@ -1,5 +1,6 @@
 //! What every node reports about itself: its readiness, its resource usage and the calls it has served.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -7,6 +8,7 @@ use async_trait::async_trait;
 use etg_cluster::protocol::{Answer, Call};
 use etg_cluster::{CallError, Node};
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
@@ -38,7 +40,12 @@ pub struct Monitor {
     folder: OnceLock<String>,
     warning: Mutex<Option<String>>,
     pub(crate) watch: OnceLock<Arc<Watch>>,
+    pub(crate) more_metrics: OnceLock<MoreMetrics>,
+    /// For each file of certificates in use, the Unix time at which the first of them expires.
+    pub(crate) certificates: Mutex<BTreeMap<String, i64>>,
 }
+
+type MoreMetrics = Box<dyn Fn(&mut Registry) + Send + Sync>;
 
 /// A node whose calls are counted, and which answers those for a report.
 struct Monitored {
@@ -62,6 +69,8 @@ impl Monitor {
             folder,
             warning: Mutex::default(),
             watch,
+            more_metrics: OnceLock::new(),
+            certificates: Mutex::default(),
         })
     }
 
@@ -85,9 +94,24 @@ impl Monitor {
         _ = self.watch.set(watch);
     }
 
+    /// Has every scrape call `register`, which adds the metrics that only this node's role has.
+    pub fn set_more_metrics(&self, register: impl Fn(&mut Registry) + Send + Sync + 'static) {
+        _ = self.more_metrics.set(Box::new(register));
+    }
+
+    /// Records the Unix time at which the first of the certificates in `file` expires.
+    pub fn set_certificate_expiry(&self, file: String, expiry_seconds: i64) {
+        self.certificates.lock().unwrap().insert(file, expiry_seconds);
+    }
+
+    /// Marks the node as ready.
+    pub fn set_ready(&self) {
+        self.is_serving.store(true, Relaxed);
+    }
+
     /// Wraps `node` so that its calls are counted, and marks it as ready. Serve the result.
     pub fn serve(self: &Arc<Self>, node: Arc<dyn Node>) -> Arc<dyn Node> {
-        self.is_serving.store(true, Relaxed);
+        self.set_ready();
         Arc::new(Monitored { node, monitor: self.clone() })
     }
 

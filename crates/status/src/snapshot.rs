@@ -315,6 +315,7 @@ pub struct Usage {
 pub enum Role {
     Collector,
     Assembler,
+    Receiver,
 }
 
 impl Role {

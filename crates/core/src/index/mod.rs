@@ -26,4 +26,4 @@ pub use self::block_index::BlockIndex;
 pub use self::item::Item;
 pub use self::layout::Layout;
 pub use self::merged::{MergedIndex, MergedIndexBuilder, PackedIndex};
-pub use self::size_check::RECORD_INDEX_BYTES_MAX;
+pub use self::size_check::{RECORD_INDEX_BYTES_MAX, SpanCounts};

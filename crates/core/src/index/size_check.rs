@@ -23,6 +23,7 @@ struct Sizes<'a> {
     format: Format,
     record: &'a [u8],
     spans: usize,
+    invalid_spans: usize,
     /// The spans with links, and all their links. The index holds no more than these.
     linking_spans: usize,
     links: usize,
@@ -36,6 +37,7 @@ struct Sizes<'a> {
 impl Visitor for Sizes<'_> {
     fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, Malformed>) {
         self.spans += usize::from(facts.is_ok());
+        self.invalid_spans += usize::from(facts.is_err());
         self.errors += usize::from(facts.is_ok_and(|facts| facts.is_error));
         if facts.is_ok_and(|facts| facts.has_links) {
             let links_before = self.links;
@@ -55,15 +57,12 @@ impl Visitor for Sizes<'_> {
     }
 }
 
-impl BlockIndex {
-    /// Allocates all that indexing `record` takes, unless it must be refused.
-    pub(super) fn reserve_for(&mut self, record: &[u8], rules: &Rules) -> Result<(), Malformed> {
-        if record.len() < COUNTED_BYTES_MIN {
-            return Ok(());
-        }
-        let mut sizes = Sizes { format: self.format, record, ..Sizes::default() };
-        otlp::walk(self.format, record, Some(rules), &mut sizes).ok_or(Malformed::Record)?;
-        let Sizes { spans, linking_spans, links, errors, messages, fields, .. } = sizes;
+impl<'a> Sizes<'a> {
+    /// Counts what the index of `record` will hold, unless the record must be refused.
+    fn of(format: Format, record: &'a [u8], rules: Option<&Rules>) -> Result<Self, Malformed> {
+        let mut sizes = Self { format, record, ..Self::default() };
+        otlp::walk(format, record, rules, &mut sizes).ok_or(Malformed::Record)?;
+        let Self { spans, linking_spans, links, messages, fields, .. } = sizes;
         let entries = spans + links;
         let ranges = entries
             + linking_spans
@@ -76,6 +75,39 @@ impl BlockIndex {
         {
             return Err(Malformed::RecordTooDense);
         }
+        Ok(sizes)
+    }
+}
+
+/// How many of the spans in an OTLP record an index would keep, and how many it would skip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SpanCounts {
+    /// The spans that would be indexed.
+    pub valid: usize,
+    /// The spans that cannot be decoded, or have no valid trace ID.
+    pub invalid: usize,
+}
+
+impl SpanCounts {
+    /// Counts the spans of `record` without indexing it, or says why an index would skip all of it.
+    pub fn of(format: Format, record: &[u8]) -> Result<Self, Malformed> {
+        if record.len() > otlp::RECORD_BYTES_MAX {
+            return Err(Malformed::RecordTooLong);
+        }
+        let sizes = Sizes::of(format, record, None)?;
+        Ok(Self { valid: sizes.spans, invalid: sizes.invalid_spans })
+    }
+}
+
+impl BlockIndex {
+    /// Allocates all that indexing `record` takes, unless it must be refused.
+    pub(super) fn reserve_for(&mut self, record: &[u8], rules: &Rules) -> Result<(), Malformed> {
+        if record.len() < COUNTED_BYTES_MIN {
+            return Ok(());
+        }
+        let Sizes { spans, linking_spans, links, errors, messages, fields, .. } =
+            Sizes::of(self.format, record, Some(rules))?;
+        let entries = spans + links;
         self.fingerprints.reserve_exact(entries);
         self.linking_spans.reserve_exact(linking_spans);
         self.errors.reserve_exact(errors * ErrorSpan::BYTES_MAX);

@@ -47,6 +47,12 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
     ("reconfigure", "Replace the rules", "--store store --error-rule 'http.status_code>=500'"),
     ("check", "Try a configuration before it goes live", "--config etg.toml --rate 2000000"),
     ("certs", "Make them, then give every node --tls tls", "tls"),
+    ("receiver", "Take spans from this machine", "--store store --listen-otlp 127.0.0.1:4317"),
+    (
+        "receiver",
+        "Take spans from the network",
+        "--store s3://bucket/etg --listen-otlp 0.0.0.0:4317 --otlp-cert tls.crt --otlp-key tls.key --otlp-token-file token",
+    ),
     (
         "collector",
         "Serve the assemblers and Prometheus",

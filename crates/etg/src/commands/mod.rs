@@ -11,6 +11,7 @@ mod export;
 mod init;
 mod positions;
 mod query;
+mod receiver;
 mod reconfigure;
 mod repair;
 mod show;
@@ -54,6 +55,8 @@ pub enum Command {
     Reconfigure(reconfigure::Args),
     /// Make certificates for mutual TLS between nodes
     Certs(certs::Args),
+    /// Run one receiver, which takes OTLP over gRPC and HTTP
+    Receiver(receiver::Args),
     /// Run one collector
     Collector(collector::Args),
     /// Run one assembler
@@ -90,6 +93,7 @@ pub fn run(command: Command, mut cli: clap::Command) -> Result<ExitCode> {
         }
         Command::Reconfigure(args) => block_on(reconfigure::run(args)),
         Command::Certs(args) => certs::run(&args),
+        Command::Receiver(args) => block_on(receiver::run(args, &cli)),
         Command::Collector(args) => block_on(collector::run(args, &cli)),
         Command::Assembler(args) => block_on(assembler::run(args, &cli)),
         Command::Verify(args) => return block_on(verify::run(args)),

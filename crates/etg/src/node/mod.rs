@@ -1,10 +1,11 @@
 //! What the process of a collector and that of an assembler have in common: starting, serving calls
 //! and metrics, finding the others, and stopping.
 
+pub mod certificates;
 pub mod ending;
 pub mod following;
 pub mod members;
-mod metrics;
+pub mod metrics;
 pub mod supervised;
 pub mod topic;
 

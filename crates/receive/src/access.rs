@@ -1,0 +1,119 @@
+//! Who may send spans: TLS, client certificates and the bearer token.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result, ensure};
+use http::HeaderMap;
+use http::header::AUTHORIZATION;
+use subtle::ConstantTimeEq;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::{RootCertStore, ServerConfig, crypto};
+
+const TOKEN_BYTES_MIN: usize = 16;
+
+/// The PEM files for TLS towards clients.
+#[derive(Clone, Debug)]
+pub struct TlsFiles {
+    /// The receiver's certificate, followed by any intermediate ones.
+    pub certificate: PathBuf,
+    /// The private key of that certificate.
+    pub key: PathBuf,
+    /// If given, every client must present a certificate that one of these authorities has signed.
+    pub client_authorities: Option<PathBuf>,
+}
+
+/// What the files for TLS and for the tokens held at one time. The default admits every client,
+/// without TLS.
+#[derive(Default)]
+pub struct Credentials {
+    tls: Option<Arc<ServerConfig>>,
+    tokens: Vec<String>,
+}
+
+impl Credentials {
+    /// Reads and checks the files. `token_file` holds one token on each line, so that an old and a
+    /// new one can both be valid while clients change over.
+    pub fn load(tls: Option<&TlsFiles>, token_file: Option<&Path>) -> Result<Self> {
+        Ok(Self {
+            tls: tls.map(server_config).transpose()?.map(Arc::new),
+            tokens: token_file.map(read_tokens).transpose()?.unwrap_or_default(),
+        })
+    }
+}
+
+/// The credentials in force. They can be replaced while the receiver runs.
+#[derive(Clone, Default)]
+pub struct Access(Arc<Mutex<Credentials>>);
+
+impl Access {
+    /// Puts `credentials` in force: the certificates for new connections, and the tokens for new
+    /// requests.
+    pub fn set(&self, credentials: Credentials) {
+        *self.0.lock().unwrap() = credentials;
+    }
+
+    pub(crate) fn acceptor(&self) -> Option<TlsAcceptor> {
+        self.0.lock().unwrap().tls.clone().map(TlsAcceptor::from)
+    }
+
+    /// Whether a request with these headers has a valid token, or needs none.
+    pub(crate) fn admits(&self, headers: &HeaderMap) -> bool {
+        let tokens = &self.0.lock().unwrap().tokens;
+        let is_valid = |given: &str| {
+            tokens.iter().any(|token| token.as_bytes().ct_eq(given.as_bytes()).into())
+        };
+        tokens.is_empty() || bearer_token(headers).is_some_and(is_valid)
+    }
+}
+
+fn bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
+}
+
+fn read_tokens(file: &Path) -> Result<Vec<String>> {
+    let shown = file.display();
+    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
+    let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
+    let tokens: Vec<_> = lines.map(String::from).collect();
+    ensure!(
+        !tokens.is_empty() && tokens.iter().all(|token| token.len() >= TOKEN_BYTES_MIN),
+        "each token in {shown} needs {TOKEN_BYTES_MIN} characters or more; `openssl rand -hex 24` \
+         makes one"
+    );
+    Ok(tokens)
+}
+
+fn server_config(files: &TlsFiles) -> Result<ServerConfig> {
+    let provider = Arc::new(crypto::aws_lc_rs::default_provider());
+    let verifier = match &files.client_authorities {
+        None => WebPkiClientVerifier::no_client_auth(),
+        Some(file) => {
+            let mut roots = RootCertStore::empty();
+            roots.add_parsable_certificates(read_certificates(file)?);
+            WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone())
+                .build()
+                .with_context(|| format!("{} holds no usable certificate", file.display()))?
+        }
+    };
+    let (certificate, key) = (files.certificate.display(), files.key.display());
+    let private_key = PrivateKeyDer::from_pem_file(&files.key)
+        .with_context(|| format!("cannot read a private key from {key}"))?;
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(read_certificates(&files.certificate)?, private_key)
+        .with_context(|| format!("{key} is not the key of a certificate in {certificate}"))?;
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    Ok(config)
+}
+
+fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    CertificateDer::pem_file_iter(file)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read certificates from {}", file.display()))
+}

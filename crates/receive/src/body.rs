@@ -1,0 +1,112 @@
+//! Reads the body of a request into the pool, and removes gRPC's framing.
+
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use etg_log::Compression;
+use http_body_util::BodyExt;
+use hyper::body::Body;
+use tokio::time::timeout;
+
+use crate::pool::Pool;
+use crate::refusal::Refusal;
+use crate::route::Protocol;
+
+/// How long a client has to send a body. SDKs give up on a whole export after 10 s.
+const UPLOAD_TIME_MAX: Duration = Duration::from_secs(30);
+/// How long the rest of an unwanted body is read before the reply is sent all the same.
+const DISCARD_TIME_MAX: Duration = Duration::from_secs(2);
+/// A gRPC message follows one byte that says whether it is compressed, and four with its length.
+const GRPC_PREFIX_BYTES: usize = 5;
+const NOT_ONE_MESSAGE: Refusal = Refusal::Malformed("a gRPC request must hold exactly one message");
+
+/// A request's message as it was sent, and how it is compressed.
+pub struct Payload {
+    pub bytes: Bytes,
+    pub compression: Compression,
+}
+
+/// Reads the message in `body`, which may take `bytes_max`. The headers named `compression`.
+pub async fn read(
+    body: &mut (impl Body<Data = Bytes> + Unpin),
+    protocol: Protocol,
+    compression: Compression,
+    bytes_max: usize,
+    pool: &Pool,
+) -> Result<Payload, Refusal> {
+    let read = async {
+        if protocol == Protocol::Grpc {
+            return read_grpc_message(body, compression, bytes_max, pool).await;
+        }
+        let announced_bytes = body.size_hint().exact();
+        let bytes = read_rest(body, Bytes::new(), announced_bytes, bytes_max, pool).await?;
+        Ok(Payload { bytes, compression })
+    };
+    timeout(UPLOAD_TIME_MAX, read).await.unwrap_or(Err(Refusal::Incomplete))
+}
+
+/// Reads and drops what is left of `body`.
+///
+/// Many clients read the reply only after they have written the whole request. If the connection
+/// were closed before that, they would see a broken pipe instead of the reason for the refusal.
+pub async fn discard(body: &mut (impl Body<Data = Bytes> + Unpin)) {
+    let discard = async { while let Ok(Some(_)) = next_data(body).await {} };
+    _ = timeout(DISCARD_TIME_MAX, discard).await;
+}
+
+async fn read_grpc_message(
+    body: &mut (impl Body<Data = Bytes> + Unpin),
+    compression: Compression,
+    bytes_max: usize,
+    pool: &Pool,
+) -> Result<Payload, Refusal> {
+    let (mut prefix, mut data) = ([0; GRPC_PREFIX_BYTES], Bytes::new());
+    for byte in &mut prefix {
+        while data.is_empty() {
+            data = next_data(body).await?.ok_or(NOT_ONE_MESSAGE)?;
+        }
+        *byte = data.get_u8();
+    }
+    let [is_compressed, length @ ..] = prefix;
+    let compression = match (is_compressed, compression) {
+        (0, _) => Compression::None,
+        (1, Compression::Gzip | Compression::Zstd) => compression,
+        _ => return Err(Refusal::Malformed("the message is compressed, without grpc-encoding")),
+    };
+    let length = u32::from_be_bytes(length);
+    let bytes = read_rest(body, data, Some(length.into()), bytes_max, pool).await?;
+    if bytes.len() != length as usize {
+        return Err(NOT_ONE_MESSAGE);
+    }
+    Ok(Payload { bytes, compression })
+}
+
+/// Returns `first`, followed by the rest of `body`.
+async fn read_rest(
+    body: &mut (impl Body<Data = Bytes> + Unpin),
+    first: Bytes,
+    announced_bytes: Option<u64>,
+    bytes_max: usize,
+    pool: &Pool,
+) -> Result<Bytes, Refusal> {
+    if announced_bytes.is_some_and(|bytes| bytes > bytes_max as u64) {
+        return Err(Refusal::TooLarge { bytes_max });
+    }
+    let mut upload = pool.upload(announced_bytes.map(|bytes| bytes as usize));
+    upload.extend(&first, bytes_max)?;
+    // It shares the connection's read buffer, which could not be reused or freed otherwise.
+    drop(first);
+    while let Some(data) = next_data(body).await? {
+        upload.extend(&data, bytes_max)?;
+    }
+    upload.finish()
+}
+
+async fn next_data(body: &mut (impl Body<Data = Bytes> + Unpin)) -> Result<Option<Bytes>, Refusal> {
+    match body.frame().await {
+        None => Ok(None),
+        // The only other kind of frame holds trailers, which mean nothing in a request.
+        Some(Ok(frame)) => Ok(Some(frame.into_data().unwrap_or_default())),
+        Some(Err(_)) => Err(Refusal::Incomplete),
+    }
+}

@@ -1,0 +1,221 @@
+//! Keeps the number of open connections bounded, without letting any of them lock new clients out.
+//!
+//! Every connection takes memory, so there is a hard limit, at which new connections wait in the
+//! kernel's backlog. Once seven eighths of the limit are in use, the least active connections are
+//! asked to close. A connection counts as active when it opens and whenever one of its requests is
+//! accepted. Trickling bytes do not count, so slow senders are closed along with idle ones.
+//!
+//! Anyone can open a connection, even without the token. Therefore connections that have never had a
+//! request accepted are closed first, as long as they take more than a quarter of the limit. A flood
+//! of them then cannot displace the clients that are at work, while a new client still gets a place.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+/// A new connection is not evicted for this long, so that it can send its first request.
+pub const GRACE: Duration = Duration::from_millis(250);
+/// How often a full table is searched for connections whose grace has ended.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
+
+pub struct Connections {
+    limit: usize,
+    table: Mutex<Table>,
+    closed: Notify,
+}
+
+#[derive(Default)]
+struct Table {
+    next_id: u64,
+    open: HashMap<u64, Arc<Connection>>,
+}
+
+/// What is known about one open connection.
+pub struct Connection {
+    opened: Instant,
+    activity: Mutex<Activity>,
+    evicted: Notify,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Activity {
+    last_accepted: Option<Instant>,
+    /// How many of its requests are waiting for the log.
+    appends: usize,
+    is_evicted: bool,
+}
+
+/// A connection's place in the table, which is freed when this is dropped.
+pub struct Place {
+    connections: Arc<Connections>,
+    id: u64,
+    pub connection: Arc<Connection>,
+}
+
+/// Marks a connection as waiting for the log, until this is dropped.
+pub struct Appending<'a>(&'a Connection);
+
+impl Connections {
+    pub fn new(limit: usize) -> Arc<Self> {
+        Arc::new(Self { limit, table: Mutex::default(), closed: Notify::new() })
+    }
+
+    pub fn count(&self) -> usize {
+        self.table.lock().unwrap().open.len()
+    }
+
+    /// Waits for a place for a new connection. `on_evicted` is told how many others must close.
+    pub async fn admit(self: &Arc<Self>, on_evicted: impl Fn(usize)) -> Place {
+        loop {
+            let closed = self.closed.notified();
+            {
+                let mut table = self.table.lock().unwrap();
+                on_evicted(table.evict(self.limit));
+                if table.open.len() < self.limit {
+                    let (id, connection) = (table.next_id, Arc::new(Connection::new()));
+                    table.next_id += 1;
+                    table.open.insert(id, connection.clone());
+                    return Place { connections: self.clone(), id, connection };
+                }
+            }
+            _ = timeout(RECHECK_INTERVAL, closed).await;
+        }
+    }
+
+    /// Returns once no connection is open.
+    pub async fn all_closed(&self) {
+        loop {
+            let closed = self.closed.notified();
+            if self.count() == 0 {
+                return;
+            }
+            closed.await;
+        }
+    }
+}
+
+impl Table {
+    /// Asks connections to close until fewer than seven eighths of `limit` remain, as far as their
+    /// grace allows. Returns how many were asked.
+    fn evict(&self, limit: usize) -> usize {
+        let target = limit - limit / 8 - 1;
+        if self.open.len() <= target {
+            return 0;
+        }
+        let all = self.open.values().map(|connection| (connection, connection.activity()));
+        let mut staying: Vec<_> = all.filter(|(_, activity)| !activity.is_evicted).collect();
+        let excess = staying.len().saturating_sub(target);
+        let is_unproven = |(_, activity): &(_, Activity)| activity.last_accepted.is_none();
+        if staying.iter().filter(|entry| is_unproven(entry)).count() > limit / 4 {
+            staying.retain(is_unproven);
+        }
+        let now = Instant::now();
+        staying.retain(|(connection, _)| now - connection.opened >= GRACE);
+        if excess < staying.len() {
+            staying.select_nth_unstable_by_key(excess, |(connection, activity)| {
+                activity.last_accepted.unwrap_or(connection.opened)
+            });
+            staying.truncate(excess);
+        }
+        for (connection, _) in &staying {
+            connection.activity.lock().unwrap().is_evicted = true;
+            connection.evicted.notify_one();
+        }
+        staying.len()
+    }
+}
+
+impl Connection {
+    pub fn new() -> Self {
+        Self { opened: Instant::now(), activity: Mutex::default(), evicted: Notify::new() }
+    }
+
+    /// Returns when the connection has to close, to make room for another.
+    pub async fn evicted(&self) {
+        self.evicted.notified().await;
+    }
+
+    /// Records that a request was accepted.
+    pub fn record_accepted(&self) {
+        self.activity.lock().unwrap().last_accepted = Some(Instant::now());
+    }
+
+    /// Whether a request of this connection has ever been accepted.
+    pub fn is_proven(&self) -> bool {
+        self.activity().last_accepted.is_some()
+    }
+
+    pub fn begin_append(&self) -> Appending<'_> {
+        self.activity.lock().unwrap().appends += 1;
+        Appending(self)
+    }
+
+    /// Whether a request is waiting for the log. To close the connection now would make the client
+    /// send that request again.
+    pub fn is_appending(&self) -> bool {
+        self.activity().appends > 0
+    }
+
+    fn activity(&self) -> Activity {
+        *self.activity.lock().unwrap()
+    }
+}
+
+impl Drop for Appending<'_> {
+    fn drop(&mut self) {
+        self.0.activity.lock().unwrap().appends -= 1;
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.connections.table.lock().unwrap().open.remove(&self.id);
+        self.connections.closed.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn open(connections: &Arc<Connections>, count: usize) -> Vec<Place> {
+        let mut places = Vec::new();
+        for _ in 0..count {
+            places.push(connections.admit(drop).await);
+            tokio::time::advance(GRACE).await;
+        }
+        places
+    }
+
+    fn evicted(places: &[Place]) -> Vec<u64> {
+        let evicted = places.iter().filter(|place| place.connection.activity().is_evicted);
+        evicted.map(|place| place.id).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_least_active_connection_makes_room() {
+        let connections = Connections::new(16);
+        let places = open(&connections, 14).await;
+        for place in places.iter().rev() {
+            place.connection.record_accepted();
+            tokio::time::advance(GRACE).await;
+        }
+        assert!(evicted(&places).is_empty());
+        open(&connections, 1).await;
+        assert_eq!(evicted(&places), [13]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_strangers_displaces_only_strangers() {
+        let connections = Connections::new(16);
+        let clients = open(&connections, 6).await;
+        clients.iter().for_each(|place| place.connection.record_accepted());
+        tokio::time::advance(GRACE).await;
+        let strangers = open(&connections, 10).await;
+        assert!(evicted(&clients).is_empty());
+        assert_eq!(evicted(&strangers), [6, 7]);
+    }
+}

@@ -1,0 +1,35 @@
+//! The OTLP receiver. It takes spans over gRPC and HTTP on the same port, and acknowledges a request
+//! only once that request is durable in the log of `etg-log`.
+//!
+//! Bind a [`Listener`] for each address, create a [`Receiver`] with its [`Limits`] and its
+//! [`Access`] rules, and give both to [`serve`]. A request then passes through these modules:
+//!
+//! 1. `server` accepts its connection, and `connections` keeps the number of connections bounded.
+//! 2. `access` checks the client's certificate or token.
+//! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
+//! 4. `body` reads the body into memory that `pool` accounts for.
+//! 5. `decompress` and `validate` check that a collector will be able to index the body.
+//! 6. `receiver` appends the body to the log as it came, and waits until it is durable.
+//! 7. `reply` encodes the acknowledgement, or the `refusal` that any step gave.
+//!
+//! A receiver keeps no state of its own. If it dies, the requests that it has not yet acknowledged
+//! are retried by their senders, at this receiver or at any other.
+
+mod access;
+mod body;
+mod connections;
+mod decompress;
+mod limits;
+mod metrics;
+mod pool;
+mod receiver;
+mod refusal;
+mod reply;
+mod route;
+mod server;
+mod validate;
+
+pub use self::access::{Access, Credentials, TlsFiles};
+pub use self::limits::Limits;
+pub use self::receiver::Receiver;
+pub use self::server::{Listener, serve};

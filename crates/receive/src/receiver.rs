@@ -1,0 +1,138 @@
+//! Handles one request, from its headers to its reply.
+
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use etg_log::{AppendError, Appender, Compression};
+use http::Request;
+use hyper::body::Body;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tokio::time::Instant;
+
+use crate::access::Access;
+use crate::connections::{Connection, Connections};
+use crate::decompress::Decompressor;
+use crate::limits::Limits;
+use crate::metrics::Metrics;
+use crate::pool::Pool;
+use crate::refusal::Refusal;
+use crate::reply::{self, Reply};
+use crate::route::{Protocol, Route};
+use crate::validate::{self, Valid};
+use crate::body;
+
+/// What all of a receiver's ports and connections share.
+pub struct Receiver {
+    appender: Appender,
+    limits: Limits,
+    pool: Pool,
+    /// There is only one, as the memory budget has room for one decompressed request.
+    decompressor: Mutex<Decompressor>,
+    pub(crate) access: Access,
+    pub(crate) connections: Arc<Connections>,
+    pub(crate) metrics: Metrics,
+}
+
+impl Receiver {
+    /// A receiver that appends to the log through `appender`.
+    pub fn new(appender: Appender, limits: Limits, access: Access) -> Arc<Self> {
+        Arc::new(Self {
+            appender,
+            limits,
+            pool: Pool::new(limits.bodies_bytes),
+            decompressor: Mutex::new(Decompressor::new()),
+            access,
+            connections: Connections::new(limits.connections),
+            metrics: Metrics::new(),
+        })
+    }
+
+    /// Adds the receiver's metrics to the registry of one scrape.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        let registry = registry.sub_registry_with_prefix("etg_receiver");
+        self.metrics.register(registry);
+        let Limits { connections, bodies_bytes, .. } = self.limits;
+        let gauges = [
+            ("connections", "Open connections", self.connections.count()),
+            ("connections_max", "The limit on open connections", connections),
+            ("buffered_bytes", "Requests in memory", bodies_bytes - self.pool.free_bytes()),
+            ("buffered_bytes_max", "The limit on requests in memory", bodies_bytes),
+        ];
+        for (name, help, value) in gauges {
+            registry.register(name, help, ConstGauge::new(value as i64));
+        }
+    }
+
+    /// Answers `request`. The headers are dropped before the future is returned, so that a request
+    /// that is slow to arrive holds no memory outside the pool.
+    pub(crate) fn handle<B: Body<Data = Bytes> + Unpin>(
+        self: Arc<Self>,
+        request: Request<B>,
+        connection: Arc<Connection>,
+    ) -> impl Future<Output = Reply> {
+        let (head, mut body) = request.into_parts();
+        let protocol = Protocol::of(&head.headers).unwrap_or(Protocol::HttpJson);
+        let route = match self.access.admits(&head.headers) {
+            true => Route::of(&head.method, head.uri.path(), &head.headers),
+            false => Err(Refusal::Unauthenticated),
+        };
+        async move {
+            let rejected_spans = match route {
+                Ok(Route::Spans(compression)) => {
+                    self.receive(&mut body, protocol, compression, &connection).await
+                }
+                Ok(Route::Discard(signal)) => {
+                    self.metrics.discarded(signal);
+                    Ok(0)
+                }
+                Err(refusal) => Err(refusal),
+            };
+            body::discard(&mut body).await;
+            match rejected_spans {
+                Ok(rejected_spans) => {
+                    connection.record_accepted();
+                    reply::acknowledgement(protocol, rejected_spans)
+                }
+                Err(refusal) => {
+                    self.metrics.refused(&refusal);
+                    reply::refusal(protocol, &refusal)
+                }
+            }
+        }
+    }
+
+    /// Makes the spans in `body` durable, and returns how many of them were rejected as invalid.
+    async fn receive(
+        &self,
+        body: &mut (impl Body<Data = Bytes> + Unpin),
+        protocol: Protocol,
+        compression: Compression,
+        connection: &Connection,
+    ) -> Result<usize, Refusal> {
+        let (bytes_max, validate): (_, validate::Validator) = match protocol {
+            Protocol::HttpJson => (self.limits.json_bytes, validate::json),
+            _ => (self.limits.protobuf_bytes, validate::protobuf),
+        };
+        let payload = body::read(body, protocol, compression, bytes_max, &self.pool).await?;
+        let Valid { request, spans } =
+            validate(payload, bytes_max, &mut self.decompressor.lock().unwrap(), &self.pool)?;
+        if spans.valid > 0 {
+            let (_appending, started) = (connection.begin_append(), Instant::now());
+            let bytes = request.body.len();
+            self.appender.append(request).await.map_err(|error| self.refusal_for(&error))?;
+            self.metrics.appended(bytes, started.elapsed());
+        }
+        self.metrics.accepted(spans.valid, spans.invalid);
+        Ok(spans.invalid)
+    }
+
+    fn refusal_for(&self, error: &AppendError) -> Refusal {
+        self.metrics.append_failed(error);
+        let retry_after = error.retry_after();
+        match error {
+            AppendError::Full { .. } => Refusal::LogFull { retry_after },
+            _ => Refusal::LogUnavailable { retry_after },
+        }
+    }
+}

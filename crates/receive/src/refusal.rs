@@ -1,0 +1,79 @@
+//! Why a request was not accepted, and the status codes that OTLP gives each reason.
+
+use std::time::Duration;
+
+use http::StatusCode;
+use tonic::Code;
+
+/// How long a client should wait before it retries, if the cause is expected to pass quickly.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The reason for which a whole request is refused. Its text is sent to the client, and its name is
+/// the `outcome` label of the metrics.
+#[derive(Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
+pub enum Refusal {
+    #[error("send the header `Authorization: Bearer TOKEN` with the receiver's token")]
+    Unauthenticated,
+    #[error("this is an OTLP receiver; send spans by gRPC, or by HTTP to /v1/traces")]
+    UnknownPath,
+    #[error("send OTLP requests with POST")]
+    WrongMethod,
+    #[error("set Content-Type to application/x-protobuf or application/json")]
+    UnsupportedType,
+    #[error("the compression is not supported; use gzip, zstd or none")]
+    UnsupportedCompression,
+    #[error(
+        "the request is larger than {bytes_max} bytes, before or after decompression; send smaller \
+         batches"
+    )]
+    TooLarge { bytes_max: usize },
+    #[error("the request has too many spans or links; send at most 100,000 in one request")]
+    TooManySpans,
+    #[error("{0}")]
+    Malformed(&'static str),
+    #[error("the body of the request did not arrive in time; retry")]
+    Incomplete,
+    #[error("the receiver has no memory for more requests just now; retry")]
+    Overloaded,
+    #[error("the receiver's log has reached its size limit; retry")]
+    LogFull { retry_after: Duration },
+    #[error("the receiver cannot write to its log just now; retry")]
+    LogUnavailable { retry_after: Duration },
+}
+
+impl Refusal {
+    /// The status for OTLP/HTTP and the code for OTLP/gRPC.
+    ///
+    /// OTLP also lets a server push back with 429 and `RESOURCE_EXHAUSTED`. Only 503 and
+    /// `UNAVAILABLE` are used here, because some SDKs drop their spans on the other two.
+    pub fn codes(&self) -> (StatusCode, Code) {
+        match self {
+            Self::Unauthenticated => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
+            Self::UnknownPath => (StatusCode::NOT_FOUND, Code::Unimplemented),
+            Self::WrongMethod => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
+            Self::UnsupportedType | Self::UnsupportedCompression => {
+                (StatusCode::UNSUPPORTED_MEDIA_TYPE, Code::Unimplemented)
+            }
+            Self::TooLarge { .. } | Self::TooManySpans => {
+                (StatusCode::PAYLOAD_TOO_LARGE, Code::ResourceExhausted)
+            }
+            Self::Malformed(_) => (StatusCode::BAD_REQUEST, Code::InvalidArgument),
+            Self::Incomplete
+            | Self::Overloaded
+            | Self::LogFull { .. }
+            | Self::LogUnavailable { .. } => (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable),
+        }
+    }
+
+    /// How long the client should wait before it retries, or `None` if a retry would fail again.
+    pub fn retry_after(&self) -> Option<Duration> {
+        match self {
+            Self::Incomplete | Self::Overloaded => Some(RETRY_DELAY),
+            Self::LogFull { retry_after } | Self::LogUnavailable { retry_after } => {
+                Some(*retry_after)
+            }
+            _ => None,
+        }
+    }
+}
