@@ -1,27 +1,33 @@
 //! Decompresses request bodies within a fixed amount of memory.
 //!
-//! Each body is decompressed in one step into a buffer whose size is the limit for requests. A
-//! compression bomb fills that buffer and is then refused, and zstd needs no window besides it.
+//! Each body is decompressed into a buffer whose size is the limit for requests. A compression bomb
+//! fills that buffer and is then refused.
+//!
+//! The log stores a body still compressed, and a collector that cannot decompress it later would
+//! hold up all output. Decoders disagree on invalid input: faster ones leave out checks. So a body
+//! is stored as it came only if the streaming decoder that collectors use has accepted it here. For
+//! zstd, the content must also fit the frame's window. Otherwise the frame could refer to data that
+//! has left the window, which decoders notice or not, depending on how they are fed. Other zstd
+//! bodies are decoded in one step, which needs no memory for a window, and are compressed anew.
 
-use std::io::Read;
+use std::io::{self, Read};
 use std::ops::Deref;
 
 use etg_core::otlp::RECORD_BYTES_MAX;
-use etg_log::Compression;
+use etg_log::{Compression, zstd_window_bytes};
 use flate2::bufread::MultiGzDecoder;
-use libdeflater::DecompressionError;
 use zstd::zstd_safe::zstd_sys::ZSTD_ErrorCode;
-use zstd::zstd_safe::{DCtx, find_frame_compressed_size};
+use zstd::zstd_safe::{DCtx, ResetDirective};
 
 use crate::refusal::Refusal;
 
-/// After a larger request, the buffer's pages are returned to the system.
-const RESIDENT_BYTES_MAX: usize = 4 << 20;
-const NOT_GZIP: Refusal = Refusal::Malformed("the body is not valid gzip");
-const NOT_ZSTD: Refusal = Refusal::Malformed("the body is not valid zstd");
+/// After a larger request, the buffer's pages are returned to the system. This also bounds the part
+/// of a zstd window that is used, and the size of a body that is compressed anew.
+const SMALL_BYTES_MAX: usize = 4 << 20;
+/// A collector reserves address space for the whole window. Common encoders choose 8 MiB or less.
+const WINDOW_BYTES_MAX: u64 = 32 << 20;
 
 pub struct Decompressor {
-    gzip: libdeflater::Decompressor,
     zstd: DCtx<'static>,
     /// Empty, or of the size of the largest request. Its pages take memory only once they are used.
     buffer: Vec<u8>,
@@ -29,18 +35,17 @@ pub struct Decompressor {
 
 /// A decompressed body.
 pub enum Decompressed<'a> {
-    /// The body was one gzip member or one zstd frame with nothing after it, or was not compressed.
-    /// Every decoder reads such a body in the same way.
+    /// The content of a small or uncompressed body, which may be stored as it came.
     Borrowed(&'a [u8]),
-    /// The same, for a large body that has taken the buffer with it.
+    /// The content of a large body, which may be stored as it came.
     Owned(Vec<u8>),
-    /// The body had several members or frames. Some decoders silently stop after the first.
-    Concatenated(Vec<u8>),
+    /// The content of a body that must not be stored as it came.
+    Unportable(Vec<u8>),
 }
 
 impl Decompressor {
     pub fn new() -> Self {
-        Self { gzip: libdeflater::Decompressor::new(), zstd: DCtx::create(), buffer: Vec::new() }
+        Self { zstd: DCtx::create(), buffer: Vec::new() }
     }
 
     /// Decompresses `body`, unless the result would be larger than `bytes_max`.
@@ -50,73 +55,76 @@ impl Decompressor {
         compression: Compression,
         bytes_max: usize,
     ) -> Result<Decompressed<'a>, Refusal> {
-        // Whatever fails below drops the buffer, of which a bomb may have touched every page.
-        let mut buffer = match compression {
-            Compression::None => return Ok(Decompressed::Borrowed(body)),
-            _ if self.buffer.is_empty() => vec![0; RECORD_BYTES_MAX],
-            _ => std::mem::take(&mut self.buffer),
-        };
+        if compression == Compression::None || body.is_empty() {
+            return Ok(Decompressed::Borrowed(body));
+        }
+        // Any failure below drops the buffer, of which a bomb may have touched every page.
+        let mut buffer = std::mem::take(&mut self.buffer);
+        if buffer.is_empty() {
+            buffer = vec![0; RECORD_BYTES_MAX];
+        }
         let out = &mut buffer[..bytes_max];
-        let (length, is_concatenated) = match compression {
-            Compression::Gzip => self.gunzip(body, out)?,
-            _ => self.unzstd(body, out)?,
+        let length = if compression == Compression::Gzip {
+            read_all(MultiGzDecoder::new(body), out)
+                .or(Err(Refusal::Malformed("the body is not valid gzip")))?
+                .ok_or(Refusal::TooLarge { bytes_max })?
+        } else if let Some(length) = self.stream_zstd(body, out) {
+            length
+        } else {
+            let length = self.decode_zstd_in_one_step(body, out)?;
+            buffer.truncate(length);
+            return Ok(Decompressed::Unportable(buffer));
         };
-        if !is_concatenated && length <= RESIDENT_BYTES_MAX {
-            self.buffer = buffer;
-            return Ok(Decompressed::Borrowed(&self.buffer[..length]));
+        if length > SMALL_BYTES_MAX {
+            buffer.truncate(length);
+            return Ok(Decompressed::Owned(buffer));
         }
-        buffer.truncate(length);
-        Ok(if is_concatenated { Decompressed::Concatenated } else { Decompressed::Owned }(buffer))
+        self.buffer = buffer;
+        Ok(Decompressed::Borrowed(&self.buffer[..length]))
     }
 
-    /// Returns the decompressed length, and whether there was more than one member.
-    fn gunzip(&mut self, body: &[u8], out: &mut [u8]) -> Result<(usize, bool), Refusal> {
-        let too_large = Refusal::TooLarge { bytes_max: out.len() };
-        let length = match self.gzip.gzip_decompress(body, out) {
-            Ok(length) => length,
-            Err(DecompressionError::InsufficientSpace) => return Err(too_large),
-            Err(DecompressionError::BadData) => return Err(NOT_GZIP),
-        };
-        // libdeflate reads only the first member, and does not tell where that ended. But a member
-        // ends with the checksum and the length of its content. If those eight bytes first occur at
-        // the end of the body, then nothing follows the member.
-        let trailer = [libdeflater::crc32(&out[..length]), length as u32].map(u32::to_le_bytes);
-        if memchr::memmem::find(body, trailer.as_flattened()) == Some(body.len() - 8) {
-            return Ok((length, false));
-        }
-        let (mut members, mut length) = (MultiGzDecoder::new(body), 0);
-        while length < out.len() {
-            match members.read(&mut out[length..]).or(Err(NOT_GZIP))? {
-                0 => return Ok((length, true)),
-                bytes => length += bytes,
-            }
-        }
-        match members.read(&mut [0]).or(Err(NOT_GZIP))? {
-            0 => Ok((length, true)),
-            _ => Err(too_large),
-        }
+    /// Returns the decompressed length, if `body` is one small valid frame that fits its window.
+    fn stream_zstd(&mut self, body: &[u8], out: &mut [u8]) -> Option<usize> {
+        let window_bytes = zstd_window_bytes(body).filter(|&bytes| bytes <= WINDOW_BYTES_MAX)?;
+        let room = out.len().min(SMALL_BYTES_MAX).min(window_bytes as usize);
+        self.zstd.reset(ResetDirective::SessionOnly).ok()?;
+        // Given a whole frame at once, the library would switch to its one-step decoder.
+        let input = body[..1].chain(&body[1..]);
+        read_all(zstd::Decoder::with_context(input, &mut self.zstd), &mut out[..room]).ok()?
     }
 
-    /// Returns the decompressed length, and whether there was more than one frame.
-    fn unzstd(&mut self, body: &[u8], out: &mut [u8]) -> Result<(usize, bool), Refusal> {
+    fn decode_zstd_in_one_step(&mut self, body: &[u8], out: &mut [u8]) -> Result<usize, Refusal> {
         // The library returns an error as the negative of its code.
         const OUT_IS_FULL: usize =
             (ZSTD_ErrorCode::ZSTD_error_dstSize_tooSmall as usize).wrapping_neg();
-        match self.zstd.decompress(out, body) {
-            Ok(length) => Ok((length, find_frame_compressed_size(body) != Ok(body.len()))),
-            Err(OUT_IS_FULL) => Err(Refusal::TooLarge { bytes_max: out.len() }),
-            Err(_) => Err(NOT_ZSTD),
-        }
+        // This frees the streaming decoder's window, to make room for a large request.
+        self.zstd = DCtx::create();
+        self.zstd.decompress(out, body).map_err(|code| match code {
+            OUT_IS_FULL => Refusal::TooLarge { bytes_max: out.len() },
+            _ => Refusal::Malformed("the body is not valid zstd"),
+        })
     }
 }
 
-impl Decompressed<'_> {
-    /// The bytes to store instead of the compressed body, if that is not safe to store as it came.
-    pub fn into_replacement(self) -> Option<Vec<u8>> {
-        match self {
-            Self::Borrowed(_) | Self::Owned(_) => None,
-            Self::Concatenated(bytes) => Some(bytes),
+/// Reads `decoder` to its end, and returns how many bytes that gave, or `None` if `out` is too small.
+fn read_all(mut decoder: impl Read, out: &mut [u8]) -> io::Result<Option<usize>> {
+    let mut length = 0;
+    while length < out.len() {
+        match decoder.read(&mut out[length..])? {
+            0 => return Ok(Some(length)),
+            bytes => length += bytes,
         }
+    }
+    Ok((decoder.read(&mut [0])? == 0).then_some(length))
+}
+
+/// Compresses `content` so that every collector can read it. If the result would be large, the
+/// content is returned as it is, because there may be no memory for both.
+pub fn recompress(content: Vec<u8>) -> (Vec<u8>, Compression) {
+    let mut body = Vec::with_capacity(SMALL_BYTES_MAX.min(content.len()));
+    match zstd::zstd_safe::compress(&mut body, &content, 1) {
+        Ok(_) => (body, Compression::Zstd),
+        Err(_) => (content, Compression::None),
     }
 }
 
@@ -126,7 +134,7 @@ impl Deref for Decompressed<'_> {
     fn deref(&self) -> &[u8] {
         match self {
             Self::Borrowed(bytes) => bytes,
-            Self::Owned(bytes) | Self::Concatenated(bytes) => bytes,
+            Self::Owned(bytes) | Self::Unportable(bytes) => bytes,
         }
     }
 }

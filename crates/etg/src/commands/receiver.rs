@@ -1,0 +1,148 @@
+//! `etg receiver`: one OTLP receiver in one process.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use etg_log::AppendLimits;
+use etg_receive::{Access, Credentials, Limits, Listener, Receiver, TlsFiles};
+use etg_status::{Monitor, Role};
+use futures::FutureExt;
+use tracing::{info, warn};
+
+use super::init;
+use crate::allocator;
+use crate::flags::{MEMORY_DEFAULT, StoreFlag, memory_bytes};
+use crate::log::LogFlags;
+use crate::node::certificates::WatchedFiles;
+use crate::node::{metrics, supervised, terminated};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to take OTLP, over both gRPC and HTTP. Repeat it for more ports. Any address but
+    /// loopback needs --otlp-cert, and a token or client certificates
+    #[arg(long, value_name = "HOST:PORT", value_parser = listen_address,
+          default_values = ["127.0.0.1:4317", "127.0.0.1:4318"])]
+    listen_otlp: Vec<SocketAddr>,
+    #[command(flatten)]
+    access: AccessFlags,
+    #[command(flatten)]
+    store: StoreFlag,
+    /// The folder, or the s3://BUCKET/PREFIX, of the log [default: with the store]
+    #[arg(long, value_name = "LOG")]
+    streams: Option<etg_store::Location>,
+    /// The slot of the log that this receiver tries first. Give each receiver its own, from 0
+    #[arg(long, value_name = "N", default_value_t = 0,
+          value_parser = clap::value_parser!(u32).range(..i64::from(etg_log::SLOTS_MAX)))]
+    id: u32,
+    /// After SIGTERM, the longest time that the receiver keeps running to answer its requests
+    #[arg(long, value_name = "TIME", default_value = "25s", value_parser = humantime::parse_duration)]
+    drain: Duration,
+    /// The most memory that this node may use
+    #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
+    memory: u64,
+    /// Where to serve /metrics, /healthz and /readyz, in plain HTTP [default: 127.0.0.1:7480, or a
+    /// free port if that is taken]
+    #[arg(long, value_name = "ADDR")]
+    metrics: Option<SocketAddr>,
+    #[command(flatten)]
+    log: LogFlags,
+}
+
+/// The flags that say who may send spans. All their files are reloaded when they change.
+#[derive(clap::Args)]
+pub struct AccessFlags {
+    /// Take OTLP over TLS only, with the certificate chain in this PEM file
+    #[arg(long, value_name = "FILE", requires = "otlp_key")]
+    otlp_cert: Option<PathBuf>,
+    /// The private key of --otlp-cert
+    #[arg(long, value_name = "FILE", requires = "otlp_cert")]
+    otlp_key: Option<PathBuf>,
+    /// Require of each sender a certificate from one of the authorities in this PEM file
+    #[arg(long, value_name = "FILE", requires = "otlp_cert")]
+    otlp_client_ca: Option<PathBuf>,
+    /// Require the header `Authorization: Bearer TOKEN`, with one of the lines of this file
+    #[arg(long, value_name = "FILE")]
+    otlp_token_file: Option<PathBuf>,
+    /// Allow OTLP off loopback without TLS or authentication. Anyone on the network can then read
+    /// spans and forge them
+    #[arg(long)]
+    no_tls: bool,
+}
+
+impl AccessFlags {
+    /// Fails if strangers could reach one of `addresses` and send spans, or read them on their way.
+    pub fn check(&self, addresses: &[SocketAddr]) -> Result<()> {
+        let is_authenticated = self.otlp_client_ca.is_some() || self.otlp_token_file.is_some();
+        let is_protected = self.otlp_cert.is_some() && is_authenticated;
+        for address in addresses {
+            ensure!(
+                address.ip().to_canonical().is_loopback() || is_protected || self.no_tls,
+                "{address} is not loopback, so it needs --otlp-cert and --otlp-key, and either \
+                 --otlp-token-file or --otlp-client-ca; or give --no-tls on a network that you trust"
+            );
+        }
+        Ok(())
+    }
+
+    fn paths(&self) -> Vec<PathBuf> {
+        let paths = [&self.otlp_cert, &self.otlp_key, &self.otlp_client_ca, &self.otlp_token_file];
+        paths.into_iter().flatten().cloned().collect()
+    }
+
+    fn load(&self) -> Result<Credentials> {
+        let tls = self.otlp_cert.clone().zip(self.otlp_key.clone()).map(|(certificate, key)| {
+            TlsFiles { certificate, key, client_authorities: self.otlp_client_ca.clone() }
+        });
+        Credentials::load(tls.as_ref(), self.otlp_token_file.as_deref())
+    }
+}
+
+/// Parses `HOST:PORT`. Of the addresses of a name such as `localhost`, IPv4 is preferred.
+pub fn listen_address(text: &str) -> Result<SocketAddr, &'static str> {
+    let addresses = std::net::ToSocketAddrs::to_socket_addrs(text).ok();
+    let address = addresses.and_then(|addresses| addresses.min_by_key(SocketAddr::is_ipv6));
+    address.ok_or("write an address and a port, such as 127.0.0.1:4317")
+}
+
+pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
+    args.access.check(&args.listen_otlp)?;
+    args.log.start(format!("receiver {}", args.id));
+    supervised::die_with_supervisor()?;
+    allocator::return_freed_memory();
+    let (files, access) = (WatchedFiles::new(args.access.paths()), Access::default());
+    access.set(args.access.load()?);
+    let listeners = args.listen_otlp.iter().map(|&address| Listener::bind(address));
+    let listeners = listeners.collect::<Result<Vec<_>>>()?;
+    let monitor = Monitor::new(Role::Receiver, args.memory);
+    tokio::spawn(metrics::serve(args.metrics, monitor.clone()));
+
+    let (store, manifest) = args.store.wait().await?;
+    init::check_config(&store, &manifest, cli).await?;
+    let log = etg_log::Log::open(args.streams.as_ref().unwrap_or(&args.store.location))?;
+    let limits = Limits::within(args.memory);
+    let append_limits =
+        AppendLimits { queued_bytes_max: limits.bodies_bytes, ..AppendLimits::default() };
+    let receiver = Receiver::new(log.appender(args.id, append_limits), limits, access.clone());
+    let measured = receiver.clone();
+    monitor.set_more_metrics(move |registry| measured.register_metrics(registry));
+
+    let scheme = if args.access.otlp_cert.is_some() { "https" } else { "http" };
+    let url = |listener: &Listener| Ok(format!("{scheme}://{}", listener.address()?));
+    let urls = listeners.iter().map(url).collect::<Result<Vec<_>>>()?;
+    let terminated = terminated(&monitor)?.shared();
+    monitor.set_ready();
+    if !supervised::is_supervised() {
+        info!("receiving OTLP over gRPC and HTTP at {}", urls.join(" and "));
+    }
+    let reload = || args.access.load().map(|credentials| access.set(credentials));
+    tokio::select! {
+        () = etg_receive::serve(receiver, listeners, terminated.clone()) => {}
+        () = terminated.then(|()| tokio::time::sleep(args.drain)) => {
+            warn!("stopping with requests unanswered; their senders will retry");
+        }
+        never = files.watch(monitor.clone(), reload) => match never {},
+    }
+    Ok(())
+}
