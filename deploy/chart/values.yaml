@@ -4,10 +4,11 @@ image:
   tag: ""
   pullSecrets: []
 
-# kafka://HOST:PORT,../TOPIC
-streams: ""
-# s3://BUCKET/PREFIX
+# s3://BUCKET/PREFIX. It is the only value that you must set.
 store: ""
+# If this is empty, receivers take OTLP and keep their log with the store. With s3://BUCKET/PREFIX they
+# keep it there. With kafka://HOST:PORT,../TOPIC there are no receivers, and spans are read from the topic.
+streams: ""
 # More keys for the top of the configuration file, such as reach-time or error-rule.
 settings: {}
 
@@ -27,6 +28,16 @@ serviceAccount:
 # A container's limit is the node's budget plus this, for the kernel's share of its sockets.
 memorySlackMi: 64
 
+# Senders reach them through the Service RELEASE-receiver. They need Kubernetes 1.28 or later.
+receivers:
+  replicas: 2
+  memoryMi: 488
+  cpu: 500m
+  maxUnavailable: 1
+  # A secret with token, and with tls.crt and tls.key for the Service's name. If this is empty, anyone
+  # who can reach the Service may send spans, in plain text.
+  secret: etg-receiver
+  settings: {}
 collectors:
   replicas: 64
   memoryMi: 488

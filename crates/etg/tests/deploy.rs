@@ -25,12 +25,13 @@ fn check_offline(config: &Path) -> String {
     .unwrap()
 }
 
-#[test]
-fn the_chart_gives_valid_manifests_and_a_configuration_that_etg_accepts() {
+/// Renders the chart with `values_yaml`, checks the manifests and the configuration in them, and
+/// returns the manifests.
+fn render_and_check(values_yaml: &str) -> String {
     let folder = tempfile::tempdir().unwrap();
     let [values, manifests, config] =
         ["v.yaml", "m.yaml", "etg.toml"].map(|n| folder.path().join(n));
-    fs::write(&values, VALUES).unwrap();
+    fs::write(&values, values_yaml).unwrap();
     let helm = |verb: &[&str]| {
         run(helm().unwrap().args(verb).arg(format!("{DEPLOY}/chart")).arg("-f").arg(&values))
             .unwrap()
@@ -40,15 +41,33 @@ fn the_chart_gives_valid_manifests_and_a_configuration_that_etg_accepts() {
     fs::write(&manifests, &rendered).unwrap();
     run(validate_manifests().unwrap().arg(&manifests)).unwrap();
 
-    let exporter = rendered.split("\n---").find(|one| one.contains("sale-export-jaeger")).unwrap();
-    assert!(!exporter.contains("etg-tls"), "that key opens every stream");
-
     fs::write(&manifests, rendered.replace("readinessProbe", "readynessProbe")).unwrap();
     assert!(run(validate_manifests().unwrap().arg(&manifests)).is_err(), "it notices nothing");
 
     let (_, file) = rendered.split_once("etg.toml: |\n").unwrap();
     fs::write(&config, file.split("\n---").next().unwrap()).unwrap();
     assert!(check_offline(&config).contains("64 collectors and 4 assemblers"));
+    rendered
+}
+
+#[test]
+fn the_chart_gives_valid_manifests_and_a_configuration_that_etg_accepts() {
+    let rendered = render_and_check(VALUES);
+    let exporter = rendered.split("\n---").find(|one| one.contains("sale-export-jaeger")).unwrap();
+    assert!(!exporter.contains("etg-tls"), "that key opens every stream");
+    assert!(!rendered.contains("sale-receiver"), "a topic needs no receivers");
+}
+
+#[test]
+fn with_only_a_bucket_the_chart_has_receivers_behind_a_service() {
+    let rendered = render_and_check("store: s3://bucket/prefix");
+    let receivers = || rendered.split("\n---").filter(|one| one.contains("name: sale-receiver"));
+    assert!(receivers().any(|one| one.contains("kind: Service") && one.contains("4317")));
+    assert!(receivers().all(|one| !one.contains("etg-tls")), "that key opens every stream");
+    assert!(rendered.contains("otlp-token-file") && !rendered.contains("no-tls"));
+
+    let in_plain_text = render_and_check("{store: s3://bucket/prefix, receivers: {secret: ''}}");
+    assert!(in_plain_text.contains("no-tls") && !in_plain_text.contains("/etc/etg/own,"));
 }
 
 #[test]

@@ -2,6 +2,11 @@
 {{ .Release.Name | trunc 40 | trimSuffix "-" }}
 {{- end }}
 
+{{/* Not empty if the cluster receives OTLP itself, instead of reading Kafka. */}}
+{{- define "etg.receives" -}}
+{{- if not (hasPrefix "kafka://" .Values.streams) }}true{{ end }}
+{{- end }}
+
 {{/* These take the root and a role. */}}
 {{- define "etg.selector" -}}
 app.kubernetes.io/name: etg
@@ -51,6 +56,10 @@ volumes:
 image: {{ $values.image.repository }}:{{ $values.image.tag | default .root.Chart.AppVersion }}
 env:
   - {name: ETG_CONFIG, value: /etc/etg/config/etg.toml}
+  {{- if eq .role "receiver" }}
+  - name: POD_INDEX
+    valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
+  {{- end }}
   {{- range $name, $value := $values.environment }}
   - {name: {{ $name }}, value: {{ quote $value }}}
   {{- end }}

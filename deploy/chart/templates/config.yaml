@@ -11,7 +11,15 @@ metadata:
   name: {{ include "etg.name" . }}
 data:
   etg.toml: |
-    streams = {{ required "set streams to kafka://HOST:PORT/TOPIC" .Values.streams | quote }}
+    {{- with .Values.streams }}
+    {{- if not (regexMatch "^(kafka|s3)://" .) }}
+    {{- fail "set streams to kafka://HOST:PORT/TOPIC or s3://BUCKET/PREFIX, or leave it empty" }}
+    {{- end }}
+    streams = {{ quote . }}
+    {{- end }}
+    {{- if include "etg.receives" . }}
+    request-log = true
+    {{- end }}
     store = {{ required "set store to s3://BUCKET/PREFIX" .Values.store | quote }}
     tls = "/etc/etg/tls"
     collectors = {{ include "etg.addresses" (dict "root" . "role" "collector" "replicas" .Values.collectors.replicas) }}
@@ -24,6 +32,21 @@ data:
     metrics = "0.0.0.0:8888"
     memory = "{{ $set.memoryMi }}MiB"
     {{- include "etg.settings" $set.settings | indent 4 }}
+    {{- end }}
+    {{- if include "etg.receives" . }}
+
+    [receiver]
+    listen-otlp = ["0.0.0.0:4317", "0.0.0.0:4318"]
+    metrics = "0.0.0.0:8888"
+    memory = "{{ .Values.receivers.memoryMi }}MiB"
+    {{- if .Values.receivers.secret }}
+    otlp-cert = "/etc/etg/own/tls.crt"
+    otlp-key = "/etc/etg/own/tls.key"
+    otlp-token-file = "/etc/etg/own/token"
+    {{- else }}
+    no-tls = true
+    {{- end }}
+    {{- include "etg.settings" .Values.receivers.settings | indent 4 }}
     {{- end }}
 
     [query]
