@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::log::Log;
 use crate::objects::blocking;
 use crate::segment::{Compression, REQUESTS_MAX, Request};
-use crate::unpack::{ZSTD_CONTENT_BYTES_MAX, ZSTD_WINDOW_LOG_MAX};
+use crate::unpack::{ZSTD_CONTENT_BYTES_MAX, ZSTD_WINDOW_LOG_MAX, zstd_window_bytes};
 use crate::writer::{AppendError, Writer};
 
 /// A write that takes longer fails its requests. OTLP clients give up after 10 s by default.
@@ -159,6 +159,7 @@ async fn gather(
 async fn with_small_window(request: Request) -> io::Result<Request> {
     if request.compression != Compression::Zstd
         || request.decompressed_bytes <= ZSTD_CONTENT_BYTES_MAX
+        || zstd_window_bytes(&request.body).is_some_and(|it| it <= ZSTD_CONTENT_BYTES_MAX as u64)
     {
         return Ok(request);
     }

@@ -44,4 +44,5 @@ pub use floors::SLOTS_MAX;
 pub use log::Log;
 pub use segment::{Compression, Request};
 pub use source::LogSource;
+pub use unpack::zstd_window_bytes;
 pub use writer::AppendError;

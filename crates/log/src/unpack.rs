@@ -14,6 +14,21 @@ pub const ZSTD_CONTENT_BYTES_MAX: usize = 4 << 20;
 /// The largest window that the library takes.
 pub const ZSTD_WINDOW_LOG_MAX: u32 = 30;
 
+/// The size of the window that a decoder needs for `body`, if that is exactly one zstd frame.
+pub fn zstd_window_bytes(body: &[u8]) -> Option<u64> {
+    const SINGLE_SEGMENT_FLAG: u8 = 1 << 5;
+    let &[0x28, 0xb5, 0x2f, 0xfd, flags, descriptor, ..] = body else { return None };
+    if zstd::zstd_safe::find_frame_compressed_size(body) != Ok(body.len()) {
+        return None;
+    }
+    if flags & SINGLE_SEGMENT_FLAG != 0 {
+        return zstd::zstd_safe::get_frame_content_size(body).ok()?;
+    }
+    // RFC 8878, section 3.1.1.1.2: an exponent, and a mantissa in eighths.
+    let base = 1u64 << (10 + (descriptor >> 3));
+    Some(base + base / 8 * u64::from(descriptor & 7))
+}
+
 /// The stored bytes of a request that were fetched and not yet decompressed. When they run out before the
 /// request does, reading fails with `WouldBlock`, from which both decoders can resume.
 #[derive(Default)]

@@ -4,7 +4,7 @@ use etg_core::{Format, Malformed, SpanCounts};
 use etg_log::{Compression, Request};
 
 use crate::body::Payload;
-use crate::decompress::Decompressor;
+use crate::decompress::{Decompressed, Decompressor, recompress};
 use crate::pool::Pool;
 use crate::refusal::Refusal;
 
@@ -33,12 +33,13 @@ pub fn protobuf(
     let Payload { bytes, compression } = payload;
     let record = decompressor.decompress(&bytes, compression, bytes_max)?;
     let (spans, decompressed_bytes) = (count_protobuf(&record)?, record.len());
-    let request = match record.into_replacement() {
-        None => Request { body: bytes, compression, decompressed_bytes },
-        Some(record) => {
+    let request = match record {
+        Decompressed::Unportable(record) => {
             drop(bytes);
-            uncompressed(record, pool)?
+            let (body, compression) = recompress(record);
+            Request { body: pool.adopt(body)?, compression, decompressed_bytes }
         }
+        _ => Request { body: bytes, compression, decompressed_bytes },
     };
     Ok(Valid { request, spans })
 }
@@ -58,7 +59,9 @@ pub fn json(
     drop(payload);
     let valid = count_protobuf(&record)?.valid;
     let invalid = (sent.valid + sent.invalid).saturating_sub(valid);
-    Ok(Valid { request: uncompressed(record, pool)?, spans: SpanCounts { valid, invalid } })
+    let body = pool.adopt(record)?;
+    let request = Request { decompressed_bytes: body.len(), body, compression: Compression::None };
+    Ok(Valid { request, spans: SpanCounts { valid, invalid } })
 }
 
 fn count_protobuf(record: &[u8]) -> Result<SpanCounts, Refusal> {
@@ -73,9 +76,4 @@ fn refusal(defect: Malformed, malformed: Refusal) -> Refusal {
         Malformed::RecordTooDense => Refusal::TooManySpans,
         _ => malformed,
     }
-}
-
-fn uncompressed(record: Vec<u8>, pool: &Pool) -> Result<Request, Refusal> {
-    let body = pool.adopt(record)?;
-    Ok(Request { decompressed_bytes: body.len(), body, compression: Compression::None })
 }
