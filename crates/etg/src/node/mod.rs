@@ -8,6 +8,7 @@ pub mod members;
 pub mod metrics;
 pub mod supervised;
 pub mod topic;
+pub mod trimming;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
