@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 use etg_log::AppendLimits;
 use etg_receive::{Access, Credentials, Limits, Listener, Receiver, TlsFiles};
 use etg_status::{Monitor, Role};
@@ -13,10 +14,13 @@ use tracing::{info, warn};
 
 use super::init;
 use crate::allocator;
-use crate::flags::{MEMORY_DEFAULT, StoreFlag, memory_bytes};
+use crate::flags::{MEMORY_DEFAULT, Source, StoreFlag, memory_bytes, open_log};
 use crate::log::LogFlags;
 use crate::node::certificates::WatchedFiles;
 use crate::node::{metrics, supervised, terminated};
+
+const FOLDER_LOG_SIZE_DEFAULT: ByteSize = ByteSize::gb(10);
+const BUCKET_LOG_SIZE_DEFAULT: ByteSize = ByteSize::tb(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,9 +33,13 @@ pub struct Args {
     access: AccessFlags,
     #[command(flatten)]
     store: StoreFlag,
-    /// The folder, or the s3://BUCKET/PREFIX, of the log [default: with the store]
+    /// The folder, or the s3://BUCKET/PREFIX, of the log of requests [default: with the store]
     #[arg(long, value_name = "LOG")]
-    streams: Option<etg_store::Location>,
+    streams: Option<Source>,
+    /// Tell senders to retry while the log of requests is this large [default: 10GB in a folder,
+    /// 1TB in a bucket]
+    #[arg(long, value_name = "SIZE", value_parser = log_bytes)]
+    log_size: Option<u64>,
     /// The slot of the log that this receiver tries first. Give each receiver its own, from 0
     #[arg(long, value_name = "N", default_value_t = 0,
           value_parser = clap::value_parser!(u32).range(..i64::from(etg_log::SLOTS_MAX)))]
@@ -106,6 +114,12 @@ pub fn listen_address(text: &str) -> Result<SocketAddr, &'static str> {
     address.ok_or("write an address and a port, such as 127.0.0.1:4317")
 }
 
+/// Parses `--log-size`. Anything below 1 MB is refused, because the user probably forgot the unit.
+pub fn log_bytes(text: &str) -> Result<u64, &'static str> {
+    let size = text.parse::<ByteSize>().ok().filter(|size| *size >= ByteSize::mb(1));
+    size.map(|size| size.0).ok_or("write a size from 1MB up, such as 10GB")
+}
+
 pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     args.access.check(&args.listen_otlp)?;
     args.log.start(format!("receiver {}", args.id));
@@ -120,10 +134,14 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
 
     let (store, manifest) = args.store.wait().await?;
     init::check_config(&store, &manifest, cli).await?;
-    let log = etg_log::Log::open(args.streams.as_ref().unwrap_or(&args.store.location))?;
+    let log = open_log(args.streams.as_ref(), &args.store.location, &manifest).await?;
     let limits = Limits::within(args.memory);
-    let append_limits =
-        AppendLimits { queued_bytes_max: limits.bodies_bytes, ..AppendLimits::default() };
+    let log_size = if log.is_billed() { BUCKET_LOG_SIZE_DEFAULT } else { FOLDER_LOG_SIZE_DEFAULT };
+    let append_limits = AppendLimits {
+        log_bytes_max: args.log_size.unwrap_or(log_size.0),
+        queued_bytes_max: limits.bodies_bytes,
+        ..AppendLimits::default()
+    };
     let receiver = Receiver::new(log.appender(args.id, append_limits), limits, access.clone());
     let measured = receiver.clone();
     monitor.set_more_metrics(move |registry| measured.register_metrics(registry));
