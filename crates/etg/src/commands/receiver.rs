@@ -94,6 +94,28 @@ impl AccessFlags {
         Ok(())
     }
 
+    pub fn uses_tls(&self) -> bool {
+        self.otlp_cert.is_some()
+    }
+
+    /// The same flags, for a receiver's command line. It fails if a file cannot be used.
+    pub fn words(&self) -> Result<Vec<String>> {
+        self.load()?;
+        let files = [
+            ("--otlp-cert", &self.otlp_cert),
+            ("--otlp-key", &self.otlp_key),
+            ("--otlp-client-ca", &self.otlp_client_ca),
+            ("--otlp-token-file", &self.otlp_token_file),
+        ];
+        let mut words = Vec::from_iter(self.no_tls.then(|| "--no-tls".into()));
+        for (flag, file) in files {
+            if let Some(file) = file {
+                words.push(format!("{flag}={}", std::path::absolute(file)?.display()));
+            }
+        }
+        Ok(words)
+    }
+
     fn paths(&self) -> Vec<PathBuf> {
         let paths = [&self.otlp_cert, &self.otlp_key, &self.otlp_client_ca, &self.otlp_token_file];
         paths.into_iter().flatten().cloned().collect()
@@ -146,7 +168,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let measured = receiver.clone();
     monitor.set_more_metrics(move |registry| measured.register_metrics(registry));
 
-    let scheme = if args.access.otlp_cert.is_some() { "https" } else { "http" };
+    let scheme = if args.access.uses_tls() { "https" } else { "http" };
     let url = |listener: &Listener| Ok(format!("{scheme}://{}", listener.address()?));
     let urls = listeners.iter().map(url).collect::<Result<Vec<_>>>()?;
     let terminated = terminated(&monitor)?.shared();

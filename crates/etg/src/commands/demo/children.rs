@@ -18,8 +18,9 @@ use tokio::time::{sleep, timeout};
 const PAGE_ADDRESS: &str = "127.0.0.1:16686";
 const ANY_PORT: &str = "127.0.0.1:0";
 /// The generated services export more often than real SDKs do, so traces need not wait as long. The
-/// lookback and the retention keep the scratch folder small, however long the demonstration runs.
-const UP_FLAGS: [&str; 3] = ["--reach-time=3s", "--lookback=30s", "--retain-size=200MB"];
+/// other flags keep the scratch folder small, however long the demonstration runs.
+const UP_FLAGS: [&str; 4] =
+    ["--reach-time=3s", "--lookback=30s", "--retain-size=200MB", "--log-size=200MB"];
 /// How long a child has to exit after SIGTERM, before it is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_LINES_SHOWN: usize = 20;
@@ -76,7 +77,9 @@ impl Children {
         let url = |role: &str| {
             let node = nodes.iter().find(|node| node["role"] == role);
             let address = node.and_then(|node| node["addr"].as_str());
-            address.map(|it| format!("http://{it}")).with_context(|| format!("no {role} is running"))
+            address
+                .map(|it| format!("http://{it}"))
+                .with_context(|| format!("no {role} is running"))
         };
         Ok(Urls { receiver: url("receiver")?, page: url("query")? })
     }

@@ -9,7 +9,7 @@ use etg_store::Location;
 
 use super::process::{Port, Process, Role, path_text};
 use crate::commands::export;
-use crate::commands::receiver::{AccessFlags, listen_address};
+use crate::commands::receiver::{AccessFlags, listen_address, log_bytes};
 use crate::terminal::{BOLD, DIM};
 
 /// The ports on which OpenTelemetry's SDKs expect gRPC and HTTP. A receiver takes both on either.
@@ -24,6 +24,10 @@ pub struct ServiceFlags {
     /// 127.0.0.1:4317 and 127.0.0.1:4318]
     #[arg(long, value_name = "HOST:PORT", value_parser = listen_address)]
     pub listen_otlp: Vec<SocketAddr>,
+    /// Tell senders to retry while the log of requests is this large [default: 10GB in a folder, 1TB
+    /// in a bucket; 2GB without --store]
+    #[arg(long, value_name = "SIZE", value_parser = log_bytes)]
+    pub log_size: Option<u64>,
     /// Serve the page and Jaeger's API at this loopback address [default without --store: 127.0.0.1:16686]
     #[arg(long, value_name = "HOST:PORT", value_parser = listen_address)]
     page: Option<SocketAddr>,
@@ -143,11 +147,12 @@ impl Services<'_> {
 
     pub fn into_processes(self, inherited: &Inherited) -> Result<Vec<Process>> {
         let (mut processes, endpoint) = (Vec::new(), self.endpoint());
-        let access = self.flags.access.words()?;
+        let mut own = self.flags.access.words()?;
+        own.extend(self.flags.log_size.map(|bytes| format!("--log-size={bytes}")));
         for (id, ports) in self.receivers.into_iter().enumerate() {
             let slot = id.to_string();
             let mut words = vec!["--store", inherited.store, "--id", &slot];
-            words.extend(inherited.for_receivers.iter().chain(&access).map(String::as_str));
+            words.extend(inherited.for_receivers.iter().chain(&own).map(String::as_str));
             processes.push(Process::new(Role::Receiver, id, ports, &words)?);
         }
         if let Some(port) = self.page {
