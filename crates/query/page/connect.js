@@ -44,7 +44,7 @@ export function howToConnect(endpoint, counts = {}) {
     h('p', words),
     step(
       'Point an OpenTelemetry SDK at it',
-      'Set these where your service starts. The same address takes OTLP over HTTP and over gRPC.',
+      'Set these where your service starts. The address takes both HTTP and gRPC.',
       variables(endpoint),
     ),
     step('Or send one failing span by hand', 'It needs nothing but a terminal.', failingSpan(endpoint)),

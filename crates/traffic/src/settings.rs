@@ -46,6 +46,9 @@ pub struct Settings {
     /// such as 1m, it comes back that often
     #[arg(long, value_name = "START,LENGTH,SHARE[,PERIOD]")]
     pub burst: Option<Burst>,
+    /// OTLP: in a burst, one query of one service fails, instead of any query of any service
+    #[arg(long, requires = "burst")]
+    pub one_cause: bool,
     /// Give every trace this many spans [default: a heavy tail with a mean near 20]
     #[arg(long, value_name = "N")]
     pub trace_spans: Option<u32>,

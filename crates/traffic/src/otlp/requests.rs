@@ -1,5 +1,6 @@
 //! The requests that come in one after another, how some of them fail, and when their spans run.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ use crate::traces::TREE_COUNT;
 
 /// Of the failures outside a burst, this share are timeouts, if the request has a remote call.
 const TIMEOUT_SHARE: f64 = 0.25;
+/// Large trees make the same query many times, and would otherwise make up most of a burst with one cause.
+const CAUSE_TREE_SPANS_MAX: usize = 40;
 /// The number of the trace that `--leaked` puts requests into. No run has that many spans.
 const LEAKED_TRACE_NUMBER: u64 = 1 << 60;
 
@@ -137,6 +140,24 @@ pub struct Requests {
     giants_started: u64,
     /// The usual trees in which a call can time out.
     trees_with_remote_calls: Vec<TreeId>,
+    /// With `--one-cause`, every place in the usual trees where the query that fails in a burst is made.
+    places_of_cause: Vec<(TreeId, u16)>,
+}
+
+/// The places of the commonest query among those that are made at least two calls behind the gateway,
+/// so that its failure passes through several services.
+fn places_of_common_query(model: &Model) -> Vec<(TreeId, u16)> {
+    let mut by_template = BTreeMap::<_, Vec<_>>::new();
+    for id in (0..TREE_COUNT as u16).map(TreeId) {
+        let nodes = &model.tree(id).nodes;
+        let caller = |node: &Node| nodes[usize::from(nodes[usize::from(node.entry)].parent)];
+        for (index, node) in (0..).zip(nodes) {
+            if node.is_query && caller(node).entry != 0 && nodes.len() <= CAUSE_TREE_SPANS_MAX {
+                by_template.entry(node.template).or_default().push((id, index));
+            }
+        }
+    }
+    by_template.into_values().max_by_key(Vec::len).unwrap_or_default()
 }
 
 impl Requests {
@@ -149,6 +170,10 @@ impl Requests {
             spans_total: model.settings.lines_per_stream() * model.settings.streams as u64,
             giants_started: 0,
             trees_with_remote_calls: usual.filter(has_remote_calls).collect(),
+            places_of_cause: match model.settings.one_cause {
+                true => places_of_common_query(model),
+                false => Vec::new(),
+            },
         }
     }
 
@@ -159,7 +184,13 @@ impl Requests {
         if first_span == self.spans_total || start_ns >= time_ns {
             return None;
         }
-        let burst = settings.burst.filter(|burst| burst.covers(Duration::from_nanos(start_ns)));
+        let mut burst = settings.burst.filter(|burst| burst.covers(Duration::from_nanos(start_ns)));
+        if let Some(burst) = burst.take_if(|_| !self.places_of_cause.is_empty())
+            && self.rng.f64() < burst.share
+            && let Some(request) = self.request_with_cause(model)
+        {
+            return Some(request);
+        }
         let is_giant = self.is_giant_due(settings.giant_traces);
         let fails = is_giant || self.rng.f64() < burst.map_or(settings.failing, |it| it.share);
         let overruns = fails && self.rng.f64() < settings.overrunning;
@@ -170,6 +201,19 @@ impl Requests {
         self.spans_started += tree.nodes.len() as u64;
         let failure = fails.then(|| self.draw_failure(&tree.nodes, burst.is_some(), overruns));
         Some(Request { first_span, tree: tree_id, failure })
+    }
+
+    /// A request that makes the failing query, unless the run has too few spans left for it.
+    fn request_with_cause(&mut self, model: &Model) -> Option<Request> {
+        let (tree, origin) = *pick(&mut self.rng, &self.places_of_cause);
+        let (nodes, first_span) = (&model.tree(tree).nodes, self.spans_started);
+        if nodes.len() as u64 > self.spans_total - first_span {
+            return None;
+        }
+        self.spans_started += nodes.len() as u64;
+        let (problem, outermost) = (Problem::PoolExhausted, self.propagate(nodes, origin));
+        let failure = Some(Failure { problem, origin, outermost, overruns: false });
+        Some(Request { first_span, tree, failure })
     }
 
     /// Giants are spread evenly over the run, starting with the first request.

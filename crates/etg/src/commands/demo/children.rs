@@ -20,7 +20,7 @@ const ANY_PORT: &str = "127.0.0.1:0";
 /// The generated services export more often than real SDKs do, so traces need not wait as long. The
 /// other flags keep the scratch folder small, however long the demonstration runs.
 const UP_FLAGS: [&str; 4] =
-    ["--reach-time=3s", "--lookback=30s", "--retain-size=200MB", "--log-size=200MB"];
+    ["--reach-time=3s", "--lookback=30s", "--retain-size=100MB", "--log-size=200MB"];
 /// How long a child has to exit after SIGTERM, before it is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_LINES_SHOWN: usize = 20;

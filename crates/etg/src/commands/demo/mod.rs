@@ -108,6 +108,7 @@ fn traffic(seconds: Option<u64>) -> Result<Settings> {
         reach: SPANS_PER_SECOND / 4,
         opening: UNIX_EPOCH.elapsed()?.as_secs().try_into()?,
         burst: Some(burst),
+        one_cause: true,
         ..Settings::default()
     })
 }
@@ -169,9 +170,10 @@ async fn show_traces(
             is_in_incident = !is_in_incident;
             let news = match is_in_incident {
                 true => {
-                    style("Incident: payments-db is out of connections. 1 trace in 5 fails.").red()
+                    style("Incident: a service is out of database connections. 1 trace in 5 fails.")
+                        .red()
                 }
-                false => style("The database is back.").green(),
+                false => style("The service has recovered.").green(),
             };
             say(format!("{}\n", news.bold()))?;
             // Traces from before the news are still on their way.

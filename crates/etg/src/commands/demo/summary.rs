@@ -41,7 +41,7 @@ pub async fn check(traffic: &Settings, folder: &Path, children: &mut Children) -
     std::fs::remove_dir_all(folder)?;
     Ok(format!(
         "{} A naive second program read all {} spans again.\n\
-         It found the same {} error traces, each once and whole: {} of the {} that were sent.\n",
+         It found the same {} error traces, each once and whole: {} of the {} that were sent.",
         style("Every answer is right.").green().bold(),
         HumanCount(expected.spans()),
         HumanCount(expected.traces()),

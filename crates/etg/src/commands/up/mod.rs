@@ -60,15 +60,16 @@ pub struct Args {
     /// receiver, up to 64; 1 without --store]
     #[arg(long, value_name = "N", value_parser = node_count())]
     collectors: Option<u16>,
-    /// The most memory that each collector and each receiver may use
-    #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
-    memory: u64,
+    /// The most memory that each collector and each receiver may use [default: 512MB; for a collector
+    /// without --store, 96MB]
+    #[arg(long, value_name = "SIZE", value_parser = memory_bytes)]
+    memory: Option<u64>,
     /// How many assemblers there are [default: one for 16 collectors, from 2 to 16; 1 without --store]
     #[arg(long, value_name = "N", value_parser = node_count())]
     assemblers: Option<u16>,
-    /// The most memory that each assembler may use
-    #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
-    assembler_memory: u64,
+    /// The most memory that each assembler may use [default: 512MB; 96MB without --store]
+    #[arg(long, value_name = "SIZE", value_parser = memory_bytes)]
+    assembler_memory: Option<u64>,
     #[command(flatten)]
     end: EndFlags,
     /// The consumer group whose offsets show the progress in a topic
@@ -94,7 +95,8 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     let wants_receiver = args.apply_defaults()?;
     let services = args.services.reserve(wants_receiver, args.in_data_folder.0)?;
     let collectors = args.collectors.unwrap_or(COLLECTORS_DEFAULT_MAX);
-    memory_after_connections(args.assembler_memory, collectors.into(), "--assembler-memory")?;
+    let assembler_memory = args.budget_bytes(args.assembler_memory);
+    memory_after_connections(assembler_memory, collectors.into(), "--assembler-memory")?;
     let tls = args.tls.as_deref().map(TlsFlags::read).transpose()?;
     args.log.start("up".into());
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -169,6 +171,14 @@ impl Args {
         Ok(receives)
     }
 
+    /// The budget of a collector or an assembler, if its flag has the value `given`.
+    fn budget_bytes(&self, given: Option<u64>) -> u64 {
+        given.unwrap_or(match self.in_data_folder.0 {
+            true => data_folder::MEMORY_BYTES,
+            false => memory_bytes(MEMORY_DEFAULT).expect("the default is valid"),
+        })
+    }
+
     fn collector_count(&self, manifest: &Manifest, services: &Services) -> u16 {
         let wanted = match manifest.log {
             Some(_) => 2 * services.receiver_count().max(1),
@@ -197,19 +207,20 @@ impl Args {
 
         let mut processes = Vec::new();
         for (id, port) in collectors.into_iter().enumerate() {
-            let memory = self.memory.to_string();
+            let memory = self.budget_bytes(self.memory).to_string();
             let mut flags = vec!["--store", &store, "--memory", &memory];
             flags.extend(for_collectors.iter().map(String::as_str));
             processes.push(Process::new(Role::Collector, id, vec![port], &flags)?);
         }
         for (id, port) in assemblers.into_iter().enumerate() {
-            let (place, memory) = (id.to_string(), self.assembler_memory.to_string());
+            let (place, memory) =
+                (id.to_string(), self.budget_bytes(self.assembler_memory).to_string());
             let flags = [&["--store", &store, "--id", &place, "--memory", &memory][..], &peers];
             let mut flags = flags.concat();
             flags.extend(for_assemblers.iter().chain(&retention).map(String::as_str));
             processes.push(Process::new(Role::Assembler, id, vec![port], &flags)?);
         }
-        let memory = vec!["--memory".into(), self.memory.to_string()];
+        let memory = Vec::from_iter(self.memory.map(|bytes| format!("--memory={bytes}")));
         processes.extend(services.into_processes(&Inherited {
             store: &store,
             run_dir: &self.run_dir,
