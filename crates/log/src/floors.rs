@@ -4,9 +4,10 @@
 //! all slots. The highest floor of a slot counts. A leader that has been replaced can thus add a lower
 //! floor, but can never lower the one that counts, as it could by overwriting an object.
 //!
-//! A floor is deleted only after a higher one was created, and a listing cannot miss both. A bucket lists
-//! in ascending order, so the higher one is still ahead when the lower one is found missing. A local file
-//! system returns a directory of this size in a single system call.
+//! A floor is deleted only after a higher one was created, and a listing must not miss both. S3 lists in
+//! ascending order, so the higher one is still ahead when the lower one is found missing. A local file
+//! system returns a directory of this size in a single system call. For servers that do neither, each
+//! slot keeps its two highest floors, so that a listing would have to outlast two trims to go wrong.
 
 use etg_core::Offset;
 use etg_store::StoreError;
@@ -57,15 +58,21 @@ impl Floors {
         objects.ensure(&name.into(), Default::default()).await
     }
 
-    /// Deletes all but the highest floor of each slot, and returns those that remain, which are durable.
+    /// Deletes all but the two highest floors of each slot, and returns the highest, which are durable.
     pub async fn prune(objects: &Objects) -> Result<Self, StoreError> {
         let mut names = objects.list(DIRECTORY, ALL).await?;
         let floors = Self::highest(&names);
         // Another leader may have linked one of these floors, and not have synced it yet.
         objects.make_durable(&format!("{DIRECTORY}/{ALL}").into()).await?;
-        names.retain(|name| parse(name).is_some_and(|(slot, floor)| floor < floors.of(slot)));
+        floors.retain_lower(&mut names);
+        Self::highest(&names).retain_lower(&mut names);
         objects.delete(DIRECTORY, names).await?;
         Ok(floors)
+    }
+
+    /// Keeps those of `names` that are floors below these.
+    fn retain_lower(&self, names: &mut Vec<String>) {
+        names.retain(|name| parse(name).is_some_and(|(slot, floor)| floor < self.of(slot)));
     }
 
     pub fn slot_count(&self) -> u32 {

@@ -100,7 +100,9 @@ impl Metrics {
         self.count_requests(OTHER_SIGNAL, 1);
         let name: &str = signal.into();
         if self.is_due(signal.into(), Duration::MAX) {
-            info!("a client sends {name}, which are acknowledged and discarded; only traces are kept");
+            info!(
+                "a client sends {name}, which are acknowledged and discarded; only traces are kept"
+            );
         }
     }
 

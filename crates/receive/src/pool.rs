@@ -60,7 +60,11 @@ struct Complete {
 
 impl Pool {
     pub fn new(bytes: usize) -> Self {
-        Self(Arc::new(Mutex::new(State { free_bytes: bytes, next_id: 0, uploads: BTreeMap::new() })))
+        Self(Arc::new(Mutex::new(State {
+            free_bytes: bytes,
+            next_id: 0,
+            uploads: BTreeMap::new(),
+        })))
     }
 
     pub fn free_bytes(&self) -> usize {

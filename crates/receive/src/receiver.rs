@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
 use crate::access::Access;
+use crate::body;
 use crate::connections::{Connection, Connections};
 use crate::decompress::Decompressor;
 use crate::limits::Limits;
@@ -20,7 +21,6 @@ use crate::refusal::Refusal;
 use crate::reply::{self, Reply};
 use crate::route::{Protocol, Route};
 use crate::validate::{self, Valid};
-use crate::body;
 
 /// What all of a receiver's ports and connections share.
 pub struct Receiver {
