@@ -1,14 +1,16 @@
 //! Calls to a node at an address.
 
 use std::error::Error;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tonic::Request;
 use tonic::transport::{Channel, Endpoint, Error as TransportError};
 
+use super::tls::{Certificates, Tls};
 use super::wire::control_client::ControlClient;
 use super::wire::work_client::WorkClient;
 use super::wire::{CONTROL_CALLS_PER_CALLER, CallLimits, Credentials, Frame, headers};
@@ -25,11 +27,38 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node at an address. It is connected on first use, and again whenever that is needed.
 pub struct Remote {
-    work: WorkClient<Channel>,
-    control: ControlClient<Channel>,
+    link: Mutex<Link>,
     store_id: u64,
     work_calls: Semaphore,
     control_calls: Semaphore,
+}
+
+/// A channel, and what it takes to make it anew.
+struct Link {
+    endpoint: Endpoint,
+    certificates: Option<watch::Receiver<Certificates>>,
+    channel: Channel,
+}
+
+impl Link {
+    /// Makes a new channel if the certificates have been replaced since this one was made. That is
+    /// done only after a call has failed, so that a replacement breaks no connection that works.
+    fn renew_certificates(&mut self) {
+        let replaced = self.certificates.as_mut().filter(|it| it.borrow().has_changed());
+        if replaced.is_some()
+            && let Ok(channel) = open_channel(&self.endpoint, replaced)
+        {
+            self.channel = channel;
+        }
+    }
+}
+
+fn open_channel(
+    endpoint: &Endpoint,
+    certificates: Option<&mut watch::Receiver<Certificates>>,
+) -> Result<Channel, TransportError> {
+    let Some(certificates) = certificates else { return Ok(endpoint.connect_lazy()) };
+    Ok(endpoint.clone().tls_config(certificates.borrow_and_update().client())?.connect_lazy())
 }
 
 impl Remote {
@@ -39,21 +68,16 @@ impl Remote {
         credentials: &Credentials,
         limits: CallLimits,
     ) -> Result<Self, TransportError> {
-        let endpoint = match &credentials.tls {
-            Some(tls) => {
-                Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls.client())?
-            }
-            None => Endpoint::from_shared(format!("http://{address}"))?,
-        };
-        let channel = endpoint
+        let scheme = if credentials.tls.is_some() { "https" } else { "http" };
+        let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
-            .max_frame_size(FRAME_BYTES_MAX)
-            .connect_lazy();
+            .max_frame_size(FRAME_BYTES_MAX);
+        let mut certificates = credentials.tls.as_ref().map(Tls::subscribe);
+        let channel = open_channel(&endpoint, certificates.as_mut())?;
         Ok(Self {
-            work: WorkClient::new(channel.clone()).max_decoding_message_size(MESSAGE_BYTES_MAX),
-            control: ControlClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX),
+            link: Mutex::new(Link { endpoint, certificates, channel }),
             store_id: credentials.store_id,
             work_calls: Semaphore::new(limits.calls_per_caller),
             control_calls: Semaphore::new(CONTROL_CALLS_PER_CALLER),
@@ -71,11 +95,16 @@ impl Node for Remote {
         for (name, number) in headers(self.store_id) {
             request.metadata_mut().insert(name, number.into());
         }
-        let reply = match call.is_control() {
-            true => self.control.clone().call(request).await,
-            false => self.work.clone().call(request).await,
+        let channel = self.link.lock().unwrap().channel.clone();
+        let reply = if call.is_control() {
+            let client = ControlClient::new(channel);
+            client.max_decoding_message_size(MESSAGE_BYTES_MAX).call(request).await
+        } else {
+            let client = WorkClient::new(channel);
+            client.max_decoding_message_size(MESSAGE_BYTES_MAX).call(request).await
         };
         let reply = reply.map_err(|status| {
+            self.link.lock().unwrap().renew_certificates();
             let cause = std::iter::successors(status.source(), |&error| error.source()).last();
             CallError::Unreachable(
                 cause.map_or_else(|| status.message().into(), ToString::to_string),

@@ -12,6 +12,7 @@ use tonic::transport::{Error as TransportError, Server};
 use tonic::{Request, Response, Status};
 use tower::limit::GlobalConcurrencyLimitLayer;
 
+use super::tls::Tls;
 use super::unauthenticated::Unauthenticated;
 use super::wire::control_server::{Control, ControlServer};
 use super::wire::work_server::{Work, WorkServer};
@@ -97,23 +98,33 @@ pub async fn serve(
     let work = WorkServer::new(service.clone()).max_decoding_message_size(limits.request_bytes);
     let control = ControlServer::new(service).max_decoding_message_size(CONTROL_REQUEST_BYTES_MAX);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
-    let incoming =
+    let mut incoming =
         incoming.try_filter(|socket| std::future::ready(unauthenticated.register(socket).is_ok()));
-    let mut server = Server::builder()
-        .http2_keepalive_interval(Some(IDLE_KEEPALIVE_INTERVAL))
-        // Twice, as abandoned calls linger for a moment.
-        .max_concurrent_streams((2 * limits.calls_per_caller + CONTROL_CALLS_PER_CALLER) as u32)
-        .initial_connection_window_size(128 << 10);
-    if let Some(tls) = &credentials.tls {
-        server = server.tls_config(tls.server())?;
+    let work = GlobalConcurrencyLimitLayer::new(limits.calls).named_layer(work);
+    let control = GlobalConcurrencyLimitLayer::new(CONTROL_CALLS_MAX).named_layer(control);
+    let mut certificates = credentials.tls.as_ref().map(Tls::subscribe);
+    // A server's certificates are fixed, so a new one takes over the socket when they are replaced.
+    // The connections of the former server go on in their own tasks, under the same limits.
+    loop {
+        let mut server = Server::builder()
+            .http2_keepalive_interval(Some(IDLE_KEEPALIVE_INTERVAL))
+            // Twice, as abandoned calls linger for a moment.
+            .max_concurrent_streams((2 * limits.calls_per_caller + CONTROL_CALLS_PER_CALLER) as u32)
+            .initial_connection_window_size(128 << 10);
+        if let Some(certificates) = &mut certificates {
+            server = server.tls_config(certificates.borrow_and_update().server())?;
+        }
+        if let Some(call_time) = limits.call_time {
+            server = server.timeout(call_time);
+        }
+        let serving = server
+            .layer(InterceptorLayer::new(move |call| check_headers(call, store_id)))
+            .add_service(work.clone())
+            .add_service(control.clone())
+            .serve_with_incoming(&mut incoming);
+        tokio::select! {
+            served = serving => return served,
+            Some(()) = async { certificates.as_mut()?.changed().await.ok() } => {}
+        }
     }
-    if let Some(call_time) = limits.call_time {
-        server = server.timeout(call_time);
-    }
-    server
-        .layer(InterceptorLayer::new(move |call| check_headers(call, store_id)))
-        .add_service(GlobalConcurrencyLimitLayer::new(limits.calls).named_layer(work))
-        .add_service(GlobalConcurrencyLimitLayer::new(CONTROL_CALLS_MAX).named_layer(control))
-        .serve_with_incoming(incoming)
-        .await
 }

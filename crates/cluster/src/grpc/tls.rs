@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use tonic::transport::{Certificate, ClientTlsConfig, Identity, ServerTlsConfig};
+use tokio::sync::watch;
+use tonic::transport::{
+    Certificate, ClientTlsConfig, Error as TransportError, Identity, Server, ServerTlsConfig,
+};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -10,8 +13,13 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 ///
 /// Any node may stand in for any other, so all go by one name, wherever they run. What keeps others
 /// out is the authority, which must therefore sign for this cluster alone.
+///
+/// Clones share their certificates, which can be [replaced](Self::replace) while they are in use.
 #[derive(Clone)]
-pub struct Tls {
+pub struct Tls(watch::Sender<Certificates>);
+
+#[derive(Clone)]
+pub(super) struct Certificates {
     authority: Certificate,
     identity: Identity,
 }
@@ -22,15 +30,31 @@ impl Tls {
 
     /// From the contents of three PEM files.
     pub fn new(authority: &[u8], certificate: &[u8], key: &[u8]) -> Self {
-        Self {
+        Self(watch::Sender::new(Certificates {
             authority: Certificate::from_pem(authority),
             identity: Identity::from_pem(certificate, key),
-        }
+        }))
     }
 
+    /// Uses the certificates of `other` for new connections, if they are usable. Connections that
+    /// are open stay open.
+    pub fn replace(&self, other: &Self) -> Result<(), TransportError> {
+        let certificates = other.0.borrow().clone();
+        Server::builder().tls_config(certificates.server())?;
+        self.0.send_replace(certificates);
+        Ok(())
+    }
+
+    /// The certificates in force, and notice of their replacement.
+    pub(super) fn subscribe(&self) -> watch::Receiver<Certificates> {
+        self.0.subscribe()
+    }
+}
+
+impl Certificates {
     pub(super) fn client(&self) -> ClientTlsConfig {
         ClientTlsConfig::new()
-            .domain_name(Self::NODE_NAME)
+            .domain_name(Tls::NODE_NAME)
             .ca_certificate(self.authority.clone())
             .identity(self.identity.clone())
             .timeout(HANDSHAKE_TIMEOUT)

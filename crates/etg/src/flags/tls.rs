@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
 use etg_cluster::grpc::Tls;
@@ -18,11 +19,22 @@ pub struct TlsFlags {
     /// Allow plain text off loopback. Anyone on the network can then read spans and forge them
     #[arg(long, conflicts_with = "tls")]
     no_tls: bool,
+    /// Loaded once, so that replacing the certificates reaches all who use them.
+    #[arg(skip)]
+    loaded: OnceLock<Tls>,
 }
 
 impl TlsFlags {
     pub fn load(&self) -> Result<Option<Tls>> {
-        self.tls.as_deref().map(Self::read).transpose()
+        let Some(folder) = &self.tls else { return Ok(None) };
+        if self.loaded.get().is_none() {
+            _ = self.loaded.set(Self::read(folder)?);
+        }
+        Ok(self.loaded.get().cloned())
+    }
+
+    pub fn folder(&self) -> Option<&Path> {
+        self.tls.as_deref()
     }
 
     pub fn read(folder: &Path) -> Result<Tls> {

@@ -11,6 +11,7 @@ pub mod topic;
 pub mod trimming;
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,9 +24,10 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::info;
 
+use self::certificates::WatchedFiles;
 use self::ending::Watched;
 use crate::allocator;
-use crate::flags::{MEMORY_DEFAULT, StoreFlag, TlsFlags, memory_bytes};
+use crate::flags::{MEMORY_DEFAULT, StoreFlag, TlsFlags, memory_bytes, tls};
 use crate::log::LogFlags;
 
 #[derive(clap::Args)]
@@ -72,7 +74,19 @@ impl NodeFlags {
         supervised::die_with_supervisor()?;
         tokio::spawn(metrics::serve(self.metrics, monitor.clone()));
         allocator::keep_freed_memory(self.memory);
-        self.store.wait().await
+        let opened = self.store.wait().await?;
+        self.reload_certificates(monitor)?;
+        Ok(opened)
+    }
+
+    /// Starts a task that puts the certificates of `--tls` in force whenever their files change.
+    fn reload_certificates(&self, monitor: &Arc<Monitor>) -> Result<()> {
+        let Some(folder) = self.tls.folder().map(Path::to_owned) else { return Ok(()) };
+        let files = WatchedFiles::new(tls::FILES.map(|name| folder.join(name)).into());
+        let Some(tls) = self.tls.load()? else { return Ok(()) };
+        let reload = move || Ok(tls.replace(&TlsFlags::read(&folder)?)?);
+        tokio::spawn(files.watch(monitor.clone(), reload));
+        Ok(())
     }
 
     pub fn credentials(&self, manifest: &Manifest) -> Result<Credentials> {
