@@ -75,7 +75,7 @@ fn play_into_etg(args: &Args, etg: &Path, batches: &mut [Batch], folder: &Path) 
             Box::new(Files::create(folder)?)
         }
     };
-    let sampler = Sampler::start(etg, &*streams, &flags, folder)?;
+    let sampler = Sampler::start(etg, streams.flags(), &flags, folder)?;
     play(batches, |request| streams.append(request))?;
     sampler.finish(traces::failing_ids(&traces::group(batches)), &*streams)
 }
