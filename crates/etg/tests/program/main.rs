@@ -25,6 +25,7 @@ mod otlp;
 mod query;
 mod reconfigure;
 mod refusals;
+mod request_log;
 mod resume;
 mod retention;
 mod secrets;
