@@ -160,3 +160,40 @@ tests:
             exp_annotations:
               summary: Producers write lines or records that are malformed
               runbook: docs/monitoring.md#etgmalformedinput
+
+  - name: lasting refusals are reported, but a brief one and other signals are not
+    interval: 10s
+    input_series:
+      - {series: 'etg_receiver_requests_total{job="etg", instance="r0", outcome="log_full"}', values: 0+1x100}
+      - {series: 'etg_receiver_requests_total{job="etg", instance="r0", outcome="overloaded"}', values: 0x15 5x85}
+      - {series: 'etg_receiver_requests_total{job="etg", instance="r0", outcome="too_large"}', values: 0+1x100}
+      - {series: 'etg_receiver_requests_total{job="etg", instance="r0", outcome="other_signal"}', values: 0+1x100}
+    alert_rule_test:
+      - alertname: EtgReceiverPushingBack
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: etg, outcome: log_full, severity: page}
+            exp_annotations:
+              summary: "Receivers tell senders to retry: log_full"
+              runbook: docs/monitoring.md#etgreceiverpushingback
+      - alertname: EtgReceiverRejecting
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: etg, outcome: too_large, severity: ticket}
+            exp_annotations:
+              summary: "Receivers refuse requests for good: too_large"
+              runbook: docs/monitoring.md#etgreceiverrejecting
+
+  - name: a certificate is reported a week before it expires
+    interval: 10s
+    input_series:
+      - {series: 'etg_certificate_expiry_timestamp_seconds{job="etg", instance="c0", file="tls.crt"}', values: 604980x30}
+    alert_rule_test:
+      - {alertname: EtgCertificateExpiring, eval_time: 2m, exp_alerts: []}
+      - alertname: EtgCertificateExpiring
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: etg, file: tls.crt, severity: ticket}
+            exp_annotations:
+              summary: A certificate in tls.crt expires within 7 days
+              runbook: docs/monitoring.md#etgcertificateexpiring

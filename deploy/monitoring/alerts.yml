@@ -87,3 +87,26 @@ groups:
         annotations:
           summary: "Producers write lines or records that are malformed"
           runbook: docs/monitoring.md#etgmalformedinput
+
+      - alert: EtgReceiverPushingBack
+        expr: sum by (job, outcome) (rate(etg_receiver_requests_total{outcome=~"overloaded|log_full|log_unavailable"}[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Receivers tell senders to retry: {{ $labels.outcome }}"
+          runbook: docs/monitoring.md#etgreceiverpushingback
+
+      - alert: EtgReceiverRejecting
+        expr: sum by (job, outcome) (rate(etg_receiver_requests_total{outcome=~"malformed|too_.*|unsupported_.*|unauthenticated"}[5m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Receivers refuse requests for good: {{ $labels.outcome }}"
+          runbook: docs/monitoring.md#etgreceiverrejecting
+
+      - alert: EtgCertificateExpiring
+        expr: min by (job, file) (etg_certificate_expiry_timestamp_seconds) - time() < 7 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A certificate in {{ $labels.file }} expires within 7 days"
+          runbook: docs/monitoring.md#etgcertificateexpiring

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use etg_shop::{Load, Protocol};
 use etg_shop::run::{Args, measure};
+use etg_shop::{Load, Protocol};
 
 const FAILING_KINDS: [&str; 16] = [
     "background",

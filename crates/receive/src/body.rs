@@ -18,7 +18,8 @@ const UPLOAD_TIME_MAX: Duration = Duration::from_secs(30);
 const DISCARD_TIME_MAX: Duration = Duration::from_secs(2);
 /// A gRPC message follows one byte that says whether it is compressed, and four with its length.
 const GRPC_PREFIX_BYTES: usize = 5;
-const NOT_ONE_MESSAGE: Refusal = Refusal::Malformed("a gRPC request must hold exactly one message");
+const WRONG_LENGTH: Refusal =
+    Refusal::Malformed("the body must be exactly one message of the announced length");
 
 /// A request's message as it was sent, and how it is compressed.
 pub struct Payload {
@@ -63,7 +64,7 @@ async fn read_grpc_message(
     let (mut prefix, mut data) = ([0; GRPC_PREFIX_BYTES], Bytes::new());
     for byte in &mut prefix {
         while data.is_empty() {
-            data = next_data(body).await?.ok_or(NOT_ONE_MESSAGE)?;
+            data = next_data(body).await?.ok_or(WRONG_LENGTH)?;
         }
         *byte = data.get_u8();
     }
@@ -75,9 +76,6 @@ async fn read_grpc_message(
     };
     let length = u32::from_be_bytes(length);
     let bytes = read_rest(body, data, Some(length.into()), bytes_max, pool).await?;
-    if bytes.len() != length as usize {
-        return Err(NOT_ONE_MESSAGE);
-    }
     Ok(Payload { bytes, compression })
 }
 
@@ -99,7 +97,11 @@ async fn read_rest(
     while let Some(data) = next_data(body).await? {
         upload.extend(&data, bytes_max)?;
     }
-    upload.finish()
+    let bytes = upload.finish()?;
+    if announced_bytes.is_some_and(|announced| announced != bytes.len() as u64) {
+        return Err(WRONG_LENGTH);
+    }
+    Ok(bytes)
 }
 
 async fn next_data(body: &mut (impl Body<Data = Bytes> + Unpin)) -> Result<Option<Bytes>, Refusal> {

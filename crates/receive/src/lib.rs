@@ -19,6 +19,8 @@ mod access;
 mod body;
 mod connections;
 mod decompress;
+#[cfg(test)]
+mod fuzz;
 mod limits;
 mod metrics;
 mod pool;

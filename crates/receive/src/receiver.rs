@@ -26,7 +26,7 @@ use crate::validate::{self, Valid};
 pub struct Receiver {
     appender: Appender,
     limits: Limits,
-    pool: Pool,
+    pub(crate) pool: Pool,
     /// There is only one, as the memory budget has room for one decompressed request.
     decompressor: Mutex<Decompressor>,
     pub(crate) access: Access,

@@ -15,7 +15,7 @@ use hyper_util::server::conn::auto;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::connections::{Connection, GRACE, Place};
 use crate::limits::{CONNECTION_BUFFER_BYTES, HEADER_BYTES_MAX, STREAMS_PER_CONNECTION};
@@ -26,6 +26,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How long uploads may go on once the receiver is stopping. Their senders retry elsewhere after it.
 const STOPPING_GRACE: Duration = Duration::from_secs(2);
+/// How long a closing connection waits for the log. Without a bound, a client could keep its place
+/// for ever by ignoring the request to close.
+const CLOSING_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// A bound port. Until it is served, clients can connect and wait in the kernel's backlog.
 pub struct Listener(TcpListener);
@@ -139,7 +142,8 @@ async fn serve_http(
     };
     // No new request is taken from here on. Those that have reached the log get their replies.
     http.as_mut().graceful_shutdown();
-    loop {
+    let deadline = Instant::now() + CLOSING_TIME_MAX;
+    while Instant::now() < deadline {
         let was_appending = connection.is_appending();
         let has_ended = timeout(grace, &mut http).await.is_ok();
         if has_ended || !(was_appending || connection.is_appending()) {

@@ -109,7 +109,9 @@ pub fn run(args: Args) -> Result<()> {
     let topic = address.map(|address| topic(address, args.kafka_config.as_deref())).transpose()?;
     let streams = match (topic, args.only.as_slice()) {
         (Some(topic), only) => Streams::in_topic(&topic, &settings, only)?,
-        (None, only) if let Some(url) = args.endpoint() => Streams::to_endpoint(url, &settings, only)?,
+        (None, only) if let Some(url) = args.endpoint() => {
+            Streams::to_endpoint(url, &settings, only)?
+        }
         (None, []) => Streams::create(&args.dir, &settings)?,
         (None, only) => Streams::create_only(&args.dir, &settings, only)?,
     };

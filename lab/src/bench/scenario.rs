@@ -236,5 +236,6 @@ fn delay_stream(running: &mut Running) -> Result<()> {
 }
 
 fn burst(setup: &mut Setup) {
-    setup.traffic.burst = Some(Burst { start: Duration::ZERO, length: Duration::MAX, share: 0.2, period: None });
+    setup.traffic.burst =
+        Some(Burst { start: Duration::ZERO, length: Duration::MAX, share: 0.2, period: None });
 }

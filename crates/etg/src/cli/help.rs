@@ -66,7 +66,11 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
         "--store store --listen 0.0.0.0:7400 --tls tls --collectors 'c{0..63}:7400' --assemblers a0:7400,a1:7400",
     ),
     ("generate", "A million spans on four streams", "streams --streams 4 --spans 1000000"),
-    ("generate", "A minute of live OTLP for `etg up`", "http://127.0.0.1:4318 --live --rate 20000 --seconds 60"),
+    (
+        "generate",
+        "A minute of live OTLP for `etg up`",
+        "http://127.0.0.1:4318 --live --rate 20000 --seconds 60",
+    ),
     ("demo", "Run until Ctrl-C", ""),
     ("demo", "Run for half a minute, and check every answer", "--seconds 30"),
     ("completions", "For this bash, with `source <(...)` around it", "bash"),

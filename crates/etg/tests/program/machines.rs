@@ -76,6 +76,28 @@ fn one_file_runs_a_cluster_on_mutual_tls_that_refuses_other_certificates() {
 }
 
 #[test]
+fn nodes_take_up_new_certificates_without_a_restart() {
+    let site = Site::new(2);
+    for folder in ["of-collector", "of-assemblers", "new"] {
+        site.world.etg(&format!("certs {folder}")).succeeds();
+    }
+    let tls = "[collector]\ntls = 'of-collector'\n[assembler]\ntls = 'of-assemblers'";
+    site.configure("'{host}:7400'", tls);
+    site.etg("init").succeeds();
+    let (collector, assemblers) = (site.node("collector", 7400, ""), site.assemblers());
+    Traffic::SMALL.append(&site.world, 0..5_000);
+    wait_for("the refusal", || assemblers[0].stderr().contains("certificate").then_some(()));
+    // They can work together only once both the server and its clients have reloaded.
+    for folder in ["of-collector", "of-assemblers"] {
+        for file in ["ca.crt", "tls.crt", "tls.key"] {
+            fs::copy(site.world.path("new").join(file), site.world.path(folder).join(file))
+                .unwrap();
+        }
+    }
+    site.assert_completes(assemblers.into_iter().chain([collector]));
+}
+
+#[test]
 fn off_loopback_a_node_needs_tls_or_the_word_to_do_without() {
     let site = Site::new(1);
     site.configure("'{host}:7400'", "");

@@ -23,6 +23,7 @@ mod monitoring;
 mod nodes;
 mod otlp;
 mod query;
+mod receiver;
 mod reconfigure;
 mod refusals;
 mod resume;

@@ -10,6 +10,7 @@ use etg_harness::{Prometheus, free_port, promtool, run};
 use serde_json::Value;
 
 use crate::harness::{SMALL_BUDGET_BYTES, Traffic, World, http_get, span, wait_for};
+use crate::receiver::{Receiver, TLS_FLAGS};
 
 fn shipped(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/monitoring").join(name)
@@ -61,6 +62,9 @@ fn prometheus_scrapes_a_cluster_fills_the_dashboard_and_alerts_on_a_silent_strea
         }
     }
     let (_, page) = http_get(&world.assemblers()[0].metrics, "/metrics").unwrap();
+    let elsewhere = World::new(0);
+    elsewhere.etg("certs tls").succeeds();
+    let page = page + &Receiver::start(&elsewhere, TLS_FLAGS).metrics();
     let samples: String =
         page.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect();
     // A topic has this one in place of its twin in bytes.

@@ -71,7 +71,9 @@ fn what_is_missing_repeated_or_invented_is_a_violation() {
 #[test]
 fn only_a_crash_excuses_a_difference_between_the_record_and_the_streams() {
     let spans = [("01", false, false), ("03", false, false), ("04", false, true)].map(
-        |(id, is_error, process_crashed)| (id.into(), EndedSpan { at: Duration::ZERO, is_error, process_crashed }),
+        |(id, is_error, process_crashed)| {
+            (id.into(), EndedSpan { at: Duration::ZERO, is_error, process_crashed })
+        },
     );
     let trace = RecordedTrace { kind: Some("retry".into()), spans: spans.into() };
     let record = Record { traces: [(TRACE.into(), trace)].into(), ..Record::default() };

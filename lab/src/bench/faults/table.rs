@@ -173,5 +173,6 @@ fn cut(setup: &mut Setup, victim: Victim) {
 
 fn in_burst(setup: &mut Setup) {
     one(setup, A_COLLECTOR);
-    setup.traffic.burst = Some(Burst { start: Duration::ZERO, length: Duration::MAX, share: 0.2, period: None });
+    setup.traffic.burst =
+        Some(Burst { start: Duration::ZERO, length: Duration::MAX, share: 0.2, period: None });
 }

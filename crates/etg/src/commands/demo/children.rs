@@ -76,7 +76,9 @@ impl Children {
         let url = |role: &str| {
             let node = nodes.iter().find(|node| node["role"] == role);
             let address = node.and_then(|node| node["addr"].as_str());
-            address.map(|it| format!("http://{it}")).with_context(|| format!("no {role} is running"))
+            address
+                .map(|it| format!("http://{it}"))
+                .with_context(|| format!("no {role} is running"))
         };
         Ok(Urls { receiver: url("receiver")?, page: url("query")? })
     }

@@ -64,7 +64,11 @@ pub async fn run(args: Args) -> Result<()> {
     let demonstration = async {
         let page = demonstrate(&traffic, &mut children).await?;
         let verdict = summary::check(&traffic, &folder.path().join("sent"), &mut children).await;
-        writeln!(io::stdout(), "{}", verdict.with_context(|| format!("with seed {}", traffic.seed))?)?;
+        writeln!(
+            io::stdout(),
+            "{}",
+            verdict.with_context(|| format!("with seed {}", traffic.seed))?
+        )?;
         is_check_pending = false;
         if io::stdout().is_terminal() && io::stdin().is_terminal() {
             writeln!(io::stdout(), "The page stays at {page} until you press Ctrl-C.")?;
@@ -164,7 +168,9 @@ async fn show_traces(
         if incidents.covers(began.elapsed()) != is_in_incident {
             is_in_incident = !is_in_incident;
             let news = match is_in_incident {
-                true => style("Incident: payments-db is out of connections. 1 trace in 5 fails.").red(),
+                true => {
+                    style("Incident: payments-db is out of connections. 1 trace in 5 fails.").red()
+                }
                 false => style("The database is back.").green(),
             };
             say(format!("{}\n", news.bold()))?;
