@@ -26,6 +26,7 @@ mod query;
 mod receiver;
 mod reconfigure;
 mod refusals;
+mod request_log;
 mod resume;
 mod retention;
 mod secrets;
