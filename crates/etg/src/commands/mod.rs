@@ -32,7 +32,7 @@ pub enum Command {
     /// Watch error traces come out of live traffic
     Demo(demo::Args),
     /// Run a whole cluster on this machine. With no flags, it receives OTLP and serves the page
-    Up(up::Args),
+    Up(Box<up::Args>),
     /// Serve the web page and Jaeger's HTTP API for a store
     Query(query::Args),
     /// Print the error traces in a store
@@ -79,7 +79,7 @@ pub enum Command {
 pub fn run(command: Command, mut cli: clap::Command) -> Result<ExitCode> {
     match command {
         Command::Demo(args) => block_on(demo::run(args)),
-        Command::Up(args) => return block_on(up::run(args)),
+        Command::Up(args) => return block_on(up::run(*args)),
         Command::Query(args) => block_on(query::run(args)),
         Command::Cat(args) => block_on(cat::run(args)),
         Command::Show(args) => return block_on(show::run(args)),

@@ -223,6 +223,22 @@ fn a_taken_port_gets_one_line_and_nothing_is_created() {
 }
 
 #[test]
+fn no_receiver_runs_beside_the_end_of_a_store() {
+    let world = World::new(0);
+    let mut running = up(&world, "--listen-otlp 127.0.0.1:0");
+    let address = receivers(&world)[0].addr.clone();
+    SPAN_NUMBERS.iter().for_each(|&number| deliver(&agent(), &address, &request(0, number)));
+    running.signal(Signal::TERM);
+    running.exits();
+
+    let again = |flags: &str| world.etg(&format!("up --store store --reach-time 1s {flags}"));
+    assert!(again("--listen-otlp 127.0.0.1:0 --stop-at-end").fails().contains("would be lost"));
+    again("--request-log --stop-at-end").succeeds();
+    assert_eq!(printed(&world, "--store store"), [(0, SPAN_NUMBERS.to_vec())]);
+    assert!(again("--listen-otlp 127.0.0.1:0").fails().contains("finished"));
+}
+
+#[test]
 fn generated_traffic_can_be_sent_to_it() {
     let world = World::new(0);
     let mut up = up(&world, "--listen-otlp 127.0.0.1:0 --hold 0s");

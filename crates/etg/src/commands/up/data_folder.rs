@@ -1,8 +1,12 @@
 //! The folder `etg-data`, in which `etg up` keeps everything if it is given no `--store`.
 
+use std::fs::File;
+use std::io::Write;
+
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command, FromArgMatches};
 
+const GITIGNORE: &str = "etg-data/.gitignore";
 pub const STORE: &str = "etg-data/store";
 pub const RUN_DIR: &str = "etg-data/run";
 /// The default of `--retain-size` there. The page's index takes up to twice as much again.
@@ -12,6 +16,12 @@ pub const LOG_BYTES: u64 = 2_000_000_000;
 /// The default budget of the collector and of the assembler there. They keep memory that they have
 /// once used, so with the usual budgets a run would stay large long after a load test.
 pub const MEMORY_BYTES: u64 = 96_000_000;
+
+/// The folder usually lies in the repository of the service that is being traced, and spans hold private
+/// data. This is a courtesy, so a failure is ignored.
+pub fn hide_from_git() {
+    _ = File::create_new(GITIGNORE).and_then(|mut file| file.write_all(b"*\n"));
+}
 
 /// Gives `--store`, which other commands require, its default.
 pub fn with_default(store: Arg) -> Arg {

@@ -108,6 +108,9 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
         )
     })?;
     let (store, manifest) = init::run(&args.init).await?;
+    if args.in_data_folder.0 {
+        data_folder::hide_from_git();
+    }
     ensure!(
         !wants_receiver || !store.has_ended().await?,
         "this store was finished, so no further span could be output; start a new store"
