@@ -44,6 +44,7 @@ was doing other work too. Every answer was right.
 
 ## The store and its readers
 
+- [The log of requests](segment-log.md): numbered segments that are created only if absent, with floors in the names of empty objects.
 - [A bucket](bucket.md): its conditional write is tested at the start, and receipts keep a repair from changing a trace.
 - [Retention](retention.md): record a floor, then delete.
 - [Exporters](exporters.md): readers of the store with a bookmark, which for Kafka is in the same transaction.

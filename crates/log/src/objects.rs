@@ -1,7 +1,7 @@
 //! The few operations on objects that the log needs, alike for a folder and a bucket.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -44,8 +44,26 @@ impl Objects {
 
     /// Reads as much of `range` as the object has, or returns `None` if there is no such object.
     pub async fn read(&self, name: &Path, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
-        let options = object_store::GetOptions::new().with_range(Some(range));
-        if_found(async { self.store.get_opts(name, options).await?.bytes().await }.await)
+        let Some(root) = &self.folder else {
+            let options = object_store::GetOptions::new().with_range(Some(range));
+            return if_found(
+                async { self.store.get_opts(name, options).await?.bytes().await }.await,
+            );
+        };
+        // The buffer is allocated on this thread. `object_store` would allocate it on a blocking thread,
+        // and glibc keeps freed memory apart for each thread, which came to 16 MB in a collector.
+        let (path, length) = (root.join(name.as_ref()), range.end - range.start);
+        let mut bytes = Vec::with_capacity(length as usize);
+        let read = move || {
+            let mut file = File::open(path)?;
+            file.seek(SeekFrom::Start(range.start))?;
+            file.take(length).read_to_end(&mut bytes)?;
+            Ok(bytes.into())
+        };
+        match blocking(read).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => Ok(Some(bytes?)),
+        }
     }
 
     /// Makes an object that is visible survive a loss of power, with all others in its directory. Its

@@ -18,6 +18,11 @@ use crate::source::{Change, Source, SourceError, open_one};
 /// Once it has one block, [`BlockReader::index`] starts on no other after this long. A slow server, or
 /// a long backlog of one stream, then delays nothing else.
 const INDEX_TIME_MAX: Duration = Duration::from_millis(100);
+/// An item of over this size counts as a giant.
+const GIANT_ITEM_BYTES_MIN: usize = 2 << 20;
+
+/// The right to read from the source, and the scratch memory that comes with it.
+type Turn<'a> = (MutexGuard<'a, Vec<u8>>, SemaphorePermit<'a>);
 
 /// How a [`BlockReader`] may spend memory.
 #[derive(Clone, Copy, Debug)]
@@ -81,7 +86,7 @@ impl BlockReader {
     }
 
     /// Waits for a turn to read. The first scratch memory is preferred, so others are seldom touched.
-    async fn turn(&self) -> (MutexGuard<'_, Vec<u8>>, SemaphorePermit<'_>) {
+    async fn turn(&self) -> Turn<'_> {
         let permit = self.readers.acquire().await.expect("the semaphore is never closed");
         let scratch = self.scratches.iter().find_map(|scratch| scratch.try_lock().ok());
         (scratch.expect("there is one for each permit"), permit)
@@ -171,6 +176,10 @@ impl BlockReader {
         items: &[Item<'_>],
         out: &mut Vec<u8>,
     ) -> Result<bool, SourceError> {
+        // A giant item stays in memory while its bytes are fetched, so it waits for its turn before it
+        // takes that memory. Otherwise every pull that is waiting for a turn could hold one.
+        let has_giant = items.iter().any(|item| item.framed_bytes() > GIANT_ITEM_BYTES_MIN);
+        let turn = if has_giant && self.cache.is_some() { Some(self.turn().await) } else { None };
         // First the items are laid out with blanks, which are then filled in the order of the block.
         let (mut copies, start) = (Vec::with_capacity(items.len()), out.len());
         out.reserve(items.iter().map(Item::framed_bytes).sum());
@@ -197,7 +206,7 @@ impl BlockReader {
         }
         copies.sort_unstable_by_key(|copy| copy.from.start);
         if !copies.is_empty() {
-            self.copy_from_source(block, &copies, out).await.map_err(shrunk_if_short)?;
+            self.copy_from_source(block, &copies, turn, out).await.map_err(shrunk_if_short)?;
         }
         let mut rest = &out[start..];
         let is_unchanged = |item: &Item| {
@@ -216,6 +225,7 @@ impl BlockReader {
         &self,
         block: &CachedBlock,
         copies: &[Copy],
+        turn: Option<Turn<'_>>,
         out: &mut [u8],
     ) -> Result<(), SourceError> {
         let Some(cache) = &self.cache else {
@@ -223,7 +233,11 @@ impl BlockReader {
             let mut reader = open_one(&*self.source, &interval, 0).await?;
             return block.copy_local(copies, &mut *reader, out).await;
         };
-        let ((from, wanted_bytes), _turn) = (block.fetch_for(copies), self.turn().await);
+        let _turn = match turn {
+            Some(turn) => turn,
+            None => self.turn().await,
+        };
+        let (from, wanted_bytes) = block.fetch_for(copies);
         let interval = [Interval { from, ..block.block.interval() }];
         let mut reader = open_one(&*self.source, &interval, wanted_bytes).await?;
         block.copy_remote(copies, &mut *reader, cache, out).await

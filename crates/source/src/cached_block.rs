@@ -14,6 +14,8 @@ const GAP_BYTES_MAX: u32 = 2 << 10;
 const SPAN_GROUP_BYTES_MAX: u32 = 128 << 10;
 /// From a remote source, one fetch is sized for all wanted ranges that are no further apart than this.
 const FETCH_GAP_BYTES_MAX: u32 = 256 << 10;
+/// A chunk that is too large to be cached is read in pieces of this size.
+const PIECE_BYTES: usize = 1 << 20;
 
 /// A block and its index. Its bytes are not part of it.
 #[derive(Debug)]
@@ -51,10 +53,13 @@ impl Copy {
         &mut out[self.to..self.to + self.from.len()]
     }
 
-    /// Makes the copy out of `bytes`, which are those of the block from `start` on.
+    /// Makes as much of the copy as lies in `bytes`, which are those of the block from `start` on.
     fn make(&self, start: u32, bytes: &[u8], out: &mut [u8]) {
-        self.target(out)
-            .copy_from_slice(&bytes[(self.from.start - start) as usize..][..self.from.len()]);
+        let common = self.from.start.max(start)..self.from.end.min(start + bytes.len() as u32);
+        if !common.is_empty() {
+            self.target(out)[(common.start - self.from.start) as usize..][..common.len()]
+                .copy_from_slice(&bytes[(common.start - start) as usize..][..common.len()]);
+        }
     }
 }
 
@@ -171,11 +176,20 @@ impl CachedBlock {
                 None => return Ok(()),
             };
             let chunk = &self.chunks[next];
-            buffer.resize(chunk.bytes.len(), 0);
-            more = read_exact(reader, &mut buffer, wanted_bytes).await?;
-            chunk.address.store(cache.push(&buffer), Relaxed);
             let within = copies.partition_point(|copy| copy.from.start < chunk.bytes.end);
-            copies[..within].iter().for_each(|copy| copy.make(chunk.bytes.start, &buffer, out));
+            // A chunk that the cache could not hold has a giant record, and is never held whole.
+            let is_cached = chunk.bytes.len() <= cache.capacity().max(PIECE_BYTES);
+            let piece_bytes = if is_cached { chunk.bytes.len() } else { PIECE_BYTES };
+            for start in chunk.bytes.clone().step_by(piece_bytes) {
+                buffer.resize(piece_bytes.min((chunk.bytes.end - start) as usize), 0);
+                let done_bytes = (start - chunk.bytes.start) as usize;
+                more = read_exact(reader, &mut buffer, wanted_bytes.saturating_sub(done_bytes))
+                    .await?;
+                copies[..within].iter().for_each(|copy| copy.make(start, &buffer, out));
+            }
+            if is_cached {
+                chunk.address.store(cache.push(&buffer), Relaxed);
+            }
             (copies, next) = (&copies[within..], next + 1);
         }
     }

@@ -182,6 +182,8 @@ fn the_smallest_collector_reads_the_largest_requests_within_its_budget() {
     nodes[0].runs_until("all traces", || output(&world).len() == 4);
     let peak_bytes = nodes[0].peak_memory_bytes();
     assert!(peak_bytes <= SMALL_BUDGET_BYTES, "{peak_bytes}");
+    finish(&world, &mut nodes);
+    world.etg("verify --store store").succeeds();
 }
 
 #[test]
