@@ -14,6 +14,7 @@ use etg_harness::{Cluster, Etg, Network, Node, RECEIVER, S3, Samples};
 use etg_harness::{interrupt, run as output_of, sample, wait_until};
 use etg_traffic::{Encoding, Feed, Rounds, Settings, Streams};
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
+use opentelemetry_proto::tonic::common::v1::any_value::Value;
 use opentelemetry_proto::tonic::trace::v1::Span;
 use opentelemetry_proto::tonic::trace::v1::status::StatusCode;
 use prost::Message;
@@ -87,12 +88,9 @@ pub fn run(args: &Args, program: &Path, figures: &mut dyn Write) -> Result<()> {
 
     let expected = failing_traces(&traffic)?;
     let deadline = Instant::now() + PATIENCE;
-    while output(&etg)? != expected {
+    while let Some(difference) = difference(&output(&etg)?, &expected) {
         interrupt::check()?;
-        ensure!(
-            Instant::now() < deadline,
-            "the output differs from the failing traces that were sent"
-        );
+        ensure!(Instant::now() < deadline, "the output is wrong: {difference}");
         thread::sleep(Duration::from_secs(1));
     }
     let (spans, traces) = (traffic.spans, expected.len());
@@ -125,7 +123,14 @@ fn spans_of(request: ExportTraceServiceRequest) -> impl Iterator<Item = Span> {
 
 /// A span's trace ID, and the digest of that span alone.
 fn digest_of(span: Span) -> (Vec<u8>, Digest) {
-    let has_error = span.status.is_some_and(|status| status.code() == StatusCode::Error);
+    let tags = span.attributes.into_iter().filter(|attribute| attribute.key == "error");
+    let is_tagged = tags.filter_map(|tag| tag.value?.value).any(|value| match value {
+        Value::BoolValue(is_error) => is_error,
+        Value::StringValue(text) => text == "true" || text == "1",
+        _ => false,
+    });
+    let has_error =
+        is_tagged || span.status.is_some_and(|status| status.code() == StatusCode::Error);
     let sum_of_span_hashes = xxhash_rust::xxh3::xxh3_64(&span.span_id);
     (span.trace_id, Digest { spans: 1, sum_of_span_hashes, has_error })
 }
@@ -160,6 +165,18 @@ fn output(etg: &Etg) -> Result<Digests> {
         }
     }
     Ok(digests)
+}
+
+fn difference(output: &Digests, expected: &Digests) -> Option<String> {
+    let missing = expected.keys().filter(|id| !output.contains_key(*id)).count();
+    let healthy = output.keys().filter(|id| !expected.contains_key(*id)).count();
+    let differs = |(id, digest): &(_, &Digest)| expected.get(*id).is_some_and(|it| it != *digest);
+    let altered = output.iter().filter(differs).count();
+    (missing + healthy + altered > 0).then(|| {
+        format!(
+            "{missing} traces are missing, {healthy} are healthy, and {altered} have other spans"
+        )
+    })
 }
 
 fn report(before: &Samples, after: &Samples, spans: u64, figures: &mut dyn Write) -> Result<()> {
