@@ -90,17 +90,16 @@ impl Objects {
             let names = names.try_take_while(|name| future::ok(name.as_str() < limit));
             return Ok(names.try_collect().await?);
         };
-        let directory = root.join(directory);
+        let (directory, limit) = (root.join(directory), limit.to_owned());
         let list = move || {
             let name = |entry: std::fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
-            std::fs::read_dir(directory)?.map(|entry| entry.map(name)).collect()
+            let names = std::fs::read_dir(directory)?.map(|entry| entry.map(name));
+            names.filter(|name| !name.as_ref().is_ok_and(|name| *name >= limit)).collect()
         };
-        let mut names: Vec<String> = match blocking(list).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            names => names?,
-        };
-        names.retain(|name| name.as_str() < limit);
-        Ok(names)
+        match blocking(list).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            names => Ok(names?),
+        }
     }
 
     /// Deletes those of `names` in `directory` that exist.

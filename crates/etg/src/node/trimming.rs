@@ -8,7 +8,8 @@ use etg_log::Log;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-const FOLDER_INTERVAL: Duration = Duration::from_secs(1);
+/// Each round reads the directory of every slot, which may have tens of thousands of segments.
+const FOLDER_INTERVAL: Duration = Duration::from_secs(3);
 /// Longer, because each round takes a few requests for each slot, which cost money.
 const BUCKET_INTERVAL: Duration = Duration::from_secs(10);
 

@@ -169,21 +169,32 @@ fn a_full_log_in_a_bucket_drains_and_a_sleeper_loses_nothing() {
     drains_and_refuses_a_sleeper(&world);
 }
 
-#[test]
-fn the_smallest_collector_reads_the_largest_requests_within_its_budget() {
-    let world = World::new(0);
+fn reads_the_largest_requests_within_the_smallest_budget(world: &World) {
     world.etg("init --request-log --store store --reach-time 200ms --hold 0s").succeeds();
-    let receivers = [0, 1].map(|id| Receiver::start(&world, &format!("--id {id}")));
+    let receivers = [0, 1].map(|id| Receiver::start(world, &format!("--id {id}")));
     for trace in 1..=4 {
         let name = hard_to_compress((16 << 20) - 1024, trace);
         receivers[trace as usize % 2].send(trace, true, &name);
     }
-    let mut nodes = start_nodes(&world, "");
-    nodes[0].runs_until("all traces", || output(&world).len() == 4);
+    let mut nodes = start_nodes(world, "");
+    nodes[0].runs_until("all traces", || output(world).len() == 4);
     let peak_bytes = nodes[0].peak_memory_bytes();
+    println!("the collector took {peak_bytes} bytes");
     assert!(peak_bytes <= SMALL_BUDGET_BYTES, "{peak_bytes}");
-    finish(&world, &mut nodes);
+    finish(world, &mut nodes);
     world.etg("verify --store store").succeeds();
+}
+
+#[test]
+fn the_smallest_collector_reads_the_largest_requests_from_a_folder() {
+    reads_the_largest_requests_within_the_smallest_budget(&World::new(0));
+}
+
+#[test]
+fn the_smallest_collector_reads_the_largest_requests_from_a_bucket() {
+    let mut world = World::new(0);
+    let _bucket = bucket::serve(&mut world, |_, _| Fate::Pass);
+    reads_the_largest_requests_within_the_smallest_budget(&world);
 }
 
 #[test]
