@@ -17,7 +17,7 @@ use crate::allocator;
 use crate::flags::{MEMORY_DEFAULT, Source, StoreFlag, memory_bytes, open_log};
 use crate::log::LogFlags;
 use crate::node::certificates::WatchedFiles;
-use crate::node::{metrics, supervised, terminated};
+use crate::node::{ending, metrics, supervised, terminated};
 
 const FOLDER_LOG_SIZE_DEFAULT: ByteSize = ByteSize::gb(10);
 const BUCKET_LOG_SIZE_DEFAULT: ByteSize = ByteSize::tb(1);
@@ -156,6 +156,10 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
 
     let (store, manifest) = args.store.wait().await?;
     init::check_config(&store, &manifest, cli).await?;
+    ensure!(
+        !matches!(store.has_ended().await, Ok(true)),
+        "the store is finished, so nothing would read what this receiver takes; start a new store"
+    );
     let log = open_log(args.streams.as_ref(), &args.store.location, &manifest).await?;
     let limits = Limits::within(args.memory);
     let log_size = if log.is_billed() { BUCKET_LOG_SIZE_DEFAULT } else { FOLDER_LOG_SIZE_DEFAULT };
@@ -182,6 +186,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         () = terminated.then(|()| tokio::time::sleep(args.drain)) => {
             warn!("stopping with requests unanswered; their senders will retry");
         }
+        () = ending::ended(&store) => info!("stopping, because the store is finished"),
         never = files.watch(monitor.clone(), reload) => match never {},
     }
     Ok(())

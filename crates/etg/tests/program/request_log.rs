@@ -16,14 +16,14 @@ use crate::harness::{Process, SMALL_BUDGET_BYTES, World, noise, wait_for};
 /// A receiver that starts on slot 0.
 struct Receiver {
     address: String,
-    _process: Process,
+    process: Process,
 }
 
 impl Receiver {
     fn start(world: &World, flags: &str) -> Self {
         let address = free_address().unwrap();
         let command = format!("receiver --store store --listen-otlp {address} {flags}");
-        Self { address, _process: world.etg(&command) }
+        Self { address, process: world.etg(&command) }
     }
 
     /// Sends one span, and returns the status of the answer once there is one.
@@ -89,7 +89,7 @@ fn hard_to_compress(bytes: u64, seed: u64) -> String {
 /// Two receivers that want the same slot each take one span of every trace.
 fn every_command_works(world: &World, streams: &str) {
     world.etg(&format!("init --request-log --store store --reach-time 5m {streams}")).succeeds();
-    let receivers = [(); 2].map(|()| Receiver::start(world, streams));
+    let mut receivers = [(); 2].map(|()| Receiver::start(world, streams));
     let mut nodes = start_nodes(world, streams);
     for trace in 1..=6 {
         receivers[0].send(trace, true, "fails");
@@ -97,6 +97,8 @@ fn every_command_works(world: &World, streams: &str) {
     }
     receivers[0].send(7, false, "healthy");
     finish(world, &mut nodes);
+    receivers[0].process.succeeds();
+    assert!(Receiver::start(world, streams).process.fails().contains("is finished"));
     let expected = BTreeMap::from_iter((1..=6).map(|trace| (trace, 2)));
     assert_eq!(output(world), expected);
 
