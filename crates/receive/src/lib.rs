@@ -16,6 +16,7 @@
 //! are retried by their senders, at this receiver or at any other.
 
 mod access;
+mod allocator;
 mod body;
 mod connections;
 mod decompress;

@@ -6,7 +6,7 @@ const MIB: usize = 1 << 20;
 const BUDGET_BYTES_MIN: usize = 64 * MIB;
 
 /// How many requests one HTTP/2 connection may have in flight.
-pub(crate) const STREAMS_PER_CONNECTION: u32 = 32;
+pub(crate) const STREAMS_PER_CONNECTION: u32 = 16;
 /// HTTP/2's flow-control window, and the read buffer of an HTTP/1 connection.
 pub(crate) const CONNECTION_BUFFER_BYTES: u32 = 64 << 10;
 /// The most that the headers of one HTTP/2 request may take.

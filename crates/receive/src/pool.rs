@@ -18,6 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::Instant;
 
+use crate::allocator::Trimmer;
 use crate::refusal::Refusal;
 
 /// How long an upload is safe from others of a similar size. Without this, the large requests of an
@@ -32,7 +33,9 @@ const OVERHEAD_BYTES: usize = 512;
 pub struct Pool(Arc<Mutex<State>>);
 
 struct State {
+    size_bytes: usize,
     free_bytes: usize,
+    trimmer: Trimmer,
     next_id: u64,
     /// The unfinished uploads by their IDs, and so the oldest first. Each is charged the capacity of
     /// its buffer. The buffers are kept here so that an eviction frees them at once.
@@ -61,7 +64,9 @@ struct Complete {
 impl Pool {
     pub fn new(bytes: usize) -> Self {
         Self(Arc::new(Mutex::new(State {
+            size_bytes: bytes,
             free_bytes: bytes,
+            trimmer: Trimmer::new(bytes),
             next_id: 0,
             uploads: BTreeMap::new(),
         })))
@@ -131,7 +136,9 @@ impl Upload {
         if length > capacity {
             capacity = (2 * length).min(self.announced_bytes.unwrap_or(bytes_max)).max(length);
         }
+        let used_bytes = state.size_bytes - state.free_bytes;
         state.charge(capacity, self.announced_bytes.unwrap_or(capacity))?;
+        state.trimmer.before_allocating(capacity - upload.buffer.capacity(), used_bytes);
         upload.buffer.reserve_exact(capacity - upload.buffer.len());
         assert_eq!(upload.buffer.capacity(), capacity, "the charge must be what is released later");
         upload.buffer.extend_from_slice(data);

@@ -32,7 +32,7 @@ pub enum Refusal {
     TooManySpans,
     #[error("{0}")]
     Malformed(&'static str),
-    #[error("the body of the request did not arrive in time; retry")]
+    #[error("the body of the request was cut off, or took too long; retry")]
     Incomplete,
     #[error("the receiver has no memory for more requests just now; retry")]
     Overloaded,
@@ -46,7 +46,8 @@ impl Refusal {
     /// The status for OTLP/HTTP and the code for OTLP/gRPC.
     ///
     /// OTLP also lets a server push back with 429 and `RESOURCE_EXHAUSTED`. Only 503 and
-    /// `UNAVAILABLE` are used here, because some SDKs drop their spans on the other two.
+    /// `UNAVAILABLE` are used here, because `RESOURCE_EXHAUSTED` is also the code for a request that
+    /// is too large, and a client that overlooked the retry delay would drop its spans.
     pub fn codes(&self) -> (StatusCode, Code) {
         match self {
             Self::Unauthenticated => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
