@@ -8,6 +8,7 @@ use http_body_util::BodyExt;
 use hyper::body::Body;
 use tokio::time::timeout;
 
+use crate::connections::Connection;
 use crate::pool::Pool;
 use crate::refusal::Refusal;
 use crate::route::Protocol;
@@ -27,20 +28,29 @@ pub struct Payload {
     pub compression: Compression,
 }
 
-/// Reads the message in `body`, which may take `bytes_max`. The headers named `compression`.
+/// Where a body is read to.
+#[derive(Clone, Copy)]
+pub struct Destination<'a> {
+    pub pool: &'a Pool,
+    /// The size of the largest body that is taken.
+    pub bytes_max: usize,
+    /// The body's connection, which is told of the upload's progress.
+    pub connection: &'a Connection,
+}
+
+/// Reads the message in `body`. The headers named `compression`.
 pub async fn read(
     body: &mut (impl Body<Data = Bytes> + Unpin),
     protocol: Protocol,
     compression: Compression,
-    bytes_max: usize,
-    pool: &Pool,
+    destination: Destination<'_>,
 ) -> Result<Payload, Refusal> {
     let read = async {
         if protocol == Protocol::Grpc {
-            return read_grpc_message(body, compression, bytes_max, pool).await;
+            return read_grpc_message(body, compression, destination).await;
         }
         let announced_bytes = body.size_hint().exact();
-        let bytes = read_rest(body, Bytes::new(), announced_bytes, bytes_max, pool).await?;
+        let bytes = read_rest(body, Bytes::new(), announced_bytes, destination).await?;
         Ok(Payload { bytes, compression })
     };
     timeout(UPLOAD_TIME_MAX, read).await.unwrap_or(Err(Refusal::Incomplete))
@@ -58,8 +68,7 @@ pub async fn discard(body: &mut (impl Body<Data = Bytes> + Unpin)) {
 async fn read_grpc_message(
     body: &mut (impl Body<Data = Bytes> + Unpin),
     compression: Compression,
-    bytes_max: usize,
-    pool: &Pool,
+    destination: Destination<'_>,
 ) -> Result<Payload, Refusal> {
     let (mut prefix, mut data) = ([0; GRPC_PREFIX_BYTES], Bytes::new());
     for byte in &mut prefix {
@@ -75,7 +84,7 @@ async fn read_grpc_message(
         _ => return Err(Refusal::Malformed("the message is compressed, without grpc-encoding")),
     };
     let length = u32::from_be_bytes(length);
-    let bytes = read_rest(body, data, Some(length.into()), bytes_max, pool).await?;
+    let bytes = read_rest(body, data, Some(length.into()), destination).await?;
     Ok(Payload { bytes, compression })
 }
 
@@ -84,9 +93,9 @@ async fn read_rest(
     body: &mut (impl Body<Data = Bytes> + Unpin),
     first: Bytes,
     announced_bytes: Option<u64>,
-    bytes_max: usize,
-    pool: &Pool,
+    destination: Destination<'_>,
 ) -> Result<Bytes, Refusal> {
+    let Destination { pool, bytes_max, connection } = destination;
     if announced_bytes.is_some_and(|bytes| bytes > bytes_max as u64) {
         return Err(Refusal::TooLarge { bytes_max });
     }
@@ -96,6 +105,7 @@ async fn read_rest(
     drop(first);
     while let Some(data) = next_data(body).await? {
         upload.extend(&data, bytes_max)?;
+        connection.record_received(data.len());
     }
     let bytes = upload.finish()?;
     if announced_bytes.is_some_and(|announced| announced != bytes.len() as u64) {

@@ -2,8 +2,9 @@
 //!
 //! Every connection takes memory, so there is a hard limit, at which new connections wait in the
 //! kernel's backlog. Once seven eighths of the limit are in use, the least active connections are
-//! asked to close. A connection counts as active when it opens and whenever one of its requests is
-//! accepted. Trickling bytes do not count, so slow senders are closed along with idle ones.
+//! asked to close. A connection counts as active when it opens, when one of its requests is
+//! accepted, and each time that it has uploaded another [`PROGRESS_BYTES`]. Trickling bytes do not
+//! count, so slow senders are closed along with idle ones.
 //!
 //! Anyone can open a connection, even without the token. Therefore connections that have never had a
 //! request accepted are closed first, as long as they take more than a quarter of the limit. A flood
@@ -16,8 +17,9 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-/// A new connection is not evicted for this long, so that it can send its first request.
+/// Until its first request is accepted, a connection is safe for this long after it was last active.
 pub const GRACE: Duration = Duration::from_millis(250);
+const PROGRESS_BYTES: usize = 32 << 10;
 /// How often a full table is searched for connections whose grace has ended.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -35,14 +37,17 @@ struct Table {
 
 /// What is known about one open connection.
 pub struct Connection {
-    opened: Instant,
     activity: Mutex<Activity>,
     evicted: Notify,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Activity {
-    last_accepted: Option<Instant>,
+    last_active: Instant,
+    /// What it has uploaded since then.
+    received_bytes: usize,
+    /// Whether one of its requests has been accepted.
+    is_proven: bool,
     /// How many of its requests are waiting for the log.
     appends: usize,
     is_evicted: bool,
@@ -108,16 +113,14 @@ impl Table {
         let all = self.open.values().map(|connection| (connection, connection.activity()));
         let mut staying: Vec<_> = all.filter(|(_, activity)| !activity.is_evicted).collect();
         let excess = staying.len().saturating_sub(target);
-        let is_unproven = |(_, activity): &(_, Activity)| activity.last_accepted.is_none();
+        let is_unproven = |(_, activity): &(_, Activity)| !activity.is_proven;
         if staying.iter().filter(|entry| is_unproven(entry)).count() > limit / 4 {
             staying.retain(is_unproven);
         }
         let now = Instant::now();
-        staying.retain(|(connection, _)| now - connection.opened >= GRACE);
+        staying.retain(|(_, activity)| activity.is_proven || now - activity.last_active >= GRACE);
         if excess < staying.len() {
-            staying.select_nth_unstable_by_key(excess, |(connection, activity)| {
-                activity.last_accepted.unwrap_or(connection.opened)
-            });
+            staying.select_nth_unstable_by_key(excess, |(_, activity)| activity.last_active);
             staying.truncate(excess);
         }
         for (connection, _) in &staying {
@@ -130,7 +133,14 @@ impl Table {
 
 impl Connection {
     pub fn new() -> Self {
-        Self { opened: Instant::now(), activity: Mutex::default(), evicted: Notify::new() }
+        let activity = Activity {
+            last_active: Instant::now(),
+            received_bytes: 0,
+            is_proven: false,
+            appends: 0,
+            is_evicted: false,
+        };
+        Self { activity: Mutex::new(activity), evicted: Notify::new() }
     }
 
     /// Returns when the connection has to close, to make room for another.
@@ -140,12 +150,23 @@ impl Connection {
 
     /// Records that a request was accepted.
     pub fn record_accepted(&self) {
-        self.activity.lock().unwrap().last_accepted = Some(Instant::now());
+        let mut activity = self.activity.lock().unwrap();
+        (activity.last_active, activity.received_bytes) = (Instant::now(), 0);
+        activity.is_proven = true;
+    }
+
+    /// Records that `bytes` of a body have arrived.
+    pub fn record_received(&self, bytes: usize) {
+        let mut activity = self.activity.lock().unwrap();
+        activity.received_bytes += bytes;
+        if activity.received_bytes >= PROGRESS_BYTES {
+            (activity.last_active, activity.received_bytes) = (Instant::now(), 0);
+        }
     }
 
     /// Whether a request of this connection has ever been accepted.
     pub fn is_proven(&self) -> bool {
-        self.activity().last_accepted.is_some()
+        self.activity().is_proven
     }
 
     pub fn begin_append(&self) -> Appending<'_> {
@@ -206,6 +227,16 @@ mod tests {
         assert!(evicted(&places).is_empty());
         open(&connections, 1).await;
         assert_eq!(evicted(&places), [13]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_first_upload_is_safe_while_it_makes_progress_but_a_trickle_is_not() {
+        let connections = Connections::new(16);
+        let places = open(&connections, 14).await;
+        places[0].connection.record_received(PROGRESS_BYTES);
+        places[1].connection.record_received(1);
+        open(&connections, 1).await;
+        assert_eq!(evicted(&places), [1]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -114,7 +114,8 @@ impl Receiver {
             Protocol::HttpJson => (self.limits.json_bytes, validate::json),
             _ => (self.limits.protobuf_bytes, validate::protobuf),
         };
-        let payload = body::read(body, protocol, compression, bytes_max, &self.pool).await?;
+        let destination = body::Destination { pool: &self.pool, bytes_max, connection };
+        let payload = body::read(body, protocol, compression, destination).await?;
         let Valid { request, spans } =
             validate(payload, bytes_max, &mut self.decompressor.lock().unwrap(), &self.pool)?;
         if spans.valid > 0 {
