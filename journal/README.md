@@ -44,6 +44,7 @@ was doing other work too. Every answer was right.
 
 ## The store and its readers
 
+- [`etg up` with no flags](laptop.md): defaults that depend on `--store`, what it takes when idle, and first figures for the receiver's CPU.
 - [The log of requests](segment-log.md): numbered segments that are created only if absent, with floors in the names of empty objects.
 - [A bucket](bucket.md): its conditional write is tested at the start, and receipts keep a repair from changing a trace.
 - [Retention](retention.md): record a floor, then delete.

@@ -205,3 +205,13 @@ fn the_lines_of_a_seed_never_change() {
     let hash = |settings| xxhash_rust::xxh3::xxh3_64(backlog(settings).concat().as_bytes());
     assert_eq!([hash(&plain), hash(&unusual)], [0x163d1c516984f6cb, 0xa7c0616b446232bb,]);
 }
+
+#[test]
+fn a_burst_with_a_period_comes_back() {
+    let covered_seconds = |text: &str| {
+        let burst: Burst = text.parse().unwrap();
+        Vec::from_iter((0..12).filter(|&second| burst.covers(Duration::from_secs(second))))
+    };
+    assert_eq!(covered_seconds("1s,2s,0.2"), [1, 2]);
+    assert_eq!(covered_seconds("1s,2s,0.2,5s"), [1, 2, 6, 7, 11]);
+}
