@@ -6,10 +6,10 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use etg_core::{Cursor, Interval, StreamEnd, StreamId};
+use etg_core::{Cursor, Format, Interval, StreamEnd, StreamId};
 use etg_kafka::{Client, Edge};
 use etg_log::Log;
-use etg_reference::{Expected, Flaw, Input, Report, Rules};
+use etg_reference::{Expected, Flaw, Report, Rules};
 use etg_source::{Ending, Filled, More, open_one};
 use etg_store::{Manifest, Output, Sections, Store};
 use tempfile::TempDir;
@@ -56,28 +56,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         is_finished = is_all && !has_lookback;
     }
     let output_bytes = if is_finished { u64::MAX } else { so_far.0 };
-    let input = manifest.input.to_string().parse()?;
     let rules = Rules::parse(&rules)?;
-    let mut expected = match &args.streams.source {
-        Some(Source::Folder(folder)) if manifest.log.is_none() => {
-            Expected::from_streams_of(input, folder, &rules)?
-        }
-        None | Some(Source::Folder(_) | Source::Bucket(_)) => {
-            let log = args.streams.open_log(&args.store.location, &manifest).await?;
-            Expected::from_streams_of(
-                input,
-                copy_log(&log, &store, is_finished).await?.path(),
-                &rules,
-            )?
-        }
-        Some(Source::Topic(address)) => {
-            let properties = args.streams.config.properties()?.for_librdkafka()?;
-            let config = properties.with_brokers(address).collect();
-            let client = args.streams.config.client(address)?;
-            let offsets = offsets(&store, &manifest, is_finished, client).await?;
-            Expected::from_topic(input, &config, &address.topic, &offsets, &rules)?
-        }
-    };
+    let mut expected = read_streams(&args, (&store, &manifest), is_finished, &rules).await?;
     let (spans, malformed) = (expected.spans(), expected.malformed());
     // The streams do not show when a span entered them, so only a reach in lines can be judged.
     if let Some(reach) = log.iter().filter_map(|settings| settings.bounds.lines_alone()).min() {
@@ -89,7 +69,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let report = check(store.clone(), output_bytes, expected).await?;
 
     let (due, is_right) = (report.count(Flaw::Missing), report.is_right());
-    let units = if input == Input::Lines { "lines" } else { "records or spans" };
+    let units = if manifest.input == Format::Lines { "lines" } else { "records or spans" };
     let mut out = crate::terminal::raw_stdout();
     writeln!(out, "the streams hold {spans} spans and {malformed} malformed {units}")?;
     let low_watermark = store.low_watermark().await?.window;
@@ -109,6 +89,36 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let report = report.excuse_missing();
     writeln!(out, "{report}")?;
     Ok(if report.is_right() { EXIT_UNFINISHED.into() } else { ExitCode::FAILURE })
+}
+
+/// What the reference makes of the streams.
+async fn read_streams(
+    args: &Args,
+    (store, manifest): (&Store, &Manifest),
+    is_finished: bool,
+    rules: &Rules,
+) -> Result<Expected> {
+    let input = manifest.input.to_string().parse()?;
+    Ok(match &args.streams.source {
+        Some(Source::Folder(folder)) if manifest.log.is_none() => {
+            Expected::from_streams_of(input, folder, rules)?
+        }
+        None | Some(Source::Folder(_) | Source::Bucket(_)) => {
+            let log = args.streams.open_log(&args.store.location, manifest).await?;
+            Expected::from_streams_of(
+                input,
+                copy_log(&log, store, is_finished).await?.path(),
+                rules,
+            )?
+        }
+        Some(Source::Topic(address)) => {
+            let properties = args.streams.config.properties()?.for_librdkafka()?;
+            let config = properties.with_brokers(address).collect();
+            let client = args.streams.config.client(address)?;
+            let offsets = offsets(store, manifest, is_finished, client).await?;
+            Expected::from_topic(input, &config, &address.topic, &offsets, rules)?
+        }
+    })
 }
 
 /// What the store is to hold of each partition: up to where it ended, or up to now.
