@@ -82,3 +82,6 @@ that is slow, fails, and lets writes land up to 10 s after they have failed. App
 of their next number, the assembler is replaced, and the log is too small for the traffic. Each acknowledged trace must come out once,
 and the log must drain. It is separate from `etg-sim`, whose streams are laid out before a run, so it has no faults of the network
 or of the store's own objects. `cargo test -p etg --test program request_log` runs real processes on a folder and on versitygw.
+
+The simulation passed 400 seeds (`ETG_LOG_SEEDS=400`). Eight bugs were planted by hand, such as not reading the floor after a write,
+and each failed a test. The simulation's usual 24 seeds found only two of them, so the scripted tests beside it matter.
