@@ -132,7 +132,7 @@ impl Receiver {
         self.metrics.append_failed(error);
         let retry_after = error.retry_after();
         match error {
-            AppendError::Full { .. } => Refusal::LogFull { retry_after },
+            AppendError::Full => Refusal::LogFull { retry_after },
             _ => Refusal::LogUnavailable { retry_after },
         }
     }
