@@ -23,6 +23,7 @@ was doing other work too. Every answer was right.
 - [Late spans](late-spans.md): lateness follows from the plan like all else, and the horizon is 30 s by default.
 - [When a real trace is over](when-a-real-trace-is-over.md): when nothing has arrived for 6 s and no span is awaited. Modelled on real SDKs.
 - [Changing the settings](reconfigure.md): a log of requests in the store, and the larger of old and new until the old has passed.
+- [Whole traces, measured](whole-traces-measured.md): the real program on real SDKs, beside `tail_sampling`, and what holding costs.
 - [Where to hold a trace](where-to-hold.md): in the assemblers, as a list that each window hands on to the next.
 
 ## Reading
@@ -68,4 +69,5 @@ was doing other work too. Every answer was right.
 - [The lab](lab.md): benchmarks and checkers are a program of their own, on one harness.
 - [The stalls of the first engine](stalls.md): a black-box test for each, and how it failed.
 - [The size of the engine](engine-size.md): what was simplified after the rewrite, and what was not worth it.
+- [Changed fault tests](changed-tests.md): an independent reading of each test that was changed after it had failed.
 - [Bugs](bugs.md): each one, and what found it.
