@@ -11,6 +11,7 @@ mod export;
 mod init;
 mod positions;
 mod query;
+mod receiver;
 mod reconfigure;
 mod repair;
 mod show;
@@ -30,8 +31,8 @@ use crate::{log, terminal};
 pub enum Command {
     /// Watch error traces come out of live traffic
     Demo(demo::Args),
-    /// Run a whole cluster on this machine
-    Up(up::Args),
+    /// Run a whole cluster on this machine. With no flags, it receives OTLP and serves the page
+    Up(Box<up::Args>),
     /// Serve the web page and Jaeger's HTTP API for a store
     Query(query::Args),
     /// Print the error traces in a store
@@ -54,6 +55,8 @@ pub enum Command {
     Reconfigure(reconfigure::Args),
     /// Make certificates for mutual TLS between nodes
     Certs(certs::Args),
+    /// Run one receiver, which takes OTLP over gRPC and HTTP
+    Receiver(receiver::Args),
     /// Run one collector
     Collector(collector::Args),
     /// Run one assembler
@@ -76,7 +79,7 @@ pub enum Command {
 pub fn run(command: Command, mut cli: clap::Command) -> Result<ExitCode> {
     match command {
         Command::Demo(args) => block_on(demo::run(args)),
-        Command::Up(args) => return block_on(up::run(args)),
+        Command::Up(args) => return block_on(up::run(*args)),
         Command::Query(args) => block_on(query::run(args)),
         Command::Cat(args) => block_on(cat::run(args)),
         Command::Show(args) => return block_on(show::run(args)),
@@ -90,6 +93,7 @@ pub fn run(command: Command, mut cli: clap::Command) -> Result<ExitCode> {
         }
         Command::Reconfigure(args) => block_on(reconfigure::run(args)),
         Command::Certs(args) => certs::run(&args),
+        Command::Receiver(args) => block_on(receiver::run(args, &cli)),
         Command::Collector(args) => block_on(collector::run(args, &cli)),
         Command::Assembler(args) => block_on(assembler::run(args, &cli)),
         Command::Verify(args) => return block_on(verify::run(args)),
