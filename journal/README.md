@@ -44,6 +44,7 @@ was doing other work too. Every answer was right.
 
 ## The store and its readers
 
+- [The OTLP receiver](receiver.md): it validates with the collectors' own decoders, and evicts slow senders rather than wait.
 - [The log of requests](segment-log.md): numbered segments that are created only if absent, with floors in the names of empty objects.
 - [A bucket](bucket.md): its conditional write is tested at the start, and receipts keep a repair from changing a trace.
 - [Retention](retention.md): record a floor, then delete.
