@@ -169,13 +169,13 @@ plant silence-is-too-short ten_times_slower \
 plant latency-is-not-capped a_long_pause \
     'started.elapsed().min(2 * self.silence())' 'started.elapsed()'
 plant slow-source-counts-as-latency slow_brokers_do_not \
-    '!winner.has_answered_probe' 'true'
+    'winner.last_answer.is_none()' 'true'
 plant slow-call-is-never-hedged alone_has_lost_the_brokers \
     'working < SLOW_ATTEMPTS_MAX' 'false'
 plant slow-call-is-hedged-without-end ever_more_collectors \
     'working < SLOW_ATTEMPTS_MAX' 'true'
 plant parts-are-hedged not_made_twice \
-    '!matches!(call, Call::Assemble { .. })' 'true'
+    '!is_part' 'true'
 plant cut-off-caller-never-backs-off does_not_call_every_collector \
     'newest.started.elapsed() >= backoff' 'true'
 plant hedge-is-not-probed-at-once several_silent_collectors \
@@ -235,7 +235,7 @@ plant plan-below-low-watermark-counts created_again_after_retention \
 
 file=store/src/part_writer.rs
 plant failed-page-counts whose_outcome_is_unknown \
-    'try_join_all(pages.iter().map(|(name, page)| self.store.create(name, page))).await.map(drop)' 'try_join_all(pages.iter().map(|(name, page)| self.store.create(name, page))).await.map(drop).or(Ok(()))'
+    'store.create(&page_name(window, shard, checksum), &page).await?' 'store.create(&page_name(window, shard, checksum), &page).await.unwrap_or(true)'
 
 file=store/src/output.rs
 plant reader-skips-missing-part a_part_is_not_written \
@@ -265,7 +265,9 @@ plant pulled-items-are-not-kept spans_that_were_pulled_before \
 
 file=core/src/planner/windows.rs
 plant windows-grow-with-the-whole-lookback a_backlog_waits_no_longer \
-    'Bounds::SCANNED_MILLIS_MAX.max(reach).min(*millis)' '*millis'
+    '*millis > scanned_millis' 'false'
+plant held-traces-make-windows-grow windows_grow_with_a_long_lookback \
+    '(scanned_millis, None)' '(scanned_millis, held_from)'
 
 file=core/src/planner/history.rs
 plant oldest-summary-grows-for-ever with_many_partitions \
@@ -296,11 +298,11 @@ file=cluster/src/assembler/examine.rs
 plant last-window-holds-traces the_end_of_the_streams_releases \
     'plan.settings.reach_and_hold().is_none() || plan.is_last()' 'plan.settings.reach_and_hold().is_none()'
 plant copies-count-as-arrivals copies_neither_prolong \
-    'kept.entered_by.min(entered_by)' 'kept.entered_by.max(entered_by)'
+    'kept.entered.min(entered)' 'kept.entered.max(entered)'
 plant copies-are-late copies_neither_prolong \
     'kept.is_new && is_new' 'kept.is_new || is_new'
 plant reach-runs-from-first-span each_further_span_restarts \
-    'self.spans.iter().filter_map(|span| span.entered_by).max()' 'None'
+    'self.spans.iter().filter_map(|span| span.entered).max()' 'None'
 plant chatter-outlasts-the-hold each_further_span_restarts \
     'time.min(limit)' 'time'
 plant cut-off-chatter-is-not-marked each_further_span_restarts \
@@ -343,9 +345,15 @@ plant deleted-list-is-awaited a_list_that_retention_has_deleted \
     'plan.carried_parts > 0' 'false'
 
 file=core/src/planner/planning.rs
+plant backlog-windows-are-not-postponed each_window_of_a_backlog \
+    'is_still_indexing || would_read_again' 'false'
 plant link-waits-for-the-next-plan a_consumer_in_another_trace \
     'self.unplanned.has_moved && self.requests_under_way == 0' 'false'
 
 file=cluster/src/assembler/node.rs
 plant cut-off-assembler-seems-healthy gets_no_more_parts \
     'collectors.is_cut_off(collectors.silence() * CUT_OFF_FACTOR)' 'false'
+
+file=core/src/planner/planning.rs
+plant times-of-a-plan-are-out-of-order no_implausible_plan \
+    'windows.earliest_entry(&own_start).max(reads_from)' 'windows.earliest_entry(&own_start)'

@@ -5,8 +5,12 @@ use std::time::Duration;
 use anyhow::Result;
 use etg_traffic::{Burst, Encoding, Ids};
 
+use super::faults::rerun_after;
 use super::running::{Running, Script};
 use super::setup::{LateSpans, Load, Setup};
+
+/// Long enough for windows to have errors in their lookback, and traces that are held.
+const UP_BEFORE_RESTART: Duration = Duration::from_secs(15);
 
 /// A named way to load a cluster.
 #[derive(Clone, Copy, Debug)]
@@ -181,12 +185,35 @@ pub const SCENARIOS: &[Scenario] = &[
         "kafka-failing-backlog",
         "8M such spans for two collectors, in traces of 4 spans of which 1 in 5 fails",
         |setup| {
-            otlp_on_kafka(setup, 2);
-            (setup.load, setup.seconds, setup.collectors) = (Load::Backlog, 4, 2);
-            (setup.traffic.failing, setup.traffic.trace_spans) = (0.2, Some(4));
+            failing_otlp_on_kafka(setup);
+            (setup.load, setup.seconds) = (Load::Backlog, 4);
         },
     ),
+    Scenario::new(
+        "kafka-failing-restart",
+        "40,000 such spans/s. After 15 s the cluster is down for --fault-seconds; waits count from then",
+        |setup| {
+            failing_otlp_on_kafka(setup);
+            (setup.traffic.rate, setup.traffic.reach) = (40_000, 20_000);
+            setup.seconds = UP_BEFORE_RESTART.as_secs() + setup.fault.length.as_secs() + 75;
+            setup.catch_up_limit = Duration::from_secs(60);
+        },
+    )
+    .with_script(restart),
 ];
+
+fn failing_otlp_on_kafka(setup: &mut Setup) {
+    otlp_on_kafka(setup, 2);
+    (setup.collectors, setup.traffic.failing, setup.traffic.trace_spans) = (2, 0.2, Some(4));
+}
+
+/// Leaves the cluster a backlog that has built up while no planner ran, on streams that go on.
+fn restart(running: &mut Running) -> Result<()> {
+    running.pass(UP_BEFORE_RESTART)?;
+    running.outage(|running| {
+        rerun_after(running, running.setup.fault.length, running.setup.collectors)
+    })
+}
 
 /// The rate is a quarter of the sale's, so that the feed keeps up with 512 partitions too. A feed that
 /// falls seconds behind writes its partitions so unevenly that it breaks the reach itself.

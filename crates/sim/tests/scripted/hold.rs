@@ -219,3 +219,50 @@ fn a_leader_that_wakes_up_does_not_wait_for_a_list_that_retention_has_deleted() 
         script.clone().trap(Trap { fault_at, skip, lasts: Some(seconds(15.0)) }).check();
     }
 }
+
+/// The transaction keeps the saved watermark at 5 s. So the new leader knows of its first block only that
+/// it entered after 5 s, while the block before it, which is read for the held trace, has a time of 7 s.
+#[test]
+fn a_block_with_a_vaguer_time_than_the_one_before_makes_no_implausible_plan() {
+    let script = Script::topic(2).reach_seconds(1.0).hold_seconds(30.0).lookback_seconds(7.0);
+    let script = script.sdk_trace(&timeout(7.0)).sdk_trace(&[failed_root(10.2)]);
+    let script = script.transaction(1, 4.0..15.0).transaction(1, 4.5..5.0);
+    // The broker delays the first cut, so that the two blocks leave the lookback at different times.
+    script.fault(10.0.., Crash(Assembler(0))).fault(10.0..13.0, BrokerDown(0)).check();
+}
+
+/// Spans of the held trace are spread over the whole backlog. So each of the many windows that are made
+/// while the backlog is indexed would pull that trace again, from all of the backlog so far.
+///
+/// Three passes cannot be avoided here: one indexes the backlog, one finds the trace still open, and one
+/// releases it when its hold expires. Fetches also bring some records that were not asked for.
+#[test]
+fn a_held_trace_does_not_make_each_window_of_a_backlog_read_it_again() {
+    for traces in [2_000, 8_000] {
+        let script = Script::topic(2).nodes(2, 1).small_collectors().reach_seconds(2.0);
+        let script = script.hold_seconds(30.0).lookback_seconds(60.0);
+        let at = |number: u32, count: u32| 6.0 + 4.0 * f64::from(number) / f64::from(count);
+        let work = (0..100).map(|n| SdkSpan::new(Internal).child_of(0).enters(1, at(n, 100)));
+        let script = script.sdk_trace(&Vec::from_iter(timeout(1.0).into_iter().chain(work)));
+        let script = (0..traces).fold(script, |script, number| {
+            script
+                .sdk_trace(&[SdkSpan::new(Server).enters(number as usize % 2, at(number, traces))])
+        });
+        let script = script.layout(|layout| layout.pace.window_spans_max = 3_200);
+        let record = script.fault(5.0..11.0, Crash(Assembler(0))).reads_at_most(3.5).check();
+        assert!(record.plans.iter().any(|plan| plan.is_postponed && plan.carried_parts > 0));
+    }
+}
+
+/// The steady traffic of half a minute fits the collectors, and that of the whole lookback does not.
+#[test]
+fn a_held_trace_does_not_make_windows_grow_with_a_long_lookback() {
+    let script = Script::topic(2).nodes(2, 1).small_collectors().reach_seconds(2.0);
+    let script = script.hold_seconds(30.0).lookback_seconds(300.0);
+    let script = script.layout(|it| it.collectors.iter_mut().for_each(|it| it.index_bytes *= 3));
+    let script =
+        (0..28).fold(script, |script, n| script.sdk_trace(&timeout(f64::from(10 * n + 1))));
+    let healthy = |n| [SdkSpan::new(Server).enters(1, f64::from(n) / 8.0)];
+    let script = (1..2_400).fold(script, |script, n| script.sdk_trace(&healthy(n)));
+    script.waits_at_most(3.0).check();
+}
