@@ -175,7 +175,7 @@ plant slow-call-is-never-hedged alone_has_lost_the_brokers \
 plant slow-call-is-hedged-without-end ever_more_collectors \
     'working < SLOW_ATTEMPTS_MAX' 'true'
 plant parts-are-hedged not_made_twice \
-    '!is_part' 'true'
+    'matches!(call, Call::Assemble { .. })' 'false'
 plant cut-off-caller-never-backs-off does_not_call_every_collector \
     'newest.started.elapsed() >= backoff' 'true'
 plant hedge-is-not-probed-at-once several_silent_collectors \

@@ -9,10 +9,8 @@ use futures::future::try_join_all;
 use object_store::ObjectStore;
 
 use crate::floors::{Floors, Mark};
-use crate::objects::Objects;
+use crate::objects::{ID, Objects};
 use crate::segment::{self, HEADER_BYTES_MAX, Header};
-
-const ID: &str = "id";
 
 /// A handle on a log. It is cheap to clone.
 #[derive(Clone, Debug)]

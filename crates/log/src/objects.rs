@@ -12,6 +12,9 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 
+/// The object that holds a log's ID. Every log that was initialised has it.
+pub const ID: &str = "id";
+
 #[derive(Clone, Debug)]
 pub struct Objects {
     pub store: Arc<dyn ObjectStore>,
@@ -20,6 +23,17 @@ pub struct Objects {
 }
 
 impl Objects {
+    /// Fails if a folder was moved or unmounted. A write would then make a second log at the same path,
+    /// and an object that is not found would pass for one that was deleted.
+    pub fn check_present(&self) -> Result<(), StoreError> {
+        match &self.folder {
+            Some(root) if !root.join(ID).try_exists()? => {
+                Err(StoreError::Unavailable("its log is gone, or is not mounted".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Creates `name` if it is absent, and returns whether this call is known to have done so. `false`
     /// does not prove that the object exists, because S3 answers alike while another write is under way.
     pub async fn create(&self, name: &Path, content: PutPayload) -> Result<bool, StoreError> {
@@ -61,7 +75,12 @@ impl Objects {
             Ok(bytes.into())
         };
         match blocking(read).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) if error.kind() == io::ErrorKind::NotFound && name.as_ref() == ID => {
+                Ok(None)
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.check_present().map(|()| None)
+            }
             bytes => Ok(Some(bytes?)),
         }
     }

@@ -108,9 +108,12 @@ impl Writer {
                 }
                 continue;
             }
+            // Until the segment is known to be in this log, the next write must try the same number. To
+            // go on after one that went astray would leave a hole, beyond which nothing is ever read.
+            self.floors = Floors::read(&self.log.objects).await?;
+            self.check_not_astray(at).await?;
             (self.next, self.ends[self.slot as usize]) = (Some(after), after);
             self.unmeasured_bytes += bytes;
-            self.floors = Floors::read(&self.log.objects).await?;
             if at.segment >= self.floors.of(self.slot).segment {
                 return Ok(());
             }
@@ -121,6 +124,16 @@ impl Writer {
                 "this receiver has fallen behind the deletion of old segments".into(),
             ));
         }
+    }
+
+    /// Fails if the segment after `at` was written below a bare mount point, whose volume is back by now.
+    async fn check_not_astray(&self, at: Mark) -> Result<(), StoreError> {
+        let (objects, name) = (&self.log.objects, segment::name(self.slot, at.segment));
+        let is_deleted = at.segment < self.floors.of(self.slot).segment;
+        if objects.folder.is_none() || is_deleted || objects.exists(&name).await? {
+            return Ok(());
+        }
+        Err(StoreError::Unavailable("its volume was not mounted during the write".into()))
     }
 
     /// Makes sure that readers know of this writer's slot, and finds its end.
@@ -137,6 +150,7 @@ impl Writer {
     /// write, the segment is durable.
     async fn create(&self, at: Mark, content: PutPayload) -> Result<WriteId, StoreError> {
         let (objects, name) = (&self.log.objects, segment::name(self.slot, at.segment));
+        objects.check_present()?;
         let mut failure = StoreError::Unavailable(format!("writes of {name} collided"));
         for attempt in 0..ATTEMPTS_MAX {
             if attempt > 0 {

@@ -185,7 +185,7 @@ impl Peers {
         };
         let (mut attempts, mut updates) = (Vec::<Attempt>::new(), SelectAll::new());
         let (mut errors, mut needs_attempt) = (Vec::new(), true);
-        let (is_part, mut withdrawn) = (matches!(call, Call::Assemble { .. }), Vec::new());
+        let mut withdrawn = Vec::new();
         loop {
             if needs_attempt && let Some(node) = withdrawn.pop().or_else(&mut next_node) {
                 let attempt = self.attempt(node, call.clone(), !attempts.is_empty());
@@ -223,7 +223,7 @@ impl Peers {
                 }
                 Update::Working => {
                     attempts[place].record_answer();
-                    if is_part && attempts[place].has_recovered() {
+                    if is_part(call) && attempts[place].has_recovered() {
                         for hedge in attempts.drain(place + 1..).rev() {
                             hedge.withdraw.abort();
                             withdrawn.push(hedge.node);
@@ -259,8 +259,7 @@ impl Peers {
     fn should_hedge(&self, attempts: &[Attempt], call: &Call) -> bool {
         let newest = attempts.last().expect("one has just been updated");
         let working = attempts.iter().filter(|attempt| !attempt.is_silent).count();
-        let is_part = matches!(call, Call::Assemble { .. });
-        if is_part && attempts.iter().any(Attempt::deserves_patience) {
+        if is_part(call) && attempts.iter().any(Attempt::deserves_patience) {
             return false;
         }
         if working == 0 {
@@ -268,7 +267,7 @@ impl Peers {
             let backoff = self.silence() * ((1 << (attempts.len() / 4).min(8)) - 1);
             return newest.started.elapsed() >= backoff && self.hedges.allows();
         }
-        !is_part
+        !is_part(call)
             && working < SLOW_ATTEMPTS_MAX
             && newest.started.elapsed() >= self.silence() * SLOW_FACTOR
             && self.hedges.allows()
@@ -397,6 +396,11 @@ impl Peers {
             (state.is_suspect, state.since) = (false, Instant::now());
         }
     }
+}
+
+/// Whether `call` asks for a part, which may rightly take minutes.
+fn is_part(call: &Call) -> bool {
+    matches!(call, Call::Assemble { .. })
 }
 
 /// The error to report when every node has failed.

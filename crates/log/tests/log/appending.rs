@@ -167,3 +167,21 @@ async fn a_request_that_is_larger_than_the_limit_is_taken_by_an_empty_log() {
     sleep(AppendError::Full.retry_after()).await;
     appender.append(plain("b")).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_folder_that_was_away_for_a_while_has_no_hole() {
+    let (log, folder) = crate::common::in_folder().await;
+    let appender = appender(&log, 0, u64::MAX);
+    appender.append(plain("before")).await.unwrap();
+
+    let away = tempfile::tempdir().unwrap();
+    std::fs::rename(folder.path(), away.path()).unwrap();
+    // What a volume that is unmounted leaves behind.
+    std::fs::create_dir(folder.path()).unwrap();
+    appender.append(plain("refused")).await.unwrap_err();
+    std::fs::remove_dir_all(folder.path()).unwrap();
+    std::fs::rename(away.path(), folder.path()).unwrap();
+
+    appender.append(plain("after")).await.unwrap();
+    assert_eq!(log.extents().await.unwrap()[0], 0..2);
+}
