@@ -15,6 +15,11 @@ const SPANS_PER_ERROR: u64 = 5;
 const CARRIED_PER_SHARD: u64 = 100_000;
 /// A window has at most this many shards for each assembler.
 const SHARDS_PER_ASSEMBLER: u64 = 8;
+/// A guess at the work that one held trace causes in each window, on average, in bytes of output.
+/// The trace is searched for in every window and pulled again in a few. Only speed depends on it.
+const BYTES_PER_HELD_TRACE: u64 = 600;
+/// Where traces can be held, an idle assembler gets a shard that is this many times smaller than usual.
+const SMALL_SHARD_DIVISOR: u64 = 8;
 
 impl Planner {
     /// Takes on a window that the last planner had not seen finished. Windows must come in order.
@@ -198,6 +203,8 @@ impl Planner {
         let carried_shards = self.carried.traces.div_ceil(CARRIED_PER_SHARD).min(self.shards_max());
         let errors_max = windows.estimate(&read_start, &read_end).errors;
         let carried_shards = carried_shards.min(errors_max.max(1)) as u32;
+        let held_traces = if is_postponed { 0 } else { self.carried.held.min(errors_max) };
+        let shards = self.shards_for(wanted, held_traces);
         let reads_from = windows.earliest_entry(&read_start);
         // A new planner knows less about its first blocks than the last one did about those before them,
         // so a later block can have an earlier bound on its time. The later of two bounds holds too.
@@ -212,7 +219,7 @@ impl Planner {
             early,
             early_read_end,
             first_plan_needed,
-            shards: self.shards_for(wanted).max(may_have_late_spans.into()).max(carried_shards),
+            shards: shards.max(may_have_late_spans.into()).max(carried_shards),
             shard_key: self.setup.shard_key,
             errors_max,
             carried_parts,
@@ -232,17 +239,29 @@ impl Planner {
     /// How many shards to make of the traces whose error spans lie in a range with these counts.
     /// Every shard calls every collector, so there are no more than speed calls for. Memory has no
     /// say, as an assembler can write a part of any size.
-    fn shards_for(&self, range: Counts) -> u32 {
+    ///
+    /// Windows that may hold traces are assembled one after another, so other windows cannot keep
+    /// the remaining assemblers busy. Such a window is split sooner, up to one shard for each
+    /// assembler, and its work includes the `held_traces` that are handed on to it. There is never
+    /// more than one shard for each error span or held trace.
+    fn shards_for(&self, range: Counts, held_traces: u64) -> u32 {
+        let can_hold = self.setup.settings.reach_and_hold().is_some();
         let output_spans = range.spans.min(range.errors.saturating_mul(SPANS_PER_ERROR));
         // Most traces that can be held are pulled twice: when their error is owned, and when over.
-        let pulls = if self.setup.settings.reach_and_hold().is_some() { 2 } else { 1 };
+        let pulls = if can_hold { 2 } else { 1 };
         let output_bytes =
             (range.bytes / range.spans.max(1)).saturating_mul(output_spans.saturating_mul(pulls));
         // Where collectors must read the range again, they would do so once for each shard.
         let is_cached = range.spans <= self.capacity.pullable_spans;
         let shards_max = if is_cached { self.shards_max() } else { 1 };
-        let shards = output_bytes.div_ceil(self.setup.pace.shard_bytes).clamp(1, shards_max);
-        shards.min(range.errors) as u32
+        let mut shards = output_bytes.div_ceil(self.setup.pace.shard_bytes);
+        if can_hold {
+            let held_bytes = held_traces.saturating_mul(BYTES_PER_HELD_TRACE);
+            let small_shard_bytes = self.setup.pace.shard_bytes.div_ceil(SMALL_SHARD_DIVISOR);
+            let small_shards = output_bytes.saturating_add(held_bytes) / small_shard_bytes;
+            shards = shards.max(small_shards.min(self.setup.assemblers as u64));
+        }
+        shards.clamp(1, shards_max).min(range.errors.max(held_traces)) as u32
     }
 
     fn shards_max(&self) -> u64 {
