@@ -66,6 +66,7 @@ was doing other work too. Every answer was right.
 - [Many machines](many-machines.md): 32M spans a second, and the sale on Kafka through faults, with the runs that went badly.
 - [The independent checks](independent-check.md): every promise held against a record made from outside, twice over.
 - [The last independent check](last-independent-check.md): a third, of the finished program, which first found a deposed Kafka leader cutting traces short.
+- [Checks of holding and receiving](checks-of-holding-and-receiving.md): two more from outside, which found seven faults.
 - [A security review](security-review.md): what was attacked, what gave way, and what held.
 - [The lab](lab.md): benchmarks and checkers are a program of their own, on one harness.
 - [The stalls of the first engine](stalls.md): a black-box test for each, and how it failed.

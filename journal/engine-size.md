@@ -5,6 +5,13 @@ The rewrite was meant to leave the crates between stream and store (`core`, `sou
 04489a2 and 13,049 once the new engine worked. A pass over all six crates then removed about 300. This entry records what
 was tried, so that the next attempt can start elsewhere.
 
+| Those six crates, without their tests | All lines | Code | Comments |
+|---|---|---|---|
+| The first engine (04489a2) | 15,849 | 12,163 | 2,024 |
+| The new engine, after that pass (052505b) | 16,989 | 12,754 | 2,595 |
+
+Holding traces, the long lookback and `etg reconfigure` have since brought them to about 20,650 lines.
+
 ## What was simplified
 
 - A source file that no module declared any more, and a field of the planner's progress that nothing read, were deleted.
