@@ -165,3 +165,7 @@ of genuine messages and objects. These runs predate the present engine, to which
   this mistake in a fix before it was pushed.
 - *Twice the bytes is a fair bound on overload.* In streams this small the seals are much of what is read, and hedging
   every call came to only 1.44.
+
+One planted bug is not caught at present. `plan-has-time-of-last-cut` makes retention delete a window up to one cut interval
+early. Its script caught it when it was written, and has not since traces are held. Other ages, a slower store and a longer
+backlog did not help, and the cause is not known. So `crates/sim/plant-bugs` exits with 1.
