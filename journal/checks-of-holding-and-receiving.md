@@ -28,6 +28,18 @@ traces came out once and whole. It found three faults.
 | One held trace keeps a full log from draining until its hold ends, so the awaited span is refused too. | Not fixed. [The guide](../docs/store.md) states it. |
 | One request of 290,000 tiny spans raised all waits from 6 s to 18 s, with collectors of 64MiB. | Not fixed. [The guide](../docs/receiving.md) states it. |
 
+## Both checks again, after those fixes
+
+A third checker repeated both, unchanged, on commit 00d21f2: 40 scenarios, 95M spans, 269,705 error traces and some 450 faults.
+No error trace was lost, repeated or changed, and the five fixes held. Four scenarios still fail.
+
+- Two are the findings above that were not fixed.
+- One expects a hold to be lengthened by a fault of the collectors, as the guarantees first said. Its nine traces are marked, and
+  completed by late records.
+- **One is a real loss, and is open.** With a log of 6 MB and a lookback of 8 s, requests were refused for 63 s. Fifty spans of
+  20 traces were acknowledged only after that, beyond the lookback, and are in no output. Nine of those traces have no mark.
+  A full log should shorten the lookback instead, or count as an outage and mark the traces near it. The guarantees now state it.
+
 ## A fault that the test suite found
 
 On the overloaded machine, the test that a backlog is fetched at most three times failed twice, with 3.5 and 3.8 times. The logs
