@@ -5,7 +5,8 @@ real program against the targets, compares it with the Collector's `tail_samplin
 
 **Result.** With default settings, 99.3 to 100% of the two shops' failing traces are whole at their first output, late
 records complete all the others, and the 95th percentile wait is 6.4 s. Holding adds about a tenth to the CPU of a sale,
-and a quarter or more in a burst. A burst of timeouts at 250,000 spans a second misses the aim of 10 s.
+and a quarter or more in a burst. A burst of timeouts at 250,000 spans a second missed the aim of 10 s.
+With [more shards](#more-shards-for-windows-that-hold-traces), one of 20 s waits at most 7.2 s. Longer ones have not been run again.
 
 ## How whole, and how soon
 
@@ -144,12 +145,37 @@ All those answers were right. Two more runs of each row of timeouts were stopped
 its check together, and gave no figures. On an overloaded machine, two runs of 20 s with the leaked ID waited at most 10.9 and 11.1 s
 before the change, and 8.9 and **10.8 s** after it.
 
+### More shards for windows that hold traces
+
+Four assemblers did not shorten the waits in a burst of timeouts. Windows that may hold traces are assembled one after
+another, and a window had one shard until it expected 32 MB of output, so most assemblers had nothing to do. The planner
+also did not count the held traces that are pulled again. Since commit 397a832, such a window gets a shard for each 4 MB of
+work, up to one for each assembler, and each held trace counts as 600 bytes. Both figures are estimates; no others were tried.
+
+"Before" is the parent commit, f431fd1. The two took turns on 32 cores, with 20 s of traffic. All answers were right.
+
+| Machine | Assemblers | Commit | Runs | CPU-s for 1M spans | Wait p50 (s) | Wait p99 (s) | Longest wait (s) |
+|---|---|---|---|---|---|---|---|
+| Quiet | 4 | Before | 3 | 11.9 to 12.0 | 7.2 to 7.5 | 8.7 to 9.5 | 9.0 to 9.99 |
+| | | After | 3 | 12.7 to 13.8 | 6.5 to 6.6 | 6.8 to 6.9 | 7.0 to 7.1 |
+| Busy | 4 | Before | 3 | 12.4 to 12.9 | 7.3 to 8.4 | 8.1 to 10.9 | 8.4 to **11.4** |
+| | | After | 3 | 14.5 to 15.0 | 6.5 to 6.6 | 6.9 to 7.0 | 7.1 to 7.2 |
+| Busy | 2 (default) | Before | 1 | 11.3 | 8.8 | 11.9 | **12.4** |
+| | | After | 1 | 16.1 | 6.7 | 7.1 | 7.2 |
+
+```sh
+etg-lab bench sdk-timeouts --seconds 20 --seed 1 -- --assemblers 4   # on the busy machine, seeds 1 to 3
+etg-lab bench sdk-timeouts --seconds 20 --seed 1
+```
+
+The change is kept: the wait is now within about a second of the reach. It costs CPU, 14% more by the medians on the quiet machine,
+and 43% more in the one pair of runs with two assemblers. The likely reasons are that every shard calls every collector,
+and that windows which finish sooner are more numerous.
+
 ## What is still open
 
-- **A burst of timeouts misses the 10 s.** The assemblers need 7 CPU-s for a million spans, so two are nearly saturated at this rate.
-  The guess that four would cure it was wrong in the one run that tried. The likely cause, which is not confirmed, is that windows
-  which hold traces run one after another, and get few shards: the planner sizes them by their new errors and by the length
-  of the list of held traces, and not by the spans that are pulled again.
+- **A burst of timeouts that lasts longer than 20 s was not run with more shards**, nor were the other scenarios. Before that change, the
+  assemblers needed 7 CPU-s for a million spans, so two were nearly saturated at this rate, and they need more now. Expect a long burst to need four.
 - **By its CPU alone, a burst at 2M spans/s needs 7 to 10 cores of assemblers**, where the default is 4 assemblers. It was not run.
 - **The first output of a leaked trace still delays all others by 2 to 3 s**, once. That output holds all the trace's spans
   so far, so the delay should grow with the rate, and with the time for which the ID leaked before its first error.
