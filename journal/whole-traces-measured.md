@@ -143,7 +143,8 @@ etg-lab bench sdk-sale --seconds 25 --kafka
 
 All those answers were right. Two more runs of each row of timeouts were stopped after 98 s, the time allowed for a run and
 its check together, and gave no figures. On an overloaded machine, two runs of 20 s with the leaked ID waited at most 10.9 and 11.1 s
-before the change, and 8.9 and **10.8 s** after it.
+before the change, and 8.9 and **10.8 s** after it. There, 25 s of the burst waited at most 12.8 s before and 9.8 s after,
+and 25 s of timeouts **14.8 s** after it, with two assemblers as with four.
 
 ### More shards for windows that hold traces
 
