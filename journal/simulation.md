@@ -169,3 +169,14 @@ of genuine messages and objects. These runs predate the present engine, to which
 One planted bug is not caught at present. `plan-has-time-of-last-cut` makes retention delete a window up to one cut interval
 early. Its script caught it when it was written, and has not since traces are held. Other ages, a slower store and a longer
 backlog did not help, and the cause is not known. So `crates/sim/plant-bugs` exits with 1.
+
+## Fresh seeds on commit 00d21f2
+
+`cargo run -p etg-sim -- --seeds 20000 --failures 60 --from K007000000` was run for each K from 0 to 5. No trace was lost, repeated
+or cut short. Four of the 120,000 seeds failed.
+
+- Seed 4007016228 marked traces as near a skipped record, where only spans without a trace ID had been skipped. A block lists its first
+  32 defects, and any beyond those counted as harmful. This is fixed.
+- Seeds 1007005625, 4007009526 and 1007018744 break `progress_after_faults`, and **are not fixed**. In each, one window takes over
+  30 s while its nodes keep working. The first two have replies of 1 and 100 bytes after an outage of 32 s. In the third, the plans do
+  not fit a cache of 1,000 bytes, and are read over and over. That no part would ever finish has not been ruled out.

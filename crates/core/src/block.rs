@@ -117,8 +117,7 @@ impl IndexedBlock {
     /// Whether spans of some trace may have been skipped. A span without a valid trace ID belongs to
     /// no trace, but anything else that was malformed may have.
     pub fn has_skipped_spans(&self) -> bool {
-        let harmless = self.malformed.iter().filter(|it| it.defect == Malformed::SpanTraceId);
-        (harmless.count() as u64) < self.block.counts.malformed
+        self.malformed.iter().any(|it| it.defect != Malformed::SpanTraceId)
     }
 }
 

@@ -199,6 +199,25 @@ fn a_trace_says_if_it_began_before_the_lookback_or_lies_near_a_skipped_record() 
 }
 
 #[test]
+fn spans_without_a_trace_id_mark_no_trace_and_hide_no_skipped_record() {
+    let world = World::new(1);
+    let mut up = world.up_live(FLAGS);
+    // More than a block lists one by one.
+    let nameless = vec![exception(0); 100];
+    send(&world, 0, &nameless);
+    await_marker(&world, &mut up, 901);
+    assert_eq!(cat(&world, "").1, "");
+
+    world.collectors().iter().for_each(|node| node.signal(Signal::STOP));
+    send(&world, 0, &nameless);
+    world.append(0, [0, 0, 0, 1, 0xff]);
+    send(&world, 0, &[exception(1)]);
+    world.collectors().iter().for_each(|node| node.signal(Signal::CONT));
+    await_marker(&world, &mut up, 902);
+    assert!(cat(&world, "").1.contains("01 is possibly incomplete: it lies near a record"));
+}
+
+#[test]
 fn a_lost_list_of_held_traces_is_rebuilt_and_the_output_stays_the_same() {
     let world = World::new(2);
     let mut up = world.up_live(&format!("{FLAGS} --hold 1h"));
