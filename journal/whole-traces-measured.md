@@ -181,3 +181,9 @@ and that windows which finish sooner are more numerous.
 - **The first output of a leaked trace still delays all others by 2 to 3 s**, once. That output holds all the trace's spans
   so far, so the delay should grow with the rate, and with the time for which the ID leaked before its first error.
 - A pulled span carries its whole resource, so even without the hold the nodes exchange about five times the bytes of the failing spans.
+
+## A longer burst, after windows were split sooner
+
+One run of `etg-lab bench sdk-timeouts --seconds 70`, with the default of 2 assemblers, output all 169,622 traces right. The wait was
+6.6 s at the median, 7.0 s at the 99th percentile and 7.2 s at most. It took 13.6 CPU-s for a million spans, against 10.5 to 10.9
+before, though on another machine. The plain burst was not run again.
