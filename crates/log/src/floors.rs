@@ -12,7 +12,7 @@
 use etg_core::Offset;
 use etg_store::StoreError;
 
-use crate::objects::Objects;
+use crate::objects::{Objects, log_is_gone};
 
 /// A log has at most this many slots.
 pub const SLOTS_MAX: u32 = 256;
@@ -38,7 +38,7 @@ impl Floors {
     pub async fn read(objects: &Objects) -> Result<Self, StoreError> {
         let floors = Self::highest(&objects.list(DIRECTORY, ALL).await?);
         if floors.0.is_empty() {
-            return Err(StoreError::Unavailable("its log is gone, or is not mounted".into()));
+            return Err(log_is_gone());
         }
         Ok(floors)
     }

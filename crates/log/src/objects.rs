@@ -27,9 +27,7 @@ impl Objects {
     /// and an object that is not found would pass for one that was deleted.
     pub fn check_present(&self) -> Result<(), StoreError> {
         match &self.folder {
-            Some(root) if !root.join(ID).try_exists()? => {
-                Err(StoreError::Unavailable("its log is gone, or is not mounted".into()))
-            }
+            Some(root) if !root.join(ID).try_exists()? => Err(log_is_gone()),
             _ => Ok(()),
         }
     }
@@ -139,6 +137,10 @@ impl Objects {
         };
         Ok(blocking(move || names.into_iter().try_for_each(remove)).await?)
     }
+}
+
+pub fn log_is_gone() -> StoreError {
+    StoreError::Unavailable("its log is gone, or is not mounted".into())
 }
 
 pub async fn blocking<T: Send + 'static>(

@@ -12,8 +12,9 @@
 //! `examine` tells the three reasons from the exact records in the sorter, and ignores the rest.
 
 use std::collections::BTreeSet;
+use std::vec::IntoIter;
 
-use etg_core::{Carried, Evidence, FingerprintSet, StreamPlan, TraceId};
+use etg_core::{Carried, CarriedTrace, Evidence, FingerprintSet, Shard, StreamPlan, TraceId};
 use etg_store::{CarriedPages, PartWriter, Store};
 
 use super::arrivals::Arrivals;
@@ -102,17 +103,10 @@ async fn hand_on<'store>(
     store: &Store,
     mut part: PartWriter<'store>,
 ) -> Result<PartWriter<'store>, CallError> {
-    let (&Puller { plan, plans, shard, .. }, mut steps) = (puller, 0);
-    for previous in shard.overlapping(plan.shards, plan.carried_parts) {
-        let mut pages = plans.watchdog.during(CarriedPages::open(store, plan, previous)).await?;
-        while let Some(traces) = plans.watchdog.during(pages.next()).await? {
-            for trace in traces {
-                if plan.shard_of(trace.id.fingerprint()) == Some(shard) && part.push_carried(trace)
-                {
-                    plans.watchdog.during(part.flush_pages()).await?;
-                }
-                yield_now_and_then(&mut steps).await;
-            }
+    let mut handed = HandedTraces::new(puller, store);
+    while let Some(trace) = handed.next().await? {
+        if part.push_carried(trace) {
+            puller.plans.watchdog.during(part.flush_pages()).await?;
         }
     }
     Ok(part)
@@ -126,24 +120,61 @@ async fn take_over(
     sorter: &mut Sorter,
     examined: &mut FingerprintSet,
 ) -> Result<BTreeSet<TraceId>, CallError> {
-    let Puller { plan, plans, shard, .. } = *puller;
-    let (mut too_large, mut steps) = (BTreeSet::new(), 0);
-    for previous in shard.overlapping(plan.shards, plan.carried_parts) {
-        let mut pages = plans.watchdog.during(CarriedPages::open(store, plan, previous)).await?;
-        while let Some(mut traces) = plans.watchdog.during(pages.next()).await? {
-            traces.retain(|trace| plan.shard_of(trace.id.fingerprint()) == Some(shard));
-            for trace in traces {
-                match trace.state {
-                    Carried::Held { due, .. } if is_due(plan, due) => {
-                        examined.insert(trace.id.fingerprint());
-                    }
-                    Carried::Held { .. } | Carried::Released { .. } => {}
-                    Carried::TooLarge => _ = too_large.insert(trace.id),
+    let (mut handed, mut too_large) = (HandedTraces::new(puller, store), BTreeSet::new());
+    while let Some(trace) = handed.next().await? {
+        match trace.state {
+            Carried::Held { due, .. } if is_due(puller.plan, due) => {
+                examined.insert(trace.id.fingerprint());
+            }
+            Carried::Held { .. } | Carried::Released { .. } => {}
+            Carried::TooLarge => _ = too_large.insert(trace.id),
+        }
+        sorter.push(SortKey::of_carried(trace.id), &trace.to_bytes()).await?;
+    }
+    Ok(too_large)
+}
+
+/// Reads one shard's share of the traces that the window before has handed on, a page at a time.
+struct HandedTraces<'a> {
+    puller: &'a Puller<'a>,
+    store: &'a Store,
+    /// The parts of that window which can list such traces, and are not opened yet.
+    unopened: IntoIter<Shard>,
+    pages: Option<CarriedPages<'a>>,
+    /// What is left of the current page.
+    traces: IntoIter<CarriedTrace>,
+    steps: usize,
+}
+
+impl<'a> HandedTraces<'a> {
+    fn new(puller: &'a Puller<'a>, store: &'a Store) -> Self {
+        let Puller { plan, shard, .. } = *puller;
+        let unopened =
+            Vec::from_iter(shard.overlapping(plan.shards, plan.carried_parts)).into_iter();
+        Self { puller, store, unopened, pages: None, traces: IntoIter::default(), steps: 0 }
+    }
+
+    async fn next(&mut self) -> Result<Option<CarriedTrace>, CallError> {
+        let Puller { plan, plans, shard, .. } = *self.puller;
+        loop {
+            if let Some(trace) = self.traces.next() {
+                yield_now_and_then(&mut self.steps).await;
+                if plan.shard_of(trace.id.fingerprint()) == Some(shard) {
+                    return Ok(Some(trace));
                 }
-                sorter.push(SortKey::of_carried(trace.id), &trace.to_bytes()).await?;
-                yield_now_and_then(&mut steps).await;
+            } else if let Some(pages) = &mut self.pages {
+                // The last page is freed before the next is read.
+                self.traces = IntoIter::default();
+                match plans.watchdog.during(pages.next()).await? {
+                    Some(traces) => self.traces = traces.into_iter(),
+                    None => self.pages = None,
+                }
+            } else if let Some(part) = self.unopened.next() {
+                let open = CarriedPages::open(self.store, plan, part);
+                self.pages = Some(plans.watchdog.during(open).await?);
+            } else {
+                return Ok(None);
             }
         }
     }
-    Ok(too_large)
 }
