@@ -108,7 +108,8 @@ The checker was corrected twice. No limit, timing, workload or seed changed. A s
 | 9a17a12, 2c7fc04 | 880417, 551904 | The 34 of the [first checker](../lab/src/promises/FINDINGS.md) | All held |
 
 `k-small` is not mended. Its collectors lack the memory for the horizon's index, so they keep their budget by reading again, and are slow.
-Only the exporters' use of the allocator has changed since 7c90a05.
+Only the exporters' use of the allocator has changed since 7c90a05. That commit is not in this repository's history, so its run
+cannot be repeated exactly.
 
 ## Breaches, all in the earlier build
 
