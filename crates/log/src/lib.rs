@@ -36,6 +36,7 @@ mod objects;
 mod reader;
 mod segment;
 mod source;
+mod trimming;
 mod unpack;
 mod writer;
 

@@ -9,13 +9,14 @@ use etg_cluster::{Assembler, AssemblerLimits, Coordinator};
 use etg_core::planner::Pace;
 use etg_status::{Monitor, Role, Watch};
 use etg_store::{Store, StoreError};
+use futures::future::OptionFuture;
 use tokio::time::timeout;
 use tracing::warn;
 
 use super::init;
 use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, memory_after_connections, open_log};
 use crate::node::members::{MemberFlags, Membership};
-use crate::node::{NodeFlags, terminated, topic, trimming};
+use crate::node::{NodeFlags, terminated, topic};
 
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -86,12 +87,13 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
             return Ok(());
         }
     };
+    let trimming = log.as_ref().map(|log| log.keep_trimmed(|| assembler.progress()));
     tokio::select! {
         biased;
         served = args.node.serve(monitor.serve(assembler.clone()), CallLimits::ASSEMBLER, &store, &manifest) => served,
         planned = plan => planned,
         never = topic::publish(&assembler, client.as_ref(), &args.group) => match never {},
-        never = trimming::trim(&assembler, log.as_ref()) => match never {},
+        Some(never) = OptionFuture::from(trimming) => match never {},
         never = topic::watch_compaction(&assembler, client.as_ref(), &monitor) => match never {},
     }
 }

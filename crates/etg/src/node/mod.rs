@@ -8,7 +8,6 @@ pub mod members;
 pub mod metrics;
 pub mod supervised;
 pub mod topic;
-pub mod trimming;
 
 use std::net::SocketAddr;
 use std::path::Path;
