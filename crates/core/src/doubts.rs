@@ -17,16 +17,19 @@ pub enum Doubt {
     NearSkippedRecord,
     /// It was output without a hold because of its size.
     TooLargeToHold,
+    /// While it was under way, a receiver failed for so long that senders may have dropped spans.
+    ReceiverOutage,
 }
 
 impl Doubt {
     /// All reasons, each at the index of its discriminant.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::HoldExpired,
         Self::BeganBeforeLookback,
         Self::NearGap,
         Self::NearSkippedRecord,
         Self::TooLargeToHold,
+        Self::ReceiverOutage,
     ];
 
     /// A stable name, for metrics, headers and JSON.
@@ -37,6 +40,7 @@ impl Doubt {
             Self::NearGap => "near_gap",
             Self::NearSkippedRecord => "near_skipped_record",
             Self::TooLargeToHold => "too_large_to_hold",
+            Self::ReceiverOutage => "receiver_outage",
         }
     }
 }
@@ -50,6 +54,7 @@ impl fmt::Display for Doubt {
             Self::NearGap => "it lies near a gap in the topic, and may lack spans",
             Self::NearSkippedRecord => "it lies near a record that could not be read",
             Self::TooLargeToHold => "it is too large to be held until it is over",
+            Self::ReceiverOutage => "a receiver was unavailable, so senders may have dropped spans",
         })
     }
 }

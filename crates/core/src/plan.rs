@@ -9,8 +9,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CarriedSummary, Counts, Cursor, Doubt, Doubts, Fingerprint, LogicalTime, Offset, Outages,
-    Position, Positions, Revision, Rule, Rules, Settings, Shard, WindowId,
+    CarriedSummary, Counts, Cursor, Cut, Doubt, Doubts, Fingerprint, KnownReceivers, LogicalTime,
+    Offset, Outages, Position, Positions, Revision, Rule, Rules, Settings, Shard, StreamEnd,
+    WindowId,
 };
 
 /// The plan of one window. That it exists is the evidence that the window's traces are whole. The
@@ -63,6 +64,12 @@ pub struct Plan {
     pub looks_back_from: LogicalTime,
     /// The outages that later windows must still allow for.
     pub outages: Outages,
+    /// The receivers whose faults those outages allow for.
+    #[serde(default, skip_serializing_if = "KnownReceivers::is_empty")]
+    pub receivers: KnownReceivers,
+    /// Some of the cuts that were not yet indexed, oldest first, if indexing was behind.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pending_cuts: Vec<Cut>,
 
     /// Every window before this one had all its parts when the plan was made.
     pub finished_below: WindowId,
@@ -180,6 +187,23 @@ impl Plan {
             && self.carried_parts <= if self.window.0 == 0 { 0 } else { u16::MAX.into() }
             && [self.reads_from, self.looks_back_from, self.indexed_until, self.time].is_sorted()
             && self.time.0 <= i64::MAX as u64
+            && self.are_cuts_plausible()
+    }
+
+    fn are_cuts_plausible(&self) -> bool {
+        let is_sound = |cut: &Cut| {
+            let is_possible = |end: &StreamEnd| !end.is_final && end.offset <= i64::MAX as u64;
+            [self.indexed_until, cut.covers_until, cut.answered_at, self.time].is_sorted()
+                && cut.ends.len() <= self.streams.len()
+                && cut.ends.iter().all(is_possible)
+        };
+        let is_in_order = |a: &Cut, b: &Cut| {
+            a.covers_until <= b.covers_until
+                && a.answered_at <= b.answered_at
+                && a.ends.len() <= b.ends.len()
+                && a.ends.iter().zip(&b.ends).all(|(a, b)| a <= b)
+        };
+        self.pending_cuts.iter().all(is_sound) && self.pending_cuts.is_sorted_by(is_in_order)
     }
 }
 

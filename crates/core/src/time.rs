@@ -4,10 +4,12 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::StreamEnd;
+
 /// A reading of the store's clock, in milliseconds.
 ///
 /// The clock starts at 0 and is handed from planner to planner in the plans. It stands still while
-/// no planner runs, and it never runs faster than real time. So if it says
+/// no cuts are made or no receiver is accepting, and it never runs faster than real time. So if it says
 /// that five seconds lie between two events, at least five seconds did. That is the safe direction
 /// both for waiting and for looking back, and no machine's wall clock has a say in it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,11 +27,22 @@ impl LogicalTime {
     }
 }
 
-/// The recent times during which some stream could not be reached, oldest first.
+/// A snapshot of where all streams end. See the planner's module `cuts`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// One for each stream that existed.
+    pub ends: Vec<StreamEnd>,
+    /// Everything that entered a stream before this time lies within `ends`.
+    pub covers_until: LogicalTime,
+    /// Everything within `ends` had entered by this time.
+    pub answered_at: LogicalTime,
+}
+
+/// The recent times during which producers could not write: a stream could not be reached, or a
+/// receiver had failed.
 ///
-/// While we cannot read a stream, its producers probably cannot write to it. They retry once it is
-/// back, so a span may enter far later than the rest of its trace through no fault of theirs. We
-/// allow them one reach after the outage for that, which has two consequences:
+/// They retry once it is back, so a span may enter far later than the rest of its trace through no fault
+/// of theirs. We allow them one reach after the outage for that, which has two consequences:
 ///
 /// - A span that entered less than a reach before an outage began may have relatives that enter up
 ///   to a reach after the outage ended. See [`Self::deadline`].
@@ -37,31 +50,75 @@ impl LogicalTime {
 ///   began, so its relatives must be looked for from there. See [`Self::due_at_the_earliest`].
 ///
 /// Only an outage that begins within a span's original reach extends the wait for it. So outages
-/// that keep recurring slow output down, but cannot stop it.
+/// that keep recurring slow output down, but cannot stop it. Outages may overlap, and that of a
+/// receiver is recorded when it begins, with an end in the future.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outages(Vec<Range<LogicalTime>>);
+pub struct Outages {
+    /// In the order of their starts.
+    outages: Vec<Range<LogicalTime>>,
+    /// The times during which senders may have given up on spans, in order and disjoint. They delay nothing.
+    losses: Vec<Range<LogicalTime>>,
+}
 
 impl Outages {
-    /// Beyond this many, the two oldest outages are treated as one.
+    /// Beyond this many outages or losses, two are treated as one.
     const COUNT_MAX: usize = 64;
 
     pub(crate) fn record(&mut self, outage: Range<LogicalTime>) {
-        if self.0.len() >= Self::COUNT_MAX {
-            let oldest = self.0.remove(0);
-            self.0[0].start = oldest.start;
-        }
-        self.0.push(outage);
+        Self::insert(&mut self.outages, outage);
     }
 
-    /// Forgets the outages that have no bearing on what entered at `time` or later.
+    pub(crate) fn record_loss(&mut self, mut loss: Range<LogicalTime>) {
+        self.losses.retain(|other| {
+            let is_apart = other.end < loss.start || loss.end < other.start;
+            if !is_apart {
+                loss = loss.start.min(other.start)..loss.end.max(other.end);
+            }
+            is_apart
+        });
+        Self::insert(&mut self.losses, loss);
+    }
+
+    /// Where a list overflows, the two neighbours are merged that make the shortest range. If it were
+    /// always the oldest two, the end of the merged outage would advance as fast as time does.
+    fn insert(list: &mut Vec<Range<LogicalTime>>, range: Range<LogicalTime>) {
+        list.insert(list.partition_point(|other| other.start <= range.start), range);
+        if list.len() > Self::COUNT_MAX {
+            let merged = |n: usize| list[n].start..list[n].end.max(list[n + 1].end);
+            let length = |&n: &usize| merged(n).end.since(merged(n).start);
+            let first = (0..list.len() - 1).min_by_key(length).expect("the list is full");
+            list[first] = merged(first);
+            list.remove(first + 1);
+        }
+    }
+
+    /// Forgets what has no bearing on what entered at `time` or later.
     pub(crate) fn forget_before(&mut self, time: LogicalTime, reach_millis: u64) {
-        self.0.retain(|outage| time <= outage.end.plus(reach_millis));
+        for list in [&mut self.outages, &mut self.losses] {
+            list.retain(|range| time <= range.end.plus(reach_millis));
+        }
+    }
+
+    /// Whether one outage includes all of `times`.
+    pub(crate) fn covers(&self, times: Range<LogicalTime>) -> bool {
+        self.outages.iter().any(|outage| outage.start <= times.start && times.end <= outage.end)
+    }
+
+    /// When the last outage ends, or 0 if there is none.
+    pub fn end(&self) -> LogicalTime {
+        self.outages.iter().map(|outage| outage.end).max().unwrap_or_default()
+    }
+
+    /// The time from which nothing that enters is delayed or marked because of these outages.
+    pub(crate) fn over_at(&self, reach_millis: u64) -> Option<LogicalTime> {
+        let ends = self.outages.iter().chain(&self.losses).map(|range| range.end);
+        ends.max().map(|end| end.plus(reach_millis))
     }
 
     /// The time by which all spans of a trace have entered, if one of them had by `entered`.
     pub fn deadline(&self, entered: LogicalTime, reach_millis: u64) -> LogicalTime {
-        let last = self.0.iter().rfind(|outage| outage.start < entered.plus(reach_millis));
-        last.map_or(entered, |outage| outage.end.max(entered)).plus(reach_millis)
+        let begun = self.outages.iter().take_while(|it| it.start < entered.plus(reach_millis));
+        begun.map(|outage| outage.end).fold(entered, Ord::max).plus(reach_millis)
     }
 
     /// The earliest that a span can have been ready to be written, if it entered after `entered`.
@@ -70,8 +127,13 @@ impl Outages {
         entered: LogicalTime,
         reach_millis: u64,
     ) -> LogicalTime {
-        let first = self.0.iter().find(|outage| entered <= outage.end.plus(reach_millis));
+        let first = self.outages.iter().find(|outage| entered <= outage.end.plus(reach_millis));
         first.map_or(entered, |outage| outage.start.min(entered))
+    }
+
+    /// Whether senders may have given up on a span that they meant to deliver during `times`.
+    pub fn may_have_lost(&self, times: Range<LogicalTime>) -> bool {
+        self.losses.iter().any(|loss| loss.start < times.end && times.start < loss.end)
     }
 }
 
@@ -87,5 +149,14 @@ mod tests {
         }
         // The last outage to begin within the reach is that from 4 s to 5 s.
         assert_eq!(outages.deadline(LogicalTime(500), 5_000), LogicalTime(10_000));
+    }
+
+    #[test]
+    fn that_also_holds_if_they_overlap_and_are_too_many_to_keep() {
+        let mut outages = Outages::default();
+        for start in (0..2_000_000).step_by(4_000) {
+            outages.record(LogicalTime(start)..LogicalTime(start + 20_000));
+        }
+        assert!(outages.deadline(LogicalTime(0), 300_000) < LogicalTime(700_000));
     }
 }

@@ -204,7 +204,11 @@ impl Source for Topic {
             self.client.list_offsets(&metadata, &partitions, Edge::HighWatermark, Wait::Briefly);
         let ends =
             offsets.await.into_iter().map(|offset| Ok(StreamEnd { offset: offset?, is_final }));
-        Ok(Ends { stream_count: metadata.partitions.len() as u32, ends: ends.collect() })
+        Ok(Ends {
+            stream_count: metadata.partitions.len() as u32,
+            ends: ends.collect(),
+            receivers: Vec::new(),
+        })
     }
 
     fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a> {

@@ -4,18 +4,23 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use etg_core::ReceiverState;
 use etg_core::otlp::RECORD_BYTES_MAX;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::health::Health;
 use crate::log::Log;
 use crate::objects::blocking;
 use crate::segment::{Compression, REQUESTS_MAX, Request};
 use crate::unpack::{ZSTD_CONTENT_BYTES_MAX, ZSTD_WINDOW_LOG_MAX, zstd_window_bytes};
 use crate::writer::{AppendError, Writer};
 
-/// A write that takes longer fails its requests. OTLP clients give up after 10 s by default.
+/// A write that takes longer fails its requests, even if the log is reachable. OTLP clients give up after
+/// 10 s by default.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(8);
+/// After a write has failed, the log is tried this often while no request comes.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A segment takes no more requests once they decompress to this much. A cursor counts those bytes in 32 bits.
 const DECOMPRESSED_BYTES_MAX: usize = 256 << 20;
 /// What a request in the queue takes besides its body.
@@ -53,10 +58,15 @@ pub struct Appender {
     /// One permit for each byte that may be queued.
     room: Arc<Semaphore>,
     queued_bytes_max: usize,
+    pub(crate) log: Log,
+    pub(crate) id: u32,
+    pub(crate) write_interval: Duration,
+    pub(crate) health: Arc<Health>,
 }
 
 struct Queued {
     request: Request,
+    since: Instant,
     outcome: oneshot::Sender<Result<(), AppendError>>,
     _room: OwnedSemaphorePermit,
 }
@@ -64,6 +74,8 @@ struct Queued {
 impl Log {
     /// Starts an appender on the current Tokio runtime. It writes to `preferred_slot`, which it adds to
     /// the log if necessary, until it finds another appender writing there.
+    ///
+    /// A receiver must also run [`Appender::report_until`], or its faults would cut traces short.
     pub fn appender(&self, preferred_slot: u32, limits: AppendLimits) -> Appender {
         let (queue, queued) = mpsc::unbounded_channel();
         let writer = Writer::new(self.clone(), preferred_slot, limits.log_bytes_max);
@@ -72,8 +84,17 @@ impl Log {
             false => FOLDER_WRITE_INTERVAL,
         });
         let queued_bytes_max = limits.queued_bytes_max.clamp(1, 1 << 30);
-        tokio::spawn(write_all(writer, queued, interval, queued_bytes_max / 2));
-        Appender { queue, room: Arc::new(Semaphore::new(queued_bytes_max)), queued_bytes_max }
+        let health = Arc::new(Health::new());
+        tokio::spawn(write_all(writer, queued, health.clone(), interval, queued_bytes_max / 2));
+        Appender {
+            queue,
+            room: Arc::new(Semaphore::new(queued_bytes_max)),
+            queued_bytes_max,
+            log: self.clone(),
+            id: preferred_slot,
+            write_interval: interval,
+            health,
+        }
     }
 }
 
@@ -85,13 +106,35 @@ impl Appender {
             request.decompressed_bytes <= RECORD_BYTES_MAX,
             "no reader could index this request"
         );
+        let outcome = self.health.while_reachable(self.enqueue(request)).await;
+        outcome.inspect_err(|_| self.health.count_refusal())
+    }
+
+    async fn enqueue(&self, request: Request) -> Result<(), AppendError> {
+        let since = Instant::now();
         let bytes = (request.body.len() + QUEUED_OVERHEAD_BYTES).min(self.queued_bytes_max);
         let room = self.room.clone().acquire_many_owned(bytes as u32).await;
         let (outcome, answer) = oneshot::channel();
         let _room = room.expect("the semaphore is never closed");
         // If the writing task has ended, this drops `outcome`, which is reported below.
-        _ = self.queue.send(Queued { request, outcome, _room });
+        _ = self.queue.send(Queued { request, since, outcome, _room });
         answer.await.unwrap_or_else(|_| Err(AppendError::Unavailable("it is shutting down".into())))
+    }
+
+    /// Notes that the receiver has told a sender to retry for a reason of its own, such as a lack of
+    /// memory. Traces then wait for that retry, as they do after an append has failed.
+    pub fn count_refusal(&self) {
+        self.health.count_refusal();
+    }
+
+    /// Why senders should go to another receiver, or `None` if this one is ready.
+    pub fn reason_not_ready(&self) -> Option<&'static str> {
+        let notes = self.health.notes();
+        match notes.state {
+            ReceiverState::LogFull => Some("the log of requests is full"),
+            ReceiverState::Ready if notes.has_reached_log => None,
+            _ => Some("the log of requests cannot be written"),
+        }
     }
 }
 
@@ -99,34 +142,58 @@ impl Appender {
 async fn write_all(
     mut writer: Writer,
     mut queue: mpsc::UnboundedReceiver<Queued>,
+    health: Arc<Health>,
     interval: Duration,
     segment_bytes: usize,
 ) {
-    let mut due = Instant::now();
-    while let Some(first) = queue.recv().await {
+    let (mut due, mut has_failed) = (Instant::now(), false);
+    loop {
+        let first = tokio::select! {
+            biased;
+            first = queue.recv() => first,
+            // A receiver that is not ready gets no requests, which would show it that the log is back.
+            () = sleep(PROBE_INTERVAL), if has_failed => {
+                has_failed = attempt(&health, writer.probe()).await.is_err();
+                continue;
+            }
+        };
+        let Some(first) = first else { return };
+        health.set_waiting_since(Some(first.since));
         let mut batch = gather(first, &mut queue, due, segment_bytes).await;
         // A client that has given up will send its request again, so storing it would store it twice.
         batch.retain(|queued| !queued.outcome.is_closed());
-        if batch.is_empty() {
-            continue;
-        }
-        due = Instant::now() + interval;
-        let write = async {
-            let mut requests = Vec::with_capacity(batch.len());
-            for queued in &batch {
-                let request = with_small_window(queued.request.clone()).await;
-                requests
-                    .push(request.map_err(|error| AppendError::Unavailable(error.to_string()))?);
+        if !batch.is_empty() {
+            due = Instant::now() + interval;
+            let outcome = attempt(&health, write(&mut writer, &batch)).await;
+            has_failed = outcome.is_err();
+            for queued in batch {
+                _ = queued.outcome.send(outcome.clone());
             }
-            writer.write(&requests).await
-        };
-        let outcome = timeout(WRITE_TIMEOUT, write).await.unwrap_or_else(|_| {
+        }
+        health.set_waiting_since(None);
+    }
+}
+
+async fn write(writer: &mut Writer, batch: &[Queued]) -> Result<(), AppendError> {
+    let mut requests = Vec::with_capacity(batch.len());
+    for queued in batch {
+        let request = with_small_window(queued.request.clone()).await;
+        requests.push(request.map_err(|error| AppendError::Unavailable(error.to_string()))?);
+    }
+    writer.write(&requests).await
+}
+
+/// Runs `write` for as long as it is worth waiting for, and notes its outcome.
+async fn attempt(
+    health: &Health,
+    write: impl Future<Output = Result<(), AppendError>>,
+) -> Result<(), AppendError> {
+    let outcome =
+        timeout(WRITE_TIMEOUT, health.while_reachable(write)).await.unwrap_or_else(|_| {
             Err(AppendError::Unavailable(format!("a write took over {WRITE_TIMEOUT:?}")))
         });
-        for queued in batch {
-            _ = queued.outcome.send(outcome.clone());
-        }
-    }
+    health.on_outcome(&outcome);
+    outcome
 }
 
 /// Takes requests from `queue` until they fill a segment, or until it is empty and the write is `due`.

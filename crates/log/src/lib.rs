@@ -13,6 +13,7 @@
 //! | `id` | A random number, which the store's manifest repeats |
 //! | `segments/S/N` | Segment N of slot S |
 //! | `floors/S-N-BYTES` | Nothing. Its name says that slot S exists, that its floor is at least N, and how large the segments below N were |
+//! | `receivers/...` | Nothing. Its name is a receiver's latest [report](etg_core::ReceiverReport), from which the planner learns of its faults |
 //!
 //! # Invariants
 //!
@@ -20,7 +21,7 @@
 //! 2. **Segment N+1 is written only after N was seen to exist.** A write with an unknown outcome is
 //!    settled by reading the segment back. So a slot has no gaps, and its end is the first missing number.
 //! 3. **Any appender may write to any slot.** One that loses the race for a number moves to the next
-//!    slot. So an appender that is dead or paused blocks nobody.
+//!    slot. So an appender that is dead or paused blocks no other.
 //! 4. **Ends come from the objects, never from appenders**, and count only segments that are durable.
 //! 5. **A floor is recorded before anything below it is deleted, and floors only rise.** Deleting a
 //!    segment makes its number free again, so a process that has slept may find it missing, or may even
@@ -31,9 +32,12 @@
 
 mod appender;
 mod floors;
+mod health;
 mod log;
 mod objects;
 mod reader;
+mod reporter;
+mod reports;
 mod segment;
 mod source;
 mod trimming;

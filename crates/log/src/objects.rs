@@ -25,11 +25,24 @@ pub struct Objects {
 impl Objects {
     /// Fails if a folder was moved or unmounted. A write would then make a second log at the same path,
     /// and an object that is not found would pass for one that was deleted.
-    pub fn check_present(&self) -> Result<(), StoreError> {
-        match &self.folder {
-            Some(root) if !root.join(ID).try_exists()? => Err(log_is_gone()),
-            _ => Ok(()),
-        }
+    pub async fn check_present(&self) -> Result<(), StoreError> {
+        let Some(id) = self.folder.as_ref().map(|root| root.join(ID)) else { return Ok(()) };
+        if blocking(move || id.try_exists()).await? { Ok(()) } else { Err(log_is_gone()) }
+    }
+
+    /// Creates an empty object in `directory`, without making it durable.
+    pub async fn touch(&self, directory: &str, name: String) -> Result<(), StoreError> {
+        let Some(root) = &self.folder else {
+            let name = Path::from(directory).join(name);
+            return self.create(&name, PutPayload::new()).await.map(drop);
+        };
+        let (id, directory) = (root.join(ID), root.join(directory));
+        let touch = move || {
+            id.metadata()?;
+            std::fs::create_dir_all(&directory)?;
+            File::create(directory.join(name)).map(drop)
+        };
+        Ok(blocking(touch).await?)
     }
 
     /// Creates `name` if it is absent, and returns whether this call is known to have done so. `false`
@@ -77,7 +90,7 @@ impl Objects {
                 Ok(None)
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.check_present().map(|()| None)
+                self.check_present().await.map(|()| None)
             }
             bytes => Ok(Some(bytes?)),
         }

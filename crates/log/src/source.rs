@@ -48,7 +48,8 @@ impl Source for LogSource {
             None => Err(SourceError::Unavailable(format!("a log has no slot {}", stream.0))),
         };
         let known = streams.iter().map(known).collect::<Result<Vec<_>, _>>()?;
-        let (ends, floors) = self.log.find_ends(known.clone()).await.map_err(unavailable)?;
+        let found = futures::try_join!(self.log.find_ends(known.clone()), self.log.reports());
+        let ((ends, floors), receivers) = found.map_err(unavailable)?;
         for ((slot, known), &end) in known.into_iter().zip(&ends) {
             if end > known {
                 // A plan must not name a segment that a loss of power could still take away.
@@ -58,7 +59,7 @@ impl Source for LogSource {
             }
         }
         let ends = ends.into_iter().map(|offset| Ok(StreamEnd { offset, is_final })).collect();
-        Ok(Ends { stream_count: floors.slot_count(), ends })
+        Ok(Ends { stream_count: floors.slot_count(), ends, receivers })
     }
 
     fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a> {

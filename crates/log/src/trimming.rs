@@ -1,4 +1,4 @@
-//! Deletes the segments that no window needs any more.
+//! Deletes the segments that no window needs any more, and the reports of receivers that are long gone.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -25,6 +25,8 @@ impl Log {
         loop {
             sleep(if self.is_billed() { BUCKET_INTERVAL } else { FOLDER_INTERVAL }).await;
             let Some(progress) = progress() else { continue };
+            // If this fails, so does the trimming below, which says why.
+            _ = self.prune_reports(&progress.receivers).await;
             let needed = Vec::from_iter(progress.streams.iter().map(|stream| stream.needed_offset));
             if needed == trimmed {
                 continue;

@@ -19,6 +19,9 @@ const ATTEMPT_INTERVAL: Duration = Duration::from_millis(50);
 const FULL_INTERVAL: Duration = Duration::from_secs(1);
 /// Between two measurements of the log's size, all writers together add at most its limit divided by this.
 const MEASUREMENTS_PER_LIMIT: u64 = 16;
+/// The directory of the objects that [`Writer::probe`] writes and deletes, and their largest size.
+const PROBES: &str = "probes";
+const PROBE_BYTES_MAX: u64 = 256 << 10;
 
 /// Why a request was not acknowledged. In each case the client should send it again later.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,6 +68,8 @@ pub struct Writer {
     measured_at: Option<Instant>,
     /// What this writer has added since then.
     unmeasured_bytes: u64,
+    /// The size of the last segment that it tried to write.
+    last_bytes: u64,
 }
 
 impl Writer {
@@ -79,12 +84,14 @@ impl Writer {
             ends: Vec::new(),
             measured_at: None,
             unmeasured_bytes: 0,
+            last_bytes: 0,
         }
     }
 
     /// Stores `requests` as one segment, and returns once that is durable and certain to be read.
     pub async fn write(&mut self, requests: &[Request]) -> Result<(), AppendError> {
         let bytes = segment::size(requests);
+        self.last_bytes = bytes;
         self.check_room(bytes).await?;
         loop {
             let at = match self.next {
@@ -126,6 +133,18 @@ impl Writer {
         }
     }
 
+    /// Finds out whether the last write would succeed now, without adding to the log.
+    pub async fn probe(&mut self) -> Result<(), AppendError> {
+        self.check_room(self.last_bytes).await?;
+        let (objects, name) = (&self.log.objects, format!("{:03}", self.slot));
+        objects.check_present().await?;
+        let content = vec![0; self.last_bytes.min(PROBE_BYTES_MAX) as usize];
+        // What an earlier probe has left behind would keep this one from writing anything.
+        objects.delete(PROBES, vec![name.clone()]).await?;
+        objects.create(&format!("{PROBES}/{name}").into(), content.into()).await?;
+        Ok(objects.delete(PROBES, vec![name]).await?)
+    }
+
     /// Fails if the segment after `at` was written below a bare mount point, whose volume is back by now.
     async fn check_not_astray(&self, at: Mark) -> Result<(), StoreError> {
         let (objects, name) = (&self.log.objects, segment::name(self.slot, at.segment));
@@ -150,7 +169,7 @@ impl Writer {
     /// write, the segment is durable.
     async fn create(&self, at: Mark, content: PutPayload) -> Result<WriteId, StoreError> {
         let (objects, name) = (&self.log.objects, segment::name(self.slot, at.segment));
-        objects.check_present()?;
+        objects.check_present().await?;
         let mut failure = StoreError::Unavailable(format!("writes of {name} collided"));
         for attempt in 0..ATTEMPTS_MAX {
             if attempt > 0 {

@@ -13,7 +13,8 @@
 //! 7. `reply` encodes the acknowledgement, or the `refusal` that any step gave.
 //!
 //! A receiver keeps no state of its own. If it dies, the requests that it has not yet acknowledged
-//! are retried by their senders, at this receiver or at any other.
+//! are retried by their senders, at this receiver or at any other. Traces wait for those retries,
+//! provided that its appender is [reported on](etg_log::Appender::report_until).
 
 mod access;
 mod allocator;

@@ -95,6 +95,10 @@ impl Receiver {
                     reply::acknowledgement(protocol, rejected_spans)
                 }
                 Err(refusal) => {
+                    // A client that has never delivered anything cannot make all traces wait for it.
+                    if refusal == Refusal::Overloaded && connection.is_proven() {
+                        self.appender.count_refusal();
+                    }
                     self.metrics.refused(&refusal);
                     reply::refusal(protocol, &refusal)
                 }

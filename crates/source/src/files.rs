@@ -111,7 +111,7 @@ impl Source for Files {
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
         let ends = streams.iter().map(|&stream| Ok(self.end(stream)?)).collect();
-        Ok(Ends { stream_count: self.paths.len() as u32, ends })
+        Ok(Ends { stream_count: self.paths.len() as u32, ends, receivers: Vec::new() })
     }
 
     fn open<'a>(&'a self, intervals: &'a [Interval], _: usize) -> Readers<'a> {

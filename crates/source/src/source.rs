@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use async_trait::async_trait;
-use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
+use etg_core::{Cursor, Interval, Offset, ReceiverReport, StreamEnd, StreamId};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,8 @@ pub struct Ends {
     pub stream_count: u32,
     /// One for each stream that was asked about, in that order.
     pub ends: Vec<Result<StreamEnd, SourceError>>,
+    /// In a log of requests, the newest report of each receiver, as read after the call began.
+    pub receivers: Vec<ReceiverReport>,
 }
 
 /// Reads one interval, and nothing beyond its end. After an error it must be dropped.

@@ -37,6 +37,7 @@ pub struct Monitor {
     is_serving: AtomicBool,
     is_leaving: AtomicBool,
     is_following: AtomicBool,
+    readiness: OnceLock<Readiness>,
     folder: OnceLock<String>,
     warning: Mutex<Option<String>>,
     pub(crate) watch: OnceLock<Arc<Watch>>,
@@ -46,6 +47,7 @@ pub struct Monitor {
 }
 
 type MoreMetrics = Box<dyn Fn(&mut Registry) + Send + Sync>;
+type Readiness = Box<dyn Fn() -> Option<&'static str> + Send + Sync>;
 
 /// A node whose calls are counted, and which answers those for a report.
 struct Monitored {
@@ -66,6 +68,7 @@ impl Monitor {
             is_serving,
             is_leaving,
             is_following,
+            readiness: OnceLock::new(),
             folder,
             warning: Mutex::default(),
             watch,
@@ -109,6 +112,15 @@ impl Monitor {
         self.is_serving.store(true, Relaxed);
     }
 
+    /// Marks the node as ready whenever `reason_not_ready` gives no reason.
+    pub fn set_ready_unless(
+        &self,
+        reason_not_ready: impl Fn() -> Option<&'static str> + Send + Sync + 'static,
+    ) {
+        _ = self.readiness.set(Box::new(reason_not_ready));
+        self.set_ready();
+    }
+
     /// Wraps `node` so that its calls are counted, and marks it as ready. Serve the result.
     pub fn serve(self: &Arc<Self>, node: Arc<dyn Node>) -> Arc<dyn Node> {
         self.set_ready();
@@ -123,7 +135,8 @@ impl Monitor {
     /// Why the node should get no work, or `None` if it is ready.
     pub(crate) fn reason_not_ready(&self) -> Option<&'static str> {
         let waiting = (!self.is_serving.load(Relaxed)).then_some("waiting for the store");
-        self.is_leaving.load(Relaxed).then_some("leaving").or(waiting)
+        let own_reason = || self.readiness.get().and_then(|reason| reason());
+        self.is_leaving.load(Relaxed).then_some("leaving").or(waiting).or_else(own_reason)
     }
 
     /// The memory figures are 0 on a system without `/proc`.

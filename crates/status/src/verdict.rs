@@ -276,6 +276,9 @@ mod tests {
             windows: 0,
             windows_open: 0,
             output: Default::default(),
+            receivers: Vec::new(),
+            outage_left: Default::default(),
+            awaits_receiver: false,
         };
         let (streams, counts) = (&stream_statuses(manifest, progress, age), Counts::default());
         Situation {

@@ -67,6 +67,8 @@ struct Trace {
     linked: BTreeSet<SpanId>,
     /// Some span of it, or a link to one, lies in the new range.
     is_touched: bool,
+    /// When its first span began, in nanoseconds on that span's host.
+    began: Option<u64>,
     /// The size of its spans so far, without copies.
     bytes: usize,
     /// How many of its spans have left the buffer, because that was full.
@@ -158,6 +160,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
             last_unowned: None,
             linked: BTreeSet::new(),
             is_touched: false,
+            began: None,
             bytes: 0,
             spans_drained: 0,
             is_being_written: false,
@@ -211,6 +214,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let entered = (position >= ranges.owned.end).then(|| self.arrivals.entered(key.place()));
         let entered = entered.map(|times| (times.end, times.start));
         let trace = self.trace.as_mut().expect("a span belongs to the current trace");
+        trace.began.get_or_insert(key.start_time());
         trace.last_unowned = trace.last_unowned.max(entered.map(|(by, _)| by));
 
         if std::mem::replace(&mut self.start_time, key.start_time()) != key.start_time()
@@ -370,7 +374,9 @@ impl<'a, 'store> Examiner<'a, 'store> {
             };
         }
         let lookback = plan.lookback_millis(first_error).unwrap_or(reach);
-        let began_before = facts.iter().any(|span| span.duration > Duration::from_millis(lookback));
+        let longest = facts.iter().map(|span| span.duration).max().unwrap_or_default();
+        let began_before = longest > Duration::from_millis(lookback);
+        let doubts = doubts.with(Doubt::ReceiverOutage, self.overlaps_loss(trace, longest));
         let is_cut_short = has_open_ends || quiet_from.is_some() && hold.millis > reach;
         let doubts = doubts.with(Doubt::HoldExpired, is_cut_short);
         Verdict::Release(doubts.with(Doubt::BeganBeforeLookback, began_before))
@@ -378,7 +384,23 @@ impl<'a, 'store> Examiner<'a, 'store> {
 
     /// The doubts that follow from where a trace lies, whatever its spans say.
     fn doubts_by_place(&self, trace: &Trace) -> Doubts {
-        Doubts::default().with(Doubt::NearSkippedRecord, self.is_near_skipped(trace))
+        Doubts::default()
+            .with(Doubt::NearSkippedRecord, self.is_near_skipped(trace))
+            .with(Doubt::ReceiverOutage, self.overlaps_loss(trace, Duration::ZERO))
+    }
+
+    /// Whether senders may have dropped spans while the trace was under way. It began no earlier than a
+    /// reach before its first error entered, less the time over which its spans started and the length of
+    /// the `longest`. Clocks that disagree make that estimate longer, and so can only add a mark.
+    fn overlaps_loss(&self, trace: &Trace, longest: Duration) -> bool {
+        let plan = self.puller.plan;
+        let starts = self.start_time.saturating_sub(trace.began.unwrap_or(self.start_time));
+        let length = Duration::from_nanos(starts).saturating_add(longest).as_millis() as u64;
+        let reach = plan.settings.bounds.reach.millis.unwrap_or(0);
+        let owned_error = trace.first_owned_error.as_ref().filter(|_| trace.carried.is_none());
+        let first_error = owned_error.map_or(trace.origin(plan).0, |entered| entered.start);
+        let began = LogicalTime(first_error.0.saturating_sub(reach.saturating_add(length)));
+        plan.outages.may_have_lost(began..plan.indexed_until)
     }
 
     /// Whether a record that could not be decoded may have entered no earlier than one reach before the

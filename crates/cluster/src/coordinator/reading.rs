@@ -26,6 +26,7 @@ impl Driver<'_> {
     /// Asks one collector of each group of streams, and again for whatever that leaves open.
     pub async fn query_ends(&self, mut streams: Vec<StreamId>, mut known: usize) -> Performed {
         let (query, mut found) = (self.queries.fetch_add(1, Relaxed), Vec::new());
+        let mut reports = Vec::new();
         while !streams.is_empty() {
             let mut groups = BTreeMap::<_, Vec<_>>::new();
             for stream in streams.drain(..) {
@@ -33,7 +34,9 @@ impl Driver<'_> {
             }
             let answers =
                 try_join_all(groups.values().map(|group| self.ends_of(group, query))).await?;
-            for (group, Ends { stream_count, ends }) in groups.into_values().zip(answers) {
+            for (group, answer) in groups.into_values().zip(answers) {
+                let Ends { stream_count, ends, receivers } = answer;
+                reports = receivers;
                 for (stream, end) in group.into_iter().zip(ends) {
                     match end {
                         Ok(end) => found.push((stream, end)),
@@ -48,16 +51,17 @@ impl Driver<'_> {
                 }
             }
         }
-        self.handle(Event::Ends(found));
+        self.handle(Event::Ends(found, reports));
         Ok(None)
     }
 
     async fn ends_of(&self, streams: &[StreamId], query: u64) -> Result<Ends, Halt> {
         let (call, step) = (Call::Ends(streams.to_vec()), self.assembler.watchdog.step());
         let (route, on_delay) = (Route::Ends(streams[0], query), self.on_delay(Task::QueryEnds));
-        let is_sound = |Ends { stream_count, ends }: &Ends| {
+        let is_sound = |Ends { stream_count, ends, receivers }: &Ends| {
             let is_possible = |end: &StreamEnd| end.offset <= i64::MAX as u64;
             *stream_count <= STREAMS_MAX
+                && (receivers.is_empty() || self.assembler.manifest.log.is_some())
                 && ends.len() == streams.len()
                 && ends.iter().any(Result::is_ok)
                 && ends.iter().flatten().all(is_possible)

@@ -28,7 +28,7 @@ impl Planner {
     /// Takes in something that has happened.
     pub fn handle(&mut self, now: Instant, event: Event) {
         match event {
-            Event::Ends(ends) => self.on_ends(now, &ends),
+            Event::Ends(ends, reports) => self.on_ends(now, &ends, &reports),
             Event::Indexed(interval, outcome) => self.on_indexed(now, interval, outcome),
             Event::Capacity(capacity) => self.capacity = capacity,
             Event::PlanCreated { bytes } => self.on_plan_created(now, bytes),

@@ -6,7 +6,8 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockEntry, IndexedBlock, Interval, PartSummary, Plan, Settings, StreamEnd, StreamId, WindowId,
+    BlockEntry, IndexedBlock, Interval, PartSummary, Plan, ReceiverReport, Settings, StreamEnd,
+    StreamId, WindowId,
 };
 
 /// Something for the driver to do. Any number of actions may be under way at once.
@@ -91,8 +92,9 @@ pub struct Capacity {
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "events are handled at once, and never stored")]
 pub enum Event {
-    /// The answer to [`Action::QueryEnds`]. Each end was read after that action was issued.
-    Ends(Vec<(StreamId, StreamEnd)>),
+    /// The answer to [`Action::QueryEnds`]. Each end was read after that action was issued, and so
+    /// were the receivers' reports, of which there is one for each process.
+    Ends(Vec<(StreamId, StreamEnd)>, Vec<ReceiverReport>),
     /// The answer to the [`IndexRequest`] for this interval.
     Indexed(Interval, IndexOutcome),
     /// The latest estimate of what all collectors together can keep.

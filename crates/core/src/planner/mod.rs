@@ -5,7 +5,8 @@
 //! ```
 //!
 //! 1. **Cut** (`cuts`). Every few hundred milliseconds the planner asks where all streams end. That
-//!    reads no span, so it goes on however far behind indexing is. Cuts are the only source of time.
+//!    reads no span, so it goes on however far behind indexing is. Cuts are the only source of time
+//!    (`clock`). With a log of requests, each also shows whether senders could deliver (`receivers`).
 //! 2. **Index** (`intervals`). Collectors index what lies between one cut and the next, in immutable
 //!    blocks. The planner adds up their counts, which gives each block its positions (`history`).
 //! 3. **Plan** (`windows`). The watermark is the point up to which every trace is known to be whole.
@@ -22,6 +23,7 @@
 //! Whoever drives the [`Planner`] performs each action until it succeeds, and reports failed
 //! attempts as [`Event::Delayed`].
 
+mod clock;
 mod cuts;
 mod cutting;
 mod history;
@@ -32,6 +34,7 @@ mod messages;
 mod pace;
 mod planning;
 mod progress;
+mod receivers;
 mod reconfiguring;
 mod state;
 mod windows;
@@ -41,4 +44,5 @@ pub use self::messages::{
 };
 pub use self::pace::Pace;
 pub use self::progress::{Progress, StreamProgress};
+pub use self::receivers::ReceiverProgress;
 pub use self::state::{Planner, Setup};

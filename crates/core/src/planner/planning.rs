@@ -137,11 +137,6 @@ impl Planner {
         let has_changed = |(history, stream): (&History, &StreamPlan)| {
             history.owned_until != stream.owned.end || history.read != stream.read
         };
-        // The clock is kept only in the plans, so the next planner would lose the time since the last.
-        let is_waiting = self.carried.held > 0
-            || plan.streams.iter().any(|stream| stream.owned.end.0 < stream.totals.positions);
-        let has_time_passed =
-            self.stored.as_ref().is_some_and(|last| last.indexed_until < plan.indexed_until);
         let has_other_settings = self.stored.as_ref().map_or(!plan.revision.is_first(), |last| {
             last.revision.number != plan.revision.number || last.settings != plan.settings
         });
@@ -150,7 +145,22 @@ impl Planner {
             || self.is_held_trace_due()
             || !plan.early.is_empty()
             || self.histories.iter().zip(&plan.streams).any(has_changed)
-            || plan.settings.bounds.reach.millis.is_some() && is_waiting && has_time_passed
+            || self.has_news_of_time(plan)
+    }
+
+    /// The clock, the pending cuts and the receivers' health are kept only in the plans. The next planner
+    /// would lose what has become of them since the last.
+    fn has_news_of_time(&self, plan: &Plan) -> bool {
+        let Some(reach) = plan.settings.bounds.reach.millis else { return false };
+        let Some(last) = &self.stored else {
+            return !plan.receivers.is_empty() || !plan.pending_cuts.is_empty();
+        };
+        let is_waiting = self.carried.held > 0
+            || plan.streams.iter().any(|stream| stream.owned.end.0 < stream.totals.positions)
+            || plan.outages.over_at(reach) > Some(last.indexed_until);
+        is_waiting && last.indexed_until < plan.indexed_until
+            || !plan.pending_cuts.is_empty() && self.cuts.has_deadline() && last.time < plan.time
+            || !plan.receivers.is_like(&last.receivers)
     }
 
     /// The plan of the next window, if its owned range ends at `end`.
@@ -168,24 +178,7 @@ impl Planner {
             true => self.histories.iter().map(|history| history.read.end).collect(),
             false => windows.read_end(end),
         };
-        let mut first_plan_needed = window;
-        let streams =
-            self.histories.iter().zip(ranges(&start, end).zip(ranges(&read_start, &read_end)));
-        let streams = streams.map(|(history, (owned, read))| {
-            let (needed_from, listed_in) = history.restart_point(read.start);
-            first_plan_needed = first_plan_needed.min(listed_in.unwrap_or(window));
-            let (new_from, indexed, totals) = (history.read.end, history.cursor, history.totals);
-            StreamPlan { owned, read, new_from, needed_from, indexed, totals }
-        });
-        let mut streams: Vec<_> = streams.collect();
-        // Merged summaries may start earlier than what a plan has already released for deletion.
-        if let Some(last) = &self.stored {
-            first_plan_needed = first_plan_needed.max(last.first_plan_needed);
-            for (stream, last) in streams.iter_mut().zip(&last.streams) {
-                stream.needed_from = stream.needed_from.max(last.needed_from);
-            }
-        }
-
+        let (streams, first_plan_needed) = self.stream_plans(&start, end, &read_start, &read_end);
         let early_start = self.stored.as_ref().map_or(Position(0), |last| last.early.end);
         let outputs_early = is_watermark_slow
             && windows.bounds.lines_alone().is_some()
@@ -210,6 +203,7 @@ impl Planner {
         // so a later block can have an earlier bound on its time. The later of two bounds holds too.
         let own_start = Windows { held_from: None, ..windows }.read_start(&start);
         let looks_back_from = windows.earliest_entry(&own_start).max(reads_from);
+        let reach = self.setup.settings.bounds.reach;
         let part_bytes = self.finished_parts.iter().map(|part| part.bytes);
         Plan {
             window,
@@ -229,11 +223,42 @@ impl Planner {
             reads_from,
             looks_back_from,
             outages: self.cuts.outages.clone(),
+            receivers: self.cuts.receivers.saved(),
+            pending_cuts: reach.millis.map(|_| self.cuts.saved()).unwrap_or_default(),
             finished_below: self.open_windows.front().map_or(window, |open| open.plan.window),
             part_summaries: self.finished_parts.clone(),
             stored_bytes: part_bytes.fold(self.stored_bytes, u64::saturating_add),
             output: self.output.plus(&self.finished_parts),
         }
+    }
+
+    /// The next window's ranges in each stream, and the oldest plan that lists a block in them.
+    fn stream_plans(
+        &self,
+        start: &[Position],
+        end: &[Position],
+        read_start: &[Position],
+        read_end: &[Position],
+    ) -> (Vec<StreamPlan>, WindowId) {
+        let window = self.next_window();
+        let mut first_plan_needed = window;
+        let streams =
+            self.histories.iter().zip(ranges(start, end).zip(ranges(read_start, read_end)));
+        let streams = streams.map(|(history, (owned, read))| {
+            let (needed_from, listed_in) = history.restart_point(read.start);
+            first_plan_needed = first_plan_needed.min(listed_in.unwrap_or(window));
+            let (new_from, indexed, totals) = (history.read.end, history.cursor, history.totals);
+            StreamPlan { owned, read, new_from, needed_from, indexed, totals }
+        });
+        let mut streams: Vec<_> = streams.collect();
+        // Merged summaries may start earlier than what a plan has already released for deletion.
+        if let Some(last) = &self.stored {
+            first_plan_needed = first_plan_needed.max(last.first_plan_needed);
+            for (stream, last) in streams.iter_mut().zip(&last.streams) {
+                stream.needed_from = stream.needed_from.max(last.needed_from);
+            }
+        }
+        (streams, first_plan_needed)
     }
 
     /// How many shards to make of the traces whose error spans lie in a range with these counts.

@@ -1,8 +1,9 @@
 //! The planner's account of how far it has got and what it is waiting for.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::messages::Wait;
+use super::receivers::ReceiverProgress;
 use super::state::Planner;
 use crate::{Counts, Offset, OutputCounts, Position, Settings, StreamId};
 
@@ -26,6 +27,12 @@ pub struct Progress {
     pub held: u64,
     /// What all finished windows have output.
     pub output: OutputCounts,
+    /// The receivers that have a report in the log of requests.
+    pub receivers: Vec<ReceiverProgress>,
+    /// How much longer an outage holds traces back, once some receiver is accepting.
+    pub outage_left: Duration,
+    /// Whether the clock stands still, or soon will, because no receiver is accepting.
+    pub awaits_receiver: bool,
 }
 
 /// How far one stream has got.
@@ -72,6 +79,9 @@ impl Planner {
             held: self.carried.held,
             windows_open: self.open_windows.len() as u64,
             output: self.output.plus(&self.finished_parts),
+            receivers: self.cuts.receivers.progress(),
+            outage_left: self.cuts.outage_left(self.setup.settings.bounds.reach.millis),
+            awaits_receiver: self.cuts.receivers.is_none_accepting(),
         }
     }
 

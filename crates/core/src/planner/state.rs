@@ -11,7 +11,7 @@ use super::messages::{Action, Capacity, Task, Wait};
 use super::pace::Pace;
 use crate::{
     BlockEntry, CarriedSummary, Counts, Cursor, Offset, OutputCounts, PartSummary, Plan, Revision,
-    Settings, StreamEnd, StreamPlan, WindowId,
+    Settings, StreamEnd, StreamId, StreamPlan, WindowId,
 };
 
 /// How many block summaries the planner keeps, over all streams.
@@ -106,14 +106,12 @@ impl Planner {
     /// [`Plan::first_plan_needed`] on, and [`Self::adopt`] all from its [`Plan::finished_below`] on.
     pub fn new(setup: Setup, last: Option<(Arc<Plan>, u64)>, now: Instant) -> Self {
         let (stored, bytes) = last.unzip();
-        let (time, indexed_until, outages, stored_bytes, output) = stored
-            .as_ref()
-            .map(|it| (it.time, it.indexed_until, it.outages.clone(), it.stored_bytes, it.output))
-            .unwrap_or_default();
+        let (stored_bytes, output) =
+            stored.as_ref().map(|it| (it.stored_bytes, it.output)).unwrap_or_default();
         let mut planner = Self {
             revision: stored.as_ref().map(|plan| plan.revision.clone()).unwrap_or_default(),
             requested: setup.settings.clone(),
-            cuts: Cuts::resume(time, indexed_until, outages, now),
+            cuts: Cuts::resume(stored.as_deref(), now),
             ends: Vec::new(),
             intervals: Vec::new(),
             histories: Vec::new(),
@@ -155,7 +153,9 @@ impl Planner {
                 (history.cursor, self.unplanned.has_moved) = (Cursor::at(start), planned.is_some());
             }
             let History { cursor, totals, .. } = history;
-            self.ends.push(KnownEnd { furthest: cursor.end(), last_reported: None, grown_at: now });
+            let saved = self.cuts.pending_ends(StreamId(index as u32)).next_back();
+            let furthest = cursor.end().max(saved.unwrap_or_default());
+            self.ends.push(KnownEnd { furthest, last_reported: None, grown_at: now });
             self.intervals.push(Intervals::new(cursor, totals.bytes, &self.setup.pace));
             self.histories.push(history);
         }

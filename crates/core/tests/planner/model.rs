@@ -333,7 +333,7 @@ impl Run<'_> {
                 {
                     end.offset = self.world.end(0, self.millis).offset;
                 }
-                Event::Ends(ends)
+                Event::Ends(ends, Vec::new())
             }
             Pending::Index(request, rules) => {
                 Event::Indexed(request.interval, self.world.index(request, &Rules::new(&rules)))

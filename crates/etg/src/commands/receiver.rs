@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
@@ -10,6 +10,8 @@ use etg_log::AppendLimits;
 use etg_receive::{Access, Credentials, Limits, Listener, Receiver, TlsFiles};
 use etg_status::{Monitor, Role};
 use futures::FutureExt;
+use futures::future::select_all;
+use tokio::signal::unix::SignalKind;
 use tracing::{info, warn};
 
 use super::init;
@@ -17,7 +19,7 @@ use crate::allocator;
 use crate::flags::{MEMORY_DEFAULT, Source, StoreFlag, memory_bytes, open_log};
 use crate::log::LogFlags;
 use crate::node::certificates::WatchedFiles;
-use crate::node::{ending, metrics, supervised, terminated};
+use crate::node::{ending, metrics, stopped_by, supervised, terminated};
 
 const FOLDER_LOG_SIZE_DEFAULT: ByteSize = ByteSize::gb(10);
 const BUCKET_LOG_SIZE_DEFAULT: ByteSize = ByteSize::tb(1);
@@ -168,21 +170,27 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         queued_bytes_max: limits.bodies_bytes,
         ..AppendLimits::default()
     };
-    let receiver = Receiver::new(log.appender(args.id, append_limits), limits, access.clone());
+    let appender = log.appender(args.id, append_limits);
+    let receiver = Receiver::new(appender.clone(), limits, access.clone());
     let measured = receiver.clone();
     monitor.set_more_metrics(move |registry| measured.register_metrics(registry));
 
     let scheme = if args.access.uses_tls() { "https" } else { "http" };
     let url = |listener: &Listener| Ok(format!("{scheme}://{}", listener.address()?));
     let urls = listeners.iter().map(url).collect::<Result<Vec<_>>>()?;
-    let terminated = terminated(&monitor)?.shared();
-    monitor.set_ready();
+    // Ctrl-C drains it too. If it just died, the next run would have to wait for its senders' timeouts.
+    let signals =
+        [terminated(&monitor)?.boxed(), stopped_by(SignalKind::interrupt(), &monitor)?.boxed()];
+    let terminated = select_all(signals).map(drop).shared();
+    let watched = appender.clone();
+    monitor.set_ready_unless(move || watched.reason_not_ready());
     if !supervised::is_supervised() {
         info!("receiving OTLP over gRPC and HTTP at {}", urls.join(" and "));
     }
     let reload = || args.access.load().map(|credentials| access.set(credentials));
+    let serving = etg_receive::serve(receiver, listeners, terminated.clone());
     tokio::select! {
-        () = etg_receive::serve(receiver, listeners, terminated.clone()) => {}
+        () = appender.report_until(SystemTime::now(), serving) => {}
         () = terminated.then(|()| tokio::time::sleep(args.drain)) => {
             warn!("stopping with requests unanswered; their senders will retry");
         }

@@ -54,9 +54,14 @@ pub struct NodeFlags {
 
 /// Installs a SIGTERM handler, and returns a future that completes when the signal arrives.
 pub fn terminated(monitor: &Monitor) -> Result<impl Future<Output = ()>> {
-    let mut terminate = signal(SignalKind::terminate())?;
+    stopped_by(SignalKind::terminate(), monitor)
+}
+
+/// The same for any signal.
+pub fn stopped_by(kind: SignalKind, monitor: &Monitor) -> Result<impl Future<Output = ()>> {
+    let mut signal = signal(kind)?;
     Ok(async move {
-        terminate.recv().await;
+        signal.recv().await;
         monitor.leave();
         info!("handing over, to stop");
     })

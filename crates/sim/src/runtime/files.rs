@@ -70,7 +70,11 @@ impl Source for Files {
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
         let ends = streams.iter().map(|&stream| self.end(stream)).collect();
-        Ok(Ends { stream_count: self.sim.scenario.layout.streams as u32, ends })
+        Ok(Ends {
+            stream_count: self.sim.scenario.layout.streams as u32,
+            ends,
+            receivers: Vec::new(),
+        })
     }
 
     fn open<'a>(&'a self, intervals: &'a [Interval], _: usize) -> Readers<'a> {

@@ -97,7 +97,7 @@ impl Source for Topic {
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
         let stream_count = self.sim.scenario.world.streams_at(self.sim.now()) as u32;
         let ends = join_all(streams.iter().map(|stream| self.end(stream.index()))).await;
-        Ok(Ends { stream_count, ends })
+        Ok(Ends { stream_count, ends, receivers: Vec::new() })
     }
 
     fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a> {

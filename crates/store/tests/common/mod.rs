@@ -24,6 +24,8 @@ pub fn plan(window: u64, shards: u32) -> Arc<Plan> {
         reads_from: Default::default(),
         looks_back_from: Default::default(),
         outages: Default::default(),
+        receivers: Default::default(),
+        pending_cuts: Vec::new(),
         finished_below: WindowId(window),
         part_summaries: Vec::new(),
         stored_bytes: 0,

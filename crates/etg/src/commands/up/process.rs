@@ -9,14 +9,17 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::{Child, Command};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::config;
 use crate::node::supervised::{EXIT_HALTED, SUPERVISOR_PID};
 
+/// A receiver gives uploads 2 s to finish.
+const RECEIVER_DRAIN: Duration = Duration::from_secs(3);
 const RESTART_DELAY_MIN: Duration = Duration::from_millis(50);
 const RESTART_DELAY_MAX: Duration = Duration::from_secs(2);
 
@@ -182,12 +185,16 @@ impl Process {
         Ok(Event::RestartIsDue)
     }
 
-    /// Kills the node. It has nothing to save: even a receiver has stored all that it has
-    /// acknowledged. And SIGKILL also stops a process that is paused.
-    pub async fn kill(&mut self) {
-        if let Some(mut child) = self.child.take() {
-            _ = child.kill().await;
+    /// Stops the node. It has nothing to save, and SIGKILL also stops a process that is paused. Only a
+    /// receiver gets a moment to drain, so that the next run need not treat it as lost.
+    pub async fn stop(&mut self) {
+        let Some(mut child) = self.child.take() else { return };
+        let pid = child.id().and_then(|id| Pid::from_raw(id as i32));
+        if let Some(pid) = pid.filter(|_| self.entry.role == Role::Receiver) {
+            _ = kill_process(pid, Signal::TERM);
+            _ = timeout(RECEIVER_DRAIN, child.wait()).await;
         }
+        _ = child.kill().await;
     }
 }
 

@@ -112,7 +112,7 @@ impl Supervisor {
 
     pub async fn stop_all(&mut self) {
         // Assemblers first, so that none lives to report the collectors dead.
-        join_all(self.processes.iter_mut().rev().map(Process::kill)).await;
+        join_all(self.processes.iter_mut().rev().map(Process::stop)).await;
     }
 
     fn nodes_json(&self) -> PathBuf {

@@ -1,0 +1,219 @@
+//! Receivers as the planner sees them, with a cut every 400 ms and a reach of 6 s.
+
+use super::*;
+
+const CUT_MILLIS: u64 = 400;
+const REACH_MILLIS: u64 = 6_000;
+
+struct Rig {
+    receivers: Receivers,
+    outages: Outages,
+    /// The newest report of each process, and whether it goes on reporting.
+    processes: Vec<(ReceiverReport, bool)>,
+    wall_millis: u64,
+    time: LogicalTime,
+    previous: Option<LogicalTime>,
+    confirmed: LogicalTime,
+}
+
+impl Rig {
+    /// So many receivers, which have been healthy for 10 s.
+    fn new(count: u32) -> Self {
+        let (outages, processes, time, previous, confirmed) = Default::default();
+        let receivers = Receivers::resume(&KnownReceivers::default(), time, time);
+        let mut rig =
+            Self { receivers, outages, processes, wall_millis: 0, time, previous, confirmed };
+        (0..count).for_each(|id| rig.start(id));
+        rig.run(10_000);
+        rig
+    }
+
+    fn start(&mut self, id: u32) {
+        let report = ReceiverReport {
+            id,
+            process: self.processes.len() as u64,
+            started_at: self.wall_millis,
+            uptime_millis: 0,
+            state: ReceiverState::Ready,
+            fault_millis: 0,
+            refused_requests: 0,
+            behind_millis: 0,
+        };
+        self.processes.push((report, true));
+    }
+
+    fn report(&mut self, process: usize) -> &mut ReceiverReport {
+        &mut self.processes[process].0
+    }
+
+    fn kill(&mut self, process: usize) {
+        self.processes[process].1 = false;
+    }
+
+    fn drain(&mut self, process: usize) {
+        self.kill(process);
+        let report = self.report(process);
+        (report.state, report.uptime_millis) = (ReceiverState::Stopped, report.uptime_millis + 1);
+    }
+
+    /// Lets time pass for the receivers alone.
+    fn pass(&mut self, millis: u64) {
+        self.wall_millis += millis;
+        for (report, _) in self.processes.iter_mut().filter(|(_, is_alive)| *is_alive) {
+            report.uptime_millis += millis;
+            report.fault_millis += millis * u64::from(report.state != ReceiverState::Ready);
+        }
+    }
+
+    fn run(&mut self, millis: u64) {
+        for _ in 0..millis / CUT_MILLIS {
+            self.pass(CUT_MILLIS);
+            let limit = self.receivers.clock_limit(&self.outages).unwrap_or(LogicalTime(u64::MAX));
+            self.time = self.time.plus(CUT_MILLIS).min(limit).max(self.time);
+            let previous = self.previous.replace(self.time);
+            let times = CutTimes { previous, requested: self.time, answered: self.time.plus(1) };
+            let reports = Vec::from_iter(self.processes.iter().map(|it| it.0));
+            self.confirmed = self.receivers.observe(&reports, times, &mut self.outages);
+        }
+    }
+
+    fn change_planner(&mut self) {
+        self.receivers = Receivers::resume(&self.receivers.saved(), self.confirmed, self.time);
+        self.previous = None;
+    }
+
+    /// Runs until a trace that has just entered is released. Returns its wait, and whether it is marked.
+    fn release(&mut self, mut meanwhile: impl FnMut(&mut Self, u64)) -> (u64, bool) {
+        let (entered, start) = (self.time, self.wall_millis);
+        while self.outages.deadline(entered, REACH_MILLIS) > self.confirmed {
+            assert!(self.wall_millis < start + 1_000_000, "the trace is never released");
+            meanwhile(self, self.wall_millis - start);
+            self.run(CUT_MILLIS);
+        }
+        (self.wall_millis - start, self.outages.may_have_lost(entered..self.confirmed))
+    }
+}
+
+/// Does `action` once, when a trace has waited for `millis`.
+fn after(millis: u64, action: fn(&mut Rig)) -> impl FnMut(&mut Rig, u64) {
+    move |rig, waited| {
+        if waited == millis {
+            action(rig);
+        }
+    }
+}
+
+#[test]
+fn healthy_receivers_cost_one_cut() {
+    assert_eq!(Rig::new(3).release(|_, _| ()), (6_400, false));
+}
+
+#[test]
+fn a_receiver_that_is_lost_in_the_last_moment_of_the_reach_holds_the_trace_and_marks_it() {
+    let mut rig = Rig::new(3);
+    let (wait, is_marked) = rig.release(after(5_600, |rig| rig.kill(0)));
+    assert!((31_000..33_000).contains(&wait) && is_marked, "{wait}");
+    assert_eq!(rig.release(|_, _| ()), (6_400, false), "later traces wait for it");
+}
+
+#[test]
+fn a_quick_restart_delays_traces_and_marks_none() {
+    for count in [1, 3] {
+        let mut rig = Rig::new(count);
+        rig.kill(0);
+        let (wait, is_marked) = rig.release(after(1_200, |rig| rig.start(0)));
+        assert!((25_000..27_000).contains(&wait) && !is_marked, "{wait}");
+    }
+}
+
+#[test]
+fn a_receiver_that_drains_costs_nothing() {
+    let mut rig = Rig::new(2);
+    rig.drain(0);
+    assert_eq!(rig.release(|_, _| ()), (6_400, false));
+}
+
+#[test]
+fn a_receiver_that_is_behind_holds_time_back_without_an_outage() {
+    let (wait, is_marked) = Rig::new(2).release(|rig, at| {
+        rig.report(0).behind_millis = if (5_000..8_000).contains(&at) { at - 4_000 } else { 0 };
+    });
+    assert_eq!((wait, is_marked), (8_400, false));
+}
+
+#[test]
+fn the_clock_stands_still_while_no_receiver_accepts() {
+    for fault in [Rig::kill, Rig::drain] {
+        let mut rig = Rig::new(1);
+        fault(&mut rig, 0);
+        let (wait, is_marked) = rig.release(after(400_000, |rig| rig.start(0)));
+        assert!((407_500..417_000).contains(&wait) && is_marked, "{wait}");
+        assert!(rig.time < LogicalTime(40_000), "the lookback was used up: {:?}", rig.time);
+    }
+}
+
+#[test]
+fn the_clock_runs_on_while_the_log_is_full_and_traces_are_marked() {
+    let mut rig = Rig::new(1);
+    rig.report(0).state = ReceiverState::LogFull;
+    rig.run(100_000);
+    assert_eq!(rig.time, LogicalTime(110_000));
+    assert_eq!(rig.release(|_, _| ()), (6_000, true));
+}
+
+#[test]
+fn a_receiver_that_keeps_failing_does_not_stop_the_output() {
+    let mut rig = Rig::new(1);
+    for _ in 0..40 {
+        let (wait, _) = rig.release(|rig, _| rig.report(0).fault_millis += 250);
+        assert!((22_000..33_000).contains(&wait), "{wait}");
+    }
+}
+
+#[test]
+fn a_new_planner_notices_a_fault_that_came_and_went_before_it_started() {
+    let mut rig = Rig::new(2);
+    rig.report(1).fault_millis += 8_000;
+    rig.change_planner();
+    let (wait, is_marked) = rig.release(|_, _| ());
+    assert!(wait > 25_000 && is_marked, "{wait}");
+
+    rig.run(60_000);
+    rig.change_planner();
+    assert_eq!(rig.release(|_, _| ()), (6_400, false), "the same fault counts again");
+}
+
+#[test]
+fn a_new_planner_notices_for_how_long_no_receiver_ran() {
+    for (down_millis, is_marked) in [(1_000, false), (60_000, true)] {
+        let mut rig = Rig::new(1);
+        rig.drain(0);
+        rig.pass(down_millis);
+        rig.start(0);
+        rig.change_planner();
+        assert_eq!(rig.release(|_, _| ()), (9_200, is_marked));
+    }
+}
+
+#[test]
+fn a_receiver_whose_report_is_gone_counts_as_lost() {
+    let mut rig = Rig::new(2);
+    rig.processes.pop();
+    rig.change_planner();
+    let (wait, is_marked) = rig.release(|_, _| ());
+    assert!(wait > 25_000 && is_marked, "{wait}");
+    assert_eq!(rig.receivers.saved().processes.len(), 1, "it is never forgotten");
+}
+
+#[test]
+fn the_last_receiver_is_never_forgotten() {
+    let mut rig = Rig::new(2);
+    rig.kill(0);
+    rig.run(700_000);
+    let obsolete =
+        |rig: &Rig| Vec::from_iter(rig.receivers.progress().iter().map(|it| it.is_obsolete));
+    assert_eq!(obsolete(&rig), [true, false]);
+    rig.kill(1);
+    rig.run(700_000);
+    assert_eq!(obsolete(&rig), [false, false]);
+}

@@ -1,0 +1,109 @@
+//! How an appender is doing: what decides whether it takes requests, and what its reports say.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use etg_core::ReceiverState;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::writer::AppendError;
+
+/// The log counts as unreachable once no write to it has succeeded for this long. Senders are then
+/// refused well within 2 s, and still have time to go elsewhere.
+const UNREACHABLE_AFTER: Duration = Duration::from_millis(1750);
+
+/// Shared by an appender's handles, its writing task and its reporter.
+#[derive(Debug)]
+pub struct Health {
+    is_reachable: watch::Sender<bool>,
+    notes: Mutex<Notes>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Notes {
+    /// What became of the last attempt to write a segment.
+    pub state: ReceiverState,
+    /// Whether any write has succeeded yet.
+    pub has_reached_log: bool,
+    /// When the oldest request came that is not yet answered.
+    pub waiting_since: Option<Instant>,
+    pub refused_requests: u64,
+    /// How long this process has been running since a write last succeeded.
+    without_success: Duration,
+}
+
+impl Health {
+    pub fn new() -> Self {
+        let notes = Notes {
+            state: ReceiverState::Ready,
+            has_reached_log: false,
+            waiting_since: None,
+            refused_requests: 0,
+            without_success: Duration::ZERO,
+        };
+        Self { is_reachable: watch::Sender::new(true), notes: Mutex::new(notes) }
+    }
+
+    pub fn notes(&self) -> Notes {
+        let notes = *self.notes.lock().unwrap();
+        let state = if self.is_reachable() { notes.state } else { ReceiverState::LogUnavailable };
+        Notes { state, ..notes }
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        *self.is_reachable.borrow()
+    }
+
+    /// Runs `work`, unless the log is unreachable or becomes so first.
+    pub async fn while_reachable<T>(
+        &self,
+        work: impl Future<Output = Result<T, AppendError>>,
+    ) -> Result<T, AppendError> {
+        let mut is_reachable = self.is_reachable.subscribe();
+        tokio::select! {
+            biased;
+            _ = async { is_reachable.wait_for(|it| !it).await.map(drop) } => {
+                Err(AppendError::Unavailable("it does not answer".into()))
+            }
+            result = work => result,
+        }
+    }
+
+    /// Some object was written to the log.
+    pub fn on_success(&self) {
+        let mut notes = self.notes.lock().unwrap();
+        (notes.has_reached_log, notes.without_success) = (true, Duration::ZERO);
+        self.is_reachable.send_if_modified(|it| !std::mem::replace(it, true));
+    }
+
+    /// The process has been running for another `period`. Time in which it was paused must not be counted,
+    /// or it would wake up to refuse the very requests that have waited for it.
+    pub fn on_tick(&self, period: Duration) {
+        let mut notes = self.notes.lock().unwrap();
+        notes.without_success += period;
+        if notes.without_success >= UNREACHABLE_AFTER {
+            self.is_reachable.send_if_modified(|it| std::mem::replace(it, false));
+        }
+    }
+
+    /// An attempt to write a segment, or to find out whether one could be written, has ended.
+    pub fn on_outcome(&self, outcome: &Result<(), AppendError>) {
+        self.notes.lock().unwrap().state = match outcome {
+            Ok(()) => ReceiverState::Ready,
+            Err(AppendError::Full) => ReceiverState::LogFull,
+            Err(AppendError::Unavailable(_)) => ReceiverState::LogUnavailable,
+        };
+        if outcome.is_ok() {
+            self.on_success();
+        }
+    }
+
+    pub fn set_waiting_since(&self, since: Option<Instant>) {
+        self.notes.lock().unwrap().waiting_since = since;
+    }
+
+    pub fn count_refusal(&self) {
+        self.notes.lock().unwrap().refused_requests += 1;
+    }
+}

@@ -1,0 +1,134 @@
+//! Writes a receiver's reports, by which the planner knows when senders could not deliver their spans.
+//!
+//! The reports double as a test of the way to the log. In a bucket a new one is sent on time even if the
+//! last has had no answer, so that one slow request does not pass for an outage.
+
+use std::pin::pin;
+use std::sync::Mutex;
+use std::time::{Duration, SystemTime};
+
+use etg_core::{ReceiverReport, ReceiverState};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::warn;
+
+use crate::appender::Appender;
+
+/// In a folder a report is made at every tick. In a bucket, where each costs money, at every other.
+const TICK: Duration = Duration::from_millis(250);
+/// A bucket gets this long to take a report. A call to a folder cannot be abandoned, so it has no limit.
+const BUCKET_TIMEOUT: Duration = Duration::from_secs(4);
+/// A receiver that is stopping waits this long for its last report to be written.
+const LAST_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+const STALL_MIN: Duration = Duration::from_millis(ReceiverReport::SILENCE_MILLIS_MAX);
+
+struct Reporter<'a> {
+    appender: &'a Appender,
+    started: Instant,
+    /// The newest report that was made, whether or not it was sent.
+    report: ReceiverReport,
+    ticked: Instant,
+}
+
+impl Appender {
+    /// Reports on this appender until `stopped` completes, which must mean that all its requests are
+    /// answered and that no more will come. If the future is dropped instead, the receiver counts as lost.
+    ///
+    /// `now` is the present time on the wall clock.
+    pub async fn report_until(&self, now: SystemTime, stopped: impl Future<Output = ()>) {
+        let (mut reporter, written) = (Reporter::new(self, now), Mutex::new(None));
+        let is_billed = self.log.is_billed();
+        let (mut writes, mut stopped) = (FuturesUnordered::new(), pin!(stopped));
+        writes.push(self.replace_report(reporter.report, &written));
+        let (mut tick, mut ticks_without_report) = (pin!(sleep(TICK)), 0_u32);
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut stopped => break,
+                Some(()) = writes.next() => continue,
+                () = &mut tick => tick.set(sleep(TICK)),
+            }
+            self.health.on_tick(TICK);
+            ticks_without_report += 1;
+            // After a pause, the requests that have waited in the sockets get a tick to reach the queue.
+            let was_paused = reporter.advance() > 2 * TICK;
+            let is_due = ticks_without_report > u32::from(is_billed) + u32::from(was_paused);
+            if is_due && (is_billed || writes.is_empty()) {
+                writes.push(self.replace_report(reporter.report, &written));
+                ticks_without_report = 0;
+            }
+        }
+        reporter.advance();
+        let last = ReceiverReport { state: ReceiverState::Stopped, ..reporter.report };
+        _ = timeout(LAST_REPORT_TIMEOUT, self.replace_report(last, &written)).await;
+    }
+
+    /// Writes `report`, and deletes whichever is older of it and the report that was `written` before.
+    async fn replace_report(
+        &self,
+        report: ReceiverReport,
+        written: &Mutex<Option<ReceiverReport>>,
+    ) {
+        let replace = async {
+            self.log.write_report(&report).await.ok()?;
+            self.health.on_success();
+            let older = {
+                let mut written = written.lock().unwrap();
+                let is_newest = written.is_none_or(|it| it.uptime_millis < report.uptime_millis);
+                if is_newest { written.replace(report) } else { Some(report) }
+            };
+            self.log.delete_report(&older?).await.ok()
+        };
+        match self.log.is_billed() {
+            true => _ = timeout(BUCKET_TIMEOUT, replace).await,
+            false => _ = replace.await,
+        }
+    }
+}
+
+impl<'a> Reporter<'a> {
+    fn new(appender: &'a Appender, now: SystemTime) -> Self {
+        let report = ReceiverReport {
+            id: appender.id,
+            process: fastrand::u64(..),
+            started_at: millis(now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()),
+            uptime_millis: 0,
+            state: ReceiverState::Ready,
+            fault_millis: 0,
+            refused_requests: 0,
+            behind_millis: 0,
+        };
+        Self { appender, started: Instant::now(), report, ticked: Instant::now() }
+    }
+
+    /// Brings the report up to date, and returns how long ago that was last done.
+    fn advance(&mut self) -> Duration {
+        let (now, notes, last) = (Instant::now(), self.appender.health.notes(), self.report);
+        let period = now - std::mem::replace(&mut self.ticked, now);
+        if period >= STALL_MIN {
+            warn!(
+                "this receiver did not run for {period:.1?}, so traces wait for senders to retry"
+            );
+        }
+        // A receiver that has never been ready has kept no sender waiting, unless it had to refuse one.
+        let state = if notes.has_reached_log { notes.state } else { ReceiverState::Ready };
+        let had_fault = period >= STALL_MIN
+            || notes.refused_requests > last.refused_requests
+            || [state, last.state] != [ReceiverState::Ready; 2];
+        let waited = notes.waiting_since.map(|since| now - since).unwrap_or_default();
+        self.report = ReceiverReport {
+            uptime_millis: millis(now - self.started).max(last.uptime_millis + 1),
+            state,
+            fault_millis: last.fault_millis + if had_fault { millis(period).max(1) } else { 0 },
+            refused_requests: notes.refused_requests,
+            behind_millis: millis(waited.saturating_sub(self.appender.write_interval)),
+            ..last
+        };
+        period
+    }
+}
+
+fn millis(duration: Duration) -> u64 {
+    duration.as_millis() as u64
+}
