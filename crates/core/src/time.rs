@@ -79,14 +79,14 @@ impl Outages {
         Self::insert(&mut self.losses, loss);
     }
 
-    /// Where a list overflows, the two neighbours are merged that make the shortest range. If it were
-    /// always the oldest two, the end of the merged outage would advance as fast as time does.
+    /// Where a list overflows, the two neighbours in its older half are merged that make the shortest
+    /// range. If it were always the oldest two, the merged outage's end would advance as fast as time does.
     fn insert(list: &mut Vec<Range<LogicalTime>>, range: Range<LogicalTime>) {
         list.insert(list.partition_point(|other| other.start <= range.start), range);
         if list.len() > Self::COUNT_MAX {
             let merged = |n: usize| list[n].start..list[n].end.max(list[n + 1].end);
             let length = |&n: &usize| merged(n).end.since(merged(n).start);
-            let first = (0..list.len() - 1).min_by_key(length).expect("the list is full");
+            let first = (0..list.len() / 2).min_by_key(length).expect("the list is full");
             list[first] = merged(first);
             list.remove(first + 1);
         }

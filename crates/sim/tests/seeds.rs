@@ -48,7 +48,8 @@ fn promises_hold_for_held_traces() {
     assert!(records.iter().any(|it| it.counts.late_records > 0), "no span was late");
     let has_mark = |doubt: Doubt| records.iter().any(|it| it.counts.by_doubt[doubt as usize] > 0);
     let missing = Vec::from_iter(Doubt::ALL.into_iter().filter(|&doubt| !has_mark(doubt)));
-    assert_eq!(missing, [Doubt::TooLargeToHold], "only scripts have traces that large");
+    // Only scripts have traces that large, and these scenarios have no receivers.
+    assert_eq!(missing, [Doubt::TooLargeToHold, Doubt::ReceiverOutage]);
 }
 
 #[test]

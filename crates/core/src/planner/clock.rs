@@ -1,14 +1,14 @@
 //! The planner's logical clock.
 //!
-//! It runs with the monotonic clock, but only a little way beyond the last cut. Time in which no cut
-//! was made may be time in which nothing could enter, as when a whole machine is paused with its senders.
-//! If that time counted, the first cut after the pause would find every reach, hold and lookback used up.
+//! It runs with the monotonic clock, but only a little way beyond the last news of the streams. Time
+//! without any may be time in which nothing could enter, as when a whole machine is paused with its
+//! senders. If that counted, the first cut after the pause would find every reach, hold and lookback used up.
 
 use std::time::Instant;
 
 use crate::LogicalTime;
 
-/// The clock advances by no more than this from one cut to the next.
+/// The clock advances by no more than this without news of the streams.
 const STEP_MILLIS_MAX: u64 = 2_000;
 
 #[derive(Debug)]
@@ -24,14 +24,14 @@ impl Clock {
         Self { origin: (time, now), limit: time.plus(STEP_MILLIS_MAX) }
     }
 
-    /// The time at `instant`, rounded down. The instant must not lie before the last cut's answer.
-    pub fn read(&self, instant: Instant) -> LogicalTime {
-        let elapsed = instant.saturating_duration_since(self.origin.1);
+    /// The present time, rounded down.
+    pub fn read(&self, now: Instant) -> LogicalTime {
+        let elapsed = now.saturating_duration_since(self.origin.1);
         self.origin.0.plus(elapsed.as_millis() as u64).min(self.limit)
     }
 
-    /// Lets the clock run on after a cut was answered at `now`, but not beyond `limit`.
-    pub fn on_cut(&mut self, now: Instant, limit: Option<LogicalTime>) {
+    /// Lets the clock run for another step from `now`, but not beyond `limit`.
+    pub fn run_on(&mut self, now: Instant, limit: Option<LogicalTime>) {
         let time = self.read(now);
         if time == self.limit {
             self.origin = (time, now);

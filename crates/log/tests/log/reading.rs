@@ -136,7 +136,8 @@ async fn an_append_and_an_idle_query_for_the_ends_take_few_requests() {
     source.ends(&slots).await.unwrap();
     taken();
     source.ends(&slots).await.unwrap();
-    assert_eq!(taken(), [Verb::Head, Verb::Head, Verb::List]);
+    // One listing is of the floors, and one of the receivers' reports.
+    assert_eq!(taken(), [Verb::Head, Verb::Head, Verb::List, Verb::List]);
 }
 
 #[tokio::test]

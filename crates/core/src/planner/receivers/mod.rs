@@ -179,6 +179,11 @@ impl Receivers {
         Self { known, all_stopped_at: saved.all_stopped_at, confirmed, now }
     }
 
+    /// Whether no receiver is known, as with files and Kafka.
+    pub fn is_empty(&self) -> bool {
+        self.known.is_empty()
+    }
+
     pub fn saved(&self) -> KnownReceivers {
         let saved = |(&process, it): (&u64, &Receiver)| KnownReceiver {
             process,
