@@ -4,7 +4,9 @@
 //! every time, so `check` and `all` share what they have built.
 
 mod cargo;
+mod known_failures;
 mod test_runner;
+mod totals;
 
 use std::process::Command;
 use std::time::Instant;

@@ -1,13 +1,15 @@
-//! Choosing tests, running them, and adding up their results.
+//! Choosing tests and running them.
 
 use std::io::{self, BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
-use std::{fmt, iter, thread};
+use std::{iter, thread};
 
 use anyhow::{Result, ensure};
 use cargo_metadata::{Message, MetadataCommand, Package, Target};
 
 use crate::cargo::{cargo, workspace_root};
+use crate::known_failures;
+use crate::totals::{Scope, Totals};
 
 /// The crate through which tests start real processes and fetch third-party programs.
 const HARNESS: &str = "etg-harness";
@@ -25,17 +27,29 @@ pub fn run_fast() -> Result<()> {
         let threads = Vec::from_iter(threads);
         threads.into_iter().map(|thread| thread.join().expect("waiting does not panic")).collect()
     });
-    let (mut totals, mut all_passed) = (Totals::default(), true);
+    let (mut totals, mut failures) =
+        (Totals::new(known_failures::read()?, Scope::Some), Vec::new());
     for output in outputs? {
         let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
         text.lines().for_each(|line| totals.record(line));
         if !output.status.success() {
-            println!("{text}");
-            all_passed = false;
+            totals.record_failed_program();
+            failures.push(text);
         }
     }
-    println!("{totals}");
-    ensure!(all_passed, "some tests failed");
+    if !totals.is_as_expected() {
+        failures.iter().for_each(|text| println!("{text}"));
+    }
+    conclude(&totals)
+}
+
+fn conclude(totals: &Totals) -> Result<()> {
+    println!("\n{totals}");
+    ensure!(
+        totals.is_as_expected(),
+        "the results are not those that {} predicts",
+        known_failures::FILE
+    );
     Ok(())
 }
 
@@ -77,71 +91,19 @@ fn uses_harness(package: &Package) -> bool {
 /// Runs every test, with `arguments` for `cargo test`. The output ends with the totals: each test
 /// program prints a closing line of its own, but most of those have scrolled away by then.
 pub fn run_all(arguments: &[String]) -> Result<()> {
-    let mut command = cargo("test --workspace --locked --no-fail-fast");
+    let scope = if arguments.is_empty() { Scope::Everything } else { Scope::Some };
+    let mut totals = Totals::new(known_failures::read()?, scope);
+    let mut command = cargo("test --workspace --locked --no-fail-fast --color never");
     command.args(arguments);
     let (output, writer) = io::pipe()?;
     let mut child = command.stdout(writer.try_clone()?).stderr(writer).spawn()?;
     // The command holds our copies of the pipe's writing end, which would keep it open for ever.
     drop(command);
-    let mut totals = Totals::default();
     for line in BufReader::new(output).split(b'\n') {
         let line = String::from_utf8_lossy(&line?).into_owned();
         writeln!(io::stdout(), "{line}")?;
         totals.record(&line);
     }
-    let status = child.wait()?;
-    println!("\n{totals}");
-    ensure!(status.success(), "`cargo test` failed");
-    Ok(())
-}
-
-#[derive(Default)]
-struct Totals {
-    /// A line for each test that failed, or that this machine cannot run.
-    notices: Vec<String>,
-    passed: u64,
-    failed: u64,
-    ignored: u64,
-}
-
-impl Totals {
-    fn record(&mut self, line: &str) {
-        if let Some(start) = line.find("SKIPPED ") {
-            self.notices.push(line[start..].to_owned());
-        }
-        let words: Vec<_> = line.split_whitespace().collect();
-        match words[..] {
-            ["test", "result:", _, passed, _, failed, _, ignored, ..] => {
-                self.passed += passed.parse().unwrap_or(0);
-                self.failed += failed.parse().unwrap_or(0);
-                self.ignored += ignored.parse().unwrap_or(0);
-            }
-            ["test", name, .., "FAILED"] => {
-                self.notices.push(format!("FAILED {name}"));
-            }
-            _ => {}
-        }
-    }
-}
-
-impl fmt::Display for Totals {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { notices, passed, failed, ignored } = self;
-        notices.iter().try_for_each(|notice| writeln!(f, "{notice}"))?;
-        write!(f, "in all: {passed} passed; {failed} failed; {ignored} ignored")
-    }
-}
-
-#[test]
-fn totals_add_up_all_test_programs() {
-    let output = "test a::b ... FAILED
-        test result: FAILED. 3 passed; 1 failed; 0 ignored; 0 measured; 0 filtered out
-        test c ... SKIPPED c: there is no tmux
-        test result: ok. 4 passed; 0 failed; 2 ignored; 0 measured; 0 filtered out";
-    let mut totals = Totals::default();
-    output.lines().for_each(|line| totals.record(line));
-    assert_eq!(
-        totals.to_string(),
-        "FAILED a::b\nSKIPPED c: there is no tmux\nin all: 7 passed; 1 failed; 2 ignored"
-    );
+    ensure!(child.wait()?.success() || totals.has_failed_program(), "`cargo test` failed");
+    conclude(&totals)
 }

@@ -3,6 +3,7 @@
 use etg_core::Format;
 use etg_source::ReaderLimits;
 use etg_store::Manifest;
+use serde::{Deserialize, Serialize};
 
 use crate::protocol::REPLY_BYTES_MAX;
 
@@ -29,7 +30,7 @@ fn data_bytes(memory_bytes: u64) -> usize {
 }
 
 /// How a collector spends its memory.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CollectorLimits {
     /// Beyond this, indexes are dropped, and their blocks are read again when asked about.
     pub index_bytes: usize,
@@ -83,7 +84,7 @@ impl CollectorLimits {
 }
 
 /// How an assembler spends its memory.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct AssemblerLimits {
     /// For the blocks and error spans of recent plans. Older ones are read from the store again.
     pub plan_cache_bytes: usize,

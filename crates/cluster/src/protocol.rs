@@ -196,10 +196,19 @@ pub enum Answer {
 pub struct Health {
     /// A collector's [`etg_core::NodeIncarnation::incarnation`].
     pub incarnation: u64,
-    /// An assembler that cannot reach the store or any collector, or that is shutting down.
+    /// An assembler that cannot reach the store or any collector.
     pub is_stuck: bool,
+    /// An assembler that is shutting down. It finishes the parts that it has begun.
+    pub is_leaving: bool,
     /// If it is an assembler that plans: the window that its next plan is for.
     pub planning: Option<WindowId>,
+}
+
+impl Health {
+    /// Whether the node should be given new work, or be left to lead.
+    pub fn is_fit(&self) -> bool {
+        !self.is_stuck && !self.is_leaving
+    }
 }
 
 /// The spans that a [`Pull`] has found, as far as they fit one reply.

@@ -4,9 +4,10 @@
 use std::time::Duration;
 
 use etg_cluster::protocol::{Answer, Call};
+use serde::{Deserialize, Serialize};
 
 /// A machine with one process on it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Host {
     /// The collector of this number.
     Collector(usize),
@@ -17,7 +18,7 @@ pub enum Host {
 }
 
 /// Something that is wrong for a while.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fault {
     /// The process is killed, so calls to it fail at once. It restarts with no state.
     Crash(Host),
@@ -67,7 +68,7 @@ pub enum Fault {
 }
 
 /// A fault and its time.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Episode {
     /// What goes wrong.
     pub fault: Fault,

@@ -17,10 +17,12 @@
 //!
 //! `cargo run -p etg-sim -- --seeds 100000` tries many seeds, and `--seed N` shows the logs of one.
 //! Leave out `--release`, where a panic aborts before its seed is printed and overflow goes unseen.
+//! `--seed N --freeze NAME` keeps a failing seed as a [`frozen`] scenario.
 //! The script `plant-bugs` shows that the tests can fail, and [`fuzz`] has the fuzz targets.
 
 mod checkers;
 mod fault;
+pub mod frozen;
 pub mod fuzz;
 mod generate;
 mod random;
@@ -40,5 +42,5 @@ pub use record::{CallKind, CallRecord, Deletions, Record};
 pub use runtime::run;
 pub use scenario::{Layout, Limits, Scenario};
 pub use script::{Script, ScriptedSpan, error, seconds, span};
-pub use seed::check_seed;
+pub use seed::{check_frozen, check_seed};
 pub use world::{Role, SdkSpan, World};

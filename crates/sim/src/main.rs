@@ -8,7 +8,7 @@ use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
 use clap::Parser;
-use etg_sim::{Weather, check_seed, longest_wait};
+use etg_sim::{Weather, check_frozen, check_seed, draw, frozen, longest_wait};
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -18,10 +18,16 @@ const SLOW_SEED: Duration = Duration::from_secs(10);
 #[derive(Parser)]
 struct Args {
     /// Run only this seed, with its faults and the nodes' logs
-    #[arg(long, conflicts_with_all = ["from", "seeds"])]
+    #[arg(long, group = "one", conflicts_with_all = ["from", "seeds"])]
     seed: Option<u64>,
-    /// With --seed: also show every message and store operation
-    #[arg(long, requires = "seed")]
+    /// Run only the frozen scenario of this name, with its faults and the nodes' logs
+    #[arg(long, group = "one", conflicts_with_all = ["from", "seeds"], value_name = "NAME")]
+    frozen: Option<String>,
+    /// With --seed: do not run its scenario, but save it in crates/sim/tests/frozen under this name
+    #[arg(long, requires = "seed", value_name = "NAME")]
+    freeze: Option<String>,
+    /// With --seed or --frozen: also show every message and store operation
+    #[arg(long, requires = "one")]
     verbose: bool,
     /// The first seed. Each billion is another kind of scenario: 0 has a reach in lines, 1000000000 a
     /// reach in time or a lookback, 2000000000 retention, 3000000000 Kafka, 4000000000 OTLP, and
@@ -56,10 +62,18 @@ struct Totals {
 
 fn main() -> ExitCode {
     let mut args = Args::parse();
-    if let Some(seed) = args.seed {
+    if let Some((seed, name)) = args.seed.zip(args.freeze.as_ref()) {
+        return conclude(freeze(seed, name));
+    }
+    if args.seed.is_some() || args.frozen.is_some() {
         let level = if args.verbose { tracing::Level::DEBUG } else { tracing::Level::INFO };
         let timer: fn(&mut Writer) -> fmt::Result = simulated_time;
         tracing_subscriber::fmt().with_max_level(level).with_timer(timer).with_ansi(false).init();
+    }
+    if let Some(name) = &args.frozen {
+        return conclude(check_frozen(name));
+    }
+    if let Some(seed) = args.seed {
         (args.from, args.seeds) = (seed, 1);
     }
     let (next, totals) = (AtomicU64::new(args.from), Mutex::default());
@@ -73,6 +87,18 @@ fn main() -> ExitCode {
         }
     });
     report(totals.into_inner().unwrap())
+}
+
+fn freeze(seed: u64, name: &str) -> Result<(), String> {
+    let file = frozen::freeze(name, &draw(seed)).map_err(|error| format!("{name}: {error}"))?;
+    println!("saved {}. Add its name to crates/sim/tests/frozen/main.rs", file.display());
+    Ok(())
+}
+
+fn conclude(result: Result<(), String>) -> ExitCode {
+    result
+        .inspect_err(|failure| println!("{failure}"))
+        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
 
 fn try_seeds(args: &Args, next: &AtomicU64, totals: &Mutex<Totals>) {

@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use etg_cluster::{AssemblerLimits, CollectorLimits, Retention};
 use etg_core::planner::Pace;
+use serde::{Deserialize, Serialize};
 
 use crate::fault::{Episode, Fault, Host, Trap};
 use crate::world::World;
 
 /// All that decides a run.
-#[derive(Clone, Debug)]
+///
+/// Frozen scenarios are this type as JSON. A new field, here or in any type below, therefore needs a
+/// `#[serde(default)]` that leaves their meaning as it was.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scenario {
     /// Decides the latencies, and which messages a fault hits.
     pub seed: u64,
@@ -19,7 +23,8 @@ pub struct Scenario {
     pub layout: Layout,
     /// The faults that come by the clock.
     pub episodes: Vec<Episode>,
-    /// A fault that comes at an exact moment.
+    /// A fault that comes at an exact moment. Only scripts have one, so it need not be frozen.
+    #[serde(skip)]
     pub trap: Option<Trap>,
     /// Kafka deletes records as soon as a leader reports that they are no longer needed.
     pub deletes_released_records: bool,
@@ -28,7 +33,8 @@ pub struct Scenario {
 }
 
 /// The promises that hold only in some scenarios.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Limits {
     /// The longest that a trace may wait after its last span.
     pub wait_max: Option<Duration>,
@@ -41,7 +47,7 @@ pub struct Limits {
 }
 
 /// The nodes and their limits.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Layout {
     /// How many streams there are at the start.
     pub streams: usize,
@@ -50,9 +56,23 @@ pub struct Layout {
     /// One for each assembler. They differ, so that two writers of a part make different pages.
     pub assemblers: Vec<AssemblerLimits>,
     /// That of every planner.
+    #[serde(with = "FrozenPace")]
     pub pace: Pace,
     /// That of every planner.
     pub retention: Retention,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Pace")]
+struct FrozenPace {
+    cut_interval: Duration,
+    plan_interval: Duration,
+    window_spans_max: u64,
+    unfinished_max: usize,
+    block_bytes: usize,
+    turn_bytes: u64,
+    error_bytes_max: usize,
+    shard_bytes: u64,
 }
 
 impl Scenario {

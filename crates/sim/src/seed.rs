@@ -1,6 +1,7 @@
-//! Draws, runs and checks one seed.
+//! Runs and checks one seed, or one that was frozen.
 
 use crate::checkers::check;
+use crate::frozen;
 use crate::generate::draw;
 use crate::record::Record;
 use crate::runtime::run;
@@ -12,5 +13,13 @@ pub fn check_seed(seed: u64) -> Result<(Scenario, Record), String> {
     let record = run(&scenario);
     check(&scenario, &record).map(|()| (scenario, record)).map_err(|violation| {
         format!("seed {seed} breaks {violation}\n  repeat: cargo run -p etg-sim -- --seed {seed}")
+    })
+}
+
+/// Runs and checks the frozen scenario `name`. A failure says how to repeat it.
+pub fn check_frozen(name: &str) -> Result<(), String> {
+    let scenario = frozen::load(name).map_err(|error| format!("cannot load {name}: {error}"))?;
+    check(&scenario, &run(&scenario)).map_err(|violation| {
+        format!("it breaks {violation}\n  repeat: cargo run -p etg-sim -- --frozen {name}")
     })
 }

@@ -4,12 +4,19 @@
 use std::time::Duration;
 
 use etg_core::Doubt;
-use etg_sim::{Episode, Fault, Host, Kind, Record, Scenario, check, check_seed, draw, run};
+use etg_sim::{Episode, Fault, Host, Kind, Record, Scenario, check, check_seed, draw, frozen, run};
 use rayon::prelude::*;
 
+/// Every seed must pass every checker. The only exception is a seed whose very scenario is frozen. That
+/// has a test of its own, for which the list of known failures says exactly which checkers may object.
 fn first_seeds(kind: Kind, count: u64) -> Vec<Record> {
     let seeds = (kind.first_seed()..kind.first_seed() + count).into_par_iter();
-    seeds.map(|seed| check_seed(seed).unwrap_or_else(|failure| panic!("{failure}")).1).collect()
+    let record = |seed| match check_seed(seed) {
+        Ok((_, record)) => Some(record),
+        Err(_) if frozen::contains(&draw(seed)).unwrap() => None,
+        Err(failure) => panic!("{failure}"),
+    };
+    seeds.filter_map(record).collect()
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 use etg_core::planner::{IndexRequest, Stop};
 use etg_core::{Block, ErrorSpans, Format, Interval, Item, MalformedLine, Rules};
 use futures::StreamExt;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
@@ -25,7 +26,7 @@ const GIANT_ITEM_BYTES_MIN: usize = 2 << 20;
 type Turn<'a> = (MutexGuard<'a, Vec<u8>>, SemaphorePermit<'a>);
 
 /// How a [`BlockReader`] may spend memory.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReaderLimits {
     /// How many requests may be reading from the source at once. Each takes a few megabytes.
     pub readers: usize,

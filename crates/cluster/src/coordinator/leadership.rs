@@ -9,13 +9,16 @@
 //!   that returns finds a healthy leader, and stands by.
 //! - Two leaders that make no plans, as on idle streams, would never notice each other through the
 //!   store. So a leader also probes the others, and yields to one that has got further or comes first.
+//! - A leader that has slept may ask for records that a successor has since released. It then never gets
+//!   to write the plan that the store would refuse, and the successor may be dead by now. So while any of
+//!   its steps is failing, a leader also looks for a newer plan, and starts again from there.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use etg_core::WindowId;
-use etg_core::planner::Pace;
+use etg_core::planner::{Cause, Pace, Wait};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
@@ -144,20 +147,20 @@ impl Coordinator {
         }
     }
 
-    /// The other assemblers that answer a probe and are not stuck. Suspects are not waited for.
+    /// The other assemblers that answer a probe, and are neither stuck nor leaving. Suspects are not waited for.
     async fn healthy_others(&self) -> Vec<(usize, Health)> {
         let others = (0..self.assemblers.count())
             .filter(|&it| it != self.id && !self.assemblers.is_suspect(it));
         let probe = |other| async move { Some((other, self.assemblers.probe(other).await?)) };
         let answers = join_all(others.map(probe)).await;
-        answers.into_iter().flatten().filter(|(_, health)| !health.is_stuck).collect()
+        answers.into_iter().flatten().filter(|(_, health)| health.is_fit()).collect()
     }
 
     /// Returns when `leader` no longer plans, or cannot.
     async fn follow(&self, leader: usize) {
         loop {
             _ = timeout(PROBE_INTERVAL, self.assembler.peer_leaves.notified()).await;
-            match self.assemblers.probe(leader).await.filter(|health| !health.is_stuck) {
+            match self.assemblers.probe(leader).await.filter(Health::is_fit) {
                 Some(Health { planning: Some(_), .. }) => {}
                 Some(_) => return,
                 None => return self.assemblers.suspect(leader, "it is silent, stuck or leaving"),
@@ -175,6 +178,24 @@ impl Coordinator {
             let others = self.healthy_others().await;
             let own_claim = claim(self.id, self.assembler.health());
             if others.into_iter().any(|(id, health)| claim(id, health) > own_claim) {
+                return;
+            }
+        }
+    }
+
+    /// Returns once a step of this leader is failing, and the store has a plan that it did not make.
+    async fn await_newer_plan(&self) {
+        let is_failing = |wait: &Wait| {
+            wait.failure.as_ref().is_some_and(|it| it.cause != Cause::OpenTransaction)
+        };
+        loop {
+            sleep(RIVAL_PROBE_INTERVAL).await;
+            // An outage of the store is reported by the steps that it delays.
+            if self.assembler.progress().is_some_and(|it| it.waits.iter().any(is_failing))
+                && let Ok(Some(latest)) = self.assembler.store.latest_plan().await
+                && let Some(Some(planner)) = &*self.assembler.leadership.lock().unwrap()
+                && latest.window >= planner.next_window()
+            {
                 return;
             }
         }
@@ -206,6 +227,7 @@ impl Coordinator {
             biased;
             result = driver.run(self.pace, &mut known, |failure| self.warn(&failure.reason)) => result,
             () = self.await_rival() => Ok(Outcome::Overtaken),
+            () = self.await_newer_plan() => Ok(Outcome::Overtaken),
             never = self.retainer.run(&self.assembler.store) => match never {},
             never = delete_merged_indexes(&self.assembler) => match never {},
             never = WaitLog::default().run(&self.assembler) => match never {},

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use etg_core::{Plan, WindowId};
 use etg_store::{LowWatermark, Store, StoreError, StoredPlan};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
@@ -20,7 +21,7 @@ const MERGED_INDEXES_INTERVAL: Duration = Duration::from_secs(30);
 const STEP_DIVISOR: u32 = 32;
 
 /// How much of the output to keep. The default is all of it.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Retention {
     /// A window may go once it has been finished for this long.
     pub age: Option<Duration>,

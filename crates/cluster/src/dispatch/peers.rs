@@ -390,7 +390,7 @@ impl Peers {
     }
 
     async fn recover_if_healthy(&self, node: usize) {
-        if self.probe(node).await.is_some_and(|health| !health.is_stuck) {
+        if self.probe(node).await.is_some_and(|health| health.is_fit()) {
             info!(role = self.role, peer = node, "{} {node} is back", self.role);
             let state = &mut self.states.lock().unwrap()[node];
             (state.is_suspect, state.since) = (false, Instant::now());

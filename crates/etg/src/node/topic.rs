@@ -28,7 +28,7 @@ pub async fn publish(assembler: &Assembler, client: Option<&Client>, group: &str
     loop {
         sleep(PUBLISH_INTERVAL).await;
         // A stuck leader may have been replaced, and would set the offsets back.
-        let Some(progress) = assembler.progress().filter(|_| !assembler.health().is_stuck) else {
+        let Some(progress) = assembler.progress().filter(|_| assembler.health().is_fit()) else {
             continue;
         };
         let offsets =

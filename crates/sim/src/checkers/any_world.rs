@@ -3,7 +3,7 @@
 use etg_core::{Doubt, Format};
 use etg_reference::{Expected, Rules};
 
-use super::violation::{Violation, ensure, first_violation};
+use super::violation::{Violation, ensure, judge};
 use crate::fault::Fault;
 use crate::record::Record;
 use crate::runtime::{HALTS_MAX, STANDSTILL_MAX};
@@ -17,9 +17,9 @@ struct Evidence<'a> {
 /// The checks of the nodes and the store, which come before those of the output.
 pub fn check_safety(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     if let Some((checker, detail)) = record.deletions.offences.first().cloned() {
-        return Err(Violation { checker, detail });
+        return Err(Violation::new(checker, detail));
     }
-    first_violation(
+    judge(
         &[
             ("no_panic", no_panic),
             ("objects_never_change", objects_never_change),
@@ -34,15 +34,15 @@ pub fn check_safety(scenario: &Scenario, record: &Record) -> Result<(), Violatio
 
 /// The checks that the work got done.
 pub fn check_liveness(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
-    first_violation(
+    judge(
         &[("progress_after_faults", progress_after_faults), ("slow_reader_ends", slow_reader_ends)],
         &Evidence { scenario, record },
     )
 }
 
-/// The remaining checks, for a run whose output has passed as lines.
+/// The remaining checks, which matter least if the output is wrong as lines.
 pub fn check_rest(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
-    first_violation(
+    judge(
         &[
             ("otlp_reference_agrees", otlp_reference_agrees),
             ("parts_are_reproducible", parts_are_reproducible),

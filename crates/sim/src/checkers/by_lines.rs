@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use etg_reference::{Expected, Flaw, Report, Rules};
 
-use super::violation::{Violation, ensure, first_violation};
+use super::violation::{Violation, ensure, judge};
 use crate::record::Record;
 use crate::scenario::Scenario;
 
@@ -24,7 +24,7 @@ impl<'a> Evidence<'a> {
 
     /// The checks that nothing wrong was output.
     pub fn check_safety(&self) -> Result<(), Violation> {
-        first_violation(
+        judge(
             &[
                 ("only_error_traces", |evidence: &Self| evidence.has_no(&[Flaw::Healthy])),
                 ("at_most_once", |evidence| evidence.has_no(&[Flaw::Repeated])),
@@ -37,7 +37,7 @@ impl<'a> Evidence<'a> {
 
     /// The checks that all was output, and in time.
     pub fn check_liveness(&self) -> Result<(), Violation> {
-        first_violation(
+        judge(
             &[
                 ("every_error_trace", every_error_trace),
                 ("wait_is_bounded", wait_is_bounded),

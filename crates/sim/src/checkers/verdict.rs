@@ -2,28 +2,25 @@
 
 use std::time::Duration;
 
-use super::violation::Violation;
+use super::violation::{Violation, combine};
 use super::{any_world, by_lines, by_time, held};
 use crate::record::Record;
 use crate::scenario::Scenario;
 
-/// The first promise that the run broke, if any. Safety is checked first, so that a failure is named
-/// for its cause and not for the standstill that follows from it.
+/// The promises that the run broke, if any. Safety is checked first, so that a failure is named for
+/// its cause and not for the standstill that follows from it.
 pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
-    any_world::check_safety(scenario, record)?;
-    if scenario.world.sdk_traffic.is_some() {
-        any_world::check_liveness(scenario, record)?;
-        held::check(scenario, record)?;
+    let liveness = any_world::check_liveness(scenario, record);
+    let output = if scenario.world.sdk_traffic.is_some() {
+        combine([liveness, held::check(scenario, record)])
     } else if let Some(timing) = &scenario.world.timing {
-        any_world::check_liveness(scenario, record)?;
-        by_time::check(scenario, timing, record)?;
+        combine([liveness, by_time::check(scenario, timing, record)])
     } else {
         let evidence = by_lines::Evidence::new(scenario, record);
-        evidence.check_safety()?;
-        any_world::check_liveness(scenario, record)?;
-        evidence.check_liveness()?;
-    }
-    any_world::check_rest(scenario, record)
+        combine([evidence.check_safety(), liveness, evidence.check_liveness()])
+    };
+    let safety = any_world::check_safety(scenario, record);
+    combine([safety, output, any_world::check_rest(scenario, record)])
 }
 
 /// The longest that any trace waited after its last span, not counting what the producers are to blame for.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use etg_core::Offset;
 use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 
 use crate::random::chance;
 
@@ -18,7 +19,7 @@ const BATCH_HEADER_BYTES: usize = 8;
 const ABORTED_RECORD_BYTES: usize = 30;
 
 /// A producer's transaction on one partition.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Transaction {
     /// From its first write until its marker.
     pub during: Range<Duration>,
@@ -38,7 +39,7 @@ pub struct Batching {
 }
 
 /// The unit in which a broker stores and sends records.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Batch {
     pub offsets: Range<Offset>,
     pub appended_at: Duration,
@@ -50,7 +51,7 @@ pub struct Batch {
 }
 
 /// The whole life of one partition.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Partition {
     pub start_offset: Offset,
     pub batches: Vec<Batch>,

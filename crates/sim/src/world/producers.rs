@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use etg_core::{Bounds, Format};
+use serde::{Deserialize, Serialize};
 
 use super::otlp::{is_malformed, resource_of};
 use super::partition::Transaction;
@@ -12,8 +13,18 @@ use super::promise::FailingTrace;
 use super::sdk::SdkTraffic;
 use super::stream::Stream;
 
+type Extents = BTreeMap<Vec<u8>, (u64, u64)>;
+
+// The keys of a map in JSON must be text.
+serde_with::serde_conv!(
+    Pairs,
+    Extents,
+    |map: &Extents| Vec::from_iter(map.clone()),
+    |pairs: Vec<_>| Ok::<_, std::convert::Infallible>(Extents::from_iter(pairs))
+);
+
 /// What the producers do.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct World {
     /// The reach and the lookback.
     pub bounds: Bounds,
@@ -21,7 +32,8 @@ pub struct World {
     pub format: Format,
     pub(crate) streams: Vec<Stream>,
     /// The lowest and the highest position of each trace. Only where there is no `timing`.
-    pub(crate) traces: BTreeMap<Vec<u8>, (u64, u64)>,
+    #[serde(with = "Pairs")]
+    pub(crate) traces: Extents,
     /// Only where there is a reach in time or a lookback.
     pub(crate) timing: Option<Timing>,
     /// Only where the store holds traces. These then take the place of the traces in `timing`.
@@ -29,7 +41,7 @@ pub struct World {
 }
 
 /// When spans and streams come to exist, for a world in which that matters.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Timing {
     /// When each stream is added. Only a topic has any that are added after the start.
     pub added_at: Vec<Duration>,
@@ -38,7 +50,7 @@ pub struct Timing {
 }
 
 /// A time in which one stream can be neither written nor read. Its producers retry afterwards.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outage {
     pub stream: usize,
     pub during: Range<Duration>,

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use etg_core::Distance;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Span {
     /// No two are alike. Without its newline.
     pub line: String,
@@ -15,7 +16,7 @@ pub struct Span {
     pub entered: Duration,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FailingTrace {
     pub id: String,
     /// In the order of the output.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use etg_core::{Bounds, Format, Hold, Settings};
 use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 
 use super::stream::{Lines, Stream};
 
@@ -16,7 +17,7 @@ const SILENT_PEER: &str = "bank";
 const SPANS_PER_RECORD_MAX: usize = 8;
 
 /// What a span stands for in its trace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     /// The handling of a call.
     Server,
@@ -33,14 +34,14 @@ pub enum Role {
 }
 
 /// The entry of a span, or of a copy of it, into a stream.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Arrival {
     pub stream: usize,
     pub at: Duration,
 }
 
 /// One span. Traces and spans refer to each other by their places in their lists.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SdkSpan {
     pub(crate) role: Role,
     pub(crate) parent: Option<usize>,
@@ -58,7 +59,7 @@ pub struct SdkSpan {
 }
 
 /// All traces of a world whose store holds traces.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SdkTraffic {
     pub hold: Duration,
     pub traces: Vec<Vec<SdkSpan>>,
@@ -69,7 +70,7 @@ pub struct SdkTraffic {
 }
 
 /// An operator's request for other settings.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reconfiguration {
     pub at: Duration,
     pub bounds: Bounds,

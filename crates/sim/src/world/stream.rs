@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use etg_core::{Format, StreamEnd};
 use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 
 use super::otlp;
 use super::partition::{Batching, Partition, Transaction};
@@ -12,9 +13,10 @@ use super::partition::{Batching, Partition, Transaction};
 pub type Lines = Vec<String>;
 
 /// The whole life of one stream.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stream {
     /// All that it will hold, in the store's format.
+    #[serde(with = "Latin1")]
     pub bytes: Vec<u8>,
     /// The same spans as lines of text, by position.
     pub lines: Vec<Lines>,
@@ -26,6 +28,14 @@ pub struct Stream {
     /// Set if the stream is a Kafka partition and not a file.
     pub partition: Option<Partition>,
 }
+
+// As text, the bytes repeat the lines, and compress to next to nothing.
+serde_with::serde_conv!(
+    Latin1,
+    Vec<u8>,
+    |bytes: &[u8]| String::from_iter(bytes.iter().copied().map(char::from)),
+    |text: String| text.chars().map(u8::try_from).collect::<Result<_, _>>()
+);
 
 impl Stream {
     /// A file that will hold `records`. The caller has yet to say when.

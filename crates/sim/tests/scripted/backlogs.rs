@@ -31,6 +31,14 @@ fn later_errors_do_not_each_read_the_backlog_again() {
     backlog(8_000).lookback_seconds(30.0).trickle(0.5..40.0).reads_at_most(3.0).check();
 }
 
+/// The traffic that follows is as dense as ever, and the collectors cannot keep a lookback of it.
+#[test]
+fn a_backlog_that_steady_traffic_follows_is_fetched_at_most_three_times() {
+    let script = Script::topic(4).nodes(1, 2).small_collectors().reach_seconds(5.0);
+    let script = script.lookback_seconds(30.0).one_trace_fails_in(2).backlog(2_000);
+    script.traffic(0.0..40.0).reads_at_most(3.0).check();
+}
+
 /// Each window would read only the excess again, but there are dozens of windows in a lookback.
 #[test]
 fn nor_is_a_backlog_read_again_that_is_only_a_little_too_large_for_the_collectors() {
@@ -69,9 +77,15 @@ fn a_backlog_with_a_reach_in_lines_is_output_window_by_window() {
 #[test]
 fn a_backlog_of_many_cuts_keeps_its_times() {
     let script = Script::files(2).reach_seconds(5.0).layout(|it| it.pace.window_spans_max = 10);
-    let starts = (0..400).map(|number| 0.4 * f64::from(number));
-    let script = starts.fold(script, |script, at| script.trace(&[span(0, at), error(1, at + 5.0)]));
-    let record = script.fault(2.0..160.0, store_away()).check();
+    let with_traces = |count: u32| {
+        let starts = (0..count).map(|number| 0.4 * f64::from(number));
+        starts.fold(script.clone(), |script, at| script.trace(&[span(0, at), error(1, at + 5.0)]))
+    };
+    let record = with_traces(750).fault(2.0..320.0, store_away()).check();
+    assert!(record.last_output_at() < seconds(325.0), "{:?}", record.last_output_at());
+
+    // Here the traffic lasts until the store is back, so the last traces rightly wait for the reach.
+    let record = with_traces(400).fault(2.0..160.0, store_away()).check();
     let read = record.progress.iter().rfind(|&&(at, _)| at < seconds(164.0)).unwrap().1;
     assert!(read > record.output.len() / 10 * 9, "{read} of {} bytes", record.output.len());
 }

@@ -79,6 +79,17 @@ fn a_part_that_takes_long_is_not_made_twice() {
     assert_eq!(record.calls_of(CallKind::Assemble, 0.0..60.0).count(), parts as usize);
 }
 
+/// The network repeats each call, and the copies queue up behind the part that they ask for.
+#[test]
+fn a_part_that_is_asked_for_again_is_not_made_again() {
+    let script = Script::files(1).nodes(1, 1).one_trace_fails_in(1).backlog(4_000).layout(|it| {
+        (it.collectors[0].reply_bytes, it.assemblers[0].parts) = (1, 1);
+    });
+    let record = script.fault(.., Duplication(100)).check();
+    assert!(record.last_output_at() > seconds(4.0), "the part is made too quickly for this test");
+    assert_eq!(record.lost_races, [""; 0]);
+}
+
 /// When all nodes are slow, handing work to another only makes more work.
 #[test]
 fn overload_makes_no_node_a_suspect_once_the_latency_is_known() {
@@ -114,6 +125,10 @@ fn an_assembler_that_is_cut_off_does_not_call_every_collector() {
 
 #[test]
 fn several_silent_collectors_in_a_row_are_passed_quickly() {
+    let script = Script::files(1).nodes(4, 1).traffic(0.0..8.0);
+    let script = (0..3).fold(script, |it, number| it.fault(3.0.., Pause(Collector(number))));
+    script.waits_at_most(1.5).check();
+
     let script = Script::files(1).nodes(4, 1).traffic(0.0..4.0);
     let script = (0..4).fold(script, |it, number| it.fault(..1.0, Pause(Collector(number))));
     assert_eq!(script.check().calls_of(CallKind::Ends, 0.0..0.8).count(), 4);

@@ -59,6 +59,10 @@ fn a_quiet_topic_survives_ordinary_retention_and_a_restart() {
 /// It wakes up and asks for records that its successor has long released.
 #[test]
 fn a_leader_that_has_fallen_behind_does_not_halt_on_released_records() {
+    let script = topic().reach_seconds(1.0).traffic(0.0..15.0).deletes_released_records();
+    assert!(script.fault(3.0..12.0, Pause(Assembler(0))).check().offsets_released > 0);
+
+    // Here it cannot hear of its successor first.
     let record = topic()
         .reach_seconds(1.0)
         .traffic(5.0..15.0)

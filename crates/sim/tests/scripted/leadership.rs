@@ -5,7 +5,7 @@ use std::time::Duration;
 use etg_cluster::protocol::Answer;
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{CallKind, Host, Script, Step, Trap, seconds};
+use etg_sim::{CallKind, Host, Moment, Script, Step, Trap, error, seconds};
 
 const LEADER: Host = Assembler(0);
 
@@ -21,6 +21,7 @@ fn collectors(numbers: std::ops::Range<usize>) -> Vec<Host> {
 fn the_first_standby_alone_takes_over_from_a_silent_leader() {
     let record = busy().nodes(3, 4).fault(3.0.., Vanish(LEADER)).waits_at_most(1.5).check();
     assert!(record.calls_of(CallKind::Ends, 3.0..11.0).all(|call| call.from == Assembler(1)));
+    assert_eq!(record.leader_ids(), [0, 1]);
 }
 
 #[test]
@@ -104,6 +105,23 @@ fn a_leader_that_shuts_down_hands_over_at_once() {
 
 #[test]
 fn an_assembler_that_shuts_down_finishes_its_part() {
+    let fault_at = |moment: &Moment| {
+        matches!(moment.step, Step::Hears(_, Answer::Spans(_))).then_some(Shutdown(moment.host))
+    };
+    let record = Script::files(1)
+        .reach_seconds(1.0)
+        .trace(&[error(0, 0.5)])
+        .layout(|layout| layout.assemblers.truncate(2))
+        .trap(Trap { fault_at, skip: 0, lasts: None })
+        .fault(.., StoreSlow(vec![Assembler(0), Assembler(1)], seconds(0.05)))
+        .layout(|layout| layout.assemblers.iter_mut().for_each(|limits| limits.page_bytes = 1))
+        .check();
+    assert!(record.trap_has_sprung);
+    assert_eq!(record.calls_of(CallKind::Assemble, 0.0..20.0).count(), 1);
+}
+
+#[test]
+fn a_standby_that_shuts_down_is_no_suspect_while_it_finishes_its_part() {
     let shutdown_in_a_part = Trap {
         fault_at: |moment| {
             let is_pulling = matches!(moment.step, Step::Hears(_, Answer::Spans(_)));

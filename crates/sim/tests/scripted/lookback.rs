@@ -2,8 +2,8 @@
 
 use etg_core::Format;
 use etg_sim::Fault::*;
-use etg_sim::Host::Collector;
-use etg_sim::{Script, error, span};
+use etg_sim::Host::{Assembler, Collector};
+use etg_sim::{Script, error, seconds, span};
 
 /// Two minutes of traffic. The first trace has a span long before its error, and the second a span
 /// and another error long after it.
@@ -42,6 +42,24 @@ fn a_stand_in_reads_only_the_pieces_of_old_blocks_that_have_wanted_spans() {
         let read_again = record.bytes_read - record.plans.last().unwrap().streams[0].totals.bytes;
         assert!(read_again < 4 * (150 << 10), "{read_again} bytes of {format:?}");
     }
+}
+
+/// Each trace fails, and the assembler can keep only the newest few plans.
+fn errors_beyond_the_plan_cache(seconds_of_traffic: f64) -> Script {
+    let script = Script::files(1).nodes(2, 1).reach_seconds(1.0).lookback_seconds(300.0);
+    let script = script.layout(|layout| layout.assemblers[0].plan_cache_bytes = 1_000);
+    let script = script.one_trace_fails_in(1).traffic(0.0..seconds_of_traffic);
+    script.fault(.., StoreSlow(vec![Assembler(0)], seconds(0.04)))
+}
+
+#[test]
+fn plans_that_exceed_the_cache_are_read_several_at_a_time() {
+    errors_beyond_the_plan_cache(30.0).waits_at_most(10.0).check();
+}
+
+#[test]
+fn a_long_burst_on_a_bucket_does_not_fall_ever_further_behind() {
+    errors_beyond_the_plan_cache(290.0).waits_at_most(10.0).check();
 }
 
 #[test]

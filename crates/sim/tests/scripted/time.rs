@@ -32,6 +32,7 @@ fn spans_that_are_the_whole_reach_apart_come_out_together() {
 #[test]
 fn a_cut_that_takes_long_cuts_no_trace_short() {
     let script = with_tight_traces(Script::topic(2).reach_seconds(5.0));
+    script.clone().fault(.., BrokerSlow(1, seconds(0.8))).check();
     for during in [0.0..3.0, 5.5..9.0, 0.0..9.0] {
         script.clone().fault(during.clone(), BrokerSlow(0, seconds(0.8))).check();
         script.clone().fault(during, BrokerSlow(1, seconds(0.8))).check();
@@ -68,8 +69,10 @@ fn an_error_that_is_retried_after_an_outage_finds_its_earlier_spans() {
 #[test]
 fn an_outage_does_not_use_up_the_lookback() {
     let script = five_seconds().lookback_seconds(15.0).outage(1, 8.0..60.0);
-    let record = script.trace(&[error(0, 1.0), span(1, 12.0).retried_at(61.0)]).check();
-    assert_eq!(record.counts.late_spans, 1);
+    for script in [script.clone().trickle(60.0..70.0), script] {
+        let record = script.trace(&[error(0, 1.0), span(1, 12.0).retried_at(61.0)]).check();
+        assert_eq!(record.counts.late_spans, 1);
+    }
 }
 
 #[test]

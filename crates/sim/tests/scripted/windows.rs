@@ -148,6 +148,11 @@ fn writes_whose_outcome_is_unknown_lose_nothing() {
 /// The leader sleeps until retention has deleted the window that it was about to plan.
 #[test]
 fn a_plan_that_is_created_again_after_retention_does_not_count() {
+    let script = with_short_retention(Script::files(2).traffic(0.0..12.0));
+    let script = script.fault(2.0..8.0, Pause(Assembler(0))).fault(9.0..10.0, Pause(Assembler(2)));
+    assert!(script.check().deletions.plans_recreated > 0);
+
+    // Here it cannot hear of its successor, and hardly any window has a part.
     let record =
         with_short_retention(Script::files(2).one_trace_fails_in(1_000).traffic(0.0..12.0))
             .fault(2.0..8.0, Pause(Assembler(0)))
@@ -166,6 +171,9 @@ fn a_block_with_more_error_spans_than_the_planner_has_memory_for_is_indexed() {
 fn retention_keeps_a_window_whose_part_is_slow_to_come() {
     let script = with_short_retention(Script::files(2).one_trace_fails_in(1).traffic(0.0..8.0));
     let script = script.nodes(3, 2).layout(|layout| layout.retention.interval = seconds(1.0));
+    for at in [2.4, 2.6, 2.8] {
+        script.clone().fault(at.., Pause(Assembler(1))).check();
+    }
     let script = script.layout(|layout| layout.assemblers[1].page_bytes = 1);
     script.fault(2.0..6.0, StoreSlow(vec![Assembler(1)], seconds(0.3))).check();
 }

@@ -1,0 +1,47 @@
+//! Seeds that have failed, as the scenarios that they stood for at the time.
+
+use etg_sim::{Kind, check_frozen, draw, frozen, run};
+
+/// Makes a test of each frozen scenario.
+macro_rules! frozen {
+    ($($name:ident),* $(,)?) => {
+        const NAMES: &[&str] = &[$(stringify!($name)),*];
+        $(
+            #[test]
+            fn $name() {
+                check_frozen(stringify!($name)).unwrap_or_else(|failure| panic!("{failure}"));
+            }
+        )*
+    };
+}
+
+frozen! {
+    // A leader is lost while a Kafka transaction hides records that only it knows the times of.
+    leader_is_lost_between_two_transactions,
+    leader_is_lost_while_a_held_trace_is_hidden,
+    leader_loses_the_store_during_a_transaction,
+    // A broker takes 2.5 to 3 s for each request, so that some calls to collectors run out of time.
+    one_slow_broker,
+    slow_broker_with_held_traces,
+    two_slow_brokers,
+    // Its successor has released the records that it asks for, and has died.
+    leader_wakes_up_alone,
+    // Replies are tiny, and the record is read again for each of them.
+    record_larger_than_the_caches,
+}
+
+#[test]
+fn every_frozen_scenario_has_a_test() {
+    let mut names = NAMES.to_vec();
+    names.sort_unstable();
+    assert_eq!(frozen::names().unwrap(), names);
+}
+
+#[test]
+fn freezing_leaves_out_nothing_that_decides_a_run() {
+    for seed in Kind::ALL.into_iter().flat_map(|kind| (kind.first_seed()..).take(10)) {
+        let scenario = draw(seed);
+        let copy = serde_json::from_slice(&serde_json::to_vec(&scenario).unwrap()).unwrap();
+        assert!(run(&scenario) == run(&copy), "seed {seed}");
+    }
+}
