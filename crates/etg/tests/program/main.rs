@@ -24,6 +24,7 @@ mod nodes;
 mod otlp;
 mod query;
 mod receiver;
+mod receiver_faults;
 mod reconfigure;
 mod refusals;
 mod request_log;

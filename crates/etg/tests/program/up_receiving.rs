@@ -21,7 +21,7 @@ const TRACES_PER_REQUEST: u64 = 50;
 const SPAN_NUMBERS: [u64; 2] = [1, 2];
 
 /// One of the two requests of a batch of traces. Only the batch's first trace fails.
-fn request(batch: u64, span_number: u64) -> Vec<u8> {
+pub fn request(batch: u64, span_number: u64) -> Vec<u8> {
     let span = |trace: u64| Span {
         trace_id: [(batch + 1).to_be_bytes(), trace.to_be_bytes()].concat(),
         span_id: span_number.to_be_bytes().into(),
@@ -39,14 +39,14 @@ fn request(batch: u64, span_number: u64) -> Vec<u8> {
 }
 
 /// Sends `body` until it is acknowledged.
-fn deliver(agent: &ureq::Agent, address: &str, body: &[u8]) {
+pub fn deliver(agent: &ureq::Agent, address: &str, body: &[u8]) {
     wait_for("an acknowledgement", || {
         let post = agent.post(format!("http://{address}/v1/traces"));
         post.content_type("application/x-protobuf").send(body).ok()?.body_mut().read_to_vec().ok()
     });
 }
 
-fn agent() -> ureq::Agent {
+pub fn agent() -> ureq::Agent {
     let timeout = Some(Duration::from_secs(10));
     ureq::Agent::config_builder().proxy(None).timeout_global(timeout).build().into()
 }
@@ -93,19 +93,19 @@ impl Load {
 }
 
 /// Starts `etg up`, and waits until its nodes listen.
-fn up(world: &World, flags: &str) -> Process {
+pub fn up(world: &World, flags: &str) -> Process {
     _ = std::fs::remove_dir_all(world.path("run"));
     let mut up = world.etg(&format!("up --store store --run-dir run --reach-time 1s {flags}"));
     up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
     up
 }
 
-fn receivers(world: &World) -> Vec<Node> {
+pub fn receivers(world: &World) -> Vec<Node> {
     world.nodes().into_iter().filter(|node| node.role == RECEIVER).collect()
 }
 
 /// For each trace or late record that `etg cat` prints with `flags`: its batch, and its spans' numbers.
-fn printed(world: &World, flags: &str) -> Vec<(u64, Vec<u64>)> {
+pub fn printed(world: &World, flags: &str) -> Vec<(u64, Vec<u64>)> {
     let output = world.etg(&format!("cat --format otlp-json {flags}")).succeeds().stdout();
     let number = |bytes: &[u8]| u64::from_be_bytes(bytes.try_into().unwrap());
     let parse = |line: &str| {
@@ -121,7 +121,7 @@ fn printed(world: &World, flags: &str) -> Vec<(u64, Vec<u64>)> {
 
 /// Waits for the failing traces of the first `batches` batches, and checks that each comes out once,
 /// with each of its spans once. A trace's error is sent last, so none has a reason for a late record.
-fn assert_exactly_once(world: &World, up: &mut Process, batches: u64) {
+pub fn assert_exactly_once(world: &World, up: &mut Process, batches: u64) {
     let distinct = |traces: &[(u64, _)]| BTreeSet::from_iter(traces.iter().map(|it| it.0)).len();
     up.runs_until("every trace", || distinct(&printed(world, "--store store")) as u64 >= batches);
     let traces = printed(world, "--store store");

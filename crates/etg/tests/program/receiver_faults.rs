@@ -1,0 +1,132 @@
+//! A receiver's fault delays traces and does not cut them short.
+//!
+//! In each test a trace's error is acknowledged, a receiver fails, and the trace's other span is delivered
+//! many reaches later, as by a sender that had to wait and retry.
+
+use std::fs;
+
+use etg_harness::Signal;
+
+use crate::harness::{Node, Process, World, http_get, linger, wait_for};
+use crate::up_receiving::{agent, assert_exactly_once, deliver, receivers, request, up};
+
+const ONE_RECEIVER: &str = "--listen-otlp 127.0.0.1:0 --lookback 12s --hold 2s";
+const TWO_RECEIVERS: &str = "--listen-otlp 127.0.0.1:0 --listen-otlp 127.0.0.1:0 --no-restart";
+
+fn send_error(receiver: &Node) {
+    deliver(&agent(), &receiver.addr, &request(0, 2));
+}
+
+fn send_other_span(receiver: &Node) {
+    deliver(&agent(), &receiver.addr, &request(0, 1));
+}
+
+fn is_ready(receiver: &Node) -> bool {
+    http_get(&receiver.metrics, "/readyz").is_some_and(|(status, _)| status == 200)
+}
+
+/// Starts `etg up`, and returns its receivers once they are ready.
+fn start<const COUNT: usize>(world: &World, flags: &str) -> (Process, [Node; COUNT]) {
+    let mut up = up(world, flags);
+    let receivers = receivers(world);
+    up.runs_until("readiness", || receivers.iter().all(is_ready));
+    (up, receivers.try_into().unwrap())
+}
+
+/// Checks that the trace comes out whole, and returns whether it is marked for the outage.
+fn comes_out_whole(world: &World, up: &mut Process) -> bool {
+    assert_exactly_once(world, up, 1);
+    world.etg("cat --store store").succeeds().stderr().contains("a receiver was unavailable")
+}
+
+/// Whether some receiver has told the leader that it stopped in good order.
+fn has_reported_stop(world: &World) -> bool {
+    let mut reports = fs::read_dir(world.path("store/log/receivers")).unwrap().flatten();
+    reports.any(|report| report.file_name().to_string_lossy().contains("-stopped-"))
+}
+
+#[test]
+fn a_span_that_is_retried_at_another_receiver_after_a_timeout_is_waited_for() {
+    for signal in [Signal::STOP, Signal::KILL] {
+        let world = World::new(0);
+        let (mut up, [failing, other]) = start(&world, TWO_RECEIVERS);
+        failing.signal(signal);
+        send_error(&other);
+        linger(10);
+        send_other_span(&other);
+        assert!(comes_out_whole(&world, &mut up), "an SDK would have dropped that span");
+    }
+}
+
+#[test]
+fn traces_wait_for_as_long_as_no_receiver_is_accepting() {
+    let world = World::new(0);
+    let (mut up, [receiver]) = start(&world, ONE_RECEIVER);
+    send_error(&receiver);
+    receiver.signal(Signal::STOP);
+    linger(40);
+    receiver.signal(Signal::CONT);
+    linger(3);
+    send_other_span(&receiver);
+    assert!(comes_out_whole(&world, &mut up));
+}
+
+#[test]
+fn a_pause_of_everything_uses_up_neither_the_reach_nor_the_lookback() {
+    let world = World::new(0);
+    let (mut up, [receiver]) = start(&world, ONE_RECEIVER);
+    send_error(&receiver);
+    world.nodes().iter().for_each(|node| node.signal(Signal::STOP));
+    linger(40);
+    world.nodes().iter().for_each(|node| node.signal(Signal::CONT));
+    linger(3);
+    send_other_span(&receiver);
+    assert!(comes_out_whole(&world, &mut up));
+}
+
+#[test]
+fn a_receiver_without_its_log_refuses_and_is_not_ready_until_the_log_is_back() {
+    let world = World::new(0);
+    let (mut up, [receiver]) = start(&world, &format!("{ONE_RECEIVER} --streams requests"));
+    send_error(&receiver);
+    fs::rename(world.path("requests"), world.path("elsewhere")).unwrap();
+    // It finds out by itself, before any request comes.
+    up.runs_until("the receiver not to be ready", || !is_ready(&receiver));
+    let post = agent().post(format!("http://{}/v1/traces", receiver.addr));
+    let answer = post.content_type("application/x-protobuf").send(&request(0, 1));
+    assert!(matches!(answer, Err(ureq::Error::StatusCode(503))), "{answer:?}");
+    linger(8);
+
+    fs::rename(world.path("elsewhere"), world.path("requests")).unwrap();
+    up.runs_until("readiness", || is_ready(&receiver));
+    linger(3);
+    send_other_span(&receiver);
+    assert!(comes_out_whole(&world, &mut up));
+}
+
+#[test]
+fn a_receiver_that_drains_begins_no_outage() {
+    let world = World::new(0);
+    let (mut up, [draining, other]) = start(&world, TWO_RECEIVERS);
+    send_other_span(&draining);
+    draining.signal(Signal::TERM);
+    wait_for("the receiver to stop", || (!draining.is_alive()).then_some(()));
+    assert!(has_reported_stop(&world));
+    send_error(&other);
+    assert!(!comes_out_whole(&world, &mut up));
+}
+
+#[test]
+fn stopping_the_whole_cluster_drains_its_receivers() {
+    for signal in [Signal::TERM, Signal::INT] {
+        let world = World::new(0);
+        let (mut up, [receiver]) = start(&world, ONE_RECEIVER);
+        // Ctrl-C reaches all processes at once.
+        if signal == Signal::INT {
+            receiver.signal(signal);
+        }
+        up.signal(signal);
+        up.exits();
+        assert!(has_reported_stop(&world));
+    }
+}
