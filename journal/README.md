@@ -48,6 +48,7 @@ was doing other work too. Every answer was right.
 - [The OTLP receiver](receiver.md): it validates with the collectors' own decoders, and evicts slow senders rather than wait.
 - [`etg up` with no flags](laptop.md): defaults that depend on `--store`, what it takes when idle, and first figures for the receiver's CPU.
 - [The log of requests](segment-log.md): numbered segments that are created only if absent, with floors in the names of empty objects.
+- [A receiver's fault is an outage](receiver-outages.md): reports in the log, a clock that stands still, and when traces are marked.
 - [A bucket](bucket.md): its conditional write is tested at the start, and receipts keep a repair from changing a trace.
 - [Retention](retention.md): record a floor, then delete.
 - [Exporters](exporters.md): readers of the store with a bookmark, which for Kafka is in the same transaction.

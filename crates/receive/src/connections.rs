@@ -123,10 +123,7 @@ impl Table {
             staying.select_nth_unstable_by_key(excess, |(_, activity)| activity.last_active);
             staying.truncate(excess);
         }
-        for (connection, _) in &staying {
-            connection.activity.lock().unwrap().is_evicted = true;
-            connection.evicted.notify_one();
-        }
+        staying.iter().for_each(|(connection, _)| connection.evict());
         staying.len()
     }
 }
@@ -143,7 +140,13 @@ impl Connection {
         Self { activity: Mutex::new(activity), evicted: Notify::new() }
     }
 
-    /// Returns when the connection has to close, to make room for another.
+    /// Asks the connection to close, once it has answered the requests that it has begun.
+    pub fn evict(&self) {
+        self.activity.lock().unwrap().is_evicted = true;
+        self.evicted.notify_one();
+    }
+
+    /// Returns when the connection has to close.
     pub async fn evicted(&self) {
         self.evicted.notified().await;
     }

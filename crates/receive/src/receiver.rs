@@ -99,6 +99,10 @@ impl Receiver {
                     if refusal == Refusal::Overloaded && connection.is_proven() {
                         self.appender.count_refusal();
                     }
+                    // A load balancer moves a sender to another receiver only when it connects again.
+                    if matches!(refusal, Refusal::LogUnavailable { .. }) {
+                        connection.evict();
+                    }
                     self.metrics.refused(&refusal);
                     reply::refusal(protocol, &refusal)
                 }

@@ -58,10 +58,12 @@ spec:
             - {name: otlp-grpc, containerPort: 4317}
             - {name: otlp-http, containerPort: 4318}
             - {name: metrics, containerPort: 8888}
+          # A receiver that fails must get no new connections after 10 s, or traces may be cut short.
           readinessProbe:
             httpGet: {path: /readyz, port: metrics}
             periodSeconds: 2
             timeoutSeconds: 2
+            failureThreshold: 2
           livenessProbe:
             httpGet: {path: /healthz, port: metrics}
             periodSeconds: 10

@@ -4,6 +4,9 @@
 //! many reaches later, as by a sender that had to wait and retry.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
 
 use etg_harness::Signal;
 
@@ -92,9 +95,14 @@ fn a_receiver_without_its_log_refuses_and_is_not_ready_until_the_log_is_back() {
     fs::rename(world.path("requests"), world.path("elsewhere")).unwrap();
     // It finds out by itself, before any request comes.
     up.runs_until("the receiver not to be ready", || !is_ready(&receiver));
-    let post = agent().post(format!("http://{}/v1/traces", receiver.addr));
-    let answer = post.content_type("application/x-protobuf").send(&request(0, 1));
-    assert!(matches!(answer, Err(ureq::Error::StatusCode(503))), "{answer:?}");
+    let (mut socket, body) = (TcpStream::connect(&receiver.addr).unwrap(), request(0, 1));
+    let head = "POST /v1/traces HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/x-protobuf";
+    let head = format!("{head}\r\ncontent-length: {}\r\n\r\n", body.len());
+    socket.write_all(&[head.as_bytes(), &body].concat()).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let mut reply = Vec::new();
+    socket.read_to_end(&mut reply).expect("it should hang up, so that the sender goes elsewhere");
+    assert!(reply.starts_with(b"HTTP/1.1 503"), "{}", String::from_utf8_lossy(&reply));
     linger(8);
 
     fs::rename(world.path("elsewhere"), world.path("requests")).unwrap();
