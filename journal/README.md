@@ -55,6 +55,7 @@ was doing other work too. Every answer was right.
 - [The index](index.md): `etg query` keeps one SQLite file of its own, outside the store.
 - [Grouping](grouping.md): failures are grouped by the service and operation of the deepest error span.
 - [The page](page.md): the first screen takes no click, and the build needs no bundler.
+- [A status that sees both ends](status-of-both-ends.md): readers report through the store, a bad trace is set aside, and bounds count blocks.
 - [The oldest error](oldest-error.md): one number that rises whatever is wrong.
 
 ## Checking and measuring

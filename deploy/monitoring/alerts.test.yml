@@ -184,6 +184,57 @@ tests:
               summary: "Receivers refuse requests for good: too_large"
               runbook: docs/monitoring.md#etgreceiverrejecting
 
+  - name: receivers that are absent are reported, but not for a restart
+    interval: 10s
+    input_series:
+      - {series: 'etg_planning{job="etg", instance="a0"}', values: 1x30}
+      - {series: 'etg_receivers{job="etg", instance="a0", state="absent"}', values: 1 1 0x9 1x20}
+      - {series: 'etg_condition{job="etg", instance="a0", condition="no_receiver"}', values: 1 1 0x9 1x20}
+    alert_rule_test:
+      - {alertname: EtgReceiverAbsent, eval_time: 90s, exp_alerts: []}
+      - {alertname: EtgNoReceiver, eval_time: 90s, exp_alerts: []}
+      - alertname: EtgReceiverAbsent
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: etg, severity: ticket}
+            exp_annotations:
+              summary: A receiver is dead, paused or cut off from the log of requests
+              runbook: docs/monitoring.md#etgreceiverabsent
+      - alertname: EtgNoReceiver
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: etg, severity: page}
+            exp_annotations:
+              summary: No receiver is accepting spans
+              runbook: docs/monitoring.md#etgnoreceiver
+
+  - name: readers that fail, lag or lack traces are reported
+    interval: 10s
+    input_series:
+      - {series: 'etg_readers_failing{job="etg", instance="a0", kind="exporter"}', values: 1x30}
+      - {series: 'etg_readers_failing{job="etg", instance="a0", kind="index"}', values: 0x30}
+      - {series: 'etg_reader_lag_seconds{job="etg", instance="a0", kind="index"}', values: 0+10x30}
+      - {series: 'etg_readers_lacking_traces{job="etg", instance="a0", kind="exporter"}', values: 1x30}
+    alert_rule_test:
+      - alertname: EtgReaderFailing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: etg, kind: exporter, severity: page}
+            exp_annotations:
+              summary: Traces reach the store, but an exporter fails or is a minute behind
+              runbook: docs/monitoring.md#etgreaderfailing
+          - exp_labels: {job: etg, kind: index, severity: page}
+            exp_annotations:
+              summary: Traces reach the store, but an index fails or is a minute behind
+              runbook: docs/monitoring.md#etgreaderfailing
+      - alertname: EtgReaderLackingTraces
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: etg, kind: exporter, severity: ticket}
+            exp_annotations:
+              summary: An exporter has had to leave traces out
+              runbook: docs/monitoring.md#etgreaderlackingtraces
+
   - name: a certificate is reported a week before it expires
     interval: 10s
     input_series:

@@ -96,6 +96,37 @@ groups:
           summary: "Receivers tell senders to retry: {{ $labels.outcome }}"
           runbook: docs/monitoring.md#etgreceiverpushingback
 
+      - alert: EtgNoReceiver
+        expr: max by (job) (etg_condition{condition="no_receiver"} and on (job, instance) etg_planning == 1) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No receiver is accepting spans"
+          runbook: docs/monitoring.md#etgnoreceiver
+
+      - alert: EtgReceiverAbsent
+        expr: max by (job) (etg_receivers{state="absent"}) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A receiver is dead, paused or cut off from the log of requests"
+          runbook: docs/monitoring.md#etgreceiverabsent
+
+      - alert: EtgReaderFailing
+        expr: max by (job, kind) (etg_readers_failing) > 0 or max by (job, kind) (etg_reader_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Traces reach the store, but an {{ $labels.kind }} fails or is a minute behind"
+          runbook: docs/monitoring.md#etgreaderfailing
+
+      - alert: EtgReaderLackingTraces
+        expr: max by (job, kind) (etg_readers_lacking_traces) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "An {{ $labels.kind }} has had to leave traces out"
+          runbook: docs/monitoring.md#etgreaderlackingtraces
+
       - alert: EtgReceiverRejecting
         expr: sum by (job, outcome) (rate(etg_receiver_requests_total{outcome=~"malformed|too_.*|unsupported_.*|unauthenticated"}[5m])) > 0
         for: 10m

@@ -15,6 +15,7 @@ mod files;
 mod flags;
 mod log;
 mod node;
+mod reader_reports;
 mod terminal;
 mod usage;
 

@@ -9,6 +9,8 @@ use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, Tr
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
+use crate::Health;
+
 /// A batch is closed when it holds this many stored bytes, or has been filling for `BATCH_TIME`.
 const BATCH_BYTES: usize = 2 << 20;
 const BATCH_TIME: Duration = Duration::from_millis(200);
@@ -77,25 +79,36 @@ impl Batch {
 pub struct Follower {
     traces: Traces,
     encoder: Encoder,
-    has_caught_up: bool,
+    health: Health,
+    /// If the last batch had all that was available: when it was begun.
+    caught_up_at: Option<Instant>,
 }
 
 impl Follower {
     /// A trace whose stored size exceeds `piece_bytes` is returned in pieces.
-    pub fn new(store: &Store, manifest: &Manifest, from: Checkpoint, piece_bytes: usize) -> Self {
+    pub fn new(
+        store: &Store,
+        manifest: &Manifest,
+        from: Checkpoint,
+        piece_bytes: usize,
+        health: &Health,
+    ) -> Self {
         Self {
             traces: Traces::new(store.clone(), manifest.input, from)
                 .with_sections(Sections::All)
                 .with_piece_bytes(piece_bytes),
             encoder: Encoder::new(manifest.input, manifest.rules()),
-            has_caught_up: false,
+            health: health.clone(),
+            caught_up_at: None,
         }
     }
 
     /// Returns the traces that are available now. If the previous batch reached the end of the
     /// available output, this first sleeps for the poll interval.
     pub async fn next_batch(&mut self) -> Result<Batch, StoreError> {
-        if std::mem::take(&mut self.has_caught_up) {
+        // The caller has dealt with the last batch.
+        if let Some(time) = self.caught_up_at.take() {
+            self.health.set_caught_up(time);
             let waited = self.wait_before_polling().await;
             self.skip_if_expired(waited)?;
         }
@@ -111,6 +124,7 @@ impl Follower {
                     let (encoder, span_count) = (self.encoder.clone(), piece.items().count());
                     traces.push(ExportedTrace { id, piece, encoder, span_count });
                     if bytes >= BATCH_BYTES || started.elapsed() > BATCH_TIME {
+                        self.health.set_awaited(checkpoint.window);
                         return Ok(Batch { traces, checkpoint, is_last: false });
                     }
                     continue;
@@ -118,7 +132,8 @@ impl Follower {
                 NextTrace::Pending => false,
                 NextTrace::End => true,
             };
-            self.has_caught_up = true;
+            self.caught_up_at = Some(started);
+            self.health.set_awaited(self.traces.awaited().window);
             return Ok(Batch { traces, checkpoint: self.traces.awaited(), is_last });
         }
     }
@@ -132,6 +147,7 @@ impl Follower {
         if self.traces.awaited() == Checkpoint::default() {
             warn!("the export starts at window {low_watermark}, because {expired}");
         } else {
+            self.health.note_lost_traces();
             error!(
                 "traces are lost to this export: {expired} before they were sent; increase the retention"
             );

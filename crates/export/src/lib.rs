@@ -10,12 +10,16 @@
 //!
 //! Both retry for as long as the store or the target is unavailable, and return once the streams
 //! have ended and everything is sent. They use a few megabytes of memory, however large a trace is.
+//! Each keeps its [`Health`] up to date, which is what `etg status` shows of it.
 
 mod follower;
+mod health;
 pub mod kafka;
 pub mod otlp;
 
 use etg_store::StoreError;
+
+pub use self::health::Health;
 
 /// Why an exporter stopped. Its checkpoint is kept, and an operator has to act.
 #[derive(Debug, thiserror::Error)]

@@ -17,6 +17,12 @@ const TONES = {
   leaving: 'warn',
   unreadable: 'bad',
   unreachable: 'bad',
+  accepting: 'good',
+  current: 'good',
+  log_full: 'bad',
+  log_unavailable: 'bad',
+  absent: 'bad',
+  failing: 'bad',
 };
 
 const state = (name) => h(`span.badge.${TONES[name] ?? ''}`, name.replace('_', ' '));
@@ -66,6 +72,36 @@ function unansweredPeers(peers) {
       ['Peer that sent no span', 'If it never does, add', 'Recent traces'],
       peers.map(({ peer, flag, traces, example }) =>
         cells(peer, h('code', flag), h('a', { href: link(`/trace/${example}`) }, count(traces))),
+      ),
+    )
+  );
+}
+
+function receivers({ receivers }) {
+  return (
+    receivers.length > 0 &&
+    table(
+      ['Receiver', 'State', 'Requests refused', 'In fault', 'Up'],
+      receivers.map((receiver) =>
+        cells(
+          `receiver ${receiver.id}`,
+          state(receiver.state),
+          count(receiver.refused_requests),
+          seconds(receiver.fault_seconds),
+          age(receiver.uptime_seconds),
+        ),
+      ),
+    )
+  );
+}
+
+function readers({ readers }) {
+  return (
+    readers.length > 0 &&
+    table(
+      ['Reader', 'State', 'Behind the store'],
+      readers.map((reader) =>
+        cells(`${reader.kind} ${reader.name}`, state(reader.state), seconds(reader.seconds_behind)),
       ),
     )
   );
@@ -159,10 +195,10 @@ export function createCluster() {
       });
     }
     refill(words, headline(status));
-    refill(right, nodes(status.cluster));
+    refill(right, nodes(status.cluster), readers(status.cluster));
     // The cluster must be shown also while the index cannot be read.
     const peers = await get('/etg/unanswered-peers').catch(() => []);
-    refill(left, unansweredPeers(peers), streams(status.cluster));
+    refill(left, unansweredPeers(peers), receivers(status.cluster), streams(status.cluster));
   }
   return { title: 'Cluster', element, refresh, keys: {}, needsCluster: true };
 }

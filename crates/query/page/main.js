@@ -145,6 +145,7 @@ function showStatus({ has_store: hasStore, has_caught_up: hasCaughtUp, traces, i
         ' ',
         h('a', { href: '/cluster' }, 'See the cluster'),
       ),
+    (cluster.cluster?.warnings ?? []).map((warning) => h('p.warn', warning)),
   );
 }
 

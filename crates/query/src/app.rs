@@ -1,6 +1,7 @@
 //! The state that the follower and the request handlers share.
 
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
@@ -22,6 +23,8 @@ pub struct Options {
     pub store: Location,
     /// Holds the indexes of any number of stores and processes.
     pub index_folder: PathBuf,
+    /// The most disk space that the index may take. Beyond it, the oldest traces are dropped.
+    pub index_bytes_max: u64,
     /// The budget of the process.
     pub memory_bytes: u64,
     /// For asking the nodes how they are doing, if they use TLS.
@@ -43,11 +46,13 @@ pub struct Limits {
 }
 
 impl Limits {
-    fn within(memory_bytes: u64) -> Self {
-        let bytes = memory_bytes.min(2 << 30) as usize;
+    fn within(options: &Options) -> Self {
+        let bytes = options.memory_bytes.min(2 << 30) as usize;
+        // One batch must not take the index far towards its limit on disk.
+        let batch_bytes = (bytes as u64 / 40).min(options.index_bytes_max / 32) as usize;
         // A span that is decoded and written as JSON takes up to nine times its weight. At any
         // time, one trace of the maximum weight may be being indexed, and one may be being served.
-        Self { trace_bytes: bytes / 25, batch_bytes: bytes / 40, cache_bytes: bytes / 24 }
+        Self { trace_bytes: bytes / 25, batch_bytes, cache_bytes: bytes / 24 }
     }
 }
 
@@ -59,6 +64,8 @@ pub struct App {
     pub workers: Arc<Semaphore>,
     pub source: Mutex<Option<Arc<Source>>>,
     pub freshness: Mutex<Freshness>,
+    /// Whether traces that the store still has were dropped to keep to the limit on the index's size.
+    pub is_index_full: AtomicBool,
     pub catch_up: watch::Sender<CatchUp>,
 }
 
@@ -89,12 +96,13 @@ impl Source {
 impl App {
     pub fn new(options: Options) -> Self {
         Self {
-            limits: Limits::within(options.memory_bytes),
+            limits: Limits::within(&options),
             options,
             runtime: Handle::current(),
             workers: Arc::new(Semaphore::new(WORKERS)),
             source: Mutex::default(),
             freshness: Mutex::default(),
+            is_index_full: AtomicBool::new(false),
             catch_up: watch::Sender::new(CatchUp::begin()),
         }
     }

@@ -7,6 +7,7 @@
 //! the index resumes without missing or repeating a trace.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -116,7 +117,7 @@ fn open(app: &App, store: Store, manifest: Manifest) -> Result<Arc<Source>> {
 
 /// Indexes the store's output. Returns when the store was replaced or the index was discarded.
 fn follow(app: &App, source: &Source) -> Result<()> {
-    let writer = source.index.writer(app.limits.cache_bytes)?;
+    let writer = source.index.writer(app.limits.cache_bytes, app.options.index_bytes_max)?;
     let progress = source.index.reader()?.progress()?;
     let batcher = Batcher::new(&source.index, progress, app.limits.trace_bytes)?;
     let (sender, receiver) = mpsc::sync_channel(1);
@@ -145,6 +146,7 @@ fn write(app: &App, source: &Source, mut writer: Writer, work: mpsc::Receiver<Wo
                 if batch.rows.iter().any(|row| row.group.is_none()) {
                     merge_late_records(&mut writer)?;
                 }
+                app.is_index_full.fetch_or(writer.make_room()?, Relaxed);
                 app.freshness.lock().unwrap().trouble = None;
             }
             Work::DropBelow(low_watermark) => writer.drop_below(low_watermark)?,

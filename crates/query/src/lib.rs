@@ -1,7 +1,7 @@
 //! `etg query`: serves a store's traces on a web page and through Jaeger's API. It never writes to
-//! the store.
+//! the store, but says how it is doing, for the program to report.
 //!
-//! [`serve`] runs two things concurrently:
+//! A [`Server`] runs two things concurrently:
 //!
 //! - `follow` reads the store from a checkpoint, and adds each trace to the `index`. That is one
 //!   SQLite file outside the store, with a row, search terms and a copy for each trace, and counts
@@ -22,19 +22,43 @@ mod jaeger;
 mod surge;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
+use etg_store::ReaderHealth;
 
 use self::app::App;
 pub use self::app::Options;
+use self::freshness::Freshness;
 pub use self::http::{Access, Listener};
 pub use self::index::create_folder;
 
-/// Follows the store and answers requests, for ever.
-pub async fn serve(listener: Listener, options: Options) -> Result<()> {
-    index::create_folder(&options.index_folder)?;
-    let app = Arc::new(App::new(options));
-    let follower = Arc::clone(&app);
-    std::thread::Builder::new().name("follow".into()).spawn(move || follow::run(&follower))?;
-    http::serve(listener, app).await
+/// A query server that has begun to follow its store.
+#[derive(Clone)]
+pub struct Server(Arc<App>);
+
+impl Server {
+    /// Starts the indexing. This needs a Tokio runtime.
+    pub fn start(options: Options) -> Result<Self> {
+        index::create_folder(&options.index_folder)?;
+        let app = Arc::new(App::new(options));
+        let follower = Arc::clone(&app);
+        std::thread::Builder::new().name("follow".into()).spawn(move || follow::run(&follower))?;
+        Ok(Self(app))
+    }
+
+    /// Answers requests, for ever.
+    pub async fn serve(self, listener: Listener) -> Result<()> {
+        http::serve(listener, self.0).await
+    }
+
+    /// How the index is doing.
+    pub fn health(&self) -> ReaderHealth {
+        let Freshness { seconds_behind, trouble, .. } = self.0.freshness.lock().unwrap().now();
+        let warning = self.0.is_index_full.load(Relaxed).then(|| {
+            "it has reached --index-size and dropped the oldest, which `etg show` still finds"
+                .into()
+        });
+        ReaderHealth { seconds_behind, trouble, warning }
+    }
 }

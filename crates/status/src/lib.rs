@@ -5,7 +5,8 @@
 //!
 //! - Every assembler has a [`Watch`]. On the leader, it turns the planner's progress into the age of
 //!   the oldest error that is not yet output, and a [`Verdict`] on what is holding output up. On a
-//!   standby, it copies both from the leader, so that they survive a failover.
+//!   standby, it copies both from the leader, so that they survive a failover. The verdict covers both
+//!   ends as well: the receivers report through the log of requests, and the readers through the store.
 //! - Every node has a [`Monitor`]. It answers calls for the node's report, and [`serve_http`] serves
 //!   its metrics, liveness and readiness.
 //! - An [`Observer`] runs outside the cluster and needs only the store. It finds the nodes'
@@ -24,6 +25,8 @@ mod http;
 mod metrics;
 mod monitor;
 mod observer;
+mod readers;
+mod receivers;
 mod report;
 mod snapshot;
 mod stored;
@@ -38,8 +41,8 @@ pub use monitor::Monitor;
 pub use observer::Observer;
 pub use report::Addresses;
 pub use snapshot::{
-    ClusterStatus, Condition, Counts, NodeState, NodeStatus, Reasons, Role, Sample, StreamState,
-    StreamStatus, Usage, Verdict,
+    ClusterStatus, Condition, Counts, NodeState, NodeStatus, ReaderState, ReaderStatus, Reasons,
+    ReceiverState, ReceiverStatus, Role, Sample, StreamState, StreamStatus, Usage, Verdict,
 };
 pub use stored::StoredProgress;
 pub use watch::{Members, Watch};

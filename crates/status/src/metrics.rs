@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
+use etg_store::ReaderKind;
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -11,7 +12,9 @@ use strum::VariantArray;
 
 use crate::monitor::{CALL_NAMES, CallCounts, Monitor};
 use crate::report::{Detail, Overview, now_millis};
-use crate::snapshot::{Condition, StreamStatus, unread_unit};
+use crate::snapshot::{
+    Condition, ReaderState, ReaderStatus, ReceiverState, StreamStatus, unread_unit,
+};
 use crate::words::sanitize;
 
 type Labels = Vec<(&'static str, String)>;
@@ -61,6 +64,7 @@ pub fn render(monitor: &Monitor) -> String {
         add_cluster(&mut scrape, &overview);
         if overview.is_planning {
             add_leader(&mut scrape, &overview);
+            add_ends(&mut scrape, &overview.detail);
             add_streams(&mut scrape, &overview.detail.streams, unread_unit(&watch.manifest));
         }
     }
@@ -138,6 +142,34 @@ fn add_leader(scrape: &mut Scrape, overview: &Overview) {
     let avoided = [("collector", suspected_collectors), ("assembler", suspected_assemblers)];
     let avoided = avoided.map(|(role, nodes)| (label("kind", role), nodes.len() as f64));
     scrape.gauges("etg_nodes_avoided", "Nodes that the leader has found slow or silent", avoided);
+}
+
+/// The receivers and the readers. These series exist even where there are none, with the value 0.
+fn add_ends(scrape: &mut Scrape, Detail { receivers, readers, .. }: &Detail) {
+    let in_state = ReceiverState::VARIANTS.iter().map(|&state| {
+        let count = receivers.iter().filter(|receiver| receiver.state == state).count();
+        (label("state", state.into()), count as f64)
+    });
+    scrape.gauges("etg_receivers", "Receivers by what their reports show", in_state);
+    let by_kind = |of: fn(&ReaderStatus) -> f64, combine: fn(f64, f64) -> f64| {
+        [ReaderKind::Exporter, ReaderKind::Index].map(|kind| {
+            let values = readers.iter().filter(|reader| reader.kind == kind).map(of);
+            (label("kind", kind.name()), values.fold(0.0, combine))
+        })
+    };
+    let lag = by_kind(|reader| reader.health.seconds_behind, f64::max);
+    scrape.gauges("etg_reader_lag_seconds", "How far the slowest reader is behind the store", lag);
+    let is_failing = |it: &ReaderStatus| {
+        f64::from(matches!(it.state, ReaderState::Failing | ReaderState::Absent))
+    };
+    let failing = by_kind(is_failing, |a, b| a + b);
+    scrape.gauges("etg_readers_failing", "Readers that report an error, or nothing", failing);
+    let lacking = by_kind(|reader| f64::from(reader.health.warning.is_some()), |a, b| a + b);
+    scrape.gauges(
+        "etg_readers_lacking_traces",
+        "Readers that have had to leave traces out",
+        lacking,
+    );
 }
 
 fn add_streams(scrape: &mut Scrape, streams: &[StreamStatus], unit: &str) {

@@ -11,9 +11,11 @@ use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::receivers;
 use crate::report::{self, Addresses, ClusterInfo, Detail, NodeReport, Overview, now_millis};
 use crate::snapshot::{
-    ClusterStatus, Condition, Counts, NodeState, NodeStatus, Role, Verdict, unread_unit,
+    ClusterStatus, Condition, Counts, NodeState, NodeStatus, ReaderStatus, Role, Verdict,
+    unread_unit,
 };
 use crate::stored::StoredProgress;
 use crate::verdict::malformed_input;
@@ -106,8 +108,13 @@ impl Observer {
         let no_detail = Detail::default();
         let detail = planner.map_or(&no_detail, |planner| &planner.detail);
         let warnings = assemblers.iter().flatten().filter_map(|report| report.warning.clone());
+        let warnings = warnings
+            .chain(receivers::warning(&detail.receivers))
+            .chain(detail.readers.iter().filter_map(ReaderStatus::warning));
         let mut status = ClusterStatus {
             warnings: Vec::from_iter(BTreeSet::from_iter(warnings)),
+            receivers: detail.receivers.clone(),
+            readers: detail.readers.clone(),
             time_millis: now_millis(),
             reach: self.manifest.settings.bounds.reach.to_string(),
             unread_unit: unread_unit(&self.manifest).into(),
@@ -211,8 +218,14 @@ fn sanitized(mut status: ClusterStatus) -> ClusterStatus {
     let names = status.streams.iter_mut().map(|stream| &mut stream.name);
     let of_nodes =
         status.nodes.iter_mut().flat_map(|node| node.problem.iter_mut().chain([&mut node.address]));
-    for text in
-        names.chain(of_nodes).chain(&mut status.warnings).chain([&mut status.verdict.sentence])
+    let of_readers = status.readers.iter_mut().flat_map(|reader| {
+        reader.health.trouble.iter_mut().chain(&mut reader.health.warning).chain([&mut reader.name])
+    });
+    for text in names
+        .chain(of_nodes)
+        .chain(of_readers)
+        .chain(&mut status.warnings)
+        .chain([&mut status.verdict.sentence])
     {
         *text = sanitize(text, TEXT_CHARS_MAX);
     }

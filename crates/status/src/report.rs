@@ -10,7 +10,7 @@ use etg_core::Distance;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::snapshot::{Counts, Sample, StreamStatus, Usage, Verdict};
+use crate::snapshot::{Counts, ReaderStatus, ReceiverStatus, Sample, StreamStatus, Usage, Verdict};
 
 /// How long a node is given to answer. Only a paused node or a vanished machine takes this long.
 pub const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,6 +52,8 @@ pub struct Detail {
     pub suspected_collectors: Vec<usize>,
     pub suspected_assemblers: Vec<usize>,
     pub streams: Vec<StreamStatus>,
+    pub receivers: Vec<ReceiverStatus>,
+    pub readers: Vec<ReaderStatus>,
     pub history: Vec<Sample>,
 }
 

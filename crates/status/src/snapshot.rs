@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use etg_core::{Doubt, Offset, OutputCounts, Position};
-use etg_store::Manifest;
+use etg_store::{Manifest, ReaderHealth, ReaderKind};
 use serde::{Deserialize, Serialize};
 
 /// A cluster at one moment. No text in it has a control character, but it is not escaped for HTML.
@@ -13,7 +13,7 @@ pub struct ClusterStatus {
     pub time_millis: u64,
     /// What is holding output up, if anything is.
     pub verdict: Verdict,
-    /// A sentence for each setting that may lose spans, although nothing has failed.
+    /// A sentence for each thing that may have lost spans, or may do so, although it delays nothing now.
     #[serde(default)]
     pub warnings: Vec<String>,
     /// An upper bound on the age of the oldest error span that is not yet output, whether or not it
@@ -29,6 +29,12 @@ pub struct ClusterStatus {
     pub streams: Vec<StreamStatus>,
     /// Assemblers first. Empty when no cluster is running.
     pub nodes: Vec<NodeStatus>,
+    /// The receivers, as far as a leader knows them.
+    #[serde(default)]
+    pub receivers: Vec<ReceiverStatus>,
+    /// The exporters and the indexes of the page, likewise.
+    #[serde(default)]
+    pub readers: Vec<ReaderStatus>,
     /// One for each second of the last five minutes, oldest first.
     pub history: Vec<Sample>,
 }
@@ -82,6 +88,16 @@ pub enum Condition {
     Assembling,
     /// The store is unreachable, full or not answering.
     StoreUnavailable,
+    /// No receiver is accepting spans.
+    NoReceiver,
+    /// Some receiver refuses requests, or has just fallen silent.
+    ReceiverFailing,
+    /// A receiver's fault is over, and traces wait for its senders to retry.
+    ReceiverOutage,
+    /// An exporter or an index is some seconds behind the store.
+    ReaderBehind,
+    /// An exporter or an index reports an error, or has stopped reporting.
+    ReaderFailing,
     /// Nodes are running, but none is planning.
     NoPlanner,
     /// The cluster has stopped for something that an operator must put right.
@@ -102,7 +118,14 @@ impl Condition {
         use Condition::*;
         matches!(
             self,
-            Backlog | SilentStream | LaggingStream | OpenTransaction | Assembling | Overdue
+            Backlog
+                | SilentStream
+                | LaggingStream
+                | OpenTransaction
+                | Assembling
+                | Overdue
+                | ReceiverOutage
+                | ReaderBehind
         )
     }
 
@@ -354,4 +377,76 @@ pub struct Sample {
     pub spans_per_second: f64,
     /// The rate at which traces were output.
     pub traces_per_second: f64,
+}
+
+/// One receiver, as its reports in the log of requests show it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReceiverStatus {
+    /// Its `--id`.
+    pub id: u32,
+    /// What it is doing.
+    pub state: ReceiverState,
+    /// For how long it has made no report, if it is absent.
+    pub absent_seconds: Option<f64>,
+    /// How many requests it has told their senders to retry since it started.
+    pub refused_requests: u64,
+    /// For how long it has stalled or refused since it started.
+    pub fault_seconds: f64,
+    /// The time from its start to its last report.
+    pub uptime_seconds: f64,
+}
+
+/// What a receiver is doing.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum ReceiverState {
+    /// It takes requests.
+    Accepting,
+    /// It refuses requests because the log has reached its limit, or fills its disk.
+    LogFull,
+    /// It refuses requests because it cannot write to the log.
+    LogUnavailable,
+    /// It makes no reports: it is dead, paused, or cut off from the log.
+    Absent,
+    /// It has drained and stopped.
+    Stopped,
+}
+
+/// An exporter, or the index of one `etg query`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReaderStatus {
+    /// Such as `otlp-jaeger-4317`.
+    pub name: String,
+    /// What it is for.
+    pub kind: ReaderKind,
+    /// What it is doing.
+    pub state: ReaderState,
+    /// What it last reported. The time since then is added to its lag if it is absent.
+    #[serde(flatten)]
+    pub health: ReaderHealth,
+}
+
+/// What a reader is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReaderState {
+    /// It deals with traces as they are output.
+    Current,
+    /// It gets on, but has not been up to date for some seconds.
+    Behind,
+    /// It reports an error.
+    Failing,
+    /// It has stopped reporting.
+    Absent,
 }

@@ -6,8 +6,9 @@
 //!
 //! One fault soon causes many symptoms: when the store is down, the streams fall behind and output
 //! becomes overdue as well. The checks therefore run from causes to symptoms, and the first that
-//! applies gives the verdict. The last check is the age of the oldest error itself, so the verdict
-//! is never `Flowing` while output is overdue, even for a reason that no other check knows.
+//! applies gives the verdict. One check is the age of the oldest error itself, so the verdict
+//! is never `Flowing` while output is overdue, even for a reason that no other check knows. `Flowing`
+//! means that a failing trace which is sent now would reach every reader in time.
 
 use std::time::Duration;
 
@@ -17,9 +18,11 @@ use etg_store::Manifest;
 use tokio::time::Instant;
 
 use crate::snapshot::{
-    Condition, Counts, StreamState, StreamStatus, Verdict, set_leads, slowest, unread_unit,
+    Condition, Counts, ReaderStatus, StreamState, StreamStatus, Verdict, set_leads, slowest,
+    unread_unit,
 };
 use crate::words::{amount, count, seconds, several};
+use crate::{readers, receivers};
 
 /// Failing over from a few unresponsive nodes, or writing an ordinary window, takes less than this.
 const FAULT_MIN: Duration = Duration::from_secs(3);
@@ -109,6 +112,7 @@ pub struct Situation<'a> {
     pub manifest: &'a Manifest,
     pub progress: &'a Progress,
     pub streams: &'a [StreamStatus],
+    pub readers: &'a [ReaderStatus],
     pub counts: Counts,
     /// How many lines or records were malformed since the last span.
     pub malformed_streak: u64,
@@ -121,9 +125,20 @@ impl Situation<'_> {
         [Store, Collectors, Source, OpenTransaction, Assemblers]
             .into_iter()
             .find_map(|cause| self.fault(cause))
+            .or_else(|| receivers::verdict(self.progress))
             .or_else(|| malformed_input(self.manifest, self.counts))
             .or_else(|| self.input_turned_malformed())
-            .unwrap_or_else(|| self.without_fault())
+            .or_else(|| self.delay())
+            .or_else(|| self.never_had_receiver())
+            .or_else(|| readers::verdict(self.readers))
+            .unwrap_or_else(|| Condition::Flowing.because("Nothing is holding output up."))
+    }
+
+    fn never_had_receiver(&self) -> Option<Verdict> {
+        let is_silent = self.streams.iter().all(|stream| stream.state == StreamState::Silent);
+        (self.manifest.log.is_some() && self.progress.receivers.is_empty() && is_silent).then(
+            || Condition::NoReceiver.because("No receiver has started yet; run `etg receiver`."),
+        )
     }
 
     fn input_turned_malformed(&self) -> Option<Verdict> {
@@ -174,14 +189,15 @@ impl Situation<'_> {
         }))
     }
 
-    fn without_fault(&self) -> Verdict {
+    /// The verdict if output is late although nothing is failing.
+    fn delay(&self) -> Option<Verdict> {
         let bounds = self.progress.settings.bounds;
         let reach_seconds = bounds.reach.millis.unwrap_or(0) as f64 / 1e3;
         let is_overdue = self.oldest_error_seconds > reach_seconds + OVERDUE_SECONDS;
         // With a reach in lines alone, the other streams are left unread on purpose for as long as
         // the slowest has nothing to read. That is no backlog.
         let awaited = slowest(self.streams).filter(|stream| stream.state != StreamState::Behind);
-        match (awaited.zip(bounds.lines_alone()), self.name_streams(StreamState::Behind)) {
+        Some(match (awaited.zip(bounds.lines_alone()), self.name_streams(StreamState::Behind)) {
             (Some((stream, reach)), _) if is_overdue => self.waiting_for(stream, reach),
             (None, Some(behind)) => {
                 let unread = self.streams.iter().filter_map(|stream| stream.unread);
@@ -196,8 +212,8 @@ impl Situation<'_> {
                 seconds(self.oldest_error_seconds),
                 bounds.reach,
             )),
-            _ => Condition::Flowing.because("Nothing is holding output up."),
-        }
+            _ => return None,
+        })
     }
 
     fn waiting_for(&self, stream: &StreamStatus, reach: u64) -> Verdict {
@@ -285,6 +301,7 @@ mod tests {
             manifest,
             progress,
             streams,
+            readers: &[],
             counts,
             malformed_streak: 0,
             oldest_error_seconds: age,

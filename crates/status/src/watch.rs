@@ -12,6 +12,8 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
+use crate::readers::Readers;
+use crate::receivers;
 use crate::report::{self, Addresses, ClusterInfo, Detail, Overview, now_millis};
 use crate::snapshot::{Condition, Counts, Verdict};
 use crate::tracker::Tracker;
@@ -56,6 +58,8 @@ struct State {
     /// The last verdict of another assembler that was the leader, and when it was asked.
     leader_verdict: Option<(Instant, Verdict)>,
     has_led: bool,
+    /// Empty unless this node is the leader.
+    readers: Readers,
 }
 
 impl Watch {
@@ -88,7 +92,26 @@ impl Watch {
         while self.start_tracker().await.is_err() {
             sleep(TICK).await;
         }
-        tokio::join!(self.record_history(coordinator), self.poll_peers(), self.update_store()).0
+        let (history, readers) = (self.record_history(coordinator), self.poll_readers());
+        tokio::join!(history, readers, self.poll_peers(), self.update_store()).0
+    }
+
+    /// While this node leads, it reads the readers' reports. If the store fails, the verdict says that.
+    async fn poll_readers(&self) -> Infallible {
+        loop {
+            if !self.is_leader() {
+                self.state.lock().unwrap().readers = Readers::default();
+                sleep(TICK / READINGS_PER_TICK).await;
+                continue;
+            }
+            let read_at = Instant::now();
+            if let Ok(reports) = self.store.reader_reports().await {
+                self.state.lock().unwrap().readers.update(reports, read_at);
+            }
+            let obsolete = self.state.lock().unwrap().readers.obsolete();
+            join_all(obsolete.iter().map(|name| self.store.forget_reader(name))).await;
+            sleep(self.store.reader_report_interval()).await;
+        }
     }
 
     /// Starts from what the store and the other assemblers know. In a store that has never had a
@@ -208,6 +231,7 @@ impl Watch {
         let (manifest, progress) = (&self.manifest, self.assembler.progress());
         let state = &mut *self.state.lock().unwrap();
         state.has_led |= progress.is_some();
+        let readers = state.readers.statuses(self.store.reader_report_interval());
         let tracker = state.tracker.as_mut()?;
         let mut streams = Vec::new();
         let verdict = match (&progress, &state.leader_verdict) {
@@ -221,6 +245,7 @@ impl Watch {
                     manifest,
                     progress,
                     streams,
+                    readers: &readers,
                     counts,
                     malformed_streak,
                     oldest_error_seconds,
@@ -235,6 +260,8 @@ impl Watch {
             suspected_collectors: self.assembler.suspected_collectors(),
             suspected_assemblers: state.suspected_assemblers.clone(),
             streams,
+            receivers: progress.as_ref().map(receivers::statuses).unwrap_or_default(),
+            readers,
             history: tracker.history.clone().into(),
         });
         Some(Overview {

@@ -20,6 +20,9 @@ pub struct CheckpointLog {
 }
 
 impl CheckpointLog {
+    /// How many reports of rejected spans are kept.
+    pub const REJECTIONS_KEPT: usize = 100;
+
     /// Opens the log called `name`, and returns it with the latest checkpoint that can be read.
     pub async fn open(store: &Store, name: &str) -> Result<(Self, Option<Checkpoint>), StoreError> {
         let folder = format!("exports/{name}");
@@ -53,11 +56,18 @@ impl CheckpointLog {
         Ok(())
     }
 
-    /// Stores a report of rejected spans permanently, and returns the name of its object.
+    /// Stores a report of rejected spans, and returns the name of its object. Only the newest
+    /// [`Self::REJECTIONS_KEPT`] reports are kept.
     pub async fn record_rejection(&self, report: &impl Serialize) -> Result<String, StoreError> {
-        let report = Envelope::of_json(report);
-        let name = format!("{}/rejected/{:016x}", self.folder, report.checksum());
+        let (folder, report) = (format!("{}/rejected", self.folder), Envelope::of_json(report));
+        let mut names = self.store.list(Some(&folder.as_str().into())).await?;
+        names.sort();
+        let number = |name: &Path| name.filename()?.split_once('-')?.0.parse::<u64>().ok();
+        let next = names.iter().filter_map(number).max().map_or(0, |last| last + 1);
+        let name = format!("{folder}/{next:012}-{:016x}", report.checksum());
         self.store.create(&name.as_str().into(), &report).await?;
+        names.truncate((names.len() + 1).saturating_sub(Self::REJECTIONS_KEPT));
+        self.store.delete_all(names).await?;
         Ok(name)
     }
 

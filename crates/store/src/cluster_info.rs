@@ -3,6 +3,7 @@
 //! These are the only objects in a store that are ever replaced. The output does not depend on
 //! them: if they are lost, `etg status` merely has less to say.
 
+use object_store::path::Path;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -17,7 +18,7 @@ const HALT: &str = "halt";
 impl Store {
     /// Reads the cluster info. Returns `None` if it is missing, damaged or not a `T`.
     pub async fn cluster_info<T: DeserializeOwned>(&self) -> Result<Option<T>, StoreError> {
-        self.get_if_intact(CLUSTER_INFO).await
+        self.get_if_intact(&CLUSTER_INFO.into()).await
     }
 
     /// Replaces the cluster info.
@@ -27,7 +28,7 @@ impl Store {
 
     /// The reason why a planner halted. Returns `None` if a planner has made progress since.
     pub async fn halt(&self) -> Result<Option<String>, StoreError> {
-        self.get_if_intact(HALT).await
+        self.get_if_intact(&HALT.into()).await
     }
 
     /// Replaces the reason for a halt.
@@ -40,11 +41,11 @@ impl Store {
         if self.is_visible(&HALT.into()).await? { self.delete(&HALT.into()).await } else { Ok(()) }
     }
 
-    async fn get_if_intact<T: DeserializeOwned>(
+    pub(crate) async fn get_if_intact<T: DeserializeOwned>(
         &self,
-        name: &str,
+        name: &Path,
     ) -> Result<Option<T>, StoreError> {
-        match self.get_as(&name.into(), |envelope| envelope.json()).await {
+        match self.get_as(name, |envelope| envelope.json()).await {
             Err(StoreError::Damaged { .. }) => Ok(None),
             object => object,
         }

@@ -172,6 +172,13 @@ impl Envelope {
     }
 }
 
+/// What an object of `bytes` takes on a usual disk. Retention counts this, because a quiet store consists of
+/// objects that are far smaller than a block.
+pub fn in_blocks(bytes: u64) -> u64 {
+    const BLOCK_BYTES: u64 = 4096;
+    bytes.div_ceil(BLOCK_BYTES).saturating_mul(BLOCK_BYTES)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -78,6 +78,13 @@ impl LocalFolder {
         tokio::task::spawn_blocking(|| ignore_not_found(std::fs::remove_dir_all(windows))).await?
     }
 
+    /// Frees the blocks of an object of which only the name is still needed.
+    pub async fn empty(&self, object: &Path) -> io::Result<()> {
+        let file = self.root.join(object.as_ref());
+        let empty = || File::options().write(true).truncate(true).open(file).map(drop);
+        tokio::task::spawn_blocking(empty).await?
+    }
+
     /// Removes the staging files (`NAME#N`) that killed writers left behind. Returns their number.
     pub async fn remove_staging_files(&self, finished_below: WindowId) -> io::Result<usize> {
         let root = self.root.clone();

@@ -13,6 +13,7 @@
 //! | `log/...` | The log of requests (crate `etg-log`), if the store has one and it is not kept elsewhere |
 //! | `exports/NAME/...` | An exporter's [`CheckpointLog`] |
 //! | `cluster-info`, `halt` | The cluster info and the reason for a halt. Only these are replaced, and no output depends on them |
+//! | `readers/NAME` | The [`ReaderReport`] of an exporter or an index. It is replaced too, and is only for `etg status` |
 //! | `end` | Says that the streams have ended and every part is there |
 //!
 //! Each object is a zstd file with a checksum. There are two readers, and both return the output in
@@ -37,6 +38,7 @@ mod part;
 mod part_summaries;
 mod part_writer;
 mod prefetch;
+mod readers;
 mod retention;
 mod settings_log;
 mod store;
@@ -51,5 +53,6 @@ pub use manifest::{LogOrigin, Manifest, TopicOrigin};
 pub use output::{Next, Output};
 pub use part::{CarriedPages, Page, PartStatus, Section, Sections};
 pub use part_writer::PartWriter;
+pub use readers::{ReaderHealth, ReaderKind, ReaderReport};
 pub use store::{Store, StoredPlan};
 pub use traces::{Checkpoint, NextTrace, TracePiece, Traces};

@@ -59,7 +59,7 @@ pub(crate) struct Header {
     pub carried: CarriedSummary,
     /// A hash of the uncompressed content of all pages.
     pub digest: u64,
-    /// The size of the separate pages.
+    /// The size of the separate pages, each in whole blocks of a disk.
     pub pages_bytes: u64,
 }
 
@@ -77,7 +77,7 @@ impl Header {
     /// `bytes` is the size of the part's own object.
     pub fn part_summary(&self, window: WindowId, bytes: u64) -> PartSummary {
         let Self { shard, digest, counts: output, carried, pages_bytes, .. } = *self;
-        let bytes = bytes.saturating_add(pages_bytes);
+        let bytes = crate::envelope::in_blocks(bytes).saturating_add(pages_bytes);
         PartSummary { window, shard, digest, bytes, output, carried }
     }
 }

@@ -194,7 +194,7 @@ impl<'a> PartWriter<'a> {
     fn list(&mut self, pages: Vec<StoredPage>) {
         for StoredPage { section, checksum, bytes } in pages {
             self.header.pages[section].push(checksum);
-            self.header.pages_bytes += bytes;
+            self.header.pages_bytes += crate::envelope::in_blocks(bytes);
         }
     }
 

@@ -9,13 +9,17 @@
 //!    above the plan's window. Both writers and readers make this check.
 //!
 //! Each new low watermark is a new object. They are numbered without gaps and never deleted, so a
-//! single request for the next number shows that the cached low watermark is still current.
+//! single request for the next number shows that the cached low watermark is still current. In a folder,
+//! the old ones are emptied, so that they take no block of the disk.
 
 use etg_core::WindowId;
 
 use crate::envelope::Envelope;
 use crate::names::low_watermark_name;
 use crate::{LowWatermark, Store, StoreError, StoredPlan};
+
+/// In a folder, so many of the newest low watermarks keep their content.
+const READABLE_MAX: u64 = 4;
 
 impl Store {
     /// Reads the low watermark. The result was current at some moment during this call.
@@ -25,13 +29,22 @@ impl Store {
 
     async fn count_low_watermarks(&self) -> Result<(u64, LowWatermark), StoreError> {
         let (known, low_watermark) = *self.known_low_watermark.lock().unwrap();
-        let count = self.first_absent(known, low_watermark_name).await?;
+        let mut count = self.first_absent(known, low_watermark_name).await?;
         if count == known {
             return Ok((known, low_watermark));
         }
-        let name = low_watermark_name(count - 1);
-        let low_watermark = self.get_as(&name, |object| object.json()).await?;
-        let low_watermark = low_watermark.ok_or_else(|| StoreError::damaged(&name, "missing"))?;
+        let low_watermark = loop {
+            let name = low_watermark_name(count - 1);
+            match self.get_as(&name, |object| object.json()).await {
+                // It may have been emptied since it was the newest.
+                Err(StoreError::Damaged { .. })
+                    if self.is_visible(&low_watermark_name(count)).await? =>
+                {
+                    count = self.first_absent(count, low_watermark_name).await?;
+                }
+                read => break read?.ok_or_else(|| StoreError::damaged(&name, "missing"))?,
+            }
+        };
         let known = &mut *self.known_low_watermark.lock().unwrap();
         *known = (count, low_watermark).max(*known);
         Ok((count, low_watermark))
@@ -79,6 +92,11 @@ impl Store {
                 return Ok(low_watermark);
             }
             if self.create(&low_watermark_name(count), &Envelope::of_json(&wanted)).await? {
+                if let Some((folder, old)) =
+                    self.folder.as_ref().zip(count.checked_sub(READABLE_MAX))
+                {
+                    folder.empty(&low_watermark_name(old)).await?;
+                }
                 let known = &mut *self.known_low_watermark.lock().unwrap();
                 *known = (count + 1, wanted).max(*known);
                 return Ok(wanted);

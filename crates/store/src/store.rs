@@ -11,7 +11,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::Envelope;
+use crate::envelope::{Envelope, in_blocks};
 use crate::folder::LocalFolder;
 
 use crate::names::{MANIFEST, low_watermark_name};
@@ -61,9 +61,9 @@ impl StoredPlan {
         self.envelope.checksum()
     }
 
-    /// The size of its object.
+    /// The size of its object, in whole blocks of a disk.
     pub fn bytes(&self) -> u64 {
-        self.envelope.bytes().len() as u64
+        in_blocks(self.envelope.bytes().len() as u64)
     }
 
     /// The blocks that were indexed between the plan before and this one.

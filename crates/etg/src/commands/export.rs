@@ -6,11 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use etg_core::Format;
-use etg_export::{kafka, otlp};
+use etg_export::{Health, kafka, otlp};
 use etg_kafka::Address;
+use etg_store::{ReaderKind, Store};
 
 use crate::flags::{KafkaConfigFlag, StoreFlag};
 use crate::node::supervised;
+use crate::reader_reports::Reporting;
 use crate::{allocator, log};
 
 /// Headers come from the environment, because every user of the machine can read a command line.
@@ -132,7 +134,16 @@ async fn to_kafka(args: KafkaArgs) -> Result<()> {
         takeover: args.takeover,
         timeout: args.timeout,
     };
-    Ok(kafka::run(&store, &manifest, settings).await?)
+    let (reporting, health) = report_on(&args.store, format!("kafka-{}", settings.topic))?;
+    reporting.finish(kafka::run(&store, &manifest, settings, &health).await.map_err(Into::into))
+}
+
+/// Starts to tell `etg status` how the exporter called `name` is doing.
+fn report_on(store: &StoreFlag, name: String) -> Result<(Reporting, Health)> {
+    let health = Health::default();
+    let watched = health.clone();
+    let check = async move |store: &Store| watched.check(store).await;
+    Ok((Reporting::start(&store.location, ReaderKind::Exporter, name, check)?, health))
 }
 
 async fn to_otlp(args: OtlpArgs) -> Result<()> {
@@ -160,7 +171,9 @@ async fn to_otlp(args: OtlpArgs) -> Result<()> {
     };
     let (store, manifest) = args.store.wait().await?;
     let reports = format!("exports/{}/rejected", settings.name);
-    let rejected_spans = otlp::run(&store, &manifest, settings).await?;
+    let (reporting, health) = report_on(&args.store, format!("otlp-{}", settings.name))?;
+    let exported = otlp::run(&store, &manifest, settings, &health).await;
+    let rejected_spans = reporting.finish(exported.map_err(Into::into))?;
     ensure!(
         rejected_spans == 0,
         "{rejected_spans} spans were rejected; see {reports} in the store"

@@ -1,18 +1,24 @@
 //! `etg query`: serves the web page and Jaeger's HTTP API.
 
 use std::env;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use etg_query::{Access, Listener, Options};
-use tokio::signal::unix::{SignalKind, signal};
+use bytesize::ByteSize;
+use etg_query::{Access, Listener, Options, Server};
+use etg_store::{ReaderKind, Store};
 
 use crate::flags::{MEMORY_DEFAULT, StoreFlag, TlsFlags, memory_bytes};
 use crate::node::supervised;
+use crate::reader_reports::Reporting;
 use crate::{allocator, log};
+
+/// The least `--index-size`.
+pub const INDEX_BYTES_MIN: u64 = 16_000_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,6 +30,13 @@ pub struct Args {
     /// Where to keep the index, which may be deleted at any time [default: ~/.cache/etg/query]
     #[arg(long, value_name = "DIR")]
     index: Option<PathBuf>,
+    /// The most disk space that the index may take. Beyond it, the oldest traces leave the index
+    /// [default: no limit]
+    #[arg(long, value_name = "SIZE", value_parser = index_bytes)]
+    index_size: Option<u64>,
+    /// Do not tell `etg status` how the index is doing. That is the only write to the store
+    #[arg(long)]
+    no_report: bool,
     /// The memory budget
     #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
     memory: u64,
@@ -51,26 +64,38 @@ pub async fn run(args: Args) -> Result<()> {
     let index_folder = args.index.map_or_else(default_index_folder, Ok)?;
     let cluster_tls = args.tls.as_deref().map(TlsFlags::read).transpose()?;
     let access = Access { tls: args.tls_cert.zip(args.tls_key), token_file: args.token_file };
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let listener = Listener::bind(args.listen, &access).await?;
-    // This is the only line on standard output, so that a script can ask for port 0 and read the
-    // URL.
-    _ = writeln!(io::stdout(), "{}", listener.url()?);
-
-    let options = Options {
-        store: args.store.location,
+    let name = name_for_status(&index_folder);
+    let server = Server::start(Options {
+        store: args.store.location.clone(),
         index_folder,
+        index_bytes_max: args.index_size.unwrap_or(u64::MAX),
         memory_bytes: args.memory,
         cluster_tls,
         otlp_endpoint: args.otlp_endpoint,
-    };
+    })?;
+    let watched = server.clone();
+    let check = async move |_: &Store| (!args.no_report).then(|| watched.health());
+    let reporting = Reporting::start(&args.store.location, ReaderKind::Index, name, check)?;
+    // This is the only line on standard output, so that a script can ask for port 0 and read the
+    // URL.
+    _ = writeln!(io::stdout(), "{}", listener.url()?);
     // There is nothing to save at exit, because the index is consistent after every commit.
-    tokio::select! {
-        result = etg_query::serve(listener, options) => result,
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
-    }
+    reporting.finish(server.serve(listener).await)
+}
+
+/// The host's name, and a number that tells its folders of indexes apart and stays the same across restarts.
+fn name_for_status(index_folder: &Path) -> String {
+    let mut hasher = DefaultHasher::new();
+    std::path::absolute(index_folder).ok().hash(&mut hasher);
+    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    format!("{host}-{:04x}", hasher.finish() as u16)
+}
+
+/// Parses `--index-size`.
+fn index_bytes(text: &str) -> Result<u64, &'static str> {
+    let size = text.parse::<ByteSize>().ok().filter(|size| size.0 >= INDEX_BYTES_MIN);
+    size.map(|size| size.0).ok_or("write a size from 16MB up, such as 10GB")
 }
 
 /// A folder in the user's cache, or in the temporary folder if the cache is not writable.

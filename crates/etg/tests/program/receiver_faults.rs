@@ -57,7 +57,12 @@ fn a_span_that_is_retried_at_another_receiver_after_a_timeout_is_waited_for() {
         send_error(&other);
         linger(10);
         send_other_span(&other);
+        let status = world.await_condition("receiver_failing");
+        assert!(status["verdict"]["sentence"].as_str().unwrap().contains("receiver 0 is dead"));
         assert!(comes_out_whole(&world, &mut up), "an SDK would have dropped that span");
+        let status = world.await_condition("flowing");
+        assert!(status["warnings"][0].as_str().unwrap().contains("receiver 0"), "{status}");
+        assert_eq!(status["receivers"][0]["state"], "absent");
     }
 }
 
@@ -68,6 +73,7 @@ fn traces_wait_for_as_long_as_no_receiver_is_accepting() {
     send_error(&receiver);
     receiver.signal(Signal::STOP);
     linger(40);
+    world.await_condition("no_receiver");
     receiver.signal(Signal::CONT);
     linger(3);
     send_other_span(&receiver);
@@ -96,7 +102,8 @@ fn a_receiver_without_its_log_refuses_and_is_not_ready_until_the_log_is_back() {
     // It finds out by itself, before any request comes.
     up.runs_until("the receiver not to be ready", || !is_ready(&receiver));
     let (mut socket, body) = (TcpStream::connect(&receiver.addr).unwrap(), request(0, 1));
-    let head = "POST /v1/traces HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/x-protobuf";
+    let head =
+        "POST /v1/traces HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/x-protobuf";
     let head = format!("{head}\r\ncontent-length: {}\r\n\r\n", body.len());
     socket.write_all(&[head.as_bytes(), &body].concat()).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
@@ -110,6 +117,26 @@ fn a_receiver_without_its_log_refuses_and_is_not_ready_until_the_log_is_back() {
     linger(3);
     send_other_span(&receiver);
     assert!(comes_out_whole(&world, &mut up));
+}
+
+#[test]
+fn the_status_and_the_metrics_show_a_receiver_that_refuses() {
+    let world = World::new(0);
+    let (_up, [receiver]) = start(&world, "--listen-otlp 127.0.0.1:0 --log-size 1MB");
+    let post = |batch| {
+        let post = agent().post(format!("http://{}/v1/traces", receiver.addr));
+        post.content_type("application/x-protobuf").send(&request(batch, 1))
+    };
+    (0..).find(|&batch| post(batch).is_err());
+    assert!(!is_ready(&receiver));
+    let status = world.await_status("a refusal", |it| it["receivers"][0]["state"] == "log_full");
+    assert_eq!(status["verdict"]["condition"], "receiver_failing");
+    assert_eq!(status["receivers"][0]["refused_requests"], 1);
+    assert!(world.status_text().contains("log full"));
+    let full = |node: &Node| node.metric(r#"etg_receivers{state="log_full"}"#);
+    assert!(
+        world.nodes().iter().filter(|it| it.role == "assembler").any(|it| full(it) == Some(1.0))
+    );
 }
 
 #[test]

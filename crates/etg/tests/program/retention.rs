@@ -2,7 +2,8 @@
 
 use std::fs::{self, File};
 use std::io::Read;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
@@ -91,10 +92,31 @@ fn a_store_is_kept_near_its_size() {
     let mut up = world.up_live(&format!("{FLAGS} --retain-size 1MB"));
     (0..20).for_each(|round| add_round(&world, &mut up, &follower, round));
     finish(&world, &mut up, &mut follower);
-    let files = [world.stored("plan"), world.stored("part")].concat();
-    let bytes: u64 = files.iter().map(|file| file.metadata().unwrap().len()).sum();
+    let bytes = bytes_on_disk(&[world.stored("plan"), world.stored("part")].concat());
     // A round is about 140 kB, and the newest windows are not counted yet.
     assert!((700_000..1_400_000).contains(&bytes), "the store holds {bytes} bytes");
+}
+
+fn bytes_on_disk(files: &[PathBuf]) -> u64 {
+    files.iter().filter_map(|file| file.metadata().ok()).map(|file| file.blocks() * 512).sum()
+}
+
+/// Its plans and parts are each a fraction of a block.
+#[test]
+fn a_store_of_tiny_windows_is_kept_near_its_size_on_disk() {
+    let world = World::new(1);
+    let mut follower = world.follow();
+    let mut up = world.up_live("--collectors 1 --reach 1 --retain-size 1MB");
+    for number in 1..=220 {
+        world.append(0, long_span(&format!("{number:x}"), 100, "error=1") + "\n");
+        up.runs_until("the trace", || count_traces(&follower.stdout()) == number);
+    }
+    finish(&world, &mut up, &mut follower);
+    let low_watermarks = fs::read_dir(world.path("store/low-watermarks")).unwrap();
+    let low_watermarks = Vec::from_iter(low_watermarks.map(|file| file.unwrap().path()));
+    assert!(low_watermarks.len() > 8 && bytes_on_disk(&low_watermarks) <= 8 * 4096);
+    let bytes = bytes_on_disk(&[world.stored("plan"), world.stored("part")].concat());
+    assert!(bytes < 1_100_000, "the store takes {bytes} bytes");
 }
 
 #[test]

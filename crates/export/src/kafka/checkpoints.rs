@@ -112,8 +112,9 @@ impl Checkpoints {
         session.send(self.record(&self.key, &checkpoint))
     }
 
-    /// Blocks until no exporter of this store has written to the topic for `silence`.
-    pub fn wait_for_silence(&self, silence: Duration) {
+    /// Blocks until no exporter of this store has written to the topic for `silence`. Calls `on_heard`
+    /// whenever one does.
+    pub fn wait_for_silence(&self, silence: Duration, on_heard: impl Fn()) {
         // Read uncommitted records too. Otherwise another store's open transaction would hide the
         // active exporter's heartbeats.
         let consumer = self.consumer("read_uncommitted");
@@ -125,6 +126,7 @@ impl Checkpoints {
                 && record.key().is_some_and(|key| key.starts_with(self.key.as_bytes()))
             {
                 last_heard = Instant::now();
+                on_heard();
             }
         }
     }

@@ -30,8 +30,8 @@ use self::failure::Failure;
 use self::records::RecordWriter;
 use self::session::Session;
 pub use self::settings::Settings;
-use crate::ExportError;
 use crate::follower::Follower;
+use crate::{ExportError, Health};
 
 /// The smallest limit on a record that leaves room for some of a trace.
 pub const RECORD_BYTES_MIN: usize = 1_024;
@@ -47,6 +47,7 @@ struct Exporter<'a> {
     store: &'a Store,
     manifest: &'a Manifest,
     settings: Settings,
+    health: &'a Health,
     checkpoints: Checkpoints,
     /// How long to stand by before the next session. It doubles with each session that commits
     /// nothing, so that two exporters whose transactions outlast the takeover time do not fence
@@ -60,10 +61,11 @@ pub async fn run(
     store: &Store,
     manifest: &Manifest,
     settings: Settings,
+    health: &Health,
 ) -> Result<(), ExportError> {
     let checkpoints = Checkpoints::new(&settings, manifest.id);
     let standby_backoff = settings.takeover;
-    let mut exporter = Exporter { store, manifest, settings, checkpoints, standby_backoff };
+    let mut exporter = Exporter { store, manifest, settings, health, checkpoints, standby_backoff };
     loop {
         match exporter.run_session().await {
             Ok(()) => return Ok(()),
@@ -83,7 +85,9 @@ pub async fn run(
                 warn!("standing by until no other exporter is at work: {failure}");
                 // Add jitter, so that two standbys do not take over at the same moment.
                 let silence = exporter.standby_backoff.mul_f64(1.0 + fastrand::f64() / 2.0);
-                exporter.checkpoints.wait_for_silence(silence);
+                health.set_trouble(Some(failure.to_string()));
+                exporter.checkpoints.wait_for_silence(silence, || health.stand_by());
+                health.take_over();
             }
         }
     }
@@ -104,7 +108,8 @@ impl Exporter<'_> {
         info!("exporting to {}, from {checkpoint}", self.settings.topic);
 
         let piece_bytes = STORED_BYTES_PER_RECORD_BYTE * self.settings.record_bytes_max;
-        let mut follower = Follower::new(self.store, self.manifest, checkpoint, piece_bytes);
+        let mut follower =
+            Follower::new(self.store, self.manifest, checkpoint, piece_bytes, self.health);
         let mut writer = RecordWriter::new(&session, &self.settings);
         let mut last_commit = Instant::now();
         loop {
@@ -127,6 +132,7 @@ impl Exporter<'_> {
             }
             self.checkpoints.send(&session, &batch.checkpoint)?;
             session.commit()?;
+            self.health.set_trouble(None);
             (last_commit, self.standby_backoff) = (Instant::now(), self.settings.takeover);
             if batch.is_last {
                 return Ok(());

@@ -78,6 +78,8 @@ fn outcome_of(status: &Status) -> Outcome {
             Outcome::Retry { after: hint.unwrap_or_default(), reason }
         }
         (Code::InvalidArgument, _) => Outcome::Invalid(reason),
+        (Code::Unknown | Code::Internal | Code::FailedPrecondition, _)
+        | (Code::AlreadyExists | Code::ResourceExhausted, _) => Outcome::Failed(reason),
         _ => Outcome::Refused(reason),
     }
 }

@@ -74,7 +74,9 @@ fn outcome_of(status: StatusCode, headers: &HeaderMap, answer: &[u8]) -> Outcome
         }
         413 => Outcome::TooLarge(reason),
         400 if mentions_size_limit(&reason) => Outcome::TooLarge(reason),
-        400 => Outcome::Invalid(reason),
+        400 | 422 => Outcome::Invalid(reason),
+        // A firewall answers 403 to a trace that quotes an attack.
+        403 | 409 | 500 | 507 => Outcome::Failed(reason),
         _ => Outcome::Refused(reason),
     }
 }

@@ -24,6 +24,8 @@ pub enum Outcome {
     TooLarge(String),
     /// Something in these spans is wrong.
     Invalid(String),
+    /// The request has failed, either because of its spans or because the receiver is broken.
+    Failed(String),
     /// The receiver would refuse any request, for example because the token or the address is
     /// wrong.
     Refused(String),

@@ -33,14 +33,15 @@ pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, ApiError
 }
 
 /// The cluster's status: everything that `etg status` knows if the parameter `nodes` is given, and
-/// otherwise only the verdict and the totals.
+/// otherwise only the verdict, the warnings and the totals.
 pub async fn cluster(State(app): State<Arc<App>>, params: Parameters) -> Json<Value> {
     let Some(source) = app.source() else { return Json(json!({})) };
     let cluster = match params.text("nodes") {
         Some(_) => source.observer.status().await,
         None => {
-            let ClusterStatus { verdict, counts, .. } = source.verdict_observer.status().await;
-            ClusterStatus { verdict, counts, ..ClusterStatus::default() }
+            let ClusterStatus { verdict, warnings, counts, .. } =
+                source.verdict_observer.status().await;
+            ClusterStatus { verdict, warnings, counts, ..ClusterStatus::default() }
         }
     };
     let tone = match cluster.verdict.condition {

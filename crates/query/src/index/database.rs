@@ -57,8 +57,8 @@ impl Index {
         &self.file
     }
 
-    pub fn writer(&self, cache_bytes: usize) -> Result<Writer> {
-        Writer::new(self.connect()?, cache_bytes)
+    pub fn writer(&self, cache_bytes: usize, bytes_max: u64) -> Result<Writer> {
+        Writer::new(self.connect()?, cache_bytes, bytes_max)
     }
 
     pub fn reader(&self) -> Result<Reader> {

@@ -11,27 +11,34 @@ use super::schema::{COUNT_WIDTHS, NANOS_PER_SECOND, TIME_RANGE_NANOS, signed};
 
 /// Expired rows are deleted in transactions of at most this many.
 const DROP_ROWS_MAX: usize = 20_000;
+const PAGE_BYTES: u64 = 8192;
+/// The write-ahead log is cut back to this size, and is checkpointed at half of it.
+const JOURNAL_BYTES_MAX: u64 = 128 << 20;
 
 /// The one connection that writes.
 pub struct Writer {
     pub(super) sql: Connection,
+    /// The most that the index's files may take together.
+    bytes_max: u64,
 }
 
 impl Writer {
-    pub(super) fn new(sql: Connection, cache_bytes: usize) -> Result<Self> {
+    pub(super) fn new(sql: Connection, cache_bytes: usize, bytes_max: u64) -> Result<Self> {
+        let journal_bytes = JOURNAL_BYTES_MAX.min(bytes_max / 8);
         // A power loss may undo the last transactions. That is safe, as the follower then repeats
         // them.
         sql.execute_batch(&format!(
             "PRAGMA synchronous = NORMAL;
              PRAGMA cache_size = -{cache_kib};
-             PRAGMA wal_autocheckpoint = 8192;
-             PRAGMA journal_size_limit = 134217728;
+             PRAGMA wal_autocheckpoint = {checkpoint_pages};
+             PRAGMA journal_size_limit = {journal_bytes};
              INSERT INTO terms (terms, rank) VALUES ('hashsize', {cache_bytes});
              INSERT INTO terms (terms, rank) VALUES ('automerge', 8);",
-            cache_kib = cache_bytes >> 10
+            cache_kib = cache_bytes >> 10,
+            checkpoint_pages = journal_bytes / 2 / PAGE_BYTES,
         ))?;
         sql.set_prepared_statement_cache_capacity(32);
-        Ok(Self { sql })
+        Ok(Self { sql, bytes_max })
     }
 
     pub fn add(&mut self, batch: &Batch) -> Result<()> {
@@ -76,12 +83,37 @@ impl Writer {
 
     /// Forgets the traces of all windows below `low_watermark`, and takes them out of the counts.
     pub fn drop_below(&mut self, low_watermark: WindowId) -> Result<()> {
+        self.drop_oldest(|window, _| window < signed(low_watermark.0))
+    }
+
+    /// Forgets the oldest traces if the index is near its limit, and returns whether it did.
+    ///
+    /// The pages in use are kept to five eighths of the limit. The rest is for the write-ahead log, and for
+    /// the search terms, which are copied whenever SQLite merges them.
+    pub fn make_room(&mut self) -> Result<bool> {
+        let pages = |pragma| self.sql.pragma_query_value(None, pragma, |row| row.get::<_, u64>(0));
+        let used_bytes = (pages("page_count")? - pages("freelist_count")?) * PAGE_BYTES;
+        let Some(excess_bytes) = used_bytes.checked_sub(self.bytes_max / 8 * 5) else {
+            return Ok(false);
+        };
+        let range = "SELECT (SELECT min(row) FROM traces), (SELECT max(row) FROM traces)";
+        let range: (Option<i64>, Option<i64>) =
+            self.sql.query_row(range, [], |row| row.try_into())?;
+        let (Some(first), Some(last)) = range else { return Ok(false) };
+        let share = (excess_bytes as f64 / used_bytes as f64).clamp(1.0 / 64.0, 0.5);
+        let last_dropped = first + ((last - first) as f64 * share) as i64;
+        self.drop_oldest(|_, row| row <= last_dropped)?;
+        Ok(true)
+    }
+
+    /// Forgets the oldest traces, for as long as their window and their row pass `is_unwanted`.
+    fn drop_oldest(&mut self, is_unwanted: impl Fn(i64, i64) -> bool) -> Result<()> {
         loop {
             let sql = self.sql.transaction()?;
             let mut oldest = sql.prepare_cached("SELECT window, row, grp, start FROM traces")?;
             let rows = oldest.query_map([], |row| <(i64, i64, Option<i64>, i64)>::try_from(row))?;
-            let is_expired = |row: &Result<(i64, _, _, _), _>| {
-                row.as_ref().map_or(true, |row| row.0 < signed(low_watermark.0))
+            let is_expired = |row: &Result<(i64, i64, _, _), _>| {
+                row.as_ref().map_or(true, |row| is_unwanted(row.0, row.1))
             };
             let rows: Vec<_> =
                 rows.take_while(is_expired).take(DROP_ROWS_MAX).collect::<Result<_, _>>()?;

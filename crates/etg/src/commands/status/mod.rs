@@ -5,7 +5,7 @@ pub mod top;
 
 use std::fmt::Write;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use etg_status::words::{seconds, several};
 use etg_status::{ClusterStatus, Observer};
 use etg_store::{Manifest, Store};
@@ -45,10 +45,17 @@ pub struct Args {
     /// Print all of it as JSON
     #[arg(long)]
     json: bool,
+    /// Stop missing an exporter or an index that is no longer in use
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["all", "json"])]
+    forget: Option<String>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) = args.cluster.store.open().await?;
+    if let Some(name) = args.forget {
+        ensure!(store.forget_reader(&name).await?, "no exporter or index is called {name}");
+        return terminal::print(&format!("{name} is forgotten, unless it reports again.\n"));
+    }
     let status = args.cluster.observer(store, manifest)?.status().await;
     if args.json {
         return terminal::print_json(&status);
@@ -72,7 +79,12 @@ fn describe(status: &ClusterStatus, all: bool, width: usize) -> Result<String, s
         writeln!(text, "{DIM}{}{DIM:#}{}", fit(name, indent.len()), &value[indent.len()..])?;
     }
     let rows_max = if all { usize::MAX } else { ROWS_MAX };
-    for table in [tables::streams(status), tables::nodes(status, !all)] {
+    for table in [
+        tables::receivers(status),
+        tables::streams(status),
+        tables::nodes(status, !all),
+        tables::readers(status),
+    ] {
         draw_table(&mut text, &table, rows_max, width)?;
     }
     Ok(text)

@@ -3,7 +3,8 @@
 use anstyle::Style;
 use etg_status::words::{amount, bytes, count, seconds, several};
 use etg_status::{
-    ClusterStatus, Condition, Counts, NodeState, NodeStatus, Role, StreamState, StreamStatus,
+    ClusterStatus, Condition, Counts, NodeState, NodeStatus, ReaderState, ReaderStatus,
+    ReceiverState, ReceiverStatus, Role, StreamState, StreamStatus,
 };
 use unicode_width::UnicodeWidthStr;
 
@@ -54,6 +55,16 @@ pub struct Table {
 }
 
 impl Table {
+    /// A table with its problems first.
+    fn sorted(
+        heading: &'static [&'static str],
+        rows: impl IntoIterator<Item = (Vec<String>, Tone)>,
+    ) -> Self {
+        let mut rows = Vec::from_iter(rows);
+        rows.sort_by_key(|&(_, tone)| tone);
+        Self { heading, rows }
+    }
+
     /// The heading and then the rows, none wider than `width`.
     pub fn lines(&self, width: usize) -> impl Iterator<Item = (String, Tone)> {
         let mut used = 0;
@@ -126,6 +137,43 @@ fn trace_states(counts: Counts) -> Option<String> {
     })
 }
 
+pub fn receivers(status: &ClusterStatus) -> Table {
+    let row = |receiver: &ReceiverStatus| {
+        let (state, tone) = match receiver.state {
+            ReceiverState::Accepting => ("accepting", Tone::Plain),
+            ReceiverState::LogFull => ("log full", Tone::Bad),
+            ReceiverState::LogUnavailable => ("log unavailable", Tone::Bad),
+            ReceiverState::Absent => ("absent", Tone::Bad),
+            ReceiverState::Stopped => ("stopped", Tone::Faint),
+        };
+        let cells = vec![
+            format!("receiver {}", receiver.id),
+            state.into(),
+            count(receiver.refused_requests),
+            seconds(receiver.fault_seconds),
+            seconds(receiver.uptime_seconds),
+        ];
+        (cells, tone)
+    };
+    Table::sorted(
+        &["RECEIVER", "STATE", "REFUSED", "IN FAULT", "UP"],
+        status.receivers.iter().map(row),
+    )
+}
+
+pub fn readers(status: &ClusterStatus) -> Table {
+    let row = |reader: &ReaderStatus| {
+        let (state, tone) = match reader.state {
+            ReaderState::Current => ("current", Tone::Plain),
+            ReaderState::Behind => ("behind", Tone::Warning),
+            ReaderState::Failing => ("failing", Tone::Bad),
+            ReaderState::Absent => ("absent", Tone::Bad),
+        };
+        (vec![reader.title(), state.into(), seconds(reader.health.seconds_behind)], tone)
+    };
+    Table::sorted(&["READER", "STATE", "BEHIND"], status.readers.iter().map(row))
+}
+
 pub fn streams(status: &ClusterStatus) -> Table {
     let row = |stream: &StreamStatus| {
         let is_awaited = stream.ahead_of_slowest == 0
@@ -157,11 +205,9 @@ pub fn streams(status: &ClusterStatus) -> Table {
         ];
         (cells, tone)
     };
-    let mut rows: Vec<_> = status.streams.iter().map(row).collect();
-    rows.sort_by_key(|&(_, tone)| tone);
     let heading =
         &["STREAM", "STATE", "UNREAD", "POSITION", "AHEAD", "ERRORS", "OUTPUT TO", "MALFORMED"];
-    Table { heading, rows }
+    Table::sorted(heading, status.streams.iter().map(row))
 }
 
 /// The table of nodes. If `summarises`, all healthy collectors share one row, which shows the figures
@@ -183,8 +229,7 @@ pub fn nodes(status: &ClusterStatus, summarises: bool) -> Table {
         cells.resize(7, String::new());
         rows.push((cells, tone));
     }
-    rows.sort_by_key(|&(_, tone)| tone);
-    Table { heading: &["NODE", "STATE", "MEMORY", "OF BUDGET", "ADDRESS", "PEAK", "UP"], rows }
+    Table::sorted(&["NODE", "STATE", "MEMORY", "OF BUDGET", "ADDRESS", "PEAK", "UP"], rows)
 }
 
 fn node_row(node: &NodeStatus) -> (Vec<String>, Tone) {

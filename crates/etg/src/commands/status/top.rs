@@ -156,6 +156,8 @@ impl Screen {
         for (name, value) in tables::figures(&self.status) {
             lines.push(Line::from(vec![fit(name, FIGURE_NAME_COLUMNS).dim(), value.into()]));
         }
+        let warnings = self.status.warnings.iter().take(2);
+        lines.extend(warnings.map(|warning| Line::from(format!("! {warning}")).bold()));
         lines.into()
     }
 

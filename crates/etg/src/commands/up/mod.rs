@@ -224,11 +224,14 @@ impl Args {
             processes.push(Process::new(Role::Assembler, id, vec![port], &flags)?);
         }
         let memory = Vec::from_iter(self.memory.map(|bytes| format!("--memory={bytes}")));
+        let index_size = self.retention.resolve().bytes.map(|bytes| {
+            format!("--index-size={}", bytes.saturating_mul(2).max(super::query::INDEX_BYTES_MIN))
+        });
         processes.extend(services.into_processes(&Inherited {
             store: &store,
             run_dir: &self.run_dir,
             for_receivers: &[self.streams_flag()?, memory, self.log.words()].concat(),
-            for_page: &tls,
+            for_page: &[tls, Vec::from_iter(index_size)].concat(),
         })?);
         Ok(processes)
     }

@@ -19,7 +19,7 @@ use crate::config;
 use crate::node::supervised::{EXIT_HALTED, SUPERVISOR_PID};
 
 /// A receiver gives uploads 2 s to finish.
-const RECEIVER_DRAIN: Duration = Duration::from_secs(3);
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 const RESTART_DELAY_MIN: Duration = Duration::from_millis(50);
 const RESTART_DELAY_MAX: Duration = Duration::from_secs(2);
 
@@ -185,14 +185,16 @@ impl Process {
         Ok(Event::RestartIsDue)
     }
 
-    /// Stops the node. It has nothing to save, and SIGKILL also stops a process that is paused. Only a
-    /// receiver gets a moment to drain, so that the next run need not treat it as lost.
+    /// Stops the node. It has nothing to save, and SIGKILL also stops a process that is paused. But a
+    /// receiver or a reader gets a moment to say that it is stopping, so that the next run does not miss it.
     pub async fn stop(&mut self) {
         let Some(mut child) = self.child.take() else { return };
         let pid = child.id().and_then(|id| Pid::from_raw(id as i32));
-        if let Some(pid) = pid.filter(|_| self.entry.role == Role::Receiver) {
+        if let Some(pid) =
+            pid.filter(|_| !matches!(self.entry.role, Role::Collector | Role::Assembler))
+        {
             _ = kill_process(pid, Signal::TERM);
-            _ = timeout(RECEIVER_DRAIN, child.wait()).await;
+            _ = timeout(STOP_TIMEOUT, child.wait()).await;
         }
         _ = child.kill().await;
     }

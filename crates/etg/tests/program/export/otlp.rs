@@ -7,7 +7,7 @@ use super::receiver::{Answer, Receiver, THROTTLE};
 use super::*;
 use crate::harness::{Process, wait_for};
 
-const PROTOCOLS: [&str; 2] = ["grpc", "http"];
+pub const PROTOCOLS: [&str; 2] = ["grpc", "http"];
 
 fn arguments(port: u16, protocol: &str) -> String {
     format!(
@@ -15,7 +15,7 @@ fn arguments(port: u16, protocol: &str) -> String {
     )
 }
 
-fn export(world: &World, receiver: &Receiver, protocol: &str, flags: &str) -> Process {
+pub fn export(world: &World, receiver: &Receiver, protocol: &str, flags: &str) -> Process {
     world.etg(&format!("{} {flags}", arguments(receiver.port, protocol)))
 }
 

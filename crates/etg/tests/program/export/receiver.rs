@@ -30,6 +30,8 @@ pub enum Answer {
     /// Asks for a pause of [`THROTTLE`].
     Throttle,
     Invalid,
+    /// An internal error, which does not say whether the spans or the receiver are to blame.
+    Fail,
     Unauthenticated,
 }
 
@@ -106,6 +108,7 @@ impl Service {
                     .into_response()
             }
             Answer::Invalid => (StatusCode::BAD_REQUEST, "a bad span").into_response(),
+            Answer::Fail => (StatusCode::INTERNAL_SERVER_ERROR, "a crash").into_response(),
             Answer::Unauthenticated => (StatusCode::UNAUTHORIZED, "a bad token").into_response(),
         }
     }
@@ -128,6 +131,7 @@ impl TraceService for Service {
                 Status::with_error_details(Code::ResourceExhausted, "slow down", pause)
             }
             Answer::Invalid => Status::invalid_argument("a bad span"),
+            Answer::Fail => Status::internal("a crash"),
             Answer::Unauthenticated => Status::unauthenticated("a bad token"),
         })
     }

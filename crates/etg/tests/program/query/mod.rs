@@ -9,6 +9,7 @@ mod held;
 mod index;
 mod jaeger;
 mod rules;
+mod size;
 
 use std::fs;
 

@@ -1,0 +1,125 @@
+//! Keeps the report of an exporter or of the page's index in the store, where the leader finds it.
+//!
+//! This runs on a thread of its own, with its own connections, because the Kafka exporter blocks its
+//! thread while it waits for the brokers. That is just when its report matters.
+
+use std::convert::Infallible;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::Result;
+use etg_store::{Location, ReaderHealth, ReaderKind, ReaderReport, Store, StoreError};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use tracing::info;
+
+/// A reader that fails at once, and is restarted again and again, reports only its failure.
+const FIRST_DELAY: Duration = Duration::from_millis(500);
+const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A reader that is being reported on.
+pub struct Reporting {
+    /// Takes the error with which the reader has ended, if any.
+    ended: oneshot::Sender<Option<String>>,
+    thread: JoinHandle<()>,
+}
+
+struct Reporter {
+    location: Location,
+    kind: ReaderKind,
+    name: String,
+    /// Known once the store exists.
+    store: Option<Store>,
+}
+
+impl Reporting {
+    /// Reports what `check` returns from now on. It also handles SIGINT and SIGTERM: a reader that is stopped
+    /// on purpose deletes its report, so that it is not missed, and then exits.
+    pub fn start(
+        location: &Location,
+        kind: ReaderKind,
+        name: String,
+        check: impl AsyncFn(&Store) -> Option<ReaderHealth> + Send + 'static,
+    ) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (mut interrupt, mut terminate) = {
+            let _context = runtime.enter();
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?)
+        };
+        let mut reporter = Reporter { location: location.clone(), kind, name, store: None };
+        let (ended, has_ended) = oneshot::channel();
+        let run = move || {
+            let is_signalled = runtime.block_on(async {
+                let (error, is_signalled) = tokio::select! {
+                    never = reporter.keep_reporting(&check) => match never {},
+                    error = has_ended => (error.unwrap_or_default(), false),
+                    _ = interrupt.recv() => (None, true),
+                    _ = terminate.recv() => (None, true),
+                };
+                _ = timeout(LAST_WRITE_TIMEOUT, reporter.conclude(error)).await;
+                is_signalled
+            });
+            if is_signalled {
+                // Readers are safe to stop at any point, and the main thread may be blocked.
+                signal_hook::low_level::exit(0);
+            }
+            runtime.shutdown_background();
+        };
+        Ok(Self { ended, thread: thread::Builder::new().name("report".into()).spawn(run)? })
+    }
+
+    /// Leaves the reader's error in the store, or deletes its report if there is none.
+    pub fn finish<T>(self, result: Result<T>) -> Result<T> {
+        _ = self
+            .ended
+            .send(result.as_ref().err().map(|error| format!("it has stopped: {error:#}")));
+        self.thread.join().expect("a panic ends the process");
+        result
+    }
+}
+
+impl Reporter {
+    async fn keep_reporting(
+        &mut self,
+        check: &impl AsyncFn(&Store) -> Option<ReaderHealth>,
+    ) -> Infallible {
+        let mut has_told = false;
+        loop {
+            sleep(self.store.as_ref().map_or(FIRST_DELAY, Store::reader_report_interval)).await;
+            let Some(store) = self.running_store().await else { continue };
+            let Some(health) = check(&store).await else { continue };
+            if let Err(error) = self.write(&store, health).await
+                && !std::mem::replace(&mut has_told, true)
+            {
+                info!("`etg status` cannot be told how this reader is doing: {error}");
+            }
+        }
+    }
+
+    /// The store, if it exists and is not finished. Nobody looks at the reports in a finished one.
+    async fn running_store(&mut self) -> Option<Store> {
+        if self.store.is_none() {
+            let store = self.location.open().ok()??;
+            self.store = store.manifest().await.ok()?.map(|_| store);
+        }
+        let store = self.store.clone()?;
+        (!store.has_ended().await.ok()?).then_some(store)
+    }
+
+    async fn write(&self, store: &Store, health: ReaderHealth) -> Result<(), StoreError> {
+        let (name, kind, nonce) = (self.name.clone(), self.kind, fastrand::u64(..));
+        store.write_reader_report(&ReaderReport { name, kind, nonce, health }).await
+    }
+
+    async fn conclude(&mut self, error: Option<String>) -> Option<()> {
+        match error {
+            Some(_) => {
+                let health = ReaderHealth { trouble: error, ..ReaderHealth::default() };
+                let store = self.running_store().await?;
+                self.write(&store, health).await.ok()
+            }
+            None => self.location.open().ok()??.forget_reader(&self.name).await.ok().map(drop),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Exporters whose backend fails, and what `etg status` says of them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use etg_harness::{Signal, free_port};
+use etg_store::CheckpointLog;
+use serde_json::Value;
+
+use super::otlp::{PROTOCOLS, export};
+use super::receiver::{Answer, Receiver};
+use super::*;
+use crate::harness::wait_for;
+use crate::retention::{add_round, outlive_all_windows};
+
+/// A backend that gives `answer` while the returned flag is set, as it is at first.
+fn broken_backend(answer: Answer) -> (Receiver, Arc<AtomicBool>) {
+    let is_broken = Arc::new(AtomicBool::new(true));
+    let flag = is_broken.clone();
+    (
+        Receiver::start(move |_, _| if flag.load(SeqCst) { answer } else { Answer::Accept }),
+        is_broken,
+    )
+}
+
+fn sentence(status: &Value) -> &str {
+    status["verdict"]["sentence"].as_str().unwrap()
+}
+
+#[test]
+fn traces_on_which_the_backend_fails_block_no_others() {
+    let world = finished_world();
+    let mut others = stored_span_ids(&world);
+    // The very first trace is among them, so nothing has been accepted when it fails.
+    let bad = [field(&world.cat(), 0), others.keys().nth(70).unwrap().clone()];
+    let bad = bad.map(|id| format!("{id:0>32}"));
+    others.retain(|id, _| !bad.contains(id));
+    for protocol in PROTOCOLS {
+        let is_bad = bad.clone();
+        let receiver = Receiver::start(move |_, spans| {
+            if is_bad.iter().any(|id| spans.contains_key(id)) {
+                Answer::Fail
+            } else {
+                Answer::Accept
+            }
+        });
+        let log = export(&world, &receiver, protocol, "").fails();
+        assert!(log.contains(bad[0].trim_start_matches('0')) && log.contains("a crash"), "{log}");
+        assert_same(&receiver.taken(), &others);
+    }
+}
+
+#[test]
+fn a_backend_that_fails_on_everything_for_a_while_loses_nothing_and_is_named() {
+    let (world, (receiver, is_broken)) = (World::new(2), broken_backend(Answer::Fail));
+    let mut up = world.up_live("--collectors 2 --reach-time 200ms");
+    let exporter = export(&world, &receiver, "http", "");
+    append_trace(&world, "a11", 2, 100);
+    let status = world.await_condition("reader_failing");
+    assert!(
+        sentence(&status).contains("exporter otlp-http") && sentence(&status).contains("a crash")
+    );
+    append_trace(&world, "b22", 2, 100);
+    wait_for("more failures", || (receiver.calls().len() > 8).then_some(()));
+
+    // Its checkpoint must not have passed what it has set aside.
+    drop(exporter);
+    let mut exporter = export(&world, &receiver, "http", "");
+    let calls = receiver.calls().len();
+    wait_for("another failure", || (receiver.calls().len() > calls + 2).then_some(()));
+    is_broken.store(false, SeqCst);
+    world.await_condition("flowing");
+    world.end_streams();
+    up.succeeds();
+    exporter.succeeds();
+    assert_same(&receiver.taken(), &stored_span_ids(&world));
+}
+
+#[test]
+fn a_trace_that_alone_fails_is_given_up_and_leaves_a_warning() {
+    let world = World::new(2);
+    let bad = format!("{:0>32}", "bad");
+    let receiver =
+        Receiver::start(
+            move |_, spans| {
+                if spans.contains_key(&bad) { Answer::Fail } else { Answer::Accept }
+            },
+        );
+    let _up = world.up_live("--collectors 2 --reach-time 200ms");
+    let _exporter = export(&world, &receiver, "grpc", "");
+    append_trace(&world, "bad", 2, 100);
+    let mut number = 0;
+    let status = wait_for("a warning", || {
+        number += 1;
+        append_trace(&world, &format!("{number}"), 2, 100);
+        wait_for("the next trace", || (receiver.taken().len() == number).then_some(()));
+        Some(world.json("status")).filter(|status| !status["warnings"][0].is_null())
+    });
+    assert!(status["warnings"][0].as_str().unwrap().contains("has rejected 2 spans"), "{status}");
+    world.await_condition("flowing");
+}
+
+#[test]
+fn the_status_says_that_retention_overtakes_an_export_while_its_backend_is_down() {
+    let (world, (receiver, is_broken)) = (World::new(2), broken_backend(Answer::Unavailable));
+    let (follower, mut round) = (world.follow(), 1);
+    let mut up = world.up_live("--collectors 2 --reach 100 --retain 3s");
+    let exporter = export(&world, &receiver, "http", "");
+    add_round(&world, &mut up, &follower, 0);
+    outlive_all_windows(&world, &mut up, &follower, &mut round);
+    let status = world.await_status("a warning", |status| !status["warnings"][0].is_null());
+    assert!(status["warnings"][0].as_str().unwrap().contains("retention has deleted"), "{status}");
+    assert_eq!(status["readers"][0]["state"], "failing");
+    assert!(exporter.stderr().contains("retention is deleting") && is_broken.load(SeqCst));
+}
+
+#[test]
+fn an_exporter_is_missed_unless_it_was_stopped_on_purpose_or_is_forgotten() {
+    let (world, receiver) = (World::new(2), Receiver::start(|_, _| Answer::Accept));
+    let _up = world.up_live("--collectors 2 --reach-time 200ms");
+    let await_readers = |count: usize| {
+        world.await_status("readers", |status| {
+            status["readers"].as_array().unwrap().len() == count
+                && status["verdict"]["condition"] == "flowing"
+        })
+    };
+    let [mut stopped, killed] = PROTOCOLS.map(|protocol| export(&world, &receiver, protocol, ""));
+    await_readers(2);
+    stopped.signal(Signal::TERM);
+    stopped.succeeds();
+    await_readers(1);
+
+    killed.signal(Signal::KILL);
+    let status = world.await_condition("reader_failing");
+    assert!(sentence(&status).contains("etg status --forget otlp-http"), "{status}");
+    world.etg("status --store store --forget otlp-http").succeeds();
+    await_readers(0);
+}
+
+#[test]
+fn a_kafka_exporter_without_its_brokers_is_named() {
+    let world = World::new(2);
+    let _up = world.up_live("--collectors 2 --reach-time 200ms");
+    let to = format!("kafka://127.0.0.1:{}/errors", free_port().unwrap());
+    let _exporter = world.etg(&format!("export kafka --store store --to {to} --timeout 2s"));
+    let status = world.await_condition("reader_failing");
+    assert!(sentence(&status).contains("exporter kafka-errors"), "{status}");
+}
+
+#[test]
+fn reports_of_rejections_take_bounded_room() {
+    let world = finished_world();
+    let folder = world.path("store/exports/grpc/rejected");
+    fs::create_dir_all(&folder).unwrap();
+    let old = |number| folder.join(format!("{number:012}-0"));
+    (0..CheckpointLog::REJECTIONS_KEPT).for_each(|number| fs::write(old(number), "").unwrap());
+    export(&world, &Receiver::start(|_, _| Answer::Invalid), "grpc", "").fails();
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), CheckpointLog::REJECTIONS_KEPT);
+    assert!(!old(0).exists() && old(10).exists(), "some 200 traces should share a few reports");
+}

@@ -1,0 +1,66 @@
+//! The limit on the index's size, and what `etg status` says of an index.
+
+use std::os::unix::fs::MetadataExt;
+
+use etg_harness::Signal;
+
+use super::*;
+use crate::harness::{noise, span};
+
+const LIMIT_BYTES: u64 = 16_000_000;
+
+fn index_bytes(world: &World) -> u64 {
+    let folders = fs::read_dir(world.path("cache/etg/query")).unwrap().flatten();
+    let files = folders.flat_map(|folder| fs::read_dir(folder.path()).unwrap().flatten());
+    files.filter_map(|file| file.metadata().ok()).map(|file| file.blocks() * 512).sum()
+}
+
+/// Tiny traces with values that never repeat are the worst case: the index takes several times the store.
+#[test]
+fn the_index_keeps_to_its_size_and_has_the_newest_traces() {
+    const TRACES: u64 = 200_000;
+    let world = World::new(1);
+    let _up = world.up_live("--collectors 1 --reach-time 200ms --lookback 0s");
+    let query = Query::start(&world, &format!("--index-size {LIMIT_BYTES}"));
+    let trace = |n: u64| {
+        let tags = format!("error=1&request={:x}&number=n{n}", noise(n, 1));
+        span(&format!("{:016x}", noise(n, 0)), n, "pay", &tags)
+    };
+    for first in (0..TRACES).step_by(20_000) {
+        world.append(0, (first..first + 20_000).map(trace).collect::<String>());
+        let is_current =
+            || get(&query.url, "/api/etg/status").1["index"]["seconds_behind"].as_f64() < Some(0.5);
+        let is_output = || world.json("status")["counts"]["traces"] == first + 20_000;
+        wait_for("the index", || (is_output() && is_current()).then_some(()));
+        assert!(index_bytes(&world) <= LIMIT_BYTES, "{} after {first}", index_bytes(&world));
+    }
+    world.append(0, trace(TRACES));
+    wait_for("the newest trace", || query.search(&format!("number=n{TRACES}")).pop());
+    assert_eq!(query.search("number=n0"), [""; 0]);
+    let kept = query.get("/api/etg/status")["traces"].as_u64().unwrap();
+    assert!(kept > 10_000, "only {kept} traces are left");
+    world.await_status("a warning", |status| {
+        status["warnings"].to_string().contains("--index-size")
+    });
+}
+
+#[test]
+fn an_index_that_is_paused_or_stuck_takes_the_tick_away() {
+    let world = World::new(1);
+    let _up = world.up_live("--collectors 1 --reach-time 200ms");
+    let query = Query::start(&world, "");
+    world.await_status("the index", |status| status["readers"][0]["state"] == "current");
+    query.process.signal(Signal::STOP);
+    assert_eq!(world.await_condition("reader_failing")["readers"][0]["state"], "absent");
+
+    world.append(0, span("a1", 1, "pay", "error=1"));
+    let part = wait_for("a part", || world.stored("part").pop());
+    fs::write(part, "damaged").unwrap();
+    query.process.signal(Signal::CONT);
+    let status =
+        world.await_status("the error", |status| status["readers"][0]["state"] == "failing");
+    assert!(text(&status["verdict"]["sentence"]).contains("damaged"), "{status}");
+    wait_for("the page to say so", || {
+        (query.get("/api/etg/cluster")["tone"] == "bad").then_some(())
+    });
+}
