@@ -18,6 +18,8 @@ const UNREACHABLE_AFTER: Duration = Duration::from_millis(1750);
 pub struct Health {
     is_reachable: watch::Sender<bool>,
     notes: Mutex<Notes>,
+    /// Why a report has failed, if one has since a write last succeeded.
+    report_error: Mutex<Option<AppendError>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +44,8 @@ impl Health {
             refused_requests: 0,
             without_success: Duration::ZERO,
         };
-        Self { is_reachable: watch::Sender::new(true), notes: Mutex::new(notes) }
+        let (is_reachable, report_error) = (watch::Sender::new(true), Mutex::default());
+        Self { is_reachable, notes: Mutex::new(notes), report_error }
     }
 
     pub fn notes(&self) -> Notes {
@@ -63,15 +66,23 @@ impl Health {
         let mut is_reachable = self.is_reachable.subscribe();
         tokio::select! {
             biased;
-            _ = async { is_reachable.wait_for(|it| !it).await.map(drop) } => {
-                Err(AppendError::Unavailable("it does not answer".into()))
-            }
+            _ = async { is_reachable.wait_for(|it| !it).await.map(drop) } => Err(self.error()),
             result = work => result,
         }
     }
 
+    fn error(&self) -> AppendError {
+        let error = self.report_error.lock().unwrap().clone();
+        error.unwrap_or_else(|| AppendError::Unavailable("it does not answer".into()))
+    }
+
+    pub fn on_report_failed(&self, error: AppendError) {
+        *self.report_error.lock().unwrap() = Some(error);
+    }
+
     /// Some object was written to the log.
     pub fn on_success(&self) {
+        *self.report_error.lock().unwrap() = None;
         let mut notes = self.notes.lock().unwrap();
         (notes.has_reached_log, notes.without_success) = (true, Duration::ZERO);
         self.is_reachable.send_if_modified(|it| !std::mem::replace(it, true));
@@ -79,12 +90,14 @@ impl Health {
 
     /// The process has been running for another `period`. Time in which it was paused must not be counted,
     /// or it would wake up to refuse the very requests that have waited for it.
-    pub fn on_tick(&self, period: Duration) {
+    ///
+    /// Returns the reason if the log has just become unreachable.
+    pub fn on_tick(&self, period: Duration) -> Option<AppendError> {
         let mut notes = self.notes.lock().unwrap();
         notes.without_success += period;
-        if notes.without_success >= UNREACHABLE_AFTER {
-            self.is_reachable.send_if_modified(|it| std::mem::replace(it, false));
-        }
+        let has_become_unreachable = notes.without_success >= UNREACHABLE_AFTER
+            && self.is_reachable.send_if_modified(|it| std::mem::replace(it, false));
+        has_become_unreachable.then(|| self.error())
     }
 
     /// An attempt to write a segment, or to find out whether one could be written, has ended.

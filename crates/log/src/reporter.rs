@@ -49,7 +49,9 @@ impl Appender {
                 Some(()) = writes.next() => continue,
                 () = &mut tick => tick.set(sleep(TICK)),
             }
-            self.health.on_tick(TICK);
+            if let Some(error) = self.health.on_tick(TICK) {
+                warn!("refusing requests until the log is back: {error}");
+            }
             ticks_without_report += 1;
             // After a pause, the requests that have waited in the sockets get a tick to reach the queue.
             let was_paused = reporter.advance() > 2 * TICK;
@@ -71,7 +73,10 @@ impl Appender {
         written: &Mutex<Option<ReceiverReport>>,
     ) {
         let replace = async {
-            self.log.write_report(&report).await.ok()?;
+            if let Err(error) = self.log.write_report(&report).await {
+                self.health.on_report_failed(error.into());
+                return None;
+            }
             self.health.on_success();
             let older = {
                 let mut written = written.lock().unwrap();

@@ -48,8 +48,8 @@ impl Readers {
             let is_silent = *silence >= interval * MISSED_REPORTS_MAX;
             health.seconds_behind += if is_silent { silence.as_secs_f64() } else { 0.0 };
             let state = match health.trouble {
+                _ if is_silent => ReaderState::Absent,
                 Some(_) => ReaderState::Failing,
-                None if is_silent => ReaderState::Absent,
                 None if health.seconds_behind > BEHIND_SECONDS => ReaderState::Behind,
                 None => ReaderState::Current,
             };
@@ -71,16 +71,18 @@ impl ReaderStatus {
 
     fn verdict(&self) -> Option<Verdict> {
         let (title, behind) = (self.title(), seconds(self.health.seconds_behind));
-        let retire = format!("If it is no longer in use, run `etg status --forget {}`.", self.name);
-        Some(match (self.state, &self.health.trouble) {
-            (ReaderState::Current, _) => return None,
-            (ReaderState::Behind, _) => Condition::ReaderBehind
+        let trouble = self.health.trouble.as_ref();
+        let problem =
+            trouble.map_or("is dead, paused or cut off".into(), |it| format!("fails: {it}"));
+        let failing = format!("Traces reach the store, but the {title} {problem}.");
+        Some(match self.state {
+            ReaderState::Current => return None,
+            ReaderState::Behind => Condition::ReaderBehind
                 .because(format!("The {title} is {behind} behind the store.")),
-            (_, Some(trouble)) => Condition::ReaderFailing.because(format!(
-                "Traces reach the store, but the {title} fails: {trouble}. {retire}"
-            )),
-            (_, None) => Condition::ReaderFailing.because(format!(
-                "Traces reach the store, but the {title} is dead, paused or cut off. {retire}"
+            ReaderState::Failing => Condition::ReaderFailing.because(failing),
+            ReaderState::Absent => Condition::ReaderFailing.because(format!(
+                "{failing} If it is no longer in use, run `etg status --forget {}`.",
+                self.name
             )),
         })
     }
