@@ -5,6 +5,7 @@
 //! wants from that collector, so the number of calls grows with the nodes and not with the streams.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -57,12 +58,15 @@ pub enum Call {
     },
     /// Assembler to collector. Answered with [`Answer::Found`].
     Search(Search),
+    /// Assembler to collector: do your source and the store answer within this time? Answered with
+    /// [`Answer::Pinged`], or with [`CallError::TimedOut`] if they do not.
+    Ping(Duration),
 }
 
 impl Call {
     /// Whether it must be answered even while the node is busy with as much work as it takes.
     pub fn is_control(&self) -> bool {
-        matches!(self, Self::Probe { .. } | Self::Report { .. })
+        matches!(self, Self::Probe { .. } | Self::Report { .. } | Self::Ping(_))
     }
 }
 
@@ -189,6 +193,8 @@ pub enum Answer {
     /// none, then the collector has no
     /// merged index of the first list yet, and is to be asked again with that list's blocks.
     Found(Vec<ListedBlock>, usize),
+    /// The collector's source and the store have answered.
+    Pinged,
 }
 
 /// How a node is.
@@ -250,6 +256,9 @@ pub enum CallError {
     /// Most collectors have found that a stream is not the one that was read before.
     #[error("{0}")]
     StreamChanged(String),
+    /// A collector is well, and has itself ended a call that took too long, as a slow source can make it.
+    #[error("the call took too long")]
+    TimedOut,
 }
 
 impl CallError {

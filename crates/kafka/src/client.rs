@@ -149,6 +149,13 @@ impl Client {
         partitions.try_for_each(|partition| check(partition.error_code))
     }
 
+    /// Succeeds as soon as any broker has answered.
+    pub(crate) async fn ping(&self) -> io::Result<()> {
+        let ask = |broker| Box::pin(async move { self.metadata_by(&broker, Wait::Fully).await });
+        let asked = Vec::from_iter(self.known_brokers().into_iter().take(BROKERS_AT_ONCE).map(ask));
+        select_ok(asked).await.map(drop)
+    }
+
     pub(crate) fn topic_name(&self) -> TopicName {
         TopicName(self.address.topic.clone().into())
     }

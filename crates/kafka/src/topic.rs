@@ -207,6 +207,10 @@ impl Source for Topic {
         Ok(Ends { stream_count: metadata.partitions.len() as u32, ends: ends.collect() })
     }
 
+    async fn ping(&self) -> Result<(), SourceError> {
+        Ok(self.client.ping().await?)
+    }
+
     fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a> {
         let reader = |&Interval { stream, from, until }| PartitionReader {
             topic: self,

@@ -9,6 +9,7 @@ use futures::{StreamExt, stream};
 
 use crate::floors::SLOTS_MAX;
 use crate::log::Log;
+use crate::objects::ID;
 use crate::reader::{FETCH_BYTES_MAX, SlotReader, unavailable};
 use crate::segment;
 
@@ -59,6 +60,10 @@ impl Source for LogSource {
         }
         let ends = ends.into_iter().map(|offset| Ok(StreamEnd { offset, is_final })).collect();
         Ok(Ends { stream_count: floors.slot_count(), ends })
+    }
+
+    async fn ping(&self) -> Result<(), SourceError> {
+        self.log.objects.exists(&ID.into()).await.map(drop).map_err(unavailable)
     }
 
     fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a> {

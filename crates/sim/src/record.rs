@@ -135,7 +135,7 @@ pub enum CallKind {
 impl CallKind {
     pub(crate) fn of(call: &Call) -> Self {
         match call {
-            Call::Probe { .. } | Call::Report { .. } => Self::Probe,
+            Call::Probe { .. } | Call::Report { .. } | Call::Ping(_) => Self::Probe,
             Call::Ends(_) => Self::Ends,
             Call::Index(_) => Self::Index,
             Call::Search(_) | Call::ListSpans(_) | Call::Pull(_) => Self::Pull,

@@ -31,6 +31,12 @@ pub trait Source: Send + Sync {
     /// that existed by then must be counted. An answer that may be stale must be an error instead.
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError>;
 
+    /// Makes one cheap request, which succeeds as soon as any of the source's servers has answered. It
+    /// tells a collector that is cut off from one whose work is slow. A local source need not do anything.
+    async fn ping(&self) -> Result<(), SourceError> {
+        Ok(())
+    }
+
     /// Opens a reader for each interval, and yields each with its place in `intervals` as soon as it
     /// is ready. No two intervals are of one stream.
     ///

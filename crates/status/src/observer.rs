@@ -267,11 +267,16 @@ impl State {
         };
         let Addresses { assemblers: assemblers_at, collectors: collectors_at, .. } =
             &self.addresses;
-        [
-            describe(Role::Assembler, assemblers_at, assemblers, &detail.suspected_assemblers),
-            describe(Role::Collector, collectors_at, collectors, &detail.suspected_collectors),
-        ]
-        .concat()
+        let mut collectors =
+            describe(Role::Collector, collectors_at, collectors, &detail.suspected_collectors);
+        for collector in collectors.iter_mut().filter(|it| it.state == NodeState::Avoided) {
+            if detail.cut_off_collectors.contains(&collector.id) {
+                collector.state = NodeState::CutOff;
+            }
+        }
+        let assemblers =
+            describe(Role::Assembler, assemblers_at, assemblers, &detail.suspected_assemblers);
+        [assemblers, collectors].concat()
     }
 }
 

@@ -50,6 +50,8 @@ pub struct Overview {
 pub struct Detail {
     pub addresses: Addresses,
     pub suspected_collectors: Vec<usize>,
+    /// Those of them that are cut off from the streams or the store.
+    pub cut_off_collectors: Vec<usize>,
     pub suspected_assemblers: Vec<usize>,
     pub streams: Vec<StreamStatus>,
     pub history: Vec<Sample>,

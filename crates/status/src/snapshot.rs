@@ -337,6 +337,8 @@ pub enum NodeState {
     Serving,
     /// It answers, but the planner has found it slow or silent and asks others first.
     Avoided,
+    /// A collector that answers, but cannot reach the streams or the store although others can.
+    CutOff,
     /// It is handing over its work and will exit.
     Leaving,
     /// It does not answer.

@@ -51,6 +51,7 @@ pub struct Watch {
 struct State {
     members: Members,
     suspected_assemblers: Vec<usize>,
+    cut_off_collectors: Vec<usize>,
     /// `None` until the store and the other assemblers were asked, as any figure would be a guess.
     tracker: Option<Tracker>,
     /// The last verdict of another assembler that was the leader, and when it was asked.
@@ -122,6 +123,7 @@ impl Watch {
             }
             let state = &mut *self.state.lock().unwrap();
             state.suspected_assemblers = coordinator.suspected_assemblers();
+            state.cut_off_collectors = coordinator.cut_off_collectors();
             state.tracker.iter_mut().for_each(Tracker::finish_sample);
         }
     }
@@ -233,6 +235,7 @@ impl Watch {
         let detail = (!is_brief).then(|| Detail {
             addresses: state.members.addresses.clone(),
             suspected_collectors: self.assembler.suspected_collectors(),
+            cut_off_collectors: state.cut_off_collectors.clone(),
             suspected_assemblers: state.suspected_assemblers.clone(),
             streams,
             history: tracker.history.clone().into(),

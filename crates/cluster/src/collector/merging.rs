@@ -164,6 +164,13 @@ impl SavedIndexes {
         Self { store, warnings: Throttle::new(1, WARNING_INTERVAL) }
     }
 
+    /// Returns once the store has answered. An error is answer enough, as it delays no search.
+    pub async fn ping(&self) {
+        if let Some(store) = &self.store {
+            _ = store.has_ended().await;
+        }
+    }
+
     pub async fn save(&self, id: BlockListId, content: &[u8]) {
         let Some(store) = &self.store else { return };
         let save = store.save_merged_index(id.last_plan, id.digest, content);

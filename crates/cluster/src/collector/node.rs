@@ -17,6 +17,8 @@ use etg_core::{
 };
 use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError};
 use etg_store::Store;
+use futures::FutureExt;
+use futures::future::join;
 use tokio::time::{Instant, sleep};
 
 use super::cache::Cache;
@@ -109,6 +111,18 @@ impl Collector {
             true => Err(CallError::Declined("it is leaving".into())),
             false => Ok(()),
         }
+    }
+
+    /// A ping that is slow is made a second time, as a bucket is slow at one request in a hundred.
+    async fn ping(&self, limit: Duration) -> Result<Answer, CallError> {
+        let ping = || join(self.reader.source().ping(), self.saved.ping());
+        let (source, ()) = tokio::select! {
+            biased;
+            first = ping() => first,
+            second = sleep(limit / 3).then(|()| ping()) => second,
+            () = sleep(limit) => return Err(CallError::TimedOut),
+        };
+        source.map(|()| Answer::Pinged).map_err(|error| CallError::Declined(error.to_string()))
     }
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Answer, CallError> {
@@ -348,6 +362,7 @@ impl Node for Collector {
             Call::Probe { .. } => {
                 Ok(Answer::Health(Health { incarnation: self.incarnation, ..Health::default() }))
             }
+            Call::Ping(limit) => self.ping(limit).await,
             Call::Ends(streams) => self.ends(&streams).await,
             Call::Index(index) => self.index(index).await,
             Call::Search(search) => self.search(search).await,

@@ -88,13 +88,18 @@ impl Coordinator {
         self.assemblers.suspects()
     }
 
+    /// The collectors that are cut off from the streams or the store, which other collectors reach.
+    pub fn cut_off_collectors(&self) -> Vec<usize> {
+        self.assembler.collectors().without_source()
+    }
+
     /// Runs for as long as the assembler does and its collectors are the same. Returns once all work
     /// is done, if this node was the leader then or has become it since.
     pub async fn run(&self) -> Result<(), Halt> {
         let collectors = self.assembler.collectors();
         tokio::select! {
             biased;
-            never = collectors.peers.watch_suspects() => match never {},
+            never = collectors.watch() => match never {},
             never = self.assemblers.watch_suspects() => match never {},
             result = self.lead_when_needed() => result,
         }

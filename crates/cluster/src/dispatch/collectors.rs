@@ -1,5 +1,6 @@
 //! The collectors as an assembler sees them: which one to ask, and what a failure means.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use etg_core::{Block, NodeIncarnation, StreamId};
 use etg_source::SourceError;
 use etg_store::Manifest;
 
+use super::lost_source;
 use super::peers::{CallStatus, Peers};
 use super::placement::{Placement, Readable};
 use crate::protocol::{Answer, Call, CallError, Node};
@@ -51,6 +53,20 @@ impl Collectors {
         let (nodes, readable): (_, Vec<_>) = collectors.into_iter().unzip();
         let placement = Placement::new(manifest.streams.len(), &readable);
         Self { peers: Peers::new("collector", nodes, SILENCE_MIN), placement, manifest }
+    }
+
+    /// Looks for collectors that have lost their source, and gives suspects their work back.
+    pub async fn watch(&self) -> Infallible {
+        tokio::select! {
+            biased;
+            never = self.peers.watch_suspects() => never,
+            never = lost_source::watch(&self.peers) => never,
+        }
+    }
+
+    /// Those that are cut off from the streams or the store, which others reach.
+    pub fn without_source(&self) -> Vec<usize> {
+        (0..self.peers.count()).filter(|&node| self.peers.has_lost_source(node)).collect()
     }
 
     /// The collector that is preferred above all for `route`, if there is one, and the key for the
@@ -137,6 +153,7 @@ impl Collectors {
     fn explain(&self, route: Route, error: &CallError) -> Failure {
         let (cause, stream) = match *error {
             CallError::Source(stream, _) => (Cause::Source, stream),
+            CallError::TimedOut => (Cause::Source, route.stream()),
             _ => (Cause::Collectors, route.stream()),
         };
         let name = self.manifest.stream_name(stream);

@@ -8,7 +8,8 @@
 //!   is asked last until it has answered a probe.
 //! - **The node answers the probe.** It is busy, or is waiting for its source or the store, and is not
 //!   to blame. A part may rightly take minutes, so an assembler is simply awaited. A collector's call
-//!   is hedged after a longer time, in case that collector alone has lost its source.
+//!   is hedged after a longer time, or at once if [`super::lost_source`] finds that this collector alone
+//!   has lost its source.
 //!
 //! Hedging a part doubles all its work, and the part of a backlog may take minutes, during which a busy
 //! machine is bound to be silent now and then. So the longer an assembler has worked on a part, the
@@ -25,6 +26,7 @@ use etg_source::SourceError;
 use futures::future::join_all;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
@@ -64,6 +66,8 @@ pub struct Peers {
     states: Mutex<Vec<NodeState>>,
     /// When a node was first found silent, if no node at all has answered since.
     unanswered_since: Mutex<Option<Instant>>,
+    /// Notified when a node is marked as slow.
+    pub(super) found_slow: Notify,
 }
 
 #[derive(Clone, Copy)]
@@ -74,6 +78,10 @@ struct NodeState {
     backoff: Duration,
     /// The latest that it is known to have.
     incarnation: u64,
+    /// It has answered probes, and not a call, since it was last pinged.
+    is_slow: bool,
+    /// It stays a suspect for as long as this is set, although it answers probes.
+    has_lost_source: bool,
 }
 
 /// What a caller is told while its call is not answered yet.
@@ -128,6 +136,8 @@ impl Peers {
             since: Instant::now(),
             backoff: Duration::ZERO,
             incarnation: 0,
+            is_slow: false,
+            has_lost_source: false,
         };
         Self {
             role,
@@ -135,6 +145,7 @@ impl Peers {
             hedges: Throttle::new(8 + nodes.len() / 2, HEDGE_INTERVAL),
             latency: Mutex::default(),
             unanswered_since: Mutex::default(),
+            found_slow: Notify::new(),
             states: Mutex::new(vec![state; nodes.len()]),
             nodes,
         }
@@ -147,6 +158,11 @@ impl Peers {
     /// How long a node may give no sign of life before it counts as silent.
     pub fn silence(&self) -> Duration {
         self.silence_min.max(*self.latency.lock().unwrap() * SILENT_FACTOR)
+    }
+
+    /// How long a node that has a call is given to answer a probe, which follows after the rest of that time.
+    pub(super) fn probe_limit(&self) -> Duration {
+        self.silence() * 2 / 3
     }
 
     /// Whether it seems to be the caller that is cut off, as it has tried for `limit` and no node has
@@ -222,7 +238,7 @@ impl Peers {
                     continue;
                 }
                 Update::Working => {
-                    attempts[place].record_answer();
+                    self.on_working(&mut attempts[place]);
                     if is_part(call) && attempts[place].has_recovered() {
                         for hedge in attempts.drain(place + 1..).rev() {
                             hedge.withdraw.abort();
@@ -243,6 +259,14 @@ impl Peers {
         }
     }
 
+    fn on_working(&self, attempt: &mut Attempt) {
+        attempt.record_answer();
+        if attempt.started.elapsed() > self.silence() / 2 {
+            self.states.lock().unwrap()[attempt.node].is_slow = true;
+            self.found_slow.notify_one();
+        }
+    }
+
     /// The last of `attempts` has answered.
     fn on_answer(&self, attempts: &[Attempt]) {
         let (winner, earlier) = attempts.split_last().expect("one has answered");
@@ -258,7 +282,8 @@ impl Peers {
 
     fn should_hedge(&self, attempts: &[Attempt], call: &Call) -> bool {
         let newest = attempts.last().expect("one has just been updated");
-        let working = attempts.iter().filter(|attempt| !attempt.is_silent).count();
+        let is_working = |it: &&Attempt| !it.is_silent && !self.has_lost_source(it.node);
+        let working = attempts.iter().filter(is_working).count();
         if is_part(call) && attempts.iter().any(Attempt::deserves_patience) {
             return false;
         }
@@ -279,7 +304,7 @@ impl Peers {
             if !is_due {
                 sleep(self.silence() / 3).await;
             }
-            let health = self.probe_within(node, self.silence() * 2 / 3).await;
+            let health = self.probe_within(node, self.probe_limit()).await;
             let is_working = health.is_some_and(|health| !health.is_stuck);
             Some((if is_working { Update::Working } else { Update::Silent }, false))
         });
@@ -365,6 +390,23 @@ impl Peers {
         self.states.lock().unwrap()[node].is_suspect
     }
 
+    pub fn has_lost_source(&self, node: usize) -> bool {
+        self.states.lock().unwrap()[node].has_lost_source
+    }
+
+    pub(super) fn set_lost_source(&self, node: usize, has_lost_source: bool) {
+        self.states.lock().unwrap()[node].has_lost_source = has_lost_source;
+    }
+
+    /// Whether a call to `node` has been slow since this was last asked.
+    pub(super) fn take_slow(&self, node: usize) -> bool {
+        std::mem::take(&mut self.states.lock().unwrap()[node].is_slow)
+    }
+
+    pub(super) fn node(&self, node: usize) -> &dyn Node {
+        &*self.nodes[node]
+    }
+
     /// Records that `node` has had `incarnation`, and returns whether no later one is known.
     pub fn is_current(&self, node: usize, incarnation: u64) -> bool {
         let known = &mut self.states.lock().unwrap()[node].incarnation;
@@ -383,7 +425,7 @@ impl Peers {
                 join_all(some.map(|node| self.probe(node))).await;
             }
             let states = self.states.lock().unwrap().clone();
-            let is_due = |it: &NodeState| it.is_suspect && it.since.elapsed() >= it.backoff;
+            let is_due = |it: &NodeState| it.is_suspect && !it.has_lost_source && it.since.elapsed() >= it.backoff;
             let due = (0..states.len()).filter(|&node| is_due(&states[node]));
             join_all(due.map(|node| self.recover_if_healthy(node))).await;
         }
@@ -406,16 +448,16 @@ fn is_part(call: &Call) -> bool {
 /// The error to report when every node has failed.
 fn most_telling(errors: Vec<CallError>) -> CallError {
     let changed = errors.iter().filter(|error| error.is_change()).count();
-    // A node that is shutting down has not looked at the stream either.
+    // A node that is shutting down, or has run out of time, has not looked at the stream either.
     let has_not_looked =
-        |error: &&CallError| matches!(error, CallError::Unreachable(_) | CallError::Declined(_));
+        |error: &&CallError| matches!(error, CallError::Unreachable(_) | CallError::Declined(_) | CallError::TimedOut);
     let silent = errors.iter().filter(has_not_looked).count();
     let rank = |error: &CallError| match error {
         _ if error.is_change() => 4,
         // The caller can act on this one, whatever has kept the other nodes from answering.
         CallError::Source(_, SourceError::BeyondEnd) => 3,
         CallError::Source(..) | CallError::Blocked(_) => 2,
-        CallError::Declined(_) => 1,
+        CallError::Declined(_) | CallError::TimedOut => 1,
         _ => 0,
     };
     match errors.into_iter().max_by_key(rank) {

@@ -135,9 +135,7 @@ impl Route {
             encode(&result)
         };
         match limits_of(self.to).call_time {
-            Some(limit) => {
-                timeout(limit, work).await.map_err(|_| unreachable("the call timed out"))
-            }
+            Some(limit) => timeout(limit, work).await.map_err(|_| CallError::TimedOut),
             None => Ok(work.await),
         }
     }

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use etg_source::{Change, Ends, Filled, More, Reader, Readers, Source, SourceError};
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, select_ok};
 use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
@@ -52,10 +52,9 @@ impl Topic {
         self.sim.scenario.world.streams[stream].partition.as_ref().expect("the world is a topic")
     }
 
-    /// Takes the time of one request to the leader of `stream`, and fails if that request does.
-    async fn request(&self, stream: usize, limit: Duration) -> Result<(), SourceError> {
-        let (sim, broker) = (&self.sim, stream % BROKERS);
-        let unavailable = |reason: &str| SourceError::Unavailable(reason.into());
+    /// Takes the time of one request to `broker`, and fails if that request does.
+    async fn ask_broker(&self, broker: usize, limit: Duration) -> Result<(), SourceError> {
+        let sim = &self.sim;
         let round_trip = async {
             let delay = sim.find(|fault, _| match *fault {
                 Fault::BrokerSlow(slow, delay) if slow == broker => Some(delay),
@@ -68,9 +67,18 @@ impl Topic {
             }
         };
         timeout(limit, round_trip).await.map_err(|_| unavailable("its broker does not answer"))?;
-        let refusals = [Fault::BrokerDown(broker), Fault::CopyMissing(self.host, stream)];
+        match sim.has(|fault| *fault == Fault::BrokerDown(broker)) {
+            true => Err(unavailable("its broker refuses connections")),
+            false => Ok(()),
+        }
+    }
+
+    /// The same for a request to the leader of `stream`.
+    async fn request(&self, stream: usize, limit: Duration) -> Result<(), SourceError> {
+        self.ask_broker(stream % BROKERS, limit).await?;
+        let sim = &self.sim;
         let election = sim.since(&Fault::LeaderChange(stream));
-        if sim.has(|fault| refusals.contains(fault))
+        if sim.has(|fault| *fault == Fault::CopyMissing(self.host, stream))
             || sim.scenario.world.has_outage(stream, sim.now())
         {
             Err(unavailable("its broker refuses connections"))
@@ -98,6 +106,11 @@ impl Source for Topic {
         let stream_count = self.sim.scenario.world.streams_at(self.sim.now()) as u32;
         let ends = join_all(streams.iter().map(|stream| self.end(stream.index()))).await;
         Ok(Ends { stream_count, ends })
+    }
+
+    async fn ping(&self) -> Result<(), SourceError> {
+        let ask = |broker| Box::pin(self.ask_broker(broker, ENDS_TIMEOUT));
+        select_ok((0..BROKERS).map(ask)).await.map(drop)
     }
 
     fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a> {
@@ -210,4 +223,8 @@ impl Reader for PartitionReader<'_> {
         }
         self.cursor = from;
     }
+}
+
+fn unavailable(reason: &str) -> SourceError {
+    SourceError::Unavailable(reason.into())
 }

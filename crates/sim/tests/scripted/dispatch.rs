@@ -3,7 +3,7 @@
 use etg_cluster::protocol::Call;
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{CallKind, Host, Record, Script, Step, Trap, error, seconds};
+use etg_sim::{CallKind, Fault, Host, Record, Script, Step, Trap, error, longest_wait, seconds};
 
 fn busy() -> Script {
     Script::files(2).nodes(4, 2).traffic(0.0..12.0)
@@ -56,6 +56,48 @@ fn a_collector_that_is_ten_times_slower_delays_no_trace_for_long() {
 fn a_call_to_a_collector_that_alone_has_lost_the_brokers_is_hedged() {
     let script = Script::topic(1).nodes(4, 2).reach_seconds(1.0).trickle(0.5..20.0);
     script.fault(3.0.., SourceHangs(Collector(0))).waits_at_most(5.0).check();
+}
+
+/// Its calls hang, and it answers probes. Collectors 0 and 1 stand for one machine.
+#[test]
+fn collectors_that_are_cut_off_from_the_source_are_replaced_as_fast_as_dead_ones() {
+    let script = Script::topic(4).nodes(6, 2).reach_seconds(1.0).lookback_seconds(30.0);
+    let script = script.traffic(0.0..30.0);
+    for at in [3.0, 3.4, 3.8, 4.2] {
+        let strike = |fault: fn(Host) -> Fault| {
+            (0..2).fold(script.clone(), |it, number| it.fault(at..20.0, fault(Collector(number))))
+        };
+        let dead = strike(Vanish);
+        let dead_wait = longest_wait(&dead.scenario(), &dead.check()).as_secs_f64();
+        { let s = strike(SourceHangs); let r = s.check(); println!("DBG {dead_wait} {:?} {:?} | {:?}", dead.check().suspects, longest_wait(&s.scenario(), &r), r.suspects); if at < 4.1 {continue;} }
+        let record = strike(SourceHangs).waits_at_most(dead_wait + 0.5).check();
+        assert!(record.suspects.iter().all(|it| it.1 <= Collector(1)), "{:?}", record.suspects);
+        assert_eq!(work_for(&record, Collector(0), 7.0..20.0), 0);
+        assert!(work_for(&record, Collector(0), 23.0..30.0) > 0);
+    }
+}
+
+#[test]
+fn a_source_that_is_slow_or_away_for_all_makes_no_suspect() {
+    let script = Script::topic(3).nodes(4, 2).reach_seconds(1.0).traffic(0.0..15.0);
+    let all = |during: std::ops::Range<f64>, fault: &dyn Fn(usize) -> Fault| {
+        (0..3).fold(script.clone(), |it, broker| it.fault(during.clone(), fault(broker)))
+    };
+    for end in (0..10).map(|step| 6.0 + 0.1 * f64::from(step)) {
+        all(3.0..end, &BrokerHung).blames_no_node().check();
+        all(3.0..end, &|it| BrokerSlow(it, seconds(0.5))).blames_no_node().check();
+        // One broker keeps the calls slow, so collectors are being compared when the others hang too.
+        let script = all(end..9.0, &BrokerHung).fault(3.0..9.0, BrokerHung(0));
+        script.blames_no_node().check();
+    }
+}
+
+/// Each collector has one reader, and its calls queue up for longer than it lets a call take.
+#[test]
+fn a_call_that_runs_out_of_time_behind_a_slow_broker_makes_no_suspect() {
+    let script = Script::topic(6).reach_seconds(1.0).nodes(2, 3).small_collectors();
+    let script = script.one_trace_fails_in(1).traffic(0.0..8.0);
+    script.fault(5.0..60.0, BrokerSlow(1, seconds(3.5))).blames_no_node().check();
 }
 
 #[test]

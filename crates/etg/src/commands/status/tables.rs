@@ -193,6 +193,7 @@ fn node_row(node: &NodeStatus) -> (Vec<String>, Tone) {
         NodeState::StandingBy => ("standing by", Tone::Plain),
         NodeState::Serving => ("serving", Tone::Plain),
         NodeState::Avoided => ("avoided", Tone::Warning),
+        NodeState::CutOff => ("cut off from its source", Tone::Bad),
         NodeState::Leaving => ("leaving", Tone::Warning),
         NodeState::Unreachable => ("unreachable", Tone::Bad),
     };

@@ -1,0 +1,100 @@
+//! Finds the collectors that are cut off from their source or from the store.
+//!
+//! When a collector's packets to a bucket or to the brokers are dropped, its calls hang while it still
+//! answers probes. That looks just like a source that is slow for everyone, where handing the work to
+//! others would only make them read it all again. The two can be told apart only by comparison.
+//!
+//! So when calls to a collector are slow, it is asked to *ping*: to make one cheap request to its source
+//! and one to the store. It has lost its source if that hangs, while other collectors' pings succeed
+//! **both before and after**, and in a fraction of the time. A source that turns slow or recovers in
+//! between fails one of those, so no collector is blamed for it. Pings bypass the queues of work and are
+//! timed by the collector, so neither its load nor the network between the nodes can make one hang.
+//!
+//! Such a collector is a suspect until one of its pings succeeds, and the calls that it has are hedged at
+//! once. With a source that answers in milliseconds, all this takes 0.4 s, where a dead collector takes 0.3 s.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::{join_all, select_ok};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::peers::Peers;
+use crate::protocol::{Answer, Call, CallError};
+
+/// Collectors are compared no more often than this.
+const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+/// So many collectors from all over the list are compared with, as neighbours may share a machine.
+const OTHERS_AT_ONCE: usize = 3;
+/// A source that takes longer for all of them is too slow for any comparison.
+const OTHERS_TIME_MAX: Duration = Duration::from_secs(1);
+/// A ping hangs once it has taken this many times as long as those of others.
+const HANG_FACTOR: u32 = 4;
+
+/// Compares the `collectors` whenever a call to one is slow, and while any has lost its source.
+pub async fn watch(collectors: &Peers) -> Infallible {
+    let (all, mut round) = (|| 0..collectors.count(), 0);
+    loop {
+        if !all().any(|node| collectors.has_lost_source(node)) {
+            collectors.found_slow.notified().await;
+        }
+        let next_round = Instant::now() + ROUND_INTERVAL;
+        let is_doubtful = |&node: &usize| collectors.take_slow(node) || collectors.has_lost_source(node);
+        let doubtful = Vec::from_iter(all().filter(is_doubtful));
+        if doubtful.is_empty() || collectors.count() == 1 {
+            continue;
+        }
+        // Others may be behind the same link, and should not each cost a call its time.
+        if compare(collectors, doubtful, round).await {
+            compare(collectors, all().collect(), round).await;
+        }
+        round += 1;
+        sleep_until(next_round).await;
+    }
+}
+
+/// Pings the `doubtful` collectors, and returns whether any has newly lost its source.
+async fn compare(collectors: &Peers, mut doubtful: Vec<usize>, round: usize) -> bool {
+    let before = quickest_ping(collectors, round).await;
+    let limit = collectors.probe_limit().max(before.unwrap_or_default() * HANG_FACTOR);
+    doubtful.retain(|&node| before.is_some() || collectors.has_lost_source(node));
+    let pings = join_all(doubtful.iter().map(|&node| ping(collectors, node, limit))).await;
+    let mut hanging = Vec::new();
+    for (node, result) in doubtful.into_iter().zip(pings) {
+        match result {
+            Ok(()) => collectors.set_lost_source(node, false),
+            Err(CallError::TimedOut) if !collectors.has_lost_source(node) => hanging.push(node),
+            Err(_) => {}
+        }
+    }
+    let is_proven = !hanging.is_empty()
+        && quickest_ping(collectors, round).await.is_some_and(|after| after * HANG_FACTOR <= limit);
+    for node in hanging.into_iter().filter(|_| is_proven) {
+        collectors.set_lost_source(node, true);
+        collectors.suspect(node, "it is cut off from the streams or the store, which others reach");
+    }
+    is_proven
+}
+
+/// How long the quickest of a few collectors takes to ping. Each round asks others.
+async fn quickest_ping(collectors: &Peers, round: usize) -> Option<Duration> {
+    let trusted = Vec::from_iter((0..collectors.count()).filter(|&it| !collectors.is_suspect(it)));
+    let count = trusted.len().min(OTHERS_AT_ONCE);
+    if count == 0 {
+        return None;
+    }
+    let others = (0..count).map(|it| trusted[(round + it * trusted.len() / count) % trusted.len()]);
+    let started = Instant::now();
+    let pings = others.map(|node| Box::pin(ping(collectors, node, OTHERS_TIME_MAX)));
+    select_ok(pings).await.ok().map(|_| started.elapsed())
+}
+
+/// Fails with [`CallError::TimedOut`] only if the collector itself says so.
+async fn ping(collectors: &Peers, node: usize, limit: Duration) -> Result<(), CallError> {
+    let call = collectors.node(node).call(Call::Ping(limit));
+    match timeout(limit + collectors.silence(), call).await {
+        Ok(Ok(Answer::Pinged)) => Ok(()),
+        Ok(Err(error)) => Err(error),
+        _ => Err(CallError::Unreachable("it does not answer a ping".into())),
+    }
+}
