@@ -75,6 +75,10 @@ pub struct Record {
     pub plans: Vec<Arc<Plan>>,
     /// How much of the streams collectors read.
     pub bytes_read: u64,
+    /// How many bytes of spans collectors sent to assemblers.
+    pub bytes_pulled: u64,
+    /// The size of all objects that were created in the store.
+    pub bytes_stored: u64,
     /// Whether the trap's moment came.
     pub trap_has_sprung: bool,
     /// The simulated time that the run took.

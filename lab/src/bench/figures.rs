@@ -153,6 +153,12 @@ impl Figures {
         self.checks.push(Check { name: "rereading", holds: times <= times_max, text });
     }
 
+    pub fn check_fetches(&mut self, times_max: f64) {
+        let times = self.fetched_times.unwrap_or(f64::INFINITY);
+        let text = format!("{times:.2} times the topic, of at most {times_max}");
+        self.checks.push(Check { name: "fetching", holds: times <= times_max, text });
+    }
+
     pub fn feed_was_late(&self) -> bool {
         self.feed_lag_s.is_some_and(|lag_s| lag_s > FEED_LAG_S_MAX)
     }

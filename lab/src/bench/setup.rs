@@ -79,6 +79,10 @@ pub struct Setup {
     pub wait_limit: Duration,
     /// A tighter limit, for all but 1 trace in 100.
     pub wait_p99_limit: Option<Duration>,
+    /// What takes its place with a reach in time, and comes on top of that reach.
+    pub wait_p99_after_reach: Option<Duration>,
+    /// The most that the cluster may fetch from the broker, as a multiple of the topic.
+    pub fetches_max: Option<f64>,
     /// What a scenario with a reach in time allows on top of that, for working off a backlog.
     pub catch_up_limit: Duration,
     pub program: PathBuf,
@@ -107,6 +111,8 @@ impl Setup {
             late_spans: LateSpans::Forbidden,
             wait_limit: Duration::from_secs(10),
             wait_p99_limit: None,
+            wait_p99_after_reach: None,
+            fetches_max: None,
             catch_up_limit: Duration::ZERO,
             program,
             collectors: 64,
@@ -143,7 +149,7 @@ impl Setup {
             self.wait_limit = self.wait_limit.min(Duration::from_secs(10));
         }
         self.wait_limit += self.catch_up_limit;
-        self.wait_p99_limit = None;
+        self.wait_p99_limit = self.wait_p99_after_reach.map(|wait| reach + wait);
     }
 
     /// Room for the streams, and for a store that holds the failing traces uncompressed.

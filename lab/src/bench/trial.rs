@@ -65,6 +65,9 @@ fn run_in(setup: &Setup, script: Script, scratch: &Scratch) -> Result<Figures> {
     if let Some(times_max) = setup.fault.reads_max {
         figures.check_reads(times_max);
     }
+    if let Some(times_max) = setup.fetches_max {
+        figures.check_fetches(times_max);
+    }
 
     show_step(&progress, "timing `wc -l` on the same files");
     figures.floor_cpu_s = floor(scratch)?.as_secs_f64();

@@ -162,3 +162,53 @@ impl Cache {
         Some(cached)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::ControlFlow;
+
+    use etg_core::planner::IndexRequest;
+    use etg_core::{Cursor, Format, Interval, Rules};
+    use etg_source::{BlockReader, Files, NewBlock, ReaderLimits};
+
+    use super::*;
+
+    /// The only block of each of so many files.
+    async fn blocks(count: u32) -> Vec<Arc<CachedBlock>> {
+        let folder = tempfile::tempdir().unwrap();
+        let names = Vec::from_iter((0..count).map(|number| format!("{number}.log")));
+        names.iter().for_each(|name| std::fs::write(folder.path().join(name), "\n").unwrap());
+        let limits = ReaderLimits { readers: 1, cached_bytes: 0, item_bytes: 0 };
+        let files = Box::new(Files::new(folder.path(), &names, true));
+        let (reader, mut blocks) = (BlockReader::new(files, Format::Lines, limits), Vec::new());
+        for stream in (0..count).map(StreamId) {
+            let until = reader.source().ends(&[stream]).await.unwrap().ends.remove(0).unwrap();
+            let interval = Interval { stream, from: Cursor::default(), until };
+            let request = IndexRequest { interval, bytes_max: 100, error_bytes_max: 100, turn: 0 };
+            let take = |_, block: Result<NewBlock, _>| {
+                blocks.push(Arc::new(block.unwrap().cached));
+                ControlFlow::Continue(())
+            };
+            reader.index(&[request], &Rules::new(&[]), take).await;
+        }
+        blocks
+    }
+
+    /// Evicting the least recently used block would miss all twenty each time.
+    #[tokio::test]
+    async fn a_lookback_a_little_too_long_is_read_again_only_in_part() {
+        let blocks = blocks(20).await;
+        let mut cache = Cache::new(18 * Cache::bytes_of(&blocks[0]));
+        let mut pass = || {
+            let missed = (0..).map(WindowId).zip(&blocks).filter(|&(listed_in, cached)| {
+                let is_missed = cache.get(&cached.block, listed_in).is_none();
+                if is_missed {
+                    cache.insert(listed_in, cached.clone());
+                }
+                is_missed
+            });
+            missed.count()
+        };
+        assert_eq!([pass(), pass(), pass()], [20, 3, 3]);
+    }
+}

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, select_ok};
 use tokio::time::{Instant, sleep_until, timeout};
+use tracing::warn;
 
 use super::peers::Peers;
 use crate::protocol::{Answer, Call, CallError};
@@ -39,7 +40,8 @@ pub async fn watch(collectors: &Peers) -> Infallible {
             collectors.found_slow.notified().await;
         }
         let next_round = Instant::now() + ROUND_INTERVAL;
-        let is_doubtful = |&node: &usize| collectors.take_slow(node) || collectors.has_lost_source(node);
+        let is_doubtful =
+            |&node: &usize| collectors.take_slow(node) || collectors.has_lost_source(node);
         let doubtful = Vec::from_iter(all().filter(is_doubtful));
         if doubtful.is_empty() || collectors.count() == 1 {
             continue;
@@ -71,7 +73,11 @@ async fn compare(collectors: &Peers, mut doubtful: Vec<usize>, round: usize) -> 
         && quickest_ping(collectors, round).await.is_some_and(|after| after * HANG_FACTOR <= limit);
     for node in hanging.into_iter().filter(|_| is_proven) {
         collectors.set_lost_source(node, true);
-        collectors.suspect(node, "it is cut off from the streams or the store, which others reach");
+        warn!(
+            peer = node,
+            "collector {node} is cut off from the streams or the store, which others reach; check its network"
+        );
+        collectors.suspect(node, "it is cut off");
     }
     is_proven
 }

@@ -38,5 +38,6 @@ mod terminal;
 mod time;
 mod up_receiving;
 mod verify;
+mod via_receiver;
 mod windows;
 mod wrong_input;

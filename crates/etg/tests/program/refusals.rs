@@ -125,6 +125,14 @@ fn a_changed_set_of_streams_is_refused() {
 }
 
 #[test]
+fn the_plans_of_a_store_with_other_streams_are_refused() {
+    let (used, world) = (used_world(false), World::new(3));
+    world.etg("init --streams streams --store store --reach 100 --error-rule code>=500").succeeds();
+    fs::rename(used.path("store/windows"), world.path("store/windows")).unwrap();
+    assert_refused(world.up(FLAGS), "other streams");
+}
+
+#[test]
 fn a_stream_that_has_shrunk_is_refused() {
     assert_change_refused(&[false, true], FLAGS, "s01.log", |world| world.truncate(1, 1000));
     assert_change_refused(&[false, true], FLAGS, "s01.log", |world| {

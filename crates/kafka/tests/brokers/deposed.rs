@@ -95,3 +95,18 @@ async fn a_partition_that_has_moved_to_other_brokers_is_found() {
     send(&site.producer(&[]), 0..1, 1..2);
     assert_eq!(site.first_answer(async |reader| end(reader, 0).await).await.offset, 2);
 }
+
+#[tokio::test]
+async fn a_reader_that_knew_the_old_leader_sees_no_shrunken_log_and_no_old_end() {
+    let mut site = Site::separable(3);
+    send(&site.producer(&[]), 0..3, 0..1);
+    let reader = site.open(Ending::Never).await;
+    answer(async || only_if(ends(&reader, 3).await?.ends.iter().all(Result::is_ok))).await;
+    site.depose_first().await;
+    send(&site.producer(&[]), 0..3, 1..3);
+    for stream in 0..3 {
+        let rest = answer(async || index(&reader, interval(stream, Cursor::at(2), 3)).await).await;
+        assert_eq!(rest.0.counts.positions, 1);
+        assert_eq!(answer(async || end(&reader, stream).await).await.offset, 3);
+    }
+}

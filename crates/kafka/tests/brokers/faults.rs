@@ -40,9 +40,8 @@ async fn a_paused_broker_holds_up_only_its_own_partitions() {
         only_if(known[1] && known[2])
     })
     .await;
-    // Half of what it would take a request to time out.
-    let in_backoff = tokio::time::timeout(Duration::from_secs(2), index(&reader, intervals[0]));
-    assert!(in_backoff.await.is_ok_and(|block| block.is_err()), "the broker was asked again");
+    let in_backoff = index(&reader, intervals[0]).now_or_never();
+    assert!(in_backoff.is_some_and(|block| block.is_err()), "it fails without waiting");
 
     signal(Signal::CONT).unwrap();
     assert_eq!(answer(async || index(&reader, intervals[0]).await).await.0.counts.positions, 10);

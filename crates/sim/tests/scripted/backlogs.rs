@@ -52,6 +52,11 @@ fn a_backlog_that_nothing_follows_does_not_wait_for_the_lookback() {
     backlog(4_000).lookback_seconds(60.0).ends_at(100.0).waits_at_most(15.0).check();
 }
 
+#[test]
+fn a_backlog_that_errors_follow_does_not_wait_for_the_lookback() {
+    backlog(4_000).lookback_seconds(60.0).trickle(0.5..70.0).waits_at_most(15.0).check();
+}
+
 /// On a slow stream, the backlog stays within such a lookback for ever.
 #[test]
 fn a_lookback_in_lines_does_not_make_a_window_grow_for_ever() {

@@ -38,7 +38,7 @@ fn a_stand_in_reads_only_the_pieces_of_old_blocks_that_have_wanted_spans() {
             script = script.backlog(8_000).trace(&[span(0, 0.0), error(0, 50.0)]).backlog(8_000);
         }
         let script = script.trickle(0.5..60.0).fault(40.0..41.0, Crash(Collector(0)));
-        let record = script.fault(40.0..41.0, Crash(Collector(1))).check();
+        let record = script.fault(40.0..41.0, Crash(Collector(1))).reads_at_most(1.5).check();
         let read_again = record.bytes_read - record.plans.last().unwrap().streams[0].totals.bytes;
         assert!(read_again < 4 * (150 << 10), "{read_again} bytes of {format:?}");
     }

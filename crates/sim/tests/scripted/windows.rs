@@ -1,11 +1,13 @@
 //! Where windows end, what they read, and which traces they output.
 
-use etg_cluster::Retention;
+use std::time::Duration;
+
 use etg_cluster::protocol::Call;
+use etg_cluster::{AssemblerLimits, Retention};
 use etg_core::{Bounds, Distance, Fingerprint, Format, Shard, TraceId};
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{Script, ScriptedSpan, Step, Trap, error, seconds, span};
+use etg_sim::{CallKind, Script, ScriptedSpan, Step, Trap, error, seconds, span};
 
 /// Two streams that gain a line every 0.1 s. The trace that starts at a position of the first has its
 /// other span `distance` lines further on in the second.
@@ -181,4 +183,25 @@ fn retention_keeps_a_window_whose_part_is_slow_to_come() {
 fn with_short_retention(script: Script) -> Script {
     let retention = Retention { age: Some(seconds(0.001)), bytes: None, interval: seconds(0.05) };
     script.layout(|layout| layout.retention = retention)
+}
+
+/// The times of the pulls for one trace that has a span on each of 64 collectors.
+fn pulls_from_64_collectors(replies_bytes: usize) -> Vec<Duration> {
+    let spans = Vec::from_iter((0..64).map(|stream| error(stream, 0.5)));
+    let script = Script::files(64).nodes(64, 1).reach_seconds(1.0).trace(&spans);
+    let record = script.layout(|layout| layout.assemblers[0].replies_bytes = replies_bytes).check();
+    record.calls_of(CallKind::Pull, 0.0..10.0).map(|call| call.at).collect()
+}
+
+#[test]
+fn many_small_replies_take_a_few_round_trips() {
+    let pulls = pulls_from_64_collectors(AssemblerLimits::within(512_000_000).replies_bytes);
+    assert!(pulls.len() >= 64 && pulls[pulls.len() - 1] - pulls[0] < seconds(0.02), "{pulls:?}");
+}
+
+/// There is room for one small reply, and a call takes at least 3 ms.
+#[test]
+fn replies_never_take_more_than_their_memory() {
+    let pulls = pulls_from_64_collectors(1_000);
+    assert!(pulls.len() >= 64 && pulls.is_sorted_by(|a, b| *a + seconds(0.003) <= *b), "{pulls:?}");
 }
