@@ -27,9 +27,9 @@ plant look-back-to-earliest-entry time::spans_that_are \
 plant read-only-what-surely-entered time::spans_that_are \
     'entered.start <= indexed_until' 'entered.end <= indexed_until'
 plant windows-never-grow later_errors \
-    '2 * half <= spans_max' 'true'
+    '2 * half <= searchable_spans / 2' 'true'
 plant cached-windows-grow-too a_backlog_that_collectors_can_keep \
-    '2 * half <= spans_max' 'false'
+    '2 * half <= searchable_spans / 2' 'false'
 plant only-huge-backlogs-grow only_a_little_too_large \
     'searchable_spans / 2' 'searchable_spans.saturating_mul(2)'
 plant lone-backlog-grows a_backlog_that_nothing_follows \
@@ -125,7 +125,7 @@ plant stale-leader-is-a-change does_not_know_of_a_commit \
 
 file=cluster/src/coordinator/leadership.rs
 plant standby-follows-a-stuck-leader 'has_lost_the_store cut_off_from_most_collectors' \
-    'self.assemblers.probe(leader).await.filter(|health| !health.is_stuck)' 'self.assemblers.probe(leader).await'
+    'self.assemblers.probe(leader).await.filter(Health::is_fit)' 'self.assemblers.probe(leader).await'
 plant stuck-standby-is-waited-for the_last_healthy_assembler \
     'Some((other, self.assemblers.probe(other).await?))' 'Some((other, Health { is_stuck: false, ..self.assemblers.probe(other).await? }))'
 plant all-standbys-take-over the_first_standby_alone \
@@ -142,6 +142,8 @@ plant standby-ignores-new-plans yields_to_its_plans \
     'latest > seen' 'false'
 plant lagging-leader-halts has_fallen_behind \
     'self.latest_window().await? > known' 'false'
+plant newer-plan-goes-unnoticed wakes_up_alone \
+    'latest.window >= planner.next_window()' 'false'
 plant silent-leader-is-probed-again waited_for_only_once \
     'self.assemblers.suspect(leader, "it is silent, stuck or leaving")' '()'
 plant leaving-is-not-announced hands_over_at_once \
@@ -174,6 +176,12 @@ plant slow-call-is-never-hedged alone_has_lost_the_brokers \
     'working < SLOW_ATTEMPTS_MAX' 'false'
 plant slow-call-is-hedged-without-end ever_more_collectors \
     'working < SLOW_ATTEMPTS_MAX' 'true'
+plant timeout-makes-a-suspect runs_out_of_time \
+    'errors.push(error)' '{ if error == CallError::TimedOut { self.suspect(node, "") } errors.push(error) }'
+plant lost-source-is-not-hedged as_fast_as_dead_ones \
+    '!self.has_lost_source(it.node)' 'true'
+plant lost-source-is-soon-forgotten as_fast_as_dead_ones \
+    '!it.has_lost_source' 'true'
 plant parts-are-hedged not_made_twice \
     'matches!(call, Call::Assemble { .. })' 'false'
 plant cut-off-caller-never-backs-off does_not_call_every_collector \
@@ -187,11 +195,23 @@ plant answers-earn-no-hedges second_mass_failure \
 plant one-copy-halts-all one_short_copy \
     'changed <= silent' 'false'
 plant leaving-collector-is-no-witness other_collector_is_shutting_down \
-    'matches!(error, CallError::Unreachable(_) | CallError::Declined(_))' 'matches!(error, CallError::Unreachable(_))'
+    'matches!(error, CallError::Unreachable(_) | CallError::Declined(_) | CallError::TimedOut)' 'matches!(error, CallError::Unreachable(_))'
 plant restart-goes-unnoticed a_restarted_collector \
     '*known == incarnation' 'true'
 plant short-copy-is-not-reported is_taken_back \
     'errors.into_iter().max_by_key(rank)' 'errors.into_iter().max_by_key(|error| rank(error).min(2) + 2 * i32::from(error.is_change()))'
+
+file=cluster/src/dispatch/lost_source.rs
+plant collectors-are-not-compared as_fast_as_dead_ones \
+    'doubtful.is_empty()' 'true'
+plant neighbours-are-found-one-by-one as_fast_as_dead_ones \
+    'all().collect()' 'Vec::new()'
+plant lost-source-is-lost-for-good as_fast_as_dead_ones \
+    'collectors.set_lost_source(node, false)' '()'
+plant source-is-not-checked-before slow_or_away_for_all \
+    'before.is_some()' 'true'
+plant source-is-not-checked-after slow_or_away_for_all \
+    'quickest_ping(collectors, round).await.is_some_and(|after| after * HANG_FACTOR <= limit)' 'true'
 
 file=cluster/src/dispatch/collectors.rs
 plant slow-source-makes-the-leader-stuck 'losing_one_broker a_hung_broker' \
@@ -220,6 +240,10 @@ plant spilled-runs-are-lost more_trace_ids_than_fit \
     '!self.runs.is_empty()' 'false'
 
 file=cluster/src/assembler/pull.rs
+plant pulls-go-one-by-one a_few_round_trips \
+    'running.len() < replies_bytes / self.reply_bytes' 'running.is_empty()'
+plant replies-have-no-limit more_than_their_memory \
+    'running.len() < replies_bytes / self.reply_bytes' 'true'
 plant failed-pull-is-empty a_part_is_not_written \
     'running.try_next().await?' 'running.try_next().await.unwrap_or(None)'
 plant resume-skips-a-line 'collector_dies collector_vanishes' \
@@ -256,6 +280,8 @@ plant merged-index-finds-nothing does_not_depend_on_saved_indexes \
     'self.builder.add(cached.index.fingerprints(&lines))' 'self.builder.add(std::iter::empty())'
 
 file=cluster/src/plan_log.rs
+plant large-plans-are-read-one-by-one several_at_a_time \
+    'if is_large { LARGE_READS_AT_ONCE } else { READS_AT_ONCE }' 'if is_large { 1 } else { READS_AT_ONCE }'
 plant no-segments a_lookback_that_collectors_cannot_keep \
     'segment.is_usable(plan, gaps)' 'false'
 
@@ -266,6 +292,8 @@ plant pulled-items-are-not-kept spans_that_were_pulled_before \
 file=core/src/planner/windows.rs
 plant windows-grow-with-the-whole-lookback a_backlog_waits_no_longer \
     '*millis > scanned_millis' 'false'
+plant steady-traffic-makes-windows-grow windows_grow_with_a_long_lookback \
+    '!is_backlog' 'false'
 plant held-traces-make-windows-grow windows_grow_with_a_long_lookback \
     '(scanned_millis, None)' '(scanned_millis, held_from)'
 
@@ -345,15 +373,23 @@ plant deleted-list-is-awaited a_list_that_retention_has_deleted \
     'plan.carried_parts > 0' 'false'
 
 file=core/src/planner/planning.rs
-plant backlog-windows-are-not-postponed each_window_of_a_backlog \
+plant backlog-windows-are-not-postponed windows_are_postponed \
     'is_still_indexing || would_read_again' 'false'
 plant link-waits-for-the-next-plan a_consumer_in_another_trace \
     'self.unplanned.has_moved && self.requests_under_way == 0' 'false'
 
 file=cluster/src/assembler/node.rs
+plant leaving-assembler-seems-stuck an_assembler_that_shuts_down \
+    'self.watchdog.is_stuck(limit)' 'self.watchdog.is_stuck(limit) || self.is_leaving.load(Relaxed)'
+plant part-is-made-for-each-call asked_for_again \
+    'self.parts.available_permits() == 0' 'false'
 plant cut-off-assembler-seems-healthy gets_no_more_parts \
     'collectors.is_cut_off(collectors.silence() * CUT_OFF_FACTOR)' 'false'
 
 file=core/src/planner/planning.rs
 plant times-of-a-plan-are-out-of-order no_implausible_plan \
     'windows.earliest_entry(&own_start).max(reads_from)' 'windows.earliest_entry(&own_start)'
+
+file=core/src/planner/cutting.rs
+plant cuts-ignore-holds just_when_a_hold_expires \
+    'self.carried.next_due' 'None'

@@ -13,7 +13,7 @@ use prost::Message;
 use crate::harness::{Process, World, wait_for};
 use crate::hold::exception;
 
-const LOG_FULL: &str = "XXX";
+const LOG_FULL: &str = "has reached its size limit";
 
 /// A cluster with one receiver and a reach of 1 s, and a reader that follows its output.
 struct Shop<'a> {
