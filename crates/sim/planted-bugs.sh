@@ -43,9 +43,9 @@ plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away' \
 plant any-hiccup-is-an-outage a_change_of_a_partitions_leader \
     'now - since >= OUTAGE_MIN' 'true'
 plant cut-proves-up-to-its-answer a_cut_that_takes_long \
-    'self.logical(query.requested)' 'self.logical(now)'
+    'query.requested_at' 'self.time_at(now)'
 plant cut-entered-by-its-request a_cut_that_takes_long \
-    'Cut { ends, requested, answered_at: self.time }' 'Cut { ends, requested, answered_at: requested_at }'
+    'Cut { ends: found.ends, covers_until: self.covered_until, answered_at: self.time }' 'Cut { ends: found.ends, covers_until: self.covered_until, answered_at: requested }'
 plant cuts-ignore-deadlines a_cut_is_made_just_when \
     'it <= interval * 5 / 4' 'false'
 plant lost-end-stays-in-cuts is_taken_back \
@@ -53,9 +53,9 @@ plant lost-end-stays-in-cuts is_taken_back \
 
 file=core/src/time.rs
 plant outage-extends-no-wait a_span_that_is_retried \
-    'outage.end.max(entered)' 'entered'
+    'begun.map(|outage| outage.end).fold(entered, Ord::max)' 'entered'
 plant every-outage-restarts-the-wait keep_recurring \
-    'outage.start < entered.plus(reach_millis)' 'true'
+    'it.start < entered.plus(reach_millis)' 'true'
 plant retry-looks-back-no-further 'an_error_that_is_retried use_up_the_lookback' \
     'outage.start.min(entered)' 'entered'
 
@@ -67,7 +67,7 @@ file=core/src/planner/planning.rs
 plant outages-are-not-saved passed_on_to_the_next_leader \
     'self.cuts.outages.clone()' 'Default::default()'
 plant silence-is-not-saved time_that_passed_in_silence \
-    'is_waiting && has_time_passed' 'false'
+    'is_waiting && last.indexed_until < plan.indexed_until' 'false'
 plant plan-has-time-of-last-cut retention_counts \
     'self.cuts.time_at(now)' 'self.cuts.entered_by(crate::StreamId(0), crate::StreamEnd { offset: u64::MAX, is_final: true })'
 plant quiet-topic-releases-nothing a_quiet_topic \
@@ -142,7 +142,7 @@ plant standby-ignores-new-plans yields_to_its_plans \
     'latest > seen' 'false'
 plant lagging-leader-halts has_fallen_behind \
     'self.latest_window().await? > known' 'false'
-plant newer-plan-goes-unnoticed wakes_up_alone \
+plant newer-plan-goes-unnoticed 'wakes_up_alone a_list_that_retention_has_deleted' \
     'latest.window >= planner.next_window()' 'false'
 plant silent-leader-is-probed-again waited_for_only_once \
     'self.assemblers.suspect(leader, "it is silent, stuck or leaving")' '()'
@@ -176,8 +176,6 @@ plant slow-call-is-never-hedged alone_has_lost_the_brokers \
     'working < SLOW_ATTEMPTS_MAX' 'false'
 plant slow-call-is-hedged-without-end ever_more_collectors \
     'working < SLOW_ATTEMPTS_MAX' 'true'
-plant timeout-makes-a-suspect runs_out_of_time \
-    'errors.push(error)' '{ if error == CallError::TimedOut { self.suspect(node, "") } errors.push(error) }'
 plant lost-source-is-not-hedged as_fast_as_dead_ones \
     '!self.has_lost_source(it.node)' 'true'
 plant lost-source-is-soon-forgotten as_fast_as_dead_ones \
@@ -294,8 +292,6 @@ plant windows-grow-with-the-whole-lookback a_backlog_waits_no_longer \
     '*millis > scanned_millis' 'false'
 plant steady-traffic-makes-windows-grow windows_grow_with_a_long_lookback \
     '!is_backlog' 'false'
-plant held-traces-make-windows-grow windows_grow_with_a_long_lookback \
-    '(scanned_millis, None)' '(scanned_millis, held_from)'
 
 file=core/src/planner/history.rs
 plant oldest-summary-grows-for-ever with_many_partitions \
@@ -339,6 +335,8 @@ plant silent-peers-are-awaited a_silent_peer_is_not_awaited \
     '&hold.silent_peers' '&hold.silent_peers[..0]'
 plant snapshots-are-not-written keeps_its_first_spans \
     'is_shown.then_some(Section::Arriving)' 'None'
+plant traces-are-examined-by-chance pulled_by_chance \
+    '!trace.is_touched && !is_due(plan, due)' 'trace.bytes == 0 && !trace.is_touched && !is_due(plan, due)'
 plant large-trace-is-not-marked grows_too_large \
     'could_be_held && !plan.is_last()' 'false'
 plant released-traces-are-forgotten just_before_the_hold_expires \
@@ -367,10 +365,6 @@ plant release-forgets-an-earlier-hold turning_the_hold_off \
     'self.carried.is_some()' 'false'
 plant leaked-trace-is-pulled-again a_leaked_trace_id \
     'trace.bytes > PULLED_AGAIN_BYTES_MAX' 'false'
-
-file=cluster/src/coordinator/writing.rs
-plant deleted-list-is-awaited a_list_that_retention_has_deleted \
-    'plan.carried_parts > 0' 'false'
 
 file=core/src/planner/planning.rs
 plant backlog-windows-are-not-postponed windows_are_postponed \

@@ -9,9 +9,9 @@
 //!   that returns finds a healthy leader, and stands by.
 //! - Two leaders that make no plans, as on idle streams, would never notice each other through the
 //!   store. So a leader also probes the others, and yields to one that has got further or comes first.
-//! - A leader that has slept may ask for records that a successor has since released. It then never gets
-//!   to write the plan that the store would refuse, and the successor may be dead by now. So while any of
-//!   its steps is failing, a leader also looks for a newer plan, and starts again from there.
+//! - A leader that has slept may ask for records or windows that a successor has since deleted. It then
+//!   never gets to write the plan that the store would refuse, and the successor may be dead by now. So
+//!   while any of its steps is failing, a leader also looks for a newer plan, and starts again from there.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use etg_core::planner::{Cause, Event, Failure, Task};
 use etg_core::{BlockEntry, Format, PartSummary, Plan, Shard, WindowId};
-use etg_store::{PartStatus, StoreError};
+use etg_store::PartStatus;
 use futures::{StreamExt, TryStreamExt, stream};
 use tracing::{debug, warn};
 
@@ -106,18 +106,10 @@ impl Driver<'_> {
                 self.on_delay(Task::Assemble(window))(Failure { cause: Cause::Assemblers, reason });
             }
         };
-        let Assembler { store, watchdog, .. } = self.assembler;
         let call = Call::Assemble { window, shard: shard.index() };
-        // Once another leader has finished the window, retention may delete the list of held traces
-        // that it took over. The part can then no longer be made, and must be looked for instead.
-        let oldest_needed = WindowId(window.0 - u64::from(plan.carried_parts > 0));
-        match self.assemblers.ask(order, &call, on_status).await {
-            Ok((_, Answer::Assembled(summary))) => Ok(summary),
-            Ok(_) => Err(StepError::malformed_answer(Cause::Assemblers)),
-            Err(error) => match watchdog.during(store.check_retained(oldest_needed)).await {
-                Err(expired @ StoreError::Expired { .. }) => Err(expired.into()),
-                _ => Err(error.into()),
-            },
+        match self.assemblers.ask(order, &call, on_status).await? {
+            (_, Answer::Assembled(summary)) => Ok(summary),
+            _ => Err(StepError::malformed_answer(Cause::Assemblers)),
         }
     }
 

@@ -123,3 +123,36 @@ impl Node for Remote {
         result
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::grpc::server::serve;
+
+    struct WaitsForItsSource;
+
+    #[async_trait]
+    impl Node for WaitsForItsSource {
+        async fn call(&self, _: Call) -> Result<Answer, CallError> {
+            std::future::pending().await
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_that_ends_a_call_for_taking_too_long_is_not_unreachable() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let credentials = Credentials { store_id: 1, tls: None };
+        let limits =
+            CallLimits { call_time: Some(Duration::from_millis(50)), ..CallLimits::COLLECTOR };
+        let address = listener.local_addr().unwrap().to_string();
+        let remote = Remote::new(&address, &credentials, limits).unwrap();
+        tokio::select! {
+            ended = serve(listener, Arc::new(WaitsForItsSource), &credentials, limits) => panic!("{ended:?}"),
+            reply = remote.call(Call::Ends(Vec::new())) => assert_eq!(reply, Err(CallError::TimedOut)),
+        }
+    }
+}

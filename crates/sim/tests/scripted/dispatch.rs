@@ -1,9 +1,11 @@
 //! Node health and hedged requests.
 
-use etg_cluster::protocol::Call;
+use etg_cluster::protocol::{Answer, Call};
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{CallKind, Fault, Host, Record, Script, Step, Trap, error, longest_wait, seconds};
+use etg_sim::{
+    CallKind, Fault, Host, Moment, Record, Script, Step, Trap, error, longest_wait, seconds,
+};
 
 fn busy() -> Script {
     Script::files(2).nodes(4, 2).traffic(0.0..12.0)
@@ -55,7 +57,11 @@ fn a_collector_that_is_ten_times_slower_delays_no_trace_for_long() {
 #[test]
 fn a_call_to_a_collector_that_alone_has_lost_the_brokers_is_hedged() {
     let script = Script::topic(1).nodes(4, 2).reach_seconds(1.0).trickle(0.5..20.0);
-    script.fault(3.0.., SourceHangs(Collector(0))).waits_at_most(5.0).check();
+    let script = script.fault(3.0.., SourceHangs(Collector(0))).waits_at_most(5.0);
+    script.check();
+
+    // No collector can reach the store either, so comparing them shows nothing.
+    script.fault(.., StoreSlow((0..4).map(Collector).collect(), seconds(3_600.0))).check();
 }
 
 /// Its calls hang, and it answers probes. Collectors 0 and 1 stand for one machine.
@@ -88,21 +94,20 @@ fn a_source_that_is_slow_or_away_for_all_makes_no_suspect() {
     let all = |during: std::ops::Range<f64>, fault: &dyn Fn(usize) -> Fault| {
         (0..3).fold(script.clone(), |it, broker| it.fault(during.clone(), fault(broker)))
     };
-    for end in (0..10).map(|step| 6.0 + 0.1 * f64::from(step)) {
+    for end in (0..24).map(|step| 6.0 + 0.1 * f64::from(step)) {
         all(3.0..end, &BrokerHung).blames_no_node().check();
-        all(3.0..end, &|it| BrokerSlow(it, seconds(0.5))).blames_no_node().check();
-        // One broker keeps the calls slow, so collectors are being compared when the others hang too.
-        let script = all(end..9.0, &BrokerHung).fault(3.0..9.0, BrokerHung(0));
-        script.blames_no_node().check();
+        for delay in [0.5, 1.5] {
+            all(3.0..end, &|it| BrokerSlow(it, seconds(delay))).blames_no_node().check();
+        }
     }
-}
 
-/// Each collector has one reader, and its calls queue up for longer than it lets a call take.
-#[test]
-fn a_call_that_runs_out_of_time_behind_a_slow_broker_makes_no_suspect() {
-    let script = Script::topic(6).reach_seconds(1.0).nodes(2, 3).small_collectors();
-    let script = script.one_trace_fails_in(1).traffic(0.0..8.0);
-    script.fault(5.0..60.0, BrokerSlow(1, seconds(3.5))).blames_no_node().check();
+    // The last broker hangs just after it has answered the collector that others are compared with.
+    let fault_at = |moment: &Moment| {
+        matches!(moment.step, Step::Hears(_, Answer::Pinged)).then_some(BrokerHung(2))
+    };
+    let script = script.fault(3.0..9.0, BrokerHung(0)).fault(3.0..9.0, BrokerHung(1));
+    let trap = Trap { fault_at, skip: 0, lasts: Some(seconds(5.0)) };
+    assert!(script.trap(trap).blames_no_node().check().trap_has_sprung);
 }
 
 #[test]

@@ -43,7 +43,8 @@ impl<'a> Shop<'a> {
         let resource_spans = vec![ResourceSpans { scope_spans, ..ResourceSpans::default() }];
         let body = ExportTraceServiceRequest { resource_spans }.encode_to_vec();
         wait_for("an acknowledgement", || {
-            let request = self.client.post(&self.url).header("content-type", "application/x-protobuf");
+            let request =
+                self.client.post(&self.url).header("content-type", "application/x-protobuf");
             let reply = request.body(body.clone()).send().ok()?;
             let (is_success, text) = (reply.status().is_success(), reply.text().ok()?);
             assert!(!text.contains(LOG_FULL), "a request was refused as the log is full");
