@@ -250,7 +250,7 @@ plant resume-skips-a-line 'collector_dies collector_vanishes' \
 file=store/src/store.rs
 plant overwrite wakes_long_after \
     'PutMode::Create' 'PutMode::Overwrite'
-plant loser-keeps-its-plan yields_to_its_plans \
+plant loser-keeps-its-plan planner_dies_at_each_step \
     'self.get_as(&name, is_same).await? == Some(true)' 'true'
 plant plan-below-low-watermark-counts created_again_after_retention \
     'self.low_watermark().await?.window <= plan.window' 'true'
@@ -303,7 +303,7 @@ plant held-traces-leave-the-read-range keeps_its_first_spans \
     'self.carried.reads_from' 'None'
 plant planning-runs-ahead-of-the-list a_slow_list_of_held_traces \
     'open.plan.may_carry()' 'false'
-plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
+plant held-traces-get-no-shard each_further_span_restarts \
     'self.carried.traces.div_ceil(CARRIED_PER_SHARD)' '0'
 
 file=core/src/id.rs
@@ -335,8 +335,10 @@ plant silent-peers-are-awaited a_silent_peer_is_not_awaited \
     '&hold.silent_peers' '&hold.silent_peers[..0]'
 plant snapshots-are-not-written keeps_its_first_spans \
     'is_shown.then_some(Section::Arriving)' 'None'
-plant traces-are-examined-by-chance pulled_by_chance \
-    '!trace.is_touched && !is_due(plan, due)' 'trace.bytes == 0 && !trace.is_touched && !is_due(plan, due)'
+plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
+    '!trace.is_touched && !is_due(plan, due)' '!trace.is_touched'
+plant chance-spans-are-shown pulled_by_chance \
+    '(None, Doubts::default(), Some(held))' '(Some(Section::Arriving), Doubts::default(), Some(held))'
 plant large-trace-is-not-marked grows_too_large \
     'could_be_held && !plan.is_last()' 'false'
 plant released-traces-are-forgotten just_before_the_hold_expires \

@@ -127,6 +127,7 @@ fn a_changed_set_of_streams_is_refused() {
 #[test]
 fn the_plans_of_a_store_with_other_streams_are_refused() {
     let (used, world) = (used_world(false), World::new(3));
+    (0..2).for_each(|stream| fs::rename(used.stream(stream), world.stream(stream)).unwrap());
     world.etg("init --streams streams --store store --reach 100 --error-rule code>=500").succeeds();
     fs::rename(used.path("store/windows"), world.path("store/windows")).unwrap();
     assert_refused(world.up(FLAGS), "other streams");
