@@ -27,9 +27,9 @@ plant look-back-to-earliest-entry time::spans_that_are \
 plant read-only-what-surely-entered time::spans_that_are \
     'entered.start <= indexed_until' 'entered.end <= indexed_until'
 plant windows-never-grow later_errors \
-    '2 * half <= spans_max' 'true'
+    '2 * half <= searchable_spans / 2' 'true'
 plant cached-windows-grow-too a_backlog_that_collectors_can_keep \
-    '2 * half <= spans_max' 'false'
+    '2 * half <= searchable_spans / 2' 'false'
 plant only-huge-backlogs-grow only_a_little_too_large \
     'searchable_spans / 2' 'searchable_spans.saturating_mul(2)'
 plant lone-backlog-grows a_backlog_that_nothing_follows \
@@ -43,9 +43,9 @@ plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away' \
 plant any-hiccup-is-an-outage a_change_of_a_partitions_leader \
     'now - since >= OUTAGE_MIN' 'true'
 plant cut-proves-up-to-its-answer a_cut_that_takes_long \
-    'self.logical(query.requested)' 'self.logical(now)'
+    'query.requested_at' 'self.time_at(now)'
 plant cut-entered-by-its-request a_cut_that_takes_long \
-    'Cut { ends, requested, answered_at: self.time }' 'Cut { ends, requested, answered_at: requested_at }'
+    'Cut { ends: found.ends, covers_until: self.covered_until, answered_at: self.time }' 'Cut { ends: found.ends, covers_until: self.covered_until, answered_at: requested }'
 plant cuts-ignore-deadlines a_cut_is_made_just_when \
     'it <= interval * 5 / 4' 'false'
 plant lost-end-stays-in-cuts is_taken_back \
@@ -53,9 +53,9 @@ plant lost-end-stays-in-cuts is_taken_back \
 
 file=core/src/time.rs
 plant outage-extends-no-wait a_span_that_is_retried \
-    'outage.end.max(entered)' 'entered'
+    'begun.map(|outage| outage.end).fold(entered, Ord::max)' 'entered'
 plant every-outage-restarts-the-wait keep_recurring \
-    'outage.start < entered.plus(reach_millis)' 'true'
+    'it.start < entered.plus(reach_millis)' 'true'
 plant retry-looks-back-no-further 'an_error_that_is_retried use_up_the_lookback' \
     'outage.start.min(entered)' 'entered'
 
@@ -67,7 +67,7 @@ file=core/src/planner/planning.rs
 plant outages-are-not-saved passed_on_to_the_next_leader \
     'self.cuts.outages.clone()' 'Default::default()'
 plant silence-is-not-saved time_that_passed_in_silence \
-    'is_waiting && has_time_passed' 'false'
+    'is_waiting && last.indexed_until < plan.indexed_until' 'false'
 plant plan-has-time-of-last-cut retention_counts \
     'self.cuts.time_at(now)' 'self.cuts.entered_by(crate::StreamId(0), crate::StreamEnd { offset: u64::MAX, is_final: true })'
 plant quiet-topic-releases-nothing a_quiet_topic \
@@ -125,7 +125,7 @@ plant stale-leader-is-a-change does_not_know_of_a_commit \
 
 file=cluster/src/coordinator/leadership.rs
 plant standby-follows-a-stuck-leader 'has_lost_the_store cut_off_from_most_collectors' \
-    'self.assemblers.probe(leader).await.filter(|health| !health.is_stuck)' 'self.assemblers.probe(leader).await'
+    'self.assemblers.probe(leader).await.filter(Health::is_fit)' 'self.assemblers.probe(leader).await'
 plant stuck-standby-is-waited-for the_last_healthy_assembler \
     'Some((other, self.assemblers.probe(other).await?))' 'Some((other, Health { is_stuck: false, ..self.assemblers.probe(other).await? }))'
 plant all-standbys-take-over the_first_standby_alone \
@@ -142,6 +142,8 @@ plant standby-ignores-new-plans yields_to_its_plans \
     'latest > seen' 'false'
 plant lagging-leader-halts has_fallen_behind \
     'self.latest_window().await? > known' 'false'
+plant newer-plan-goes-unnoticed 'wakes_up_alone a_list_that_retention_has_deleted' \
+    'latest.window >= planner.next_window()' 'false'
 plant silent-leader-is-probed-again waited_for_only_once \
     'self.assemblers.suspect(leader, "it is silent, stuck or leaving")' '()'
 plant leaving-is-not-announced hands_over_at_once \
@@ -174,6 +176,10 @@ plant slow-call-is-never-hedged alone_has_lost_the_brokers \
     'working < SLOW_ATTEMPTS_MAX' 'false'
 plant slow-call-is-hedged-without-end ever_more_collectors \
     'working < SLOW_ATTEMPTS_MAX' 'true'
+plant lost-source-is-not-hedged as_fast_as_dead_ones \
+    '!self.has_lost_source(it.node)' 'true'
+plant lost-source-is-soon-forgotten as_fast_as_dead_ones \
+    '!it.has_lost_source' 'true'
 plant parts-are-hedged not_made_twice \
     'matches!(call, Call::Assemble { .. })' 'false'
 plant cut-off-caller-never-backs-off does_not_call_every_collector \
@@ -187,11 +193,23 @@ plant answers-earn-no-hedges second_mass_failure \
 plant one-copy-halts-all one_short_copy \
     'changed <= silent' 'false'
 plant leaving-collector-is-no-witness other_collector_is_shutting_down \
-    'matches!(error, CallError::Unreachable(_) | CallError::Declined(_))' 'matches!(error, CallError::Unreachable(_))'
+    'matches!(error, CallError::Unreachable(_) | CallError::Declined(_) | CallError::TimedOut)' 'matches!(error, CallError::Unreachable(_))'
 plant restart-goes-unnoticed a_restarted_collector \
     '*known == incarnation' 'true'
 plant short-copy-is-not-reported is_taken_back \
     'errors.into_iter().max_by_key(rank)' 'errors.into_iter().max_by_key(|error| rank(error).min(2) + 2 * i32::from(error.is_change()))'
+
+file=cluster/src/dispatch/lost_source.rs
+plant collectors-are-not-compared as_fast_as_dead_ones \
+    'doubtful.is_empty()' 'true'
+plant neighbours-are-found-one-by-one as_fast_as_dead_ones \
+    'all().collect()' 'Vec::new()'
+plant lost-source-is-lost-for-good as_fast_as_dead_ones \
+    'collectors.set_lost_source(node, false)' '()'
+plant source-is-not-checked-before slow_or_away_for_all \
+    'before.is_some()' 'true'
+plant source-is-not-checked-after slow_or_away_for_all \
+    'quickest_ping(collectors, round).await.is_some_and(|after| after * HANG_FACTOR <= limit)' 'true'
 
 file=cluster/src/dispatch/collectors.rs
 plant slow-source-makes-the-leader-stuck 'losing_one_broker a_hung_broker' \
@@ -220,6 +238,10 @@ plant spilled-runs-are-lost more_trace_ids_than_fit \
     '!self.runs.is_empty()' 'false'
 
 file=cluster/src/assembler/pull.rs
+plant pulls-go-one-by-one a_few_round_trips \
+    'running.len() < replies_bytes / self.reply_bytes' 'running.is_empty()'
+plant replies-have-no-limit more_than_their_memory \
+    'running.len() < replies_bytes / self.reply_bytes' 'true'
 plant failed-pull-is-empty a_part_is_not_written \
     'running.try_next().await?' 'running.try_next().await.unwrap_or(None)'
 plant resume-skips-a-line 'collector_dies collector_vanishes' \
@@ -228,7 +250,7 @@ plant resume-skips-a-line 'collector_dies collector_vanishes' \
 file=store/src/store.rs
 plant overwrite wakes_long_after \
     'PutMode::Create' 'PutMode::Overwrite'
-plant loser-keeps-its-plan yields_to_its_plans \
+plant loser-keeps-its-plan planner_dies_at_each_step \
     'self.get_as(&name, is_same).await? == Some(true)' 'true'
 plant plan-below-low-watermark-counts created_again_after_retention \
     'self.low_watermark().await?.window <= plan.window' 'true'
@@ -256,6 +278,8 @@ plant merged-index-finds-nothing does_not_depend_on_saved_indexes \
     'self.builder.add(cached.index.fingerprints(&lines))' 'self.builder.add(std::iter::empty())'
 
 file=cluster/src/plan_log.rs
+plant large-plans-are-read-one-by-one several_at_a_time \
+    'if is_large { LARGE_READS_AT_ONCE } else { READS_AT_ONCE }' 'if is_large { 1 } else { READS_AT_ONCE }'
 plant no-segments a_lookback_that_collectors_cannot_keep \
     'segment.is_usable(plan, gaps)' 'false'
 
@@ -266,8 +290,8 @@ plant pulled-items-are-not-kept spans_that_were_pulled_before \
 file=core/src/planner/windows.rs
 plant windows-grow-with-the-whole-lookback a_backlog_waits_no_longer \
     '*millis > scanned_millis' 'false'
-plant held-traces-make-windows-grow windows_grow_with_a_long_lookback \
-    '(scanned_millis, None)' '(scanned_millis, held_from)'
+plant steady-traffic-makes-windows-grow windows_grow_with_a_long_lookback \
+    '!is_backlog' 'false'
 
 file=core/src/planner/history.rs
 plant oldest-summary-grows-for-ever with_many_partitions \
@@ -279,7 +303,7 @@ plant held-traces-leave-the-read-range keeps_its_first_spans \
     'self.carried.reads_from' 'None'
 plant planning-runs-ahead-of-the-list a_slow_list_of_held_traces \
     'open.plan.may_carry()' 'false'
-plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
+plant held-traces-get-no-shard each_further_span_restarts \
     'self.carried.traces.div_ceil(CARRIED_PER_SHARD)' '0'
 
 file=core/src/id.rs
@@ -311,6 +335,10 @@ plant silent-peers-are-awaited a_silent_peer_is_not_awaited \
     '&hold.silent_peers' '&hold.silent_peers[..0]'
 plant snapshots-are-not-written keeps_its_first_spans \
     'is_shown.then_some(Section::Arriving)' 'None'
+plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
+    '!trace.is_touched && !is_due(plan, due)' '!trace.is_touched'
+plant chance-spans-are-shown pulled_by_chance \
+    '(None, Doubts::default(), Some(held))' '(Some(Section::Arriving), Doubts::default(), Some(held))'
 plant large-trace-is-not-marked grows_too_large \
     'could_be_held && !plan.is_last()' 'false'
 plant released-traces-are-forgotten just_before_the_hold_expires \
@@ -340,20 +368,24 @@ plant release-forgets-an-earlier-hold turning_the_hold_off \
 plant leaked-trace-is-pulled-again a_leaked_trace_id \
     'trace.bytes > PULLED_AGAIN_BYTES_MAX' 'false'
 
-file=cluster/src/coordinator/writing.rs
-plant deleted-list-is-awaited a_list_that_retention_has_deleted \
-    'plan.carried_parts > 0' 'false'
-
 file=core/src/planner/planning.rs
-plant backlog-windows-are-not-postponed each_window_of_a_backlog \
+plant backlog-windows-are-not-postponed windows_are_postponed \
     'is_still_indexing || would_read_again' 'false'
 plant link-waits-for-the-next-plan a_consumer_in_another_trace \
     'self.unplanned.has_moved && self.requests_under_way == 0' 'false'
 
 file=cluster/src/assembler/node.rs
+plant leaving-assembler-seems-stuck an_assembler_that_shuts_down \
+    'self.watchdog.is_stuck(limit)' 'self.watchdog.is_stuck(limit) || self.is_leaving.load(Relaxed)'
+plant part-is-made-for-each-call asked_for_again \
+    'self.parts.available_permits() == 0' 'false'
 plant cut-off-assembler-seems-healthy gets_no_more_parts \
     'collectors.is_cut_off(collectors.silence() * CUT_OFF_FACTOR)' 'false'
 
 file=core/src/planner/planning.rs
 plant times-of-a-plan-are-out-of-order no_implausible_plan \
     'windows.earliest_entry(&own_start).max(reads_from)' 'windows.earliest_entry(&own_start)'
+
+file=core/src/planner/cutting.rs
+plant cuts-ignore-holds just_when_a_hold_expires \
+    'self.carried.next_due' 'None'

@@ -211,6 +211,10 @@ impl Source for Topic {
         })
     }
 
+    async fn ping(&self) -> Result<(), SourceError> {
+        Ok(self.client.ping().await?)
+    }
+
     fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a> {
         let reader = |&Interval { stream, from, until }| PartitionReader {
             topic: self,

@@ -75,6 +75,10 @@ pub struct Record {
     pub plans: Vec<Arc<Plan>>,
     /// How much of the streams collectors read.
     pub bytes_read: u64,
+    /// How many bytes of spans collectors sent to assemblers.
+    pub bytes_pulled: u64,
+    /// The size of all objects that were created in the store.
+    pub bytes_stored: u64,
     /// Whether the trap's moment came.
     pub trap_has_sprung: bool,
     /// The simulated time that the run took.
@@ -135,7 +139,7 @@ pub enum CallKind {
 impl CallKind {
     pub(crate) fn of(call: &Call) -> Self {
         match call {
-            Call::Probe { .. } | Call::Report { .. } => Self::Probe,
+            Call::Probe { .. } | Call::Report { .. } | Call::Ping(_) => Self::Probe,
             Call::Ends(_) => Self::Ends,
             Call::Index(_) => Self::Index,
             Call::Search(_) | Call::ListSpans(_) | Call::Pull(_) => Self::Pull,

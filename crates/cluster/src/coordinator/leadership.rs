@@ -9,9 +9,9 @@
 //!   that returns finds a healthy leader, and stands by.
 //! - Two leaders that make no plans, as on idle streams, would never notice each other through the
 //!   store. So a leader also probes the others, and yields to one that has got further or comes first.
-//! - A leader that has slept may ask for records that a successor has since released. It then never gets
-//!   to write the plan that the store would refuse, and the successor may be dead by now. So while any of
-//!   its steps is failing, a leader also looks for a newer plan, and starts again from there.
+//! - A leader that has slept may ask for records or windows that a successor has since deleted. It then
+//!   never gets to write the plan that the store would refuse, and the successor may be dead by now. So
+//!   while any of its steps is failing, a leader also looks for a newer plan, and starts again from there.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -88,13 +88,18 @@ impl Coordinator {
         self.assemblers.suspects()
     }
 
+    /// The collectors that are cut off from the streams or the store, which other collectors reach.
+    pub fn cut_off_collectors(&self) -> Vec<usize> {
+        self.assembler.collectors().without_source()
+    }
+
     /// Runs for as long as the assembler does and its collectors are the same. Returns once all work
     /// is done, if this node was the leader then or has become it since.
     pub async fn run(&self) -> Result<(), Halt> {
         let collectors = self.assembler.collectors();
         tokio::select! {
             biased;
-            never = collectors.peers.watch_suspects() => match never {},
+            never = collectors.watch() => match never {},
             never = self.assemblers.watch_suspects() => match never {},
             result = self.lead_when_needed() => result,
         }

@@ -39,5 +39,6 @@ mod terminal;
 mod time;
 mod up_receiving;
 mod verify;
+mod via_receiver;
 mod windows;
 mod wrong_input;

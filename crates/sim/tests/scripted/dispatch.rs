@@ -1,9 +1,11 @@
 //! Node health and hedged requests.
 
-use etg_cluster::protocol::Call;
+use etg_cluster::protocol::{Answer, Call};
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{CallKind, Host, Record, Script, Step, Trap, error, seconds};
+use etg_sim::{
+    CallKind, Fault, Host, Moment, Record, Script, Step, Trap, error, longest_wait, seconds,
+};
 
 fn busy() -> Script {
     Script::files(2).nodes(4, 2).traffic(0.0..12.0)
@@ -55,7 +57,57 @@ fn a_collector_that_is_ten_times_slower_delays_no_trace_for_long() {
 #[test]
 fn a_call_to_a_collector_that_alone_has_lost_the_brokers_is_hedged() {
     let script = Script::topic(1).nodes(4, 2).reach_seconds(1.0).trickle(0.5..20.0);
-    script.fault(3.0.., SourceHangs(Collector(0))).waits_at_most(5.0).check();
+    let script = script.fault(3.0.., SourceHangs(Collector(0))).waits_at_most(5.0);
+    script.check();
+
+    // No collector can reach the store either, so comparing them shows nothing.
+    script.fault(.., StoreSlow((0..4).map(Collector).collect(), seconds(3_600.0))).check();
+}
+
+/// Its calls hang, and it answers probes. Collectors 0 and 1 stand for one machine.
+#[test]
+fn collectors_that_are_cut_off_from_the_source_are_replaced_as_fast_as_dead_ones() {
+    let script = Script::topic(4).nodes(6, 2).reach_seconds(1.0).lookback_seconds(30.0);
+    let script = script.traffic(0.0..30.0);
+    for at in [3.0, 3.4, 3.8, 4.2] {
+        let strike = |fault: fn(Host) -> Fault| {
+            (0..2).fold(script.clone(), |it, number| it.fault(at..20.0, fault(Collector(number))))
+        };
+        let dead = strike(Vanish);
+        let dead_wait = longest_wait(&dead.scenario(), &dead.check()).as_secs_f64();
+        let record = strike(SourceHangs).waits_at_most(dead_wait + 0.25).check();
+        assert!(record.suspects.iter().all(|it| it.1 <= Collector(1)), "{:?}", record.suspects);
+        // The other assembler may go on pulling what they have in their caches.
+        let is_asked = |during: std::ops::Range<f64>| {
+            let kinds = [CallKind::Ends, CallKind::Index].into_iter();
+            kinds
+                .flat_map(|kind| record.calls_of(kind, during.clone()))
+                .any(|it| it.to == Collector(0))
+        };
+        assert!(!is_asked(7.0..20.0) && is_asked(23.0..30.0));
+    }
+}
+
+#[test]
+fn a_source_that_is_slow_or_away_for_all_makes_no_suspect() {
+    let script = Script::topic(3).nodes(4, 2).reach_seconds(1.0).traffic(0.0..15.0);
+    let all = |during: std::ops::Range<f64>, fault: &dyn Fn(usize) -> Fault| {
+        (0..3).fold(script.clone(), |it, broker| it.fault(during.clone(), fault(broker)))
+    };
+    for end in (0..24).map(|step| 6.0 + 0.1 * f64::from(step)) {
+        all(3.0..end, &BrokerHung).blames_no_node().check();
+        for delay in [0.5, 1.5] {
+            all(3.0..end, &|it| BrokerSlow(it, seconds(delay))).blames_no_node().check();
+        }
+    }
+
+    // The last broker hangs just after it has answered the collector that others are compared with.
+    let fault_at = |moment: &Moment| {
+        matches!(moment.step, Step::Hears(_, Answer::Pinged)).then_some(BrokerHung(2))
+    };
+    let script = script.fault(3.0..9.0, BrokerHung(0)).fault(3.0..9.0, BrokerHung(1));
+    let trap = Trap { fault_at, skip: 0, lasts: Some(seconds(5.0)) };
+    assert!(script.trap(trap).blames_no_node().check().trap_has_sprung);
 }
 
 #[test]
