@@ -1,20 +1,88 @@
-//! Tunes how much freed memory the allocator keeps.
+//! Keeps the memory that the allocator holds, beyond what is in use, within a node's budget.
+//!
+//! A budget bounds resident memory, whereas a node's limits bound only what it has allocated. Left to
+//! itself, glibc makes the two differ by tens of megabytes. It has a heap for each thread, whose free
+//! memory no other thread can use, and it returns none of the free memory that lies below a live block.
+//!
+//! Keeping freed memory is not all bad, as fresh pages are slow to touch. So a collector or an assembler
+//! has one heap for all threads, and keeps what it frees only while it is far below its budget. Nearer to
+//! the budget, each large buffer is a mapping of its own, and the heap's free pages are returned whenever
+//! the process has grown.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Freed memory is kept only while so much of the budget is unused, and a quarter of it. The largest
+/// record can take most of this between two checks.
+const HEADROOM_BYTES_MIN: u64 = 64 << 20;
 
 /// Makes the allocator return large buffers to the kernel. By default, glibc keeps tens of
 /// megabytes for each thread that once handled a very large trace.
 pub fn return_freed_memory() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    #[allow(unsafe_code, reason = "the allocator has no safe interface")]
-    // SAFETY: both calls only set a number, and no other thread exists yet.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
+    glibc::keep_blocks_up_to(1 << 20);
+}
+
+/// Makes all threads that are started from now on share one heap.
+pub fn use_one_heap() {
+    glibc::use_one_heap();
+}
+
+/// Lets the allocator keep freed memory only while the process is far below `budget_bytes`.
+pub async fn keep_within(budget_bytes: u64) -> Infallible {
+    let ample_bytes = budget_bytes.saturating_sub(HEADROOM_BYTES_MIN.max(budget_bytes / 4));
+    // The least that was resident since free pages were last returned.
+    let mut least_bytes = 0;
+    loop {
+        let resident_bytes = resident_bytes().unwrap_or(budget_bytes);
+        least_bytes = resident_bytes.min(least_bytes);
+        if resident_bytes < ample_bytes {
+            glibc::keep_blocks_up_to((budget_bytes / 32).min(16 << 20));
+        } else {
+            glibc::keep_blocks_up_to((budget_bytes / 512).min(16 << 20));
+            if resident_bytes > least_bytes + budget_bytes / 64 {
+                glibc::return_free_pages();
+                least_bytes = self::resident_bytes().unwrap_or(0);
+            }
+        }
+        tokio::time::sleep(CHECK_INTERVAL).await;
     }
 }
 
-/// Keeps the allocator from handing each message's buffers back to the kernel, only to fault them in
-/// again for the next. glibc keeps up to twice the largest block that was freed: see `mallopt(3)`.
-pub fn keep_freed_memory(budget_bytes: u64) {
-    let block_bytes = (budget_bytes / 32).min(16 << 20);
-    drop(std::hint::black_box(Vec::<u8>::with_capacity(block_bytes as usize)));
+fn resident_bytes() -> Option<u64> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let pages: u64 = sizes.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
+}
+
+/// See `mallopt(3)` and `malloc_trim(3)`.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[allow(unsafe_code, reason = "the allocator has no safe interface")]
+mod glibc {
+    /// A larger block is returned to the kernel when it is freed.
+    pub fn keep_blocks_up_to(bytes: u64) {
+        // SAFETY: each call sets one number under the heap's lock, and any value of it is valid.
+        unsafe {
+            libc::mallopt(libc::M_MMAP_THRESHOLD, bytes as i32);
+            libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * bytes as i32);
+        }
+    }
+
+    pub fn use_one_heap() {
+        // SAFETY: as above.
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
+    }
+
+    pub fn return_free_pages() {
+        // SAFETY: the call is thread-safe, and touches only memory that has been freed.
+        unsafe { libc::malloc_trim(0) };
+    }
+}
+
+/// Other allocators have no such settings.
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+mod glibc {
+    pub fn keep_blocks_up_to(_: u64) {}
+    pub fn use_one_heap() {}
+    pub fn return_free_pages() {}
 }

@@ -72,7 +72,8 @@ impl NodeFlags {
         self.log.start(name);
         supervised::die_with_supervisor()?;
         tokio::spawn(metrics::serve(self.metrics, monitor.clone()));
-        allocator::keep_freed_memory(self.memory);
+        allocator::use_one_heap();
+        tokio::spawn(allocator::keep_within(self.memory));
         let opened = self.store.wait().await?;
         self.reload_certificates(monitor)?;
         Ok(opened)
