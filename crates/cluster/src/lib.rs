@@ -33,3 +33,4 @@ pub use dispatch::{Placement, Readable};
 pub use limits::{AssemblerLimits, CollectorLimits, MEMORY_BYTES_MIN};
 
 pub use protocol::{CallError, Node};
+pub use throttle::Throttle;

@@ -45,7 +45,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    log::start("query".into());
+    log::start_for_server("query".into());
     supervised::die_with_supervisor()?;
     allocator::return_freed_memory();
     let index_folder = args.index.map_or_else(default_index_folder, Ok)?;
