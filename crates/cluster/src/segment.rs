@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use etg_core::{
-    Block, BlockEntry, Fingerprint, Gaps, LogicalTime, NodeIncarnation, Offset, Plan, Position,
-    Positions, StreamId, WindowId,
+    Block, BlockEntry, Fingerprint, Gaps, NodeIncarnation, Offset, Plan, Positions, StreamId,
+    WindowId,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -35,8 +35,6 @@ pub struct Segment {
     pub errors: u64,
     /// All blocks are in exactly one of these.
     pub lists: Vec<BlockList>,
-    /// For each stream with skipped spans: where the last such block ends, and by when it had entered.
-    skipped: BTreeMap<StreamId, (Position, LogicalTime)>,
     /// One for each plan.
     plans: Vec<PlanSummary>,
 }
@@ -65,8 +63,7 @@ impl Segment {
         };
         self.plans.iter().map(of_plan).sum::<usize>()
             + size_of_val(&self.lists[..])
-            + 2 * (self.streams.len() + self.skipped.len())
-                * size_of::<(StreamId, Offset, Positions)>()
+            + 2 * self.streams.len() * size_of::<(StreamId, Offset, Positions)>()
     }
 
     /// Whether the window of `plan` may use the segment in place of its plans. That takes all of its
@@ -85,15 +82,6 @@ impl Segment {
             plan.streams[stream.index()].read.start <= positions.start
         };
         plan.first_plan_needed.0 <= self.windows.start && self.streams.iter().all(is_read)
-    }
-
-    /// By when the last block with skipped spans had entered, of those that the window of `plan` reads.
-    pub fn last_skipped(&self, plan: &Plan) -> Option<LogicalTime> {
-        let read = self
-            .skipped
-            .iter()
-            .filter(|(stream, (end, _))| plan.streams[stream.index()].read.start < *end);
-        read.map(|(_, &(_, entered))| entered).max()
     }
 
     /// Each plan's window, and the fingerprints of its error spans if they are known.
@@ -153,8 +141,8 @@ pub struct SegmentBuilder {
 impl SegmentBuilder {
     /// Starts the segment of `windows`, with so much memory for the fingerprints of its error spans.
     pub fn new(windows: Range<u64>, error_bytes_max: usize) -> Self {
-        let (streams, errors, lists, skipped, plans) = Default::default();
-        let segment = Segment { windows, streams, errors, lists, skipped, plans };
+        let (streams, errors, lists, plans) = Default::default();
+        let segment = Segment { windows, streams, errors, lists, plans };
         Self { segment, open: BTreeMap::new(), error_bytes_left: error_bytes_max }
     }
 
@@ -170,11 +158,6 @@ impl SegmentBuilder {
             let (_, positions) = self.segment.streams.entry(block.stream).or_insert(empty);
             if std::mem::replace(&mut positions.end, entry.positions().end) != entry.first {
                 return false;
-            }
-            if entry.indexed.has_skipped_spans() {
-                self.segment
-                    .skipped
-                    .insert(block.stream, (entry.positions().end, entry.entered.end));
             }
             self.segment.errors += block.counts.errors;
             lists.push(self.add_to_list(&ListedBlock::new(entry, window), group(block.stream)));

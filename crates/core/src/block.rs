@@ -5,8 +5,7 @@ use std::ops::{AddAssign, Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursor, ErrorSpans, Interval, LogicalTime, Malformed, MalformedLine, Position, Positions,
-    StreamId,
+    Cursor, ErrorSpans, Interval, LogicalTime, MalformedLine, Position, Positions, StreamId,
 };
 
 /// What a range of a stream holds.
@@ -112,12 +111,6 @@ impl IndexedBlock {
     pub fn is_plausible(&self) -> bool {
         let Counts { positions, errors, .. } = self.block.counts;
         self.block.is_plausible() && self.errors.fits(positions, errors)
-    }
-
-    /// Whether spans of some trace may have been skipped. A span without a valid trace ID belongs to
-    /// no trace, but anything else that was malformed may have.
-    pub fn has_skipped_spans(&self) -> bool {
-        self.malformed.iter().any(|it| it.defect != Malformed::SpanTraceId)
     }
 }
 

@@ -13,8 +13,8 @@ pub enum Doubt {
     BeganBeforeLookback,
     /// It lies near a [`Gap`](crate::Gap).
     NearGap,
-    /// It lies near a record or a span that could not be decoded.
-    NearSkippedRecord,
+    /// A span with its trace ID could not be decoded, and was left out.
+    UndecodableSpan,
     /// It was output without a hold because of its size.
     TooLargeToHold,
 }
@@ -25,7 +25,7 @@ impl Doubt {
         Self::HoldExpired,
         Self::BeganBeforeLookback,
         Self::NearGap,
-        Self::NearSkippedRecord,
+        Self::UndecodableSpan,
         Self::TooLargeToHold,
     ];
 
@@ -35,7 +35,7 @@ impl Doubt {
             Self::HoldExpired => "hold_expired",
             Self::BeganBeforeLookback => "began_before_lookback",
             Self::NearGap => "near_gap",
-            Self::NearSkippedRecord => "near_skipped_record",
+            Self::UndecodableSpan => "undecodable_span",
             Self::TooLargeToHold => "too_large_to_hold",
         }
     }
@@ -48,7 +48,7 @@ impl fmt::Display for Doubt {
             Self::HoldExpired => "the hold ran out while spans of it were still expected",
             Self::BeganBeforeLookback => "it began before the lookback",
             Self::NearGap => "it lies near a gap in the topic, and may lack spans",
-            Self::NearSkippedRecord => "it lies near a record that could not be read",
+            Self::UndecodableSpan => "one of its spans could not be decoded, and was left out",
             Self::TooLargeToHold => "it is too large to be held until it is over",
         })
     }

@@ -11,6 +11,10 @@ pub const LINE_BYTES_MAX: usize = 1 << 20;
 /// The longest OTLP record that is read, without its framing.
 pub const OTLP_RECORD_BYTES_MAX: usize = 16 << 20;
 
+/// The most that an OTLP record may expand to when each span gets its own copy of its resource and
+/// scope. That admits 8,192 spans under a resource of 15 kB, or 16 MiB of usual spans under one of 4 kB.
+pub const EXPANDED_BYTES_MAX: u64 = 128 << 20;
+
 /// The encoding of a store's streams. Spans stay in this encoding all the way into the parts.
 ///
 /// A span that has been extracted from its stream is an **item**: either a line, or an OTLP request

@@ -58,8 +58,6 @@ pub enum Carried {
         due: LogicalTime,
         /// The [`Plan::looks_back_from`](crate::Plan::looks_back_from) of the window that first held it.
         reads_from: LogicalTime,
-        /// Whether a record that could not be decoded has entered near its first error or since.
-        is_near_skipped: bool,
     },
     /// It was output with spans that no window has owned yet, and that entered more than the lookback
     /// after its first error. The window that owns them must still see that error.
@@ -82,8 +80,8 @@ impl CarriedTrace {
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let (high, low) = ((self.id.value() >> 64) as u64, self.id.value() as u64);
         let words = match self.state {
-            Carried::Held { first_error, due, reads_from, is_near_skipped } => {
-                [high, low, if is_near_skipped { 3 } else { 0 }, first_error.0, due.0, reads_from.0]
+            Carried::Held { first_error, due, reads_from } => {
+                [high, low, 0, first_error.0, due.0, reads_from.0]
             }
             Carried::TooLarge => [high, low, 1, 0, 0, 0],
             Carried::Released { last_entry, reads_from } => {
@@ -101,13 +99,7 @@ impl CarriedTrace {
         let [first_error, due, reads_from] = times.map(LogicalTime);
         let id = TraceId::of_otlp((u128::from(high) << 64 | u128::from(low)).to_be_bytes())?;
         match kind {
-            0 | 3 => {
-                let is_near_skipped = kind == 3;
-                Some(Self {
-                    id,
-                    state: Carried::Held { first_error, due, reads_from, is_near_skipped },
-                })
-            }
+            0 => Some(Self { id, state: Carried::Held { first_error, due, reads_from } }),
             1 => Some(Self { id, state: Carried::TooLarge }),
             2 => Some(Self { id, state: Carried::Released { last_entry: due, reads_from } }),
             _ => None,

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::format::{LINE_BYTES_MAX, OTLP_RECORD_BYTES_MAX};
+use crate::format::{EXPANDED_BYTES_MAX, LINE_BYTES_MAX, OTLP_RECORD_BYTES_MAX};
 
-/// Why a line, a record or one span of a record belongs to no trace.
+/// Why a line, a record or one span of a record is skipped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Malformed {
     /// Longer than [`LINE_BYTES_MAX`].
@@ -31,12 +31,23 @@ pub enum Malformed {
     /// A record whose spans cannot be told apart.
     #[error("it is not an OTLP trace request in the encoding that --input names")]
     Record,
-    /// A span of a record, with fields that cannot be told apart.
+    /// A span of a record, with fields that cannot be told apart. Its trace ID can be read, so that
+    /// trace is marked.
     #[error("one of its spans cannot be decoded; the others are kept")]
     Span,
-    /// A span of a record, without a valid ID.
-    #[error("one of its spans has a trace ID that is zero or not 16 bytes; the others are kept")]
+    /// A span of a record, without a valid ID that can be read.
+    #[error(
+        "one of its spans has a trace ID that is unreadable, zero or not 16 bytes; the others are \
+         kept"
+    )]
     SpanTraceId,
+    /// A record whose spans would take over [`EXPANDED_BYTES_MAX`] as items.
+    #[error(
+        "its spans would take over {} MiB, as each is stored with a copy of its resource and scope; \
+         write fewer spans in a record, or shorten the largest attributes of the resource",
+        EXPANDED_BYTES_MAX >> 20
+    )]
+    RecordExpandsTooMuch,
 }
 
 /// A line, a record or a span of one that belongs to no trace.

@@ -239,6 +239,13 @@ impl Script {
         self
     }
 
+    /// A span of the trace that was added last enters `stream`. Only its trace ID can be decoded.
+    pub fn undecodable_span(mut self, stream: usize, at: f64) -> Self {
+        let traffic = self.sdk_traffic.as_mut().expect("a trace was added");
+        traffic.undecodable.push((traffic.traces.len() - 1, Arrival { stream, at: seconds(at) }));
+        self
+    }
+
     /// Sets the share of failing traces in the traffic and the backlog that are added from now on.
     pub fn one_trace_fails_in(self, one_trace_fails_in: usize) -> Self {
         Self { one_trace_fails_in, ..self }

@@ -12,8 +12,6 @@ use crate::protocol::CallError;
 pub struct Arrivals {
     /// For each stream, in order: a position, and when that which lies just before it entered.
     streams: Vec<Vec<(Position, Range<LogicalTime>)>>,
-    /// By when the last record had entered that the window reads but that could not be decoded.
-    pub last_skipped: Option<LogicalTime>,
 }
 
 impl Arrivals {
@@ -21,7 +19,6 @@ impl Arrivals {
         let (plan, mut blocks) =
             (puller.plan, puller.plans.blocks_outside(puller.plan, puller.segments));
         let mut streams = vec![Vec::new(); plan.streams.len()];
-        let mut last_skipped = puller.segments.iter().filter_map(|it| it.last_skipped(plan)).max();
         while let Some((_, entries)) = blocks.next().await? {
             for entry in entries.iter() {
                 let (stream, end) = (entry.indexed.block.stream.index(), entry.positions().end);
@@ -31,12 +28,9 @@ impl Arrivals {
                     times.pop_if(|(_, entered)| *entered == entry.entered);
                     times.push((end, entry.entered.clone()));
                 }
-                if entry.indexed.has_skipped_spans() && entry.lines_at(&ranges.read).is_some() {
-                    last_skipped = last_skipped.max(Some(entry.entered.end));
-                }
             }
         }
-        Ok(Self { streams, last_skipped })
+        Ok(Self { streams })
     }
 
     /// Whether anything that had entered by `time` is left for a later window than that of `plan` to own.

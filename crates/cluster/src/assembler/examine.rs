@@ -65,6 +65,8 @@ struct Trace {
     last_unowned: Option<LogicalTime>,
     /// Those of its spans that a consumer links to.
     linked: BTreeSet<SpanId>,
+    /// Some span of it in the read range cannot be decoded.
+    has_undecodable_span: bool,
     /// Some span of it, or a link to one, lies in the new range.
     is_touched: bool,
     /// The size of its spans so far, without copies.
@@ -109,6 +111,11 @@ impl Trace {
             }
             _ => Role::Unwanted,
         }
+    }
+
+    /// The doubts that are known before any of its spans is read.
+    fn doubts(&self) -> Doubts {
+        Doubts::default().with(Doubt::UndecodableSpan, self.has_undecodable_span)
     }
 
     /// What is handed on for a trace that is output now. With a lookback that is longer than the hold,
@@ -157,6 +164,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
             first_owned_error: None,
             last_unowned: None,
             linked: BTreeSet::new(),
+            has_undecodable_span: false,
             is_touched: false,
             bytes: 0,
             spans_drained: 0,
@@ -184,6 +192,8 @@ impl<'a, 'store> Examiner<'a, 'store> {
                     trace.linked.insert(key.linked_span());
                 }
             }
+            // It is pulled again when a held trace is released, so nothing need be handed on.
+            Record::UndecodableSpan => trace.has_undecodable_span = true,
             Record::Span => {
                 // Whether any earlier spans of a trace that is too large were pulled is chance.
                 let is_left_out = trace.carried == Some(Carried::TooLarge) && !is_new();
@@ -241,8 +251,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let section = if is_released { Section::Late } else { Section::Traces };
         let could_be_held =
             plan.settings.reach_and_hold().is_some_and(|(reach, hold)| hold.millis > reach);
-        let doubts = self.doubts_by_place(&trace);
-        let doubts = doubts.with(Doubt::TooLargeToHold, could_be_held && !plan.is_last());
+        let doubts = trace.doubts().with(Doubt::TooLargeToHold, could_be_held && !plan.is_last());
         self.drain(&mut trace, section, doubts).await?;
         if is_new || !is_released {
             write_span(self.puller, &mut self.part, item).await?;
@@ -328,7 +337,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
     /// Decides on a pending trace, all of whose spans are in the buffer.
     fn judge(&self, trace: &Trace) -> Verdict {
         let Puller { plan, format, .. } = *self.puller;
-        let doubts = self.doubts_by_place(trace);
+        let doubts = trace.doubts();
         let Some((reach, hold)) = plan.settings.reach_and_hold() else {
             return Verdict::Release(doubts);
         };
@@ -360,12 +369,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
                 Some(_) => self.spans.iter().any(|span| span.is_new),
             };
             return Verdict::Hold {
-                state: Carried::Held {
-                    first_error,
-                    due,
-                    reads_from,
-                    is_near_skipped: self.is_near_skipped(trace),
-                },
+                state: Carried::Held { first_error, due, reads_from },
                 is_shown,
             };
         }
@@ -374,26 +378,6 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let is_cut_short = has_open_ends || quiet_from.is_some() && hold.millis > reach;
         let doubts = doubts.with(Doubt::HoldExpired, is_cut_short);
         Verdict::Release(doubts.with(Doubt::BeganBeforeLookback, began_before))
-    }
-
-    /// The doubts that follow from where a trace lies, whatever its spans say.
-    fn doubts_by_place(&self, trace: &Trace) -> Doubts {
-        Doubts::default().with(Doubt::NearSkippedRecord, self.is_near_skipped(trace))
-    }
-
-    /// Whether a record that could not be decoded may have entered no earlier than one reach before the
-    /// trace's first error. Only the window that owns the error knows how early that may have entered,
-    /// so it hands its answer on. Whatever later windows see for the first time entered after the error.
-    fn is_near_skipped(&self, trace: &Trace) -> bool {
-        let plan = self.puller.plan;
-        let first_error = match (trace.carried, &trace.first_owned_error) {
-            (Some(Carried::Held { is_near_skipped: true, .. }), _) => return true,
-            (None, Some(entered)) => entered.start,
-            _ => trace.origin(plan).0,
-        };
-        let reach = plan.settings.bounds.reach.millis;
-        let is_near = |skipped: LogicalTime| reach.is_none_or(|it| first_error <= skipped.plus(it));
-        self.arrivals.last_skipped.is_some_and(is_near)
     }
 }
 

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use etg_core::otlp::trace_of_undecodable;
 use etg_core::{
     DecodeError, Evidence, Filter, FingerprintSet, Format, Gaps, NodeIncarnation, Plan, Position,
     Positions, Shard, StreamPlan, TraceId,
@@ -293,7 +294,12 @@ impl Pulling<'_> {
         for place in places {
             let (target, item) =
                 targets.get(place.slice as usize).zip(items.next()).ok_or(MALFORMED)?;
-            let (id, start_time) = self.puller.format.sort_key(item).ok_or(DecodeError("span"))?;
+            let Some((id, start_time)) = self.puller.format.sort_key(item) else {
+                let id =
+                    trace_of_undecodable(self.puller.format, item).ok_or(DecodeError("span"))?;
+                sorter.push(SortKey::of_undecodable_span(id), &[]).await?;
+                continue;
+            };
             let position = target.first + place.line.into();
             let evidence = on_span(id, position);
             if evidence != Evidence::NONE {

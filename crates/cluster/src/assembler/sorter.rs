@@ -35,6 +35,8 @@ pub enum Record {
     Carried,
     /// A consumer span, perhaps of another trace, links to one of this trace's spans.
     Link,
+    /// A span of this trace cannot be decoded.
+    UndecodableSpan,
     Span,
 }
 
@@ -70,6 +72,10 @@ impl SortKey {
 
     pub fn of_carried(id: TraceId) -> Self {
         Self { record: Record::Carried, ..Self::of_span(id, 0, StreamId(0), Position(0)) }
+    }
+
+    pub fn of_undecodable_span(id: TraceId) -> Self {
+        Self { record: Record::UndecodableSpan, ..Self::of_carried(id) }
     }
 
     /// A link to `span` of trace `id`, from a consumer span at that place.
@@ -339,8 +345,9 @@ fn read_head(run: &mut BufReader<File>, number: usize) -> io::Result<Option<Reve
     let mut head = [[0; 8]; 6];
     run.read_exact(head.as_flattened_mut())?;
     let [high, low, small, value, position, length] = head.map(u64::from_le_bytes);
-    let record =
-        [Record::Evidence, Record::Carried, Record::Link, Record::Span][small as usize & 3];
+    let records =
+        [Record::Evidence, Record::Carried, Record::Link, Record::UndecodableSpan, Record::Span];
+    let record = records[usize::from(small as u8)];
     let (digits, stream) = ((small >> 8) as u8, (small >> 32) as u32);
     let key = SortKey { id: [high, low], digits, record, value, stream, position };
     Ok(Some(Reverse((key, number, length as usize))))

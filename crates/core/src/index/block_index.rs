@@ -180,10 +180,6 @@ impl BlockIndex {
 
     /// Records a defect of the line or record that is being indexed.
     pub(super) fn record_malformed(&mut self, defect: Malformed) {
-        // A defect that may have cost some trace a span must be listed, however many others came first.
-        if self.malformed.len() == MALFORMED_KEPT_MAX && defect != Malformed::SpanTraceId {
-            self.malformed.pop_if(|last| last.defect == Malformed::SpanTraceId);
-        }
         if self.malformed.len() < MALFORMED_KEPT_MAX {
             self.malformed.push(MalformedLine { line: self.counts.positions as u32, defect });
         }

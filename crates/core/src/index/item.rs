@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::block_index::BlockIndex;
 use super::layout::Layout;
-use crate::otlp::{Level, protobuf};
+use crate::otlp::{self, Level, protobuf};
 use crate::{Fingerprint, Format};
 
 /// Where in its block the bytes of one item lie.
@@ -100,8 +100,10 @@ impl Item<'_> {
             let id = &framed[..memchr::memchr(b'|', framed).unwrap_or(0)];
             return Fingerprint::of(id) == self.fingerprint;
         }
-        let key = self.format.split_first(framed).and_then(|(item, _)| self.format.sort_key(item));
-        key.is_some_and(|(id, _)| id.fingerprint() == self.fingerprint)
+        let Some((item, _)) = self.format.split_first(framed) else { return false };
+        let id = self.format.sort_key(item).map(|(id, _)| id);
+        let id = id.or_else(|| otlp::trace_of_undecodable(self.format, item));
+        id.is_some_and(|id| id.fingerprint() == self.fingerprint)
     }
 
     /// The size of the message of each level, and then of the span.

@@ -9,6 +9,9 @@
 //! that hits it returns the span's own entry instead, and returns that only once, however many of
 //! its links match: otherwise a span with a thousand links could be sent a thousand times.
 //!
+//! A span that cannot be decoded has an entry too, if its trace ID can be read. It is not counted as a
+//! span either. Whoever pulls it learns that this trace, and no other, lacks a span.
+//!
 //! `block_index` is the index and the questions that it answers. `lines` and `records` each fill it
 //! from their kind of stream, and `item` copies a span out of the block's bytes. `merged` is
 //! the much smaller index that serves a long lookback.

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use super::block_index::BlockIndex;
-use crate::otlp::{self, Facts, Level, RECORD_BYTES_MAX, Visitor};
+use super::size_check::Expansion;
+use crate::otlp::{self, BadSpan, Facts, Level, RECORD_BYTES_MAX, Visitor};
 use crate::{Format, Framing, Malformed, Rules, TraceId};
 
 /// The size of the length before each protobuf record.
@@ -100,10 +101,10 @@ impl BlockIndex {
             (self.fingerprints.len(), self.errors.len(), self.malformed.len());
         let (format, linking_spans) = (self.format, self.linking_spans.len());
         let offset = counts.bytes as u32;
-        let mut indexer = Indexer { index: self, record, offset, first_spans: [spans as u32; 3] };
-        if otlp::walk(format, record, Some(rules), &mut indexer).is_some() {
-            return Ok(());
-        }
+        let (first_spans, expansion) = ([spans as u32; 3], Expansion::default());
+        let mut indexer = Indexer { index: self, record, offset, first_spans, expansion };
+        let walked = otlp::walk(format, record, Some(rules), &mut indexer).ok_or(Malformed::Record);
+        let Err(defect) = walked.and(indexer.expansion.check()) else { return Ok(()) };
         (self.counts, self.digest) = (counts, digest);
         self.fingerprints.truncate(spans);
         self.linking_spans.truncate(linking_spans);
@@ -111,7 +112,7 @@ impl BlockIndex {
         self.malformed.truncate(malformed);
         self.layout.spans.truncate(spans);
         self.layout.levels.iter_mut().for_each(|level| level.truncate(spans as u32));
-        Err(Malformed::Record)
+        Err(defect)
     }
 }
 
@@ -123,12 +124,23 @@ struct Indexer<'a> {
     offset: u32,
     /// Of the open message of each level.
     first_spans: [u32; 3],
+    expansion: Expansion,
 }
 
 impl Indexer<'_> {
     #[inline(always)]
     fn in_block(&self, bytes: Range<usize>) -> Range<u32> {
         self.offset + bytes.start as u32..self.offset + bytes.end as u32
+    }
+
+    #[inline(always)]
+    fn push_entry(&mut self, bytes: Range<usize>, trace_id: TraceId) {
+        let (in_block, fingerprint) = (self.in_block(bytes), trace_id.fingerprint());
+        let index = &mut *self.index;
+        index.digest = (index.digest.rotate_left(7) ^ u64::from(fingerprint.0))
+            .wrapping_add((in_block.len() as u64) << 32);
+        index.fingerprints.push(fingerprint);
+        index.layout.spans.push(in_block);
     }
 
     /// Adds an entry for each other trace that the span at `bytes` links to. It was just indexed.
@@ -157,22 +169,22 @@ impl Indexer<'_> {
 
 impl Visitor for Indexer<'_> {
     #[inline(always)]
-    fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, Malformed>) {
-        let in_block = self.in_block(bytes.clone());
-        let index = &mut *self.index;
+    fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, BadSpan>) {
+        self.expansion.span(bytes.clone(), facts);
         let Facts { trace_id, is_error, has_links, .. } = match facts {
             Ok(facts) => facts,
-            Err(defect) => return index.record_malformed(defect),
+            Err(bad) => {
+                if let Some(trace_id) = bad.trace_id {
+                    self.push_entry(bytes, trace_id);
+                }
+                return self.index.record_malformed(bad.defect());
+            }
         };
         if is_error {
-            index.record_error(trace_id);
+            self.index.record_error(trace_id);
         }
-        let fingerprint = trace_id.fingerprint();
-        index.counts.spans += 1;
-        index.digest = (index.digest.rotate_left(7) ^ u64::from(fingerprint.0))
-            .wrapping_add((in_block.len() as u64) << 32);
-        index.fingerprints.push(fingerprint);
-        index.layout.spans.push(in_block);
+        self.index.counts.spans += 1;
+        self.push_entry(bytes.clone(), trace_id);
         if has_links {
             self.push_links(bytes, trace_id);
         }
@@ -180,12 +192,14 @@ impl Visitor for Indexer<'_> {
 
     #[inline(always)]
     fn fields(&mut self, level: Level, bytes: Range<usize>) {
+        self.expansion.fields(level, bytes.clone());
         let bytes = self.in_block(bytes);
         self.index.layout.levels[level as usize].fields.push(bytes);
     }
 
     #[inline(always)]
     fn close(&mut self, level: Level) {
+        self.expansion.close(level);
         let end = self.index.fingerprints.len() as u32;
         let spans = std::mem::replace(&mut self.first_spans[level as usize], end)..end;
         let level = &mut self.index.layout.levels[level as usize];

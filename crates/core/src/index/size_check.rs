@@ -1,12 +1,15 @@
-//! A first walk of a large record, which counts what its index will hold.
+//! The limits on one OTLP record, which receivers and collectors apply alike.
 //!
-//! With that the index is allocated once and no larger than it must be. Growing it step by step
-//! left the allocator with as much waste again, which broke the smallest budget.
+//! A large record gets a first walk, which counts what its index will hold. With that the index is
+//! allocated once and no larger than it must be. Growing it step by step left the allocator with as
+//! much waste again, which broke the smallest budget.
+//!
+//! A record of any size can expand too much, so its [`Expansion`] is also measured while it is indexed.
 
 use std::ops::Range;
 
 use super::block_index::BlockIndex;
-use crate::otlp::{self, Facts, Level, Visitor};
+use crate::otlp::{self, BadSpan, EXPANDED_BYTES_MAX, Facts, Level, Visitor};
 use crate::{ErrorSpan, Fingerprint, Format, Malformed, Rules};
 
 /// A record that needs a larger index is refused, so that none can break a memory budget. That takes
@@ -18,12 +21,51 @@ const RECORD_ENTRIES_MAX: usize = 300_000;
 /// No byte of a record takes eight of the index, so a shorter record need not be counted.
 const COUNTED_BYTES_MIN: usize = RECORD_INDEX_BYTES_MAX / 8;
 
+/// Measures the size of a record's spans as items, in which each has its own copy of the other fields
+/// of the messages around it. That is what pulling, sorting and storing the record can cost.
+///
+/// Spans that are skipped count too. So the size depends on nothing but the lengths of messages.
+#[derive(Default)]
+pub(super) struct Expansion {
+    bytes: u64,
+    /// For the open message of each level, its spans and the size of its other fields so far.
+    open: [(u64, u64); 3],
+}
+
+impl Expansion {
+    /// Fails if the record that was walked must be refused.
+    pub fn check(&self) -> Result<(), Malformed> {
+        if self.bytes > EXPANDED_BYTES_MAX { Err(Malformed::RecordExpandsTooMuch) } else { Ok(()) }
+    }
+}
+
+impl Visitor for Expansion {
+    #[inline(always)]
+    fn span(&mut self, bytes: Range<usize>, _: Result<Facts, BadSpan>) {
+        self.bytes += bytes.len() as u64;
+        self.open.iter_mut().for_each(|(spans, _)| *spans += 1);
+    }
+
+    #[inline(always)]
+    fn fields(&mut self, level: Level, bytes: Range<usize>) {
+        self.open[level as usize].1 += bytes.len() as u64;
+    }
+
+    #[inline(always)]
+    fn close(&mut self, level: Level) {
+        let (spans, field_bytes) = std::mem::take(&mut self.open[level as usize]);
+        self.bytes += spans * field_bytes;
+    }
+}
+
 #[derive(Default)]
 struct Sizes<'a> {
     format: Format,
     record: &'a [u8],
     spans: usize,
     invalid_spans: usize,
+    /// Those of the invalid spans that are indexed, because their trace ID can be read.
+    undecodable_spans: usize,
     /// The spans with links, and all their links. The index holds no more than these.
     linking_spans: usize,
     links: usize,
@@ -32,12 +74,15 @@ struct Sizes<'a> {
     messages: [usize; 3],
     fields: [usize; 3],
     has_fields: [bool; 3],
+    expansion: Expansion,
 }
 
 impl Visitor for Sizes<'_> {
-    fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, Malformed>) {
+    fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, BadSpan>) {
         self.spans += usize::from(facts.is_ok());
         self.invalid_spans += usize::from(facts.is_err());
+        self.undecodable_spans += usize::from(facts.is_err_and(|bad| bad.trace_id.is_some()));
+        self.expansion.span(bytes.clone(), facts);
         self.errors += usize::from(facts.is_ok_and(|facts| facts.is_error));
         if facts.is_ok_and(|facts| facts.has_links) {
             let links_before = self.links;
@@ -46,12 +91,14 @@ impl Visitor for Sizes<'_> {
         }
     }
 
-    fn fields(&mut self, level: Level, _: Range<usize>) {
+    fn fields(&mut self, level: Level, bytes: Range<usize>) {
+        self.expansion.fields(level, bytes);
         self.fields[level as usize] += 1;
         self.has_fields[level as usize] = true;
     }
 
     fn close(&mut self, level: Level) {
+        self.expansion.close(level);
         let level = level as usize;
         self.messages[level] += usize::from(std::mem::take(&mut self.has_fields[level]));
     }
@@ -62,8 +109,8 @@ impl<'a> Sizes<'a> {
     fn of(format: Format, record: &'a [u8], rules: Option<&Rules>) -> Result<Self, Malformed> {
         let mut sizes = Self { format, record, ..Self::default() };
         otlp::walk(format, record, rules, &mut sizes).ok_or(Malformed::Record)?;
-        let Self { spans, linking_spans, links, messages, fields, .. } = sizes;
-        let entries = spans + links;
+        let (entries, Self { spans, linking_spans, messages, fields, .. }) =
+            (sizes.entries(), &sizes);
         let ranges = entries
             + linking_spans
             + 2 * messages.iter().sum::<usize>()
@@ -75,7 +122,12 @@ impl<'a> Sizes<'a> {
         {
             return Err(Malformed::RecordTooDense);
         }
+        sizes.expansion.check()?;
         Ok(sizes)
+    }
+
+    fn entries(&self) -> usize {
+        self.spans + self.undecodable_spans + self.links
     }
 }
 
@@ -105,9 +157,9 @@ impl BlockIndex {
         if record.len() < COUNTED_BYTES_MIN {
             return Ok(());
         }
-        let Sizes { spans, linking_spans, links, errors, messages, fields, .. } =
-            Sizes::of(self.format, record, Some(rules))?;
-        let entries = spans + links;
+        let sizes = Sizes::of(self.format, record, Some(rules))?;
+        let (entries, Sizes { linking_spans, errors, messages, fields, .. }) =
+            (sizes.entries(), sizes);
         self.fingerprints.reserve_exact(entries);
         self.linking_spans.reserve_exact(linking_spans);
         self.errors.reserve_exact(errors * ErrorSpan::BYTES_MAX);

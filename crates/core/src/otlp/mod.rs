@@ -17,10 +17,10 @@ mod walk_protobuf;
 use std::ops::Range;
 
 pub use self::links::for_each_link;
-pub(crate) use self::visitor::Visitor;
+pub(crate) use self::visitor::{BadSpan, Visitor};
 pub use self::visitor::{Facts, Level};
-pub use crate::format::OTLP_RECORD_BYTES_MAX as RECORD_BYTES_MAX;
-use crate::{Format, Malformed, Rules};
+pub use crate::format::{EXPANDED_BYTES_MAX, OTLP_RECORD_BYTES_MAX as RECORD_BYTES_MAX};
+use crate::{Format, Rules, TraceId};
 
 /// Walks one record. If this returns `None`, the record is malformed, and the visitor must discard
 /// everything that it was given for it.
@@ -52,23 +52,39 @@ pub struct Item<'a> {
 impl<'a> Item<'a> {
     /// Parses an OTLP item that a collector produced.
     pub fn parse(format: Format, item: &'a [u8], rules: Option<&Rules>) -> Option<Self> {
-        let mut parts = ItemParts::default();
-        walk(format, item, rules, &mut parts)?;
-        let (span, facts) = parts.span.filter(|_| parts.spans == 1)?;
-        Some(Self { context: parts.context.map(|bytes| &item[bytes]), span: &item[span], facts })
+        let ItemParts { context, span, .. } = ItemParts::of(format, item, rules)?;
+        let (span, facts) = span?;
+        let (context, span) = (context.map(|bytes| &item[bytes]), &item[span]);
+        Some(Self { context, span, facts: facts.ok()? })
     }
+}
+
+/// The trace of an item whose span cannot be decoded, although its trace ID can be read.
+///
+/// Such a span is indexed and pulled like any other of its trace. It is never an error and is never
+/// output: it only tells the assembler that the trace lacks a span.
+pub fn trace_of_undecodable(format: Format, item: &[u8]) -> Option<TraceId> {
+    ItemParts::of(format, item, None)?.span?.1.err()?.trace_id
 }
 
 #[derive(Default)]
 struct ItemParts {
     context: [Range<usize>; 3],
-    span: Option<(Range<usize>, Facts)>,
+    span: Option<(Range<usize>, Result<Facts, BadSpan>)>,
     spans: usize,
 }
 
+impl ItemParts {
+    fn of(format: Format, item: &[u8], rules: Option<&Rules>) -> Option<Self> {
+        let mut parts = Self::default();
+        walk(format, item, rules, &mut parts)?;
+        (parts.spans == 1).then_some(parts)
+    }
+}
+
 impl Visitor for ItemParts {
-    fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, Malformed>) {
-        self.span = facts.ok().map(|facts| (bytes, facts));
+    fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, BadSpan>) {
+        self.span = Some((bytes, facts));
         self.spans += 1;
     }
 

@@ -67,10 +67,23 @@ pub struct Facts {
     pub has_links: bool,
 }
 
+/// A span that is never output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct BadSpan {
+    /// The trace that lacks it, if the span's trace ID can be read.
+    pub trace_id: Option<TraceId>,
+}
+
+impl BadSpan {
+    pub fn defect(self) -> Malformed {
+        if self.trace_id.is_some() { Malformed::Span } else { Malformed::SpanTraceId }
+    }
+}
+
 /// Receives what a walk finds, in the record's order. Ranges are offsets from the record's start.
 pub(crate) trait Visitor {
     /// A span's own bytes.
-    fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, Malformed>);
+    fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, BadSpan>);
     /// A run of consecutive fields in the open message of `level`, other than its children.
     fn fields(&mut self, level: Level, bytes: Range<usize>);
     /// The end of a message.

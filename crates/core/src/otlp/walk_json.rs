@@ -5,9 +5,9 @@
 //! counts, except that lists are concatenated.
 
 use super::json::{Reader, Value};
-use super::visitor::{Facts, Level, STATUS_CODE_ERROR, Visitor};
+use super::visitor::{BadSpan, Facts, Level, STATUS_CODE_ERROR, Visitor};
 use crate::rules::Attribute;
-use crate::{Malformed, Rules, TraceId};
+use crate::{Rules, TraceId};
 
 pub fn walk(record: &[u8], rules: Option<&Rules>, visitor: &mut impl Visitor) -> Option<()> {
     let mut reader = Reader::new(record);
@@ -61,7 +61,7 @@ fn holds_children(level: Level, key: &[u8]) -> bool {
     )
 }
 
-fn span(reader: &mut Reader<'_>, rules: Option<&Rules>) -> Option<Result<Facts, Malformed>> {
+fn span(reader: &mut Reader<'_>, rules: Option<&Rules>) -> Option<Result<Facts, BadSpan>> {
     let (mut id, mut start, mut code) = (Value::Null, Value::Null, Value::Null);
     let (mut is_error, mut has_links) = (false, false);
     reader.members(|reader, key| {
@@ -92,7 +92,7 @@ fn span(reader: &mut Reader<'_>, rules: Option<&Rules>) -> Option<Result<Facts, 
         is_error,
         has_links,
     });
-    Some(facts.ok_or(Malformed::SpanTraceId))
+    Some(facts.ok_or(BadSpan { trace_id: None }))
 }
 
 /// Reads an attribute, and says whether it makes its span an error.

@@ -8,9 +8,9 @@ use std::ops::Range;
 
 use super::links::SPAN_LINK;
 use super::protobuf::{Fields, Value};
-use super::visitor::{Facts, Level, STATUS_CODE_ERROR, Visitor};
+use super::visitor::{BadSpan, Facts, Level, STATUS_CODE_ERROR, Visitor};
 use crate::rules::Attribute;
-use crate::{Malformed, Rules, TraceId};
+use crate::{Rules, TraceId};
 
 const SPAN_TRACE_ID: u32 = 1;
 const SPAN_KIND: u32 = 6;
@@ -60,7 +60,7 @@ fn message(
 }
 
 #[inline(always)]
-fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, Malformed> {
+fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, BadSpan> {
     let is_match = |pair| rules.is_some_and(|rules| may_match(pair, rules) && matches(pair, rules));
     let mut fields = Fields(bytes);
 
@@ -77,20 +77,28 @@ fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, Malformed> {
         is_error |= is_match(pair);
     }
 
+    let trace_id = |id: &[u8]| id.try_into().ok().and_then(TraceId::of_otlp);
+    let mut has_bad_status = false;
     while !fields.0.is_empty() {
-        match fields.read().ok_or(Malformed::Span)? {
+        match fields.read().ok_or_else(|| BadSpan { trace_id: trace_id(id) })? {
             (SPAN_ATTRIBUTE, Value::Bytes(pair)) => is_error |= is_match(pair),
             (SPAN_TRACE_ID, Value::Bytes(bytes)) => id = bytes,
             (SPAN_START_TIME, Value::Fixed64(nanos)) => start_nanos = nanos,
             (SPAN_LINK, _) => has_links = true,
-            (SPAN_STATUS, Value::Bytes(status)) => {
-                code = status_code(status, code).ok_or(Malformed::Span)?;
-            }
+            (SPAN_STATUS, Value::Bytes(status)) => match status_code(status, code) {
+                Some(last) => code = last,
+                None => has_bad_status = true,
+            },
             _ => {}
         }
     }
-    let trace_id = id.try_into().ok().and_then(TraceId::of_otlp).ok_or(Malformed::SpanTraceId)?;
-    Ok(Facts { trace_id, start_nanos, is_error: is_error || code == STATUS_CODE_ERROR, has_links })
+    is_error |= code == STATUS_CODE_ERROR;
+    match trace_id(id) {
+        Some(trace_id) if !has_bad_status => {
+            Ok(Facts { trace_id, start_nanos, is_error, has_links })
+        }
+        trace_id => Err(BadSpan { trace_id }),
+    }
 }
 
 #[inline(always)]

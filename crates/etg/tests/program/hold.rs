@@ -182,24 +182,30 @@ fn identical_spans_count_once_also_when_the_copy_comes_late() {
 }
 
 #[test]
-fn a_trace_says_if_it_began_before_the_lookback_or_lies_near_a_skipped_record() {
+fn a_trace_says_if_it_began_before_the_lookback_or_has_an_undecodable_span() {
     let world = World::new(1);
     let mut up = world.up_live(&format!("{FLAGS} --lookback 20s"));
     send(&world, 0, &[Span { end_time_unix_nano: 21 * SECOND_NANOS, ..exception(1) }]);
     await_marker(&world, &mut up, 901);
-    world.append(0, [0, 0, 0, 1, 0xff]);
+    send_undecodable(&world, 902);
     await_marker(&world, &mut up, 902);
     let warnings = cat(&world, "").1;
     let reasons: Vec<_> =
         warnings.lines().filter_map(|line| line.split("incomplete: ").nth(1)).collect();
     assert_eq!(
         reasons,
-        ["it began before the lookback", "it lies near a record that could not be read"]
+        ["it began before the lookback", "one of its spans could not be decoded, and was left out"]
     );
 }
 
+/// Appends a record with one span of `trace`, in which a byte that begins no field follows the ID.
+fn send_undecodable(world: &World, trace: u128) {
+    let headers = [0, 0, 0, 25, 0x0a, 23, 0x12, 21, 0x12, 19, 0x0a, 16];
+    world.append(0, [&headers[..], &trace.to_be_bytes(), &[0]].concat());
+}
+
 #[test]
-fn spans_without_a_trace_id_mark_no_trace_and_hide_no_skipped_record() {
+fn a_bad_span_marks_its_own_trace_and_whatever_names_no_trace_is_only_counted() {
     let world = World::new(1);
     let mut up = world.up_live(FLAGS);
     // More than a block lists one by one.
@@ -211,10 +217,14 @@ fn spans_without_a_trace_id_mark_no_trace_and_hide_no_skipped_record() {
     world.collectors().iter().for_each(|node| node.signal(Signal::STOP));
     send(&world, 0, &nameless);
     world.append(0, [0, 0, 0, 1, 0xff]);
-    send(&world, 0, &[exception(1)]);
+    send_undecodable(&world, 1);
+    send(&world, 0, &[exception(1), exception(2)]);
     world.collectors().iter().for_each(|node| node.signal(Signal::CONT));
     await_marker(&world, &mut up, 902);
-    assert!(cat(&world, "").1.contains("01 is possibly incomplete: it lies near a record"));
+    let warnings = cat(&world, "").1;
+    assert!(warnings.contains("01 is possibly incomplete: one of its spans could not be decoded"));
+    assert_eq!(warnings.lines().count(), 1, "{warnings}");
+    world.await_status("the count", |status| status["counts"]["malformed"] == 202);
 }
 
 #[test]

@@ -23,9 +23,13 @@ fn span(trace: u128, start: u64, name: &str, fails: bool) -> Span {
 }
 
 fn request(format: Format, spans: &[Span]) -> Vec<u8> {
+    request_under(format, "v1", spans)
+}
+
+fn request_under(format: Format, schema_url: &str, spans: &[Span]) -> Vec<u8> {
     if format == Format::OtlpProto {
         let scope_spans = vec![ScopeSpans { spans: spans.into(), ..ScopeSpans::default() }];
-        let group = ResourceSpans { scope_spans, schema_url: "v1".into(), resource: None };
+        let group = ResourceSpans { scope_spans, schema_url: schema_url.into(), resource: None };
         return ExportTraceServiceRequest { resource_spans: vec![group] }.encode_to_vec();
     }
     let spans = spans.iter().map(|span| {
@@ -33,7 +37,8 @@ fn request(format: Format, spans: &[Span]) -> Vec<u8> {
         let status = span.status.as_ref().map(|status| json!({"code": 2, "message": status.message}));
         json!({"traceId": id, "startTimeUnixNano": span.start_time_unix_nano, "name": span.name, "status": status})
     });
-    let group = json!({"scopeSpans": [{"spans": spans.collect::<Vec<_>>()}], "schemaUrl": "v1"});
+    let group =
+        json!({"scopeSpans": [{"spans": spans.collect::<Vec<_>>()}], "schemaUrl": schema_url});
     json!({"resourceSpans": [group]}).to_string().into()
 }
 
@@ -192,6 +197,23 @@ fn what_is_bad_is_reported_and_stops_nothing() {
             );
         }
         assert_eq!(verified(&world).iter().map(names).collect::<Vec<_>>(), [["good", "after"]]);
+    }
+}
+
+#[test]
+fn a_record_that_expands_too_much_is_skipped_whatever_its_own_size() {
+    for format in BOTH {
+        let world = World::new(1);
+        // Only the larger of these records gets a first walk before it is indexed.
+        for (count, resource_bytes) in [(1400, 100_000), (50, 3_000_000)] {
+            let spans = Vec::from_iter((0..count).map(|start| span(1, start, "copied", true)));
+            let record = request_under(format, &"x".repeat(resource_bytes), &spans);
+            world.append(0, framed(format, &record));
+        }
+        world.append(0, record(format, &[span(2, 1, "after", true)]));
+        let log = world.up(&format!("--input {format} --collectors 1")).succeeds().stderr();
+        assert_eq!(log.matches("its spans would take over 128 MiB").count(), 2, "{log}");
+        assert_eq!(verified(&world).iter().map(names).collect::<Vec<_>>(), [["after"]]);
     }
 }
 

@@ -8,6 +8,9 @@ use crate::decoded::Decoded;
 use crate::entry::{Entry, Span};
 use crate::line::{Digest, TraceId, digest};
 
+/// A record is malformed if its spans are larger than this, each with the fields around it.
+const EXPANDED_BYTES_MAX: usize = 128 * 1024 * 1024;
+
 /// How a request, a resource or a scope is decoded: into its children, and all its other bytes.
 type Split = for<'a> fn(&'a [u8], usize) -> Option<(Vec<&'a [u8]>, Vec<u8>)>;
 
@@ -22,15 +25,18 @@ pub fn json(record: &[u8], rules: Option<&Rules>, visit: impl FnMut(Entry<'_>)) 
 
 /// Each span's bytes, with a digest of the other fields of the three messages around it.
 fn spans(record: &[u8], split: Split) -> Option<Vec<(&[u8], Digest)>> {
-    let mut messages = vec![(record, Digest::default())];
+    let mut messages = vec![(record, Digest::default(), 0)];
     for depth in 0..3 {
-        for (message, outer) in std::mem::take(&mut messages) {
+        for (message, outer, outer_bytes) in std::mem::take(&mut messages) {
             let (children, others) = split(message, depth)?;
             let context = digest(&[&outer[..], &others].concat());
-            messages.extend(children.into_iter().map(|child| (child, context)));
+            let context_bytes = outer_bytes + others.len();
+            messages.extend(children.into_iter().map(|child| (child, context, context_bytes)));
         }
     }
-    Some(messages)
+    let expanded_bytes: usize = messages.iter().map(|(span, _, around)| span.len() + around).sum();
+    let spans = messages.into_iter().map(|(span, context, _)| (span, context));
+    (expanded_bytes <= EXPANDED_BYTES_MAX).then(|| spans.collect())
 }
 
 fn visit_all(

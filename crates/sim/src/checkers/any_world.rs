@@ -97,7 +97,7 @@ fn no_needless_mark(Evidence { scenario, record }: &Evidence) -> Result<(), Stri
     let has_gap = !record.gaps_accepted.is_empty() || partitions.any(|it| it.start_offset > 0);
     let has_cause = |doubt: Doubt| match doubt {
         Doubt::NearGap => has_gap,
-        Doubt::NearSkippedRecord => world.has_undecodable_otlp(),
+        Doubt::UndecodableSpan => world.sdk_traffic.iter().any(|it| !it.undecodable.is_empty()),
         _ => world.sdk_traffic.is_some(),
     };
     let is_needless = |doubt| record.counts.by_doubt[doubt as usize] > 0 && !has_cause(doubt);

@@ -27,6 +27,8 @@ pub struct History<'a> {
     pub spans: &'a [SdkSpan],
     /// Its messages that consumers link to, and when each such consumer entered.
     pub links: Vec<(usize, Duration)>,
+    /// When each of its spans that cannot be decoded entered.
+    pub undecodable: Vec<Duration>,
     pub traces: Vec<Entry>,
     pub late: Vec<Entry>,
     pub snapshots: Vec<Entry>,
@@ -44,7 +46,9 @@ impl<'a> History<'a> {
         let histories = traffic.traces.iter().zip(traffic.links()).enumerate();
         let mut histories = Vec::from_iter(histories.map(|(trace, (spans, links))| {
             let (traces, late, snapshots) = Default::default();
-            Self { id: trace_id(trace), spans, links, traces, late, snapshots }
+            let undecodable = traffic.undecodable.iter().filter(|it| it.0 == trace);
+            let undecodable = undecodable.map(|(_, arrival)| arrival.at).collect();
+            Self { id: trace_id(trace), spans, links, undecodable, traces, late, snapshots }
         }));
         let places = BTreeMap::from_iter(traffic.lines());
         let entry = |spans, read_at, output_bytes| Entry {

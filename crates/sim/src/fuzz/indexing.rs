@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use etg_core::otlp::trace_of_undecodable;
 use etg_core::{BlockIndex, Filter, Format, Framing, Rules, TraceId};
 
 /// The index of `stream`, and the IDs of its error spans. It checks that feeding the stream in pieces
@@ -40,6 +41,7 @@ pub fn trace(format: Format, stream: &[u8], index: &BlockIndex, id: TraceId) -> 
         assert!(item.recognises(&framed[start..]));
     }
     let mut items: Vec<_> = format.items(&framed).map(<[u8]>::to_vec).collect();
+    items.retain(|item| trace_of_undecodable(format, item).is_none());
     items.retain(|item| format.sort_key(item).expect("it was indexed").0 == id);
     items.sort_by_key(|item| format.sort_key(item));
     // Identical OTLP spans count once.

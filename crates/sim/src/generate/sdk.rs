@@ -59,7 +59,10 @@ pub fn draw(rng: &mut Rng, weather: Weather, streams: usize, format: Format) -> 
         let due = services.rng.u64(..2 * busy_millis);
         services.arrival(due)
     });
-    let (garbage, traces) = (garbage.collect(), services.traces);
+    let (mut garbage, traces) = (Vec::from_iter(garbage), services.traces);
+    // In protobuf, one of those records is a span whose trace ID can still be read.
+    let trace_of = |it: Arrival| (it.at.as_millis() as u64 / EXPORT_MILLIS) as usize % traces.len();
+    let undecodable = garbage.pop_if(|_| format == Format::OtlpProto).map(|it| (trace_of(it), it));
     let mut changes = Vec::from_iter((0..pick(rng, &[0, 0, 0, 0, 1, 2])).map(|_| {
         let at = millis(rng.u64(..busy_millis + idle_millis + 10_000));
         let (other, other_hold) = draw_settings(rng, weather);
@@ -68,7 +71,8 @@ pub fn draw(rng: &mut Rng, weather: Weather, streams: usize, format: Format) -> 
         Reconfiguration { at, bounds, hold }
     }));
     changes.sort_by_key(|change| change.at);
-    let traffic = SdkTraffic { hold, traces, garbage, changes };
+    let traffic =
+        SdkTraffic { hold, traces, garbage, undecodable: Vec::from_iter(undecodable), changes };
     let streams = traffic.streams(rng, format, &timing.added_at);
     timing.outages.retain(|it| streams.iter().any(|stream| it.during.start < stream.ends_at));
     let (timing, sdk_traffic) = (Some(timing), Some(traffic));

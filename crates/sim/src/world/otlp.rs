@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 const STATUS_CODE_ERROR: i32 = 2;
 const SPANS_PER_RESOURCE: usize = 2;
+const UNDECODABLE: &str = "an undecodable span of ";
 
 #[derive(Message)]
 struct Request {
@@ -95,9 +96,17 @@ fn parse(line: &str) -> (u128, u64, i32) {
     (id, start_time, if is_error { STATUS_CODE_ERROR } else { 0 })
 }
 
-/// An empty line is not malformed: it becomes a record without spans.
-pub fn is_malformed(line: &str) -> bool {
-    !line.is_empty() && parse(line).0 == 0
+/// The line that stands for a span of the trace `id` that cannot be decoded. Only protobuf has those.
+pub fn undecodable_span(id: &str) -> String {
+    format!("{UNDECODABLE}{id}")
+}
+
+/// A request with one span, whose trace ID is followed by a byte that begins no field.
+fn undecodable_request(id: &str) -> Vec<u8> {
+    let field =
+        |number: u8, bytes: Vec<u8>| [vec![number << 3 | 2, bytes.len() as u8], bytes].concat();
+    let id = u128::from_str_radix(id, 16).expect("an ID is in hex").to_be_bytes();
+    field(1, field(2, field(2, [field(1, id.into()), vec![0]].concat())))
 }
 
 fn is_structured(line: &str) -> bool {
@@ -174,6 +183,7 @@ impl Span {
 /// The record that holds the spans of `lines`, two to a resource, without its framing.
 pub fn encode(format: Format, lines: &[String]) -> Vec<u8> {
     match lines {
+        [line] if let Some(id) = line.strip_prefix(UNDECODABLE) => return undecodable_request(id),
         [line] if format == Format::Lines || parse(line).0 == 0 => return line.clone().into(),
         _ => assert_ne!(format, Format::Lines, "a line holds one span"),
     }

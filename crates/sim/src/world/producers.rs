@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use etg_core::{Bounds, Format};
 
-use super::otlp::{is_malformed, resource_of};
+use super::otlp::resource_of;
 use super::partition::Transaction;
 use super::promise::FailingTrace;
 use super::sdk::SdkTraffic;
@@ -76,12 +76,6 @@ impl World {
             None => stream.bytes.len(),
         });
         bytes.sum::<usize>() as u64
-    }
-
-    /// Whether the streams are OTLP, and have a record or a span that must be skipped.
-    pub(crate) fn has_undecodable_otlp(&self) -> bool {
-        let mut lines = self.streams.iter().flat_map(|stream| stream.lines.iter().flatten());
-        self.format != Format::Lines && lines.any(|line| is_malformed(line))
     }
 
     pub(crate) fn is_topic(&self) -> bool {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use etg_core::{Bounds, Format, Hold, Settings};
 use fastrand::Rng;
 
+use super::otlp::undecodable_span;
 use super::stream::{Lines, Stream};
 
 /// The name of every peer and queue for which [`SdkSpan::has_silent_peer`] is set.
@@ -64,6 +65,8 @@ pub struct SdkTraffic {
     pub traces: Vec<Vec<SdkSpan>>,
     /// The records that cannot be decoded.
     pub garbage: Vec<Arrival>,
+    /// The spans that cannot be decoded apart from their trace ID, each with the place of its trace.
+    pub undecodable: Vec<(usize, Arrival)>,
     /// In the order of time.
     pub changes: Vec<Reconfiguration>,
 }
@@ -154,6 +157,9 @@ impl SdkTraffic {
         let stream = |(stream, batches): (usize, BTreeMap<Duration, Lines>)| {
             let garbage = self.garbage.iter().filter(|it| it.stream == stream);
             let mut records = Vec::from_iter(garbage.map(|it| (it.at, vec!["garbage".into()])));
+            for &(trace, arrival) in self.undecodable.iter().filter(|it| it.1.stream == stream) {
+                records.push((arrival.at, vec![undecodable_span(&trace_id(trace))]));
+            }
             for (at, lines) in batches {
                 records.extend(lines.chunks(SPANS_PER_RECORD_MAX).map(|it| (at, it.to_vec())));
             }
