@@ -97,7 +97,7 @@ groups:
           runbook: docs/monitoring.md#etgreceiverpushingback
 
       - alert: EtgReceiverRejecting
-        expr: sum by (job, outcome) (rate(etg_receiver_requests_total{outcome=~"malformed|too_.*|unsupported_.*|unauthenticated"}[5m])) > 0
+        expr: sum by (job, outcome) (rate(etg_receiver_requests_total{outcome=~"malformed|invalid_value|unknown_host|too_.*|unsupported_.*|unauthenticated"}[5m])) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -1,23 +1,94 @@
-//! OTLP JSON to protobuf. What is unknown, or of the wrong type, is left out.
+//! OTLP JSON to protobuf. Unknown fields are left out, as OTLP demands.
+//!
+//! An invalid value is left out too where stored spans are converted for a reader. A receiver must not
+//! change a span in silence, so there such a value costs its span, and the sender is told.
+
+use std::fmt;
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD, Engine};
 use etg_core::otlp::json::{Reader, Value};
 use etg_core::otlp::protobuf::put_header;
 use prost::encoding::{bool, bytes, double, fixed32, fixed64, int32, int64, uint32};
 
-use crate::schema::{Kind, Message, REQUEST};
+use crate::schema::{Kind, Message, REQUEST, SPAN};
 
-/// Converts a whole `ExportTraceServiceRequest` from OTLP JSON to protobuf. Every field that OTLP
-/// defines is kept. Unknown fields and values of the wrong type are left out.
-pub fn request_from_json(json: &[u8]) -> Vec<u8> {
-    message(&REQUEST, json)
+/// A field whose value OTLP JSON does not allow. It displays what would be allowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InvalidValue {
+    field: &'static str,
+    allowed: Allowed,
 }
 
-/// Converts a JSON object to the protobuf message that `schema` describes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Allowed {
+    Phrase(&'static str),
+    HexDigits(usize),
+    Enum(&'static [&'static str]),
+}
+
+const OBJECTS: Allowed = Allowed::Phrase("a list of objects");
+
+impl InvalidValue {
+    fn new(field: &'static str, kind: Kind) -> Self {
+        let allowed = match kind {
+            Kind::Id(bytes) => Allowed::HexDigits(2 * bytes),
+            Kind::Enum(names) => Allowed::Enum(names),
+            Kind::Text => Allowed::Phrase("a string"),
+            Kind::Bytes => Allowed::Phrase("a string in base64"),
+            Kind::Bool => Allowed::Phrase("true or false"),
+            Kind::Uint32 | Kind::Flags => Allowed::Phrase("an unsigned integer of 32 bits"),
+            Kind::Int64 => Allowed::Phrase("a signed integer of 64 bits"),
+            Kind::Time => Allowed::Phrase("an unsigned integer of 64 bits"),
+            Kind::Double => Allowed::Phrase("a number"),
+            Kind::One(_) => Allowed::Phrase("an object"),
+            Kind::List(Kind::Text) => Allowed::Phrase("a list of strings"),
+            Kind::List(_) => OBJECTS,
+        };
+        Self { field, allowed }
+    }
+}
+
+impl fmt::Display for InvalidValue {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "`{}` must be ", self.field)?;
+        match self.allowed {
+            Allowed::Phrase(phrase) => f.write_str(phrase),
+            Allowed::HexDigits(digits) => write!(f, "{digits} hex digits"),
+            Allowed::Enum(names) => write!(f, "an integer, or one of {}", names.join(", ")),
+        }
+    }
+}
+
+/// Why a whole request cannot be converted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JsonError {
+    /// It is not one JSON object.
+    Syntax,
+    /// An invalid value lies in the messages around the spans.
+    OutsideSpans(InvalidValue),
+}
+
+/// Converts a whole `ExportTraceServiceRequest` from OTLP JSON to protobuf. Every field that OTLP
+/// defines is kept.
+///
+/// A span with an invalid value becomes one that cannot be decoded, apart from its trace ID. From
+/// there on it is treated like a bad span in protobuf. The first such value is returned too.
+pub fn request_from_json(json: &[u8]) -> Result<(Vec<u8>, Option<InvalidValue>), JsonError> {
+    let mut converter = Converter { rejects_spans: true, ..Converter::default() };
+    let mut reader = Reader::new(json);
+    let is_json = converter.put_fields(&REQUEST, &mut reader).is_some() && reader.peek().is_none();
+    match converter.invalid {
+        _ if !is_json => Err(JsonError::Syntax),
+        Some(value) => Err(JsonError::OutsideSpans(value)),
+        None => Ok((converter.out, converter.first_rejection)),
+    }
+}
+
+/// Converts a JSON object to the protobuf message that `schema` describes, without its invalid values.
 pub fn message(schema: &Message, json: &[u8]) -> Vec<u8> {
-    let mut out = Vec::new();
-    put_fields(schema, &mut Reader::new(json), &mut out);
-    out
+    let mut converter = Converter::default();
+    converter.put_fields(schema, &mut Reader::new(json));
+    converter.out
 }
 
 /// Like [`message`], for the members of an object without the enclosing braces.
@@ -25,17 +96,91 @@ pub fn members(schema: &Message, json: &[u8]) -> Vec<u8> {
     message(schema, &[b"{", json, b"}"].concat())
 }
 
-fn put_fields(schema: &Message, reader: &mut Reader<'_>, out: &mut Vec<u8>) -> Option<()> {
-    reader.object(|reader, key, _| {
-        let key = key.unescaped();
-        // Before OTLP 0.19, the scopes of a resource had another name.
-        let is_old_name = is_spelling_of(&key, "instrumentationLibrarySpans");
-        let key = if is_old_name { b"scopeSpans" } else { &*key };
-        match schema.fields.iter().find(|(_, name, _)| is_spelling_of(key, name)) {
-            Some(&(number, _, kind)) => put_field(number, kind, reader, out),
-            None => reader.skip(),
+/// Its methods return `None` if the text is not JSON.
+#[derive(Default)]
+struct Converter {
+    out: Vec<u8>,
+    rejects_spans: bool,
+    /// The first invalid value in the span that is being converted, or else outside all spans.
+    invalid: Option<InvalidValue>,
+    first_rejection: Option<InvalidValue>,
+}
+
+impl Converter {
+    fn put_fields(&mut self, schema: &Message, reader: &mut Reader<'_>) -> Option<()> {
+        reader.object(|reader, key, _| {
+            let key = key.unescaped();
+            // Before OTLP 0.19, the scopes of a resource had another name.
+            let is_old_name = is_spelling_of(&key, "instrumentationLibrarySpans");
+            let key = if is_old_name { b"scopeSpans" } else { &*key };
+            match schema.fields.iter().find(|(_, name, _)| is_spelling_of(key, name)) {
+                // Any field may be `null`, which means that it is absent.
+                Some(&(number, name, kind)) if reader.peek()? != b'n' => {
+                    if !self.put_field(number, kind, reader)? {
+                        self.invalid.get_or_insert(InvalidValue::new(name, kind));
+                    }
+                    Some(())
+                }
+                _ => reader.skip(),
+            }
+        })
+    }
+
+    /// Returns whether the value is of the right kind. The fields of a message are judged by themselves.
+    fn put_field(&mut self, number: u32, kind: Kind, reader: &mut Reader<'_>) -> Option<bool> {
+        match (kind, reader.peek()?) {
+            (Kind::List(&element), b'[') => {
+                let mut are_valid = true;
+                reader.array(|reader| {
+                    self.put_field(number, element, reader).map(|it| are_valid &= it)
+                })?;
+                Some(are_valid)
+            }
+            (Kind::One(schema), _) if self.rejects_spans && std::ptr::eq(schema, &SPAN) => {
+                self.put_message(number, |this| this.put_span(reader))
+            }
+            (Kind::One(schema), b'{') => {
+                self.put_message(number, |this| this.put_fields(schema, reader))
+            }
+            _ => Some(put_scalar(number, kind, reader.value()?, &mut self.out).is_some()),
         }
-    })
+    }
+
+    /// The message is written in place, and its header is inserted once its length is known. A buffer
+    /// for each level would double the memory that a large request takes.
+    fn put_message(
+        &mut self,
+        number: u32,
+        put: impl FnOnce(&mut Self) -> Option<()>,
+    ) -> Option<bool> {
+        let start = self.out.len();
+        if put(self).is_none() {
+            self.out.truncate(start);
+            return None;
+        }
+        let length = self.out.len() - start;
+        put_header(number, length, &mut self.out);
+        let header_bytes = self.out.len() - start - length;
+        self.out[start..].rotate_right(header_bytes);
+        Some(true)
+    }
+
+    fn put_span(&mut self, reader: &mut Reader<'_>) -> Option<()> {
+        /// No field has the number 0, so every decoder stops at this byte.
+        const INVALID_TAG: u8 = 0;
+        let outside = self.invalid.take();
+        if reader.peek()? == b'{' {
+            self.put_fields(&SPAN, reader)?;
+        } else {
+            reader.skip()?;
+            self.invalid = Some(InvalidValue { field: "spans", allowed: OBJECTS });
+        }
+        if let Some(value) = std::mem::replace(&mut self.invalid, outside) {
+            self.first_rejection.get_or_insert(value);
+            self.out.push(INVALID_TAG);
+        }
+        Some(())
+    }
 }
 
 /// Whether `key` is the camel-case `name`, or that in snake case.
@@ -46,29 +191,7 @@ fn is_spelling_of(key: &[u8], name: &str) -> bool {
     key == name.as_bytes() || snake_case.eq(key.iter().copied())
 }
 
-fn put_field(number: u32, kind: Kind, reader: &mut Reader<'_>, out: &mut Vec<u8>) -> Option<()> {
-    match (kind, reader.peek()?) {
-        (Kind::List(&element), b'[') => {
-            reader.array(|reader| put_field(number, element, reader, out))?;
-        }
-        (Kind::One(schema), b'{') => {
-            // The message is written in place, and its header is inserted once its length is known.
-            // A buffer for each level would double the memory that a large request takes.
-            let start = out.len();
-            if put_fields(schema, reader, out).is_none() {
-                out.truncate(start);
-                return None;
-            }
-            let length = out.len() - start;
-            put_header(number, length, out);
-            let header_bytes = out.len() - start - length;
-            out[start..].rotate_right(header_bytes);
-        }
-        _ => _ = put_scalar(number, kind, reader.value()?, out),
-    }
-    Some(())
-}
-
+/// Returns `None` if the value is invalid.
 fn put_scalar(number: u32, kind: Kind, value: Value<'_>, out: &mut Vec<u8>) -> Option<()> {
     match (kind, value) {
         (Kind::Text, Value::Text(text)) => {
@@ -79,12 +202,16 @@ fn put_scalar(number: u32, kind: Kind, value: Value<'_>, out: &mut Vec<u8>) -> O
             put_header(number, pieces.clone().map(str::len).sum(), out);
             pieces.for_each(|piece| out.extend_from_slice(piece.as_bytes()));
         }
-        (Kind::Id, Value::Text(hex)) => {
-            bytes::encode(number, &const_hex::decode(hex.unescaped()).ok()?, out);
+        (Kind::Id(id_bytes), Value::Text(hex)) => {
+            // An ID of the wrong length is invalid, but readers of stored spans still get to see it.
+            let id = const_hex::decode(hex.unescaped()).ok()?;
+            bytes::encode(number, &id, out);
+            [0, id_bytes].contains(&id.len()).then_some(())?;
         }
         (Kind::Bytes, Value::Text(text)) => {
             let text = text.unescaped();
-            let digits = text.split(|&digit| digit == b'=').next()?;
+            let digits =
+                &text[..text.iter().rposition(|&it| it != b'=').map_or(0, |last| last + 1)];
             let decoded = BASE64_STANDARD_NO_PAD.decode(digits);
             let decoded = decoded.or_else(|_| BASE64_URL_SAFE_NO_PAD.decode(digits));
             bytes::encode(number, &decoded.ok()?, out);
@@ -100,7 +227,7 @@ fn put_scalar(number: u32, kind: Kind, value: Value<'_>, out: &mut Vec<u8>) -> O
         (Kind::Double, _) => double::encode(number, &value.number()?, out),
         (Kind::Time, _) => fixed64::encode(number, &value.integer()?, out),
         (Kind::Flags, _) => fixed32::encode(number, &value.integer()?, out),
-        _ => {}
+        _ => return None,
     }
     Some(())
 }

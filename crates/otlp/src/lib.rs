@@ -14,7 +14,8 @@
 //! If the output has the same encoding as the input, every field is kept byte for byte, including
 //! unknown fields. Between encodings, every field that OTLP defines is kept. Conversion never
 //! fails: ingestion validates only a few fields of a span, so a stored span may be malformed, and
-//! then as much of it is converted as can be read.
+//! then as much of it is converted as can be read. Only [`request_from_json`], which is for receivers,
+//! reports what it cannot convert.
 
 mod encoder;
 mod from_json;
@@ -30,5 +31,5 @@ pub use opentelemetry_proto::tonic as proto;
 pub use proto::collector::trace::v1::ExportTraceServiceRequest;
 
 pub use self::encoder::{Encoder, JsonWriter};
-pub use self::from_json::request_from_json;
+pub use self::from_json::{InvalidValue, JsonError, request_from_json};
 pub use self::weight::weighted_bytes;

@@ -21,8 +21,8 @@ pub struct Message {
 #[derive(Clone, Copy)]
 pub enum Kind {
     Text,
-    /// Bytes, in hex.
-    Id,
+    /// Bytes, in hex. An ID that is present has so many.
+    Id(usize),
     /// Bytes, in base64.
     Bytes,
     Bool,
@@ -79,10 +79,10 @@ static SCOPE: Message = message(&[
 ]);
 
 pub static SPAN: Message = message(&[
-    (1, "traceId", Id),
-    (2, "spanId", Id),
+    (1, "traceId", Id(16)),
+    (2, "spanId", Id(8)),
     (3, "traceState", Text),
-    (4, "parentSpanId", Id),
+    (4, "parentSpanId", Id(8)),
     (16, "flags", Flags),
     (5, "name", Text),
     (6, "kind", Enum(SPAN_KINDS)),
@@ -114,8 +114,8 @@ static EVENT: Message = message(&[
 ]);
 
 static LINK: Message = message(&[
-    (1, "traceId", Id),
-    (2, "spanId", Id),
+    (1, "traceId", Id(16)),
+    (2, "spanId", Id(8)),
     (3, "traceState", Text),
     (4, "attributes", List(&One(&KEY_VALUE))),
     (5, "droppedAttributesCount", Uint32),

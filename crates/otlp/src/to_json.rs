@@ -73,7 +73,7 @@ fn put_as_text(fields: &[(usize, Value<'_>)], out: &mut Vec<u8>) {
 
 fn fits(kind: Kind, value: Value<'_>) -> bool {
     match kind {
-        Kind::Text | Kind::Id | Kind::Bytes | Kind::One(_) | Kind::List(_) => {
+        Kind::Text | Kind::Id(_) | Kind::Bytes | Kind::One(_) | Kind::List(_) => {
             matches!(value, Value::Bytes(_))
         }
         Kind::Bool | Kind::Uint32 | Kind::Int64 | Kind::Enum(_) => {
@@ -107,7 +107,7 @@ fn put_field(kind: Kind, values: &[(usize, Value<'_>)], depth: usize, out: &mut 
 
 fn put_scalar(kind: Kind, value: Value<'_>, out: &mut Vec<u8>) -> std::io::Result<()> {
     match (kind, value) {
-        (Kind::Id, Value::Bytes(id)) => write!(out, "\"{}\"", const_hex::encode(id)),
+        (Kind::Id(_), Value::Bytes(id)) => write!(out, "\"{}\"", const_hex::encode(id)),
         (Kind::Bytes, Value::Bytes(bytes)) => write!(out, "\"{}\"", BASE64_STANDARD.encode(bytes)),
         (_, Value::Bytes(text)) => Ok(serde_json::to_writer(out, &String::from_utf8_lossy(text))?),
         (Kind::Bool, Value::Varint(truth)) => write!(out, "{}", truth != 0),

@@ -6,12 +6,16 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, ensure};
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
+use http::request::Parts;
 use subtle::ConstantTimeEq;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{RootCertStore, ServerConfig, crypto};
+
+use crate::host;
+use crate::refusal::Refusal;
 
 const TOKEN_BYTES_MIN: usize = 16;
 
@@ -32,6 +36,8 @@ pub struct TlsFiles {
 pub struct Credentials {
     tls: Option<Arc<ServerConfig>>,
     tokens: Vec<String>,
+    /// If this is set, the host of each request is checked, and these names pass too.
+    hosts: Option<Vec<String>>,
 }
 
 impl Credentials {
@@ -41,7 +47,15 @@ impl Credentials {
         Ok(Self {
             tls: tls.map(server_config).transpose()?.map(Arc::new),
             tokens: token_file.map(read_tokens).transpose()?.unwrap_or_default(),
+            hosts: None,
         })
+    }
+
+    /// The same for a receiver on loopback. Unless it has TLS or tokens, it then refuses requests that
+    /// a web site may have sent by DNS rebinding. `hosts` are further names under which it is reached.
+    pub fn on_loopback(self, hosts: &[String]) -> Self {
+        let is_open = self.tls.is_none() && self.tokens.is_empty();
+        Self { hosts: is_open.then(|| hosts.to_vec()), ..self }
     }
 }
 
@@ -60,13 +74,19 @@ impl Access {
         self.0.lock().unwrap().tls.clone().map(TlsAcceptor::from)
     }
 
-    /// Whether a request with these headers has a valid token, or needs none.
-    pub(crate) fn admits(&self, headers: &HeaderMap) -> bool {
-        let tokens = &self.0.lock().unwrap().tokens;
+    /// Fails unless the request has a valid token or needs none, and names a host that passes.
+    pub(crate) fn check(&self, head: &Parts) -> Result<(), Refusal> {
+        let Credentials { tokens, hosts, .. } = &*self.0.lock().unwrap();
         let is_valid = |given: &str| {
             tokens.iter().any(|token| token.as_bytes().ct_eq(given.as_bytes()).into())
         };
-        tokens.is_empty() || bearer_token(headers).is_some_and(is_valid)
+        if !tokens.is_empty() && !bearer_token(&head.headers).is_some_and(is_valid) {
+            return Err(Refusal::Unauthenticated);
+        }
+        match hosts {
+            Some(hosts) if !host::is_trusted(head, hosts) => Err(Refusal::UnknownHost),
+            _ => Ok(()),
+        }
     }
 }
 

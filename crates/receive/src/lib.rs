@@ -5,7 +5,7 @@
 //! [`Access`] rules, and give both to [`serve`]. A request then passes through these modules:
 //!
 //! 1. `server` accepts its connection, and `connections` keeps the number of connections bounded.
-//! 2. `access` checks the client's certificate or token.
+//! 2. `access` checks the client's certificate or token. Without those, `host` keeps web sites out.
 //! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
 //! 4. `body` reads the body into memory that `pool` accounts for.
 //! 5. `decompress` and `validate` check that a collector will be able to index the body.
@@ -22,6 +22,7 @@ mod connections;
 mod decompress;
 #[cfg(test)]
 mod fuzz;
+mod host;
 mod limits;
 mod metrics;
 mod pool;

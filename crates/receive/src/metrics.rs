@@ -13,8 +13,8 @@ use tokio::time::Instant;
 use tracing::{info, warn};
 
 use crate::refusal::Refusal;
-use crate::reply::REJECTION;
 use crate::route::Signal;
+use crate::validate::Rejected;
 
 /// Each kind of trouble is logged at most this often, so that no client can flood the log.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
@@ -73,12 +73,13 @@ impl Metrics {
         self.append_seconds.observe(duration.as_secs_f64());
     }
 
-    pub fn accepted(&self, accepted_spans: usize, rejected_spans: usize) {
+    pub fn accepted(&self, accepted_spans: usize, rejected: &Rejected) {
+        let rejected_spans = rejected.spans;
         self.count_requests(ACCEPTED, 1);
         self.accepted_spans.inc_by(accepted_spans as u64);
         self.rejected_spans.inc_by(rejected_spans as u64);
         if rejected_spans > 0 && self.is_due("rejected_spans", WARNING_INTERVAL) {
-            warn!("rejected {rejected_spans} of the spans in a request: {REJECTION}");
+            warn!("rejected {rejected_spans} of the spans in a request: {}", rejected.reason());
         }
     }
 

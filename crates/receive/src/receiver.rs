@@ -20,7 +20,7 @@ use crate::pool::Pool;
 use crate::refusal::Refusal;
 use crate::reply::{self, Reply};
 use crate::route::{Protocol, Route};
-use crate::validate::{self, Valid};
+use crate::validate::{self, Rejected, Valid};
 
 /// What all of a receiver's ports and connections share.
 pub struct Receiver {
@@ -73,26 +73,24 @@ impl Receiver {
     ) -> impl Future<Output = Reply> {
         let (head, mut body) = request.into_parts();
         let protocol = Protocol::of(&head.headers).unwrap_or(Protocol::HttpJson);
-        let route = match self.access.admits(&head.headers) {
-            true => Route::of(&head.method, head.uri.path(), &head.headers),
-            false => Err(Refusal::Unauthenticated),
-        };
+        let route = self.access.check(&head);
+        let route = route.and_then(|()| Route::of(&head.method, head.uri.path(), &head.headers));
         async move {
-            let rejected_spans = match route {
+            let rejected = match route {
                 Ok(Route::Spans(compression)) => {
                     self.receive(&mut body, protocol, compression, &connection).await
                 }
                 Ok(Route::Discard(signal)) => {
                     self.metrics.discarded(signal);
-                    Ok(0)
+                    Ok(Rejected::default())
                 }
                 Err(refusal) => Err(refusal),
             };
             body::discard(&mut body).await;
-            match rejected_spans {
-                Ok(rejected_spans) => {
+            match rejected {
+                Ok(rejected) => {
                     connection.record_accepted();
-                    reply::acknowledgement(protocol, rejected_spans)
+                    reply::acknowledgement(protocol, &rejected)
                 }
                 Err(refusal) => {
                     self.metrics.refused(&refusal);
@@ -102,30 +100,31 @@ impl Receiver {
         }
     }
 
-    /// Makes the spans in `body` durable, and returns how many of them were rejected as invalid.
+    /// Makes the spans in `body` durable, and returns those that were rejected as invalid.
     async fn receive(
         &self,
         body: &mut (impl Body<Data = Bytes> + Unpin),
         protocol: Protocol,
         compression: Compression,
         connection: &Connection,
-    ) -> Result<usize, Refusal> {
+    ) -> Result<Rejected, Refusal> {
         let (bytes_max, validate): (_, validate::Validator) = match protocol {
             Protocol::HttpJson => (self.limits.json_bytes, validate::json),
             _ => (self.limits.protobuf_bytes, validate::protobuf),
         };
         let destination = body::Destination { pool: &self.pool, bytes_max, connection };
         let payload = body::read(body, protocol, compression, destination).await?;
-        let Valid { request, spans } =
+        let Valid { request, spans, rejected } =
             validate(payload, bytes_max, &mut self.decompressor.lock().unwrap(), &self.pool)?;
-        if spans.valid > 0 {
+        // Rejected spans are appended too, so that they mark their traces and show in the status.
+        if spans + rejected.spans > 0 {
             let (_appending, started) = (connection.begin_append(), Instant::now());
             let bytes = request.body.len();
             self.appender.append(request).await.map_err(|error| self.refusal_for(&error))?;
             self.metrics.appended(bytes, started.elapsed());
         }
-        self.metrics.accepted(spans.valid, spans.invalid);
-        Ok(spans.invalid)
+        self.metrics.accepted(spans, &rejected);
+        Ok(rejected)
     }
 
     fn refusal_for(&self, error: &AppendError) -> Refusal {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use etg_core::otlp::EXPANDED_BYTES_MAX;
+use etg_otlp::InvalidValue;
 use http::StatusCode;
 use tonic::Code;
 
@@ -15,6 +17,11 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub enum Refusal {
     #[error("send the header `Authorization: Bearer TOKEN` with the receiver's token")]
     Unauthenticated,
+    #[error(
+        "the header Host has a public name, as it would if a web site had sent this request; send to \
+         localhost, or start the receiver with --otlp-host NAME"
+    )]
+    UnknownHost,
     #[error("this is an OTLP receiver; send spans by gRPC, or by HTTP to /v1/traces")]
     UnknownPath,
     #[error("send OTLP requests with POST")]
@@ -30,6 +37,15 @@ pub enum Refusal {
     TooLarge { bytes_max: usize },
     #[error("the request has too many spans or links; send at most 100,000 in one request")]
     TooManySpans,
+    #[error(
+        "the request would take over {} MiB once each span has its own copy of its resource and scope; \
+         send smaller batches, or shorten the resource's largest attributes, such as \
+         process.command_args",
+        EXPANDED_BYTES_MAX >> 20
+    )]
+    TooLargeExpanded,
+    #[error("a value outside the spans is not valid OTLP JSON: {0}")]
+    InvalidValue(InvalidValue),
     #[error("{0}")]
     Malformed(&'static str),
     #[error("the body of the request was cut off, or took too long; retry")]
@@ -51,15 +67,18 @@ impl Refusal {
     pub fn codes(&self) -> (StatusCode, Code) {
         match self {
             Self::Unauthenticated => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
+            Self::UnknownHost => (StatusCode::FORBIDDEN, Code::PermissionDenied),
             Self::UnknownPath => (StatusCode::NOT_FOUND, Code::Unimplemented),
             Self::WrongMethod => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
             Self::UnsupportedType | Self::UnsupportedCompression => {
                 (StatusCode::UNSUPPORTED_MEDIA_TYPE, Code::Unimplemented)
             }
-            Self::TooLarge { .. } | Self::TooManySpans => {
+            Self::TooLarge { .. } | Self::TooManySpans | Self::TooLargeExpanded => {
                 (StatusCode::PAYLOAD_TOO_LARGE, Code::ResourceExhausted)
             }
-            Self::Malformed(_) => (StatusCode::BAD_REQUEST, Code::InvalidArgument),
+            Self::Malformed(_) | Self::InvalidValue(_) => {
+                (StatusCode::BAD_REQUEST, Code::InvalidArgument)
+            }
             Self::Incomplete
             | Self::Overloaded
             | Self::LogFull { .. }

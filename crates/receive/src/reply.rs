@@ -18,20 +18,18 @@ use tonic_types::{ErrorDetails, StatusExt};
 
 use crate::refusal::Refusal;
 use crate::route::Protocol;
+use crate::validate::Rejected;
 
 pub type Reply = Response<BoxBody<Bytes, Infallible>>;
-
-/// Why single spans of an accepted request are rejected.
-pub const REJECTION: &str = "a span is rejected if its trace ID is zero or not 16 bytes long (32 \
-                             hex digits in JSON), or if it cannot be decoded";
 
 /// The reply to an accepted request. It reports a partial success if any spans were rejected.
 ///
 /// Without rejected spans the response message is empty, and so is valid for every signal.
-pub fn acknowledgement(protocol: Protocol, rejected_spans: usize) -> Reply {
+pub fn acknowledgement(protocol: Protocol, rejected: &Rejected) -> Reply {
+    let rejected_spans = rejected.spans;
     let partial_success = (rejected_spans > 0).then(|| ExportTracePartialSuccess {
         rejected_spans: rejected_spans as i64,
-        error_message: REJECTION.into(),
+        error_message: rejected.reason(),
     });
     let protobuf = ExportTraceServiceResponse { partial_success }.encode_to_vec();
     let body = match protocol {
@@ -39,8 +37,7 @@ pub fn acknowledgement(protocol: Protocol, rejected_spans: usize) -> Reply {
         Protocol::HttpProtobuf => Full::from(protobuf).boxed(),
         Protocol::HttpJson if rejected_spans == 0 => Full::from("{}").boxed(),
         Protocol::HttpJson => {
-            let partial =
-                json!({ "rejectedSpans": rejected_spans.to_string(), "errorMessage": REJECTION });
+            let partial = json!({ "rejectedSpans": rejected_spans.to_string(), "errorMessage": rejected.reason() });
             Full::from(json!({ "partialSuccess": partial }).to_string()).boxed()
         }
     };

@@ -2,6 +2,7 @@
 
 use etg_core::{Format, Malformed, SpanCounts};
 use etg_log::{Compression, Request};
+use etg_otlp::{InvalidValue, JsonError};
 
 use crate::body::Payload;
 use crate::decompress::{Decompressed, Decompressor, recompress};
@@ -17,7 +18,41 @@ const NOT_JSON: Refusal =
 pub struct Valid {
     /// What to append to the log. It is always in protobuf.
     pub request: Request,
-    pub spans: SpanCounts,
+    /// How many of its spans are valid.
+    pub spans: usize,
+    pub rejected: Rejected,
+}
+
+/// The spans of an accepted request that will never be output.
+#[derive(Default)]
+pub struct Rejected {
+    pub spans: usize,
+    /// The first value in JSON for which one of them was rejected.
+    invalid_value: Option<InvalidValue>,
+}
+
+impl Rejected {
+    /// What the sender is told.
+    pub fn reason(&self) -> String {
+        match self.invalid_value {
+            Some(value) => format!("a span is rejected if it is not valid OTLP JSON: {value}"),
+            None => {
+                "a span is rejected if its trace ID is zero or not 16 bytes long (32 hex digits in \
+                     JSON), or if it cannot be decoded"
+                    .into()
+            }
+        }
+    }
+}
+
+impl Valid {
+    fn new(request: Request, counts: SpanCounts, invalid_value: Option<InvalidValue>) -> Self {
+        Self {
+            request,
+            spans: counts.valid,
+            rejected: Rejected { spans: counts.invalid, invalid_value },
+        }
+    }
 }
 
 /// [`protobuf`] or [`json`].
@@ -41,7 +76,7 @@ pub fn protobuf(
         }
         _ => Request { body: bytes, compression, decompressed_bytes },
     };
-    Ok(Valid { request, spans })
+    Ok(Valid::new(request, spans, None))
 }
 
 /// Validates a request in JSON, which may take `bytes_max` after decompression, and converts it.
@@ -52,28 +87,26 @@ pub fn json(
     pool: &Pool,
 ) -> Result<Valid, Refusal> {
     let json = decompressor.decompress(&payload.bytes, payload.compression, bytes_max)?;
-    // The conversion leaves out what it cannot read, so the spans that were sent are counted first.
-    let sent = SpanCounts::of(Format::OtlpJson, &json).map_err(|it| refusal(it, NOT_JSON))?;
-    let record = etg_otlp::request_from_json(&json);
+    let (record, invalid_value) =
+        etg_otlp::request_from_json(&json).map_err(|error| match error {
+            JsonError::Syntax => NOT_JSON,
+            JsonError::OutsideSpans(value) => Refusal::InvalidValue(value),
+        })?;
     drop(json);
     drop(payload);
-    let valid = count_protobuf(&record)?.valid;
-    let invalid = (sent.valid + sent.invalid).saturating_sub(valid);
+    let spans = count_protobuf(&record)?;
     let body = pool.adopt(record)?;
     let request = Request { decompressed_bytes: body.len(), body, compression: Compression::None };
-    Ok(Valid { request, spans: SpanCounts { valid, invalid } })
+    Ok(Valid::new(request, spans, invalid_value))
 }
 
 fn count_protobuf(record: &[u8]) -> Result<SpanCounts, Refusal> {
-    SpanCounts::of(Format::OtlpProto, record).map_err(|defect| refusal(defect, NOT_PROTOBUF))
-}
-
-fn refusal(defect: Malformed, malformed: Refusal) -> Refusal {
-    match defect {
+    SpanCounts::of(Format::OtlpProto, record).map_err(|defect| match defect {
         Malformed::RecordTooLong => {
             Refusal::TooLarge { bytes_max: Format::OtlpProto.record_bytes_max() }
         }
         Malformed::RecordTooDense => Refusal::TooManySpans,
-        _ => malformed,
-    }
+        Malformed::RecordExpandsTooMuch => Refusal::TooLargeExpanded,
+        _ => NOT_PROTOBUF,
+    })
 }

@@ -73,6 +73,10 @@ pub struct AccessFlags {
     /// Require the header `Authorization: Bearer TOKEN`, with one of the lines of this file
     #[arg(long, value_name = "FILE")]
     otlp_token_file: Option<PathBuf>,
+    /// On loopback without TLS or a token, also take HTTP requests that are addressed to this host
+    /// name, as from a local proxy. May be repeated
+    #[arg(long, value_name = "NAME", value_parser = host_name)]
+    otlp_host: Vec<String>,
     /// Allow OTLP off loopback without TLS or authentication. Anyone on the network can then read
     /// spans and forge them
     #[arg(long)]
@@ -108,6 +112,7 @@ impl AccessFlags {
             ("--otlp-token-file", &self.otlp_token_file),
         ];
         let mut words = Vec::from_iter(self.no_tls.then(|| "--no-tls".into()));
+        words.extend(self.otlp_host.iter().map(|name| format!("--otlp-host={name}")));
         for (flag, file) in files {
             if let Some(file) = file {
                 words.push(format!("{flag}={}", std::path::absolute(file)?.display()));
@@ -127,6 +132,18 @@ impl AccessFlags {
         });
         Credentials::load(tls.as_ref(), self.otlp_token_file.as_deref())
     }
+
+    /// Off loopback, the network is trusted or senders are authenticated, and any name will do.
+    fn load_for(&self, addresses: &[SocketAddr]) -> Result<Credentials> {
+        let is_local = addresses.iter().all(|address| address.ip().to_canonical().is_loopback());
+        self.load().map(|it| if is_local { it.on_loopback(&self.otlp_host) } else { it })
+    }
+}
+
+fn host_name(text: &str) -> Result<String, &'static str> {
+    let is_name = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
+    let name = is_name.then(|| text.trim_end_matches('.').into());
+    name.ok_or("write a host name without a scheme or a port, such as otlp.example.com")
 }
 
 /// Parses `HOST:PORT`. Of the addresses of a name such as `localhost`, IPv4 is preferred.
@@ -148,7 +165,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     supervised::die_with_supervisor()?;
     allocator::return_freed_memory();
     let (files, access) = (WatchedFiles::new(args.access.paths()), Access::default());
-    access.set(args.access.load()?);
+    access.set(args.access.load_for(&args.listen_otlp)?);
     let listeners = args.listen_otlp.iter().map(|&address| Listener::bind(address));
     let listeners = listeners.collect::<Result<Vec<_>>>()?;
     let monitor = Monitor::new(Role::Receiver, args.memory);
@@ -180,7 +197,8 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     if !supervised::is_supervised() {
         info!("receiving OTLP over gRPC and HTTP at {}", urls.join(" and "));
     }
-    let reload = || args.access.load().map(|credentials| access.set(credentials));
+    let reload =
+        || args.access.load_for(&args.listen_otlp).map(|credentials| access.set(credentials));
     tokio::select! {
         () = etg_receive::serve(receiver, listeners, terminated.clone()) => {}
         () = terminated.then(|()| tokio::time::sleep(args.drain)) => {
