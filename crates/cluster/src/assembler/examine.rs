@@ -69,6 +69,8 @@ struct Trace {
     has_undecodable_span: bool,
     /// Some span of it, or a link to one, lies in the new range.
     is_touched: bool,
+    /// When its first span began, in nanoseconds on that span's host.
+    began: Option<u64>,
     /// The size of its spans so far, without copies.
     bytes: usize,
     /// How many of its spans have left the buffer, because that was full.
@@ -111,11 +113,6 @@ impl Trace {
             }
             _ => Role::Unwanted,
         }
-    }
-
-    /// The doubts that are known before any of its spans is read.
-    fn doubts(&self) -> Doubts {
-        Doubts::default().with(Doubt::UndecodableSpan, self.has_undecodable_span)
     }
 
     /// What is handed on for a trace that is output now. With a lookback that is longer than the hold,
@@ -166,6 +163,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
             linked: BTreeSet::new(),
             has_undecodable_span: false,
             is_touched: false,
+            began: None,
             bytes: 0,
             spans_drained: 0,
             is_being_written: false,
@@ -221,6 +219,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let entered = (position >= ranges.owned.end).then(|| self.arrivals.entered(key.place()));
         let entered = entered.map(|times| (times.end, times.start));
         let trace = self.trace.as_mut().expect("a span belongs to the current trace");
+        trace.began.get_or_insert(key.start_time());
         trace.last_unowned = trace.last_unowned.max(entered.map(|(by, _)| by));
 
         if std::mem::replace(&mut self.start_time, key.start_time()) != key.start_time()
@@ -251,7 +250,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let section = if is_released { Section::Late } else { Section::Traces };
         let could_be_held =
             plan.settings.reach_and_hold().is_some_and(|(reach, hold)| hold.millis > reach);
-        let doubts = trace.doubts().with(Doubt::TooLargeToHold, could_be_held && !plan.is_last());
+        let doubts = self.early_doubts(&trace).with(Doubt::TooLargeToHold, could_be_held && !plan.is_last());
         self.drain(&mut trace, section, doubts).await?;
         if is_new || !is_released {
             write_span(self.puller, &mut self.part, item).await?;
@@ -337,7 +336,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
     /// Decides on a pending trace, all of whose spans are in the buffer.
     fn judge(&self, trace: &Trace) -> Verdict {
         let Puller { plan, format, .. } = *self.puller;
-        let doubts = trace.doubts();
+        let doubts = self.early_doubts(trace);
         let Some((reach, hold)) = plan.settings.reach_and_hold() else {
             return Verdict::Release(doubts);
         };
@@ -374,10 +373,33 @@ impl<'a, 'store> Examiner<'a, 'store> {
             };
         }
         let lookback = plan.lookback_millis(first_error).unwrap_or(reach);
-        let began_before = facts.iter().any(|span| span.duration > Duration::from_millis(lookback));
+        let longest = facts.iter().map(|span| span.duration).max().unwrap_or_default();
+        let began_before = longest > Duration::from_millis(lookback);
+        let doubts = doubts.with(Doubt::ReceiverOutage, self.overlaps_loss(trace, longest));
         let is_cut_short = has_open_ends || quiet_from.is_some() && hold.millis > reach;
         let doubts = doubts.with(Doubt::HoldExpired, is_cut_short);
         Verdict::Release(doubts.with(Doubt::BeganBeforeLookback, began_before))
+    }
+
+    /// The doubts that do not depend on having all of a trace's spans in the buffer.
+    fn early_doubts(&self, trace: &Trace) -> Doubts {
+        Doubts::default()
+            .with(Doubt::UndecodableSpan, trace.has_undecodable_span)
+            .with(Doubt::ReceiverOutage, self.overlaps_loss(trace, Duration::ZERO))
+    }
+
+    /// Whether senders may have dropped spans while the trace was under way. It began no earlier than a
+    /// reach before its first error entered, less the time over which its spans started and the length of
+    /// the `longest`. Clocks that disagree make that estimate longer, and so can only add a mark.
+    fn overlaps_loss(&self, trace: &Trace, longest: Duration) -> bool {
+        let plan = self.puller.plan;
+        let starts = self.start_time.saturating_sub(trace.began.unwrap_or(self.start_time));
+        let length = Duration::from_nanos(starts).saturating_add(longest).as_millis() as u64;
+        let reach = plan.settings.bounds.reach.millis.unwrap_or(0);
+        let owned_error = trace.first_owned_error.as_ref().filter(|_| trace.carried.is_none());
+        let first_error = owned_error.map_or(trace.origin(plan).0, |entered| entered.start);
+        let began = LogicalTime(first_error.0.saturating_sub(reach.saturating_add(length)));
+        plan.outages.may_have_lost(began..plan.indexed_until)
     }
 }
 
