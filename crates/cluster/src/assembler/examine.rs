@@ -250,8 +250,14 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let section = if is_released { Section::Late } else { Section::Traces };
         let could_be_held =
             plan.settings.reach_and_hold().is_some_and(|(reach, hold)| hold.millis > reach);
-        let doubts = self.early_doubts(&trace).with(Doubt::TooLargeToHold, could_be_held && !plan.is_last());
+        let doubts =
+            self.early_doubts(&trace).with(Doubt::TooLargeToHold, could_be_held && !plan.is_last());
         self.drain(&mut trace, section, doubts).await?;
+        if item.len() > BUFFER_BYTES_MAX {
+            // It is about to be in memory twice, and the smallest budget has room for little else then.
+            self.items = Vec::new();
+            self.puller.plans.watchdog.during(self.part.flush_pages()).await?;
+        }
         if is_new || !is_released {
             write_span(self.puller, &mut self.part, item).await?;
             trace.is_being_written = true;

@@ -198,7 +198,8 @@ impl Sorter {
     pub async fn sorted(&mut self) -> Result<Sorted<'_>, SpillError> {
         if !self.runs.is_empty() {
             self.spill().await?;
-            self.runs_added = 0;
+            // The merge has to hold the largest item, and needs no batch.
+            (self.runs_added, self.batch) = (0, Batch::default());
             return Sorted::of_runs(std::mem::take(&mut self.runs));
         }
         let mut batch = std::mem::take(&mut self.batch);
@@ -315,6 +316,7 @@ impl<'a> Sorted<'a> {
             Self::Runs { runs, heads, item } => {
                 let Some(Reverse((key, number, length))) = heads.pop() else { return Ok(None) };
                 item.resize(length, 0);
+                item.shrink_to(BATCHED_BYTES_MAX);
                 runs[number].read_exact(item)?;
                 heads.extend(read_head(&mut runs[number], number)?);
                 Ok(Some((key, item)))
