@@ -25,21 +25,30 @@ impl ByteCache {
     }
 
     /// Keeps `bytes` for a while, and returns the address of the first of them.
-    pub fn push(&self, mut bytes: &[u8]) -> u64 {
-        let (ring, pushed) = &mut *self.state.lock().unwrap();
-        let address = *pushed;
-        while !bytes.is_empty() {
-            let at = (*pushed % self.capacity as u64) as usize;
-            let piece;
-            (piece, bytes) = bytes.split_at(bytes.len().min(self.capacity - at));
-            if ring.len() < self.capacity {
-                ring.extend_from_slice(piece);
-            } else {
-                ring[at..at + piece.len()].copy_from_slice(piece);
-            }
-            *pushed += piece.len() as u64;
-        }
+    pub fn push(&self, bytes: &[u8]) -> u64 {
+        let address = self.reserve(bytes.len());
+        self.write(address, bytes);
         address
+    }
+
+    /// Makes room for so many bytes, and returns their address. It must not be read before all of them
+    /// were written.
+    pub fn reserve(&self, bytes: usize) -> u64 {
+        let (ring, pushed) = &mut *self.state.lock().unwrap();
+        *pushed += bytes as u64;
+        ring.resize((*pushed).min(self.capacity as u64) as usize, 0);
+        *pushed - bytes as u64
+    }
+
+    /// Fills room that was reserved, except for what has been reserved again since.
+    pub fn write(&self, address: u64, bytes: &[u8]) {
+        let (ring, pushed) = &mut *self.state.lock().unwrap();
+        let lost_bytes = pushed.saturating_sub(address + self.capacity as u64);
+        let Some(bytes) = bytes.get(lost_bytes as usize..) else { return };
+        let at = ((address + lost_bytes) % self.capacity as u64) as usize;
+        let (first, wrapped) = bytes.split_at(bytes.len().min(self.capacity - at));
+        ring[at..at + first.len()].copy_from_slice(first);
+        ring[..wrapped.len()].copy_from_slice(wrapped);
     }
 
     /// Fills `buffer` with what was pushed from `address` on. Returns false if that is overwritten.
@@ -61,6 +70,17 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_slow_writer_spoils_nothing_that_was_pushed_meanwhile() {
+        let (cache, mut read) = (ByteCache::new(8), [0; 6]);
+        let (slow, newer) = (cache.reserve(6), cache.push(b"abcdef"));
+        cache.write(slow, b"123");
+        cache.write(slow + 3, b"456");
+        assert!(!cache.read(slow, &mut read));
+        assert!(cache.read(newer, &mut read) && read == *b"abcdef");
+        assert!(cache.read(slow + 4, &mut read[..2]) && read[..2] == *b"56");
+    }
 
     proptest! {
         #[test]

@@ -14,7 +14,7 @@ const GAP_BYTES_MAX: u32 = 2 << 10;
 const SPAN_GROUP_BYTES_MAX: u32 = 128 << 10;
 /// From a remote source, one fetch is sized for all wanted ranges that are no further apart than this.
 const FETCH_GAP_BYTES_MAX: u32 = 256 << 10;
-/// A chunk that is too large to be cached is read in pieces of this size.
+/// A chunk is read in pieces of this size, so that a giant record is never held whole beside its items.
 const PIECE_BYTES: usize = 1 << 20;
 
 /// A block and its index. Its bytes are not part of it.
@@ -177,18 +177,20 @@ impl CachedBlock {
             };
             let chunk = &self.chunks[next];
             let within = copies.partition_point(|copy| copy.from.start < chunk.bytes.end);
-            // A chunk that the cache could not hold has a giant record, and is never held whole.
-            let is_cached = chunk.bytes.len() <= cache.capacity().max(PIECE_BYTES);
-            let piece_bytes = if is_cached { chunk.bytes.len() } else { PIECE_BYTES };
-            for start in chunk.bytes.clone().step_by(piece_bytes) {
-                buffer.resize(piece_bytes.min((chunk.bytes.end - start) as usize), 0);
+            let is_cached = chunk.bytes.len() <= cache.capacity();
+            let address = is_cached.then(|| cache.reserve(chunk.bytes.len()));
+            for start in chunk.bytes.clone().step_by(PIECE_BYTES) {
+                buffer.resize(PIECE_BYTES.min((chunk.bytes.end - start) as usize), 0);
                 let done_bytes = (start - chunk.bytes.start) as usize;
                 more = read_exact(reader, &mut buffer, wanted_bytes.saturating_sub(done_bytes))
                     .await?;
                 copies[..within].iter().for_each(|copy| copy.make(start, &buffer, out));
+                if let Some(address) = address {
+                    cache.write(address + done_bytes as u64, &buffer);
+                }
             }
-            if is_cached {
-                chunk.address.store(cache.push(&buffer), Relaxed);
+            if let Some(address) = address {
+                chunk.address.store(address, Relaxed);
             }
             (copies, next) = (&copies[within..], next + 1);
         }

@@ -19,6 +19,7 @@ mod lines;
 mod live;
 mod machines;
 mod memory;
+mod memory_receiving;
 mod monitoring;
 mod nodes;
 mod otlp;

@@ -1,0 +1,68 @@
+//! No node behind a receiver exceeds its budget, whatever requests follow one another.
+
+use etg_harness::RECEIVER;
+use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
+use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
+use prost::Message;
+
+use crate::harness::{SMALL_BUDGET_BYTES, World, noise, wait_for};
+
+/// A request of `count` failing traces from `first` on. Each is one span with `span_bytes` in its name,
+/// under a resource of `resource_bytes`.
+fn request(first: u64, count: u64, span_bytes: u64, resource_bytes: u64) -> Vec<u8> {
+    let text = |bytes: u64, seed| -> String {
+        (0..bytes).map(|it| char::from(noise(it, seed) as u8 & 0x7f)).collect()
+    };
+    let span = |trace: u64| Span {
+        trace_id: [noise(trace, 0), trace].map(u64::to_be_bytes).concat(),
+        name: text(span_bytes, trace),
+        status: Some(Status { code: 2, ..Status::default() }),
+        ..Span::default()
+    };
+    let spans = (first..first + count).map(span).collect();
+    let scope_spans = vec![ScopeSpans { spans, ..ScopeSpans::default() }];
+    let group = ResourceSpans { scope_spans, schema_url: text(resource_bytes, 0), resource: None };
+    ExportTraceServiceRequest { resource_spans: vec![group] }.encode_to_vec()
+}
+
+/// Sends the requests that cost the most, and lets each meet the memory that the others have left behind.
+fn the_costliest_requests_fit(budget_bytes: u64) {
+    let world = World::new(0);
+    let mut up = world.etg(&format!(
+        "up --store store --run-dir run --listen-otlp 127.0.0.1:0 --reach-time 1s --no-restart \
+         --collectors 1 --assemblers 1 --memory {budget_bytes} --assembler-memory {budget_bytes}"
+    ));
+    up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
+    let nodes = world.nodes();
+    let address = &nodes.iter().find(|node| node.role == RECEIVER).unwrap().addr;
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let (usual, tiny) = ((500, 600, 1000), (290_000, 0, 0));
+    let (giant, large_resource) = ((1, 16_700_000, 0), (20, 0, 1_000_000));
+    let rounds =
+        [vec![usual; 100], vec![tiny], vec![large_resource, giant], vec![tiny], vec![giant]];
+    let mut traces = 0;
+    for round in rounds {
+        for (count, span_bytes, resource_bytes) in round {
+            let body = request(traces + 1, count, span_bytes, resource_bytes);
+            wait_for("an acknowledgement", || {
+                let post = agent.post(format!("http://{address}/v1/traces"));
+                post.content_type("application/x-protobuf").send(&body).ok()
+            });
+            traces += count;
+        }
+        world.await_status("every trace", |status| status["counts"]["traces"] == traces);
+    }
+    let peaks = Vec::from_iter(nodes.iter().map(|it| (&it.role, it.peak_memory_bytes().unwrap())));
+    println!("{peaks:?}");
+    assert!(peaks.iter().all(|&(_, bytes)| bytes <= budget_bytes), "{peaks:?}");
+}
+
+#[test]
+fn the_costliest_requests_fit_the_smallest_budget() {
+    the_costliest_requests_fit(SMALL_BUDGET_BYTES);
+}
+
+#[test]
+fn the_costliest_requests_fit_the_budget_of_a_bare_etg_up() {
+    the_costliest_requests_fit(96_000_000);
+}
