@@ -320,9 +320,11 @@ plant released-traces-stay-for-ever just_before_the_hold_expires \
 plant nearness-counts-from-latest-entry although_its_time_is_vague \
     'entered.start.min(first.start)' 'entered.end.min(first.end)'
 
-file=core/src/hold.rs
-plant nearness-is-not-handed-on although_its_time_is_vague \
-    'kind == 3' 'false'
+file=cluster/src/assembler/examine.rs
+plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_joined_it' \
+    'trace.has_undecodable_span = true' '()'
+plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it' \
+    'self.early_doubts(trace)' 'self.early_doubts(trace).with(Doubt::UndecodableSpan, true)'
 
 file=core/src/planner/planning.rs
 plant time-of-a-hold-is-not-saved does_not_start_a_hold_again \
