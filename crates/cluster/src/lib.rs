@@ -6,6 +6,7 @@
 //!   the other spans of their traces from the collectors, sorts them and writes them to the store.
 //! - Each assembler has a [`Coordinator`]. One of them at a time is the leader, and performs the
 //!   actions of an [`etg_core::planner::Planner`].
+//! - A [`Repair`] uses an assembler to make damaged parts again.
 //!
 //! `dispatch` chooses the node for each call, and asks another if that one does not answer.
 //!
@@ -22,6 +23,7 @@ pub mod grpc;
 mod limits;
 mod plan_log;
 pub mod protocol;
+mod repair;
 mod segment;
 mod throttle;
 mod watchdog;
@@ -31,5 +33,5 @@ pub use collector::Collector;
 pub use coordinator::{Coordinator, Halt, Retention};
 pub use dispatch::{Placement, Readable};
 pub use limits::{AssemblerLimits, CollectorLimits, MEMORY_BYTES_MIN};
-
 pub use protocol::{CallError, Node};
+pub use repair::{PartId, RebuildError, Repair, RepairReport};

@@ -1,0 +1,143 @@
+//! Rebuilds damaged and missing parts.
+//!
+//! A part is a function of its plan and the streams, so it can be made again for as long as the streams
+//! have what its window read. It is published only if it has the digest of the part that it replaces.
+//! A repair is safe beside a running cluster, in which it is just one more assembler.
+
+use std::fmt;
+
+use etg_core::{Shard, StreamId, StreamPlan, WindowId};
+use etg_store::{PartStatus, StoreError, StoredPlan};
+
+use crate::assembler::Assembler;
+use crate::protocol::CallError;
+
+/// Names a part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PartId {
+    /// The part's window.
+    pub window: WindowId,
+    /// The number of its shard.
+    pub shard: u32,
+}
+
+impl fmt::Display for PartId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "part {} of window {}", self.shard, self.window)
+    }
+}
+
+/// What a repair has found and done.
+#[derive(Debug, Default)]
+pub struct RepairReport {
+    /// How many parts were looked at.
+    pub checked: u64,
+    /// The parts that were damaged or missing, and are intact again.
+    pub rebuilt: Vec<PartId>,
+    /// The parts that are still damaged or missing.
+    pub not_rebuilt: Vec<(PartId, RebuildError)>,
+    /// How many objects were deleted because nothing refers to them.
+    pub leftovers_deleted: usize,
+}
+
+/// Why a part was not rebuilt.
+#[derive(Debug, thiserror::Error)]
+pub enum RebuildError {
+    /// Neither the part nor a later plan has its digest.
+    #[error("no record of its text is left; if no stream has changed, give --trust-streams")]
+    NoDigest,
+    /// It came out with another digest. The text names the ranges that its window reads.
+    #[error("it would not be what was output, so a stream has changed; restore lines {0}")]
+    Differs(String),
+    /// The streams or the store could not be read.
+    #[error(transparent)]
+    Failed(#[from] CallError),
+}
+
+impl From<StoreError> for RebuildError {
+    fn from(error: StoreError) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+/// One pass over all the parts that retention has kept.
+#[derive(Clone, Copy)]
+pub struct Repair<'a> {
+    /// Makes the parts, and gives the store.
+    pub assembler: &'a Assembler,
+    /// Whether to rebuild a part even if no digest is left to compare it with.
+    pub trusts_streams: bool,
+}
+
+impl Repair<'_> {
+    /// Rebuilds what can be rebuilt, and then deletes what failed writers have left behind.
+    pub async fn run(self) -> Result<RepairReport, StoreError> {
+        let (store, mut report) = (&self.assembler.store, RepairReport::default());
+        let Some(latest) = store.latest_plan().await? else { return Ok(report) };
+        let end = latest.window.next();
+        let finished_below = if store.has_ended().await? { end } else { latest.finished_below };
+        let mut window = store.low_watermark().await?.window;
+        while window < end {
+            let plan = match store.existing_plan(window).await {
+                Err(StoreError::Expired { low_watermark, .. }) => {
+                    window = low_watermark;
+                    continue;
+                }
+                plan => plan?,
+            };
+            for shard in plan.shards() {
+                report.checked += 1;
+                let part = PartId { window, shard: shard.index() };
+                match self.repair_part(&plan, shard, window < finished_below).await {
+                    Ok(is_rebuilt) => report.rebuilt.extend(is_rebuilt.then_some(part)),
+                    Err(_) if store.low_watermark().await?.window > window => {}
+                    Err(error) => report.not_rebuilt.push((part, error)),
+                }
+            }
+            window = window.next();
+        }
+        report.leftovers_deleted = store.tidy(finished_below).await? + store.sweep().await?;
+        Ok(report)
+    }
+
+    /// Returns whether the part had to be rebuilt.
+    async fn repair_part(
+        self,
+        plan: &StoredPlan,
+        shard: Shard,
+        is_finished: bool,
+    ) -> Result<bool, RebuildError> {
+        let (store, window) = (&self.assembler.store, plan.window);
+        if store.is_intact(plan, shard).await? {
+            return Ok(false);
+        }
+        let digest = match (
+            store.part_summary(window, shard).await?,
+            store.part_status(window, shard).await?,
+        ) {
+            (Some(summary), _) | (None, PartStatus::Written(summary)) => Some(summary.digest),
+            // It is still to be written, and that is the cluster's work.
+            (None, PartStatus::Absent) if !is_finished => return Ok(false),
+            (None, _) if self.trusts_streams => None,
+            (None, _) => return Err(RebuildError::NoDigest),
+        };
+        store.discard_pages(window, shard).await?;
+        let part = self.assembler.prepare(plan.clone(), shard).await?;
+        if digest.is_some_and(|digest| digest != part.digest()) {
+            return Err(RebuildError::Differs(self.read_ranges(plan)));
+        }
+        store.discard_part(plan, shard).await?;
+        part.finish().await?;
+        Ok(true)
+    }
+
+    /// Where a change must be. A digest cannot tell in which stream.
+    fn read_ranges(self, plan: &StoredPlan) -> String {
+        let streams = (0..).map(StreamId).zip(&plan.streams).filter(|(_, s)| !s.read.is_empty());
+        let ranges = streams.map(|(id, StreamPlan { read, .. })| {
+            let name = self.assembler.manifest.stream_name(id);
+            format!("{} to {} of {name}", read.start, read.end.back(1))
+        });
+        ranges.collect::<Vec<_>>().join(", ")
+    }
+}
