@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use etg_core::{Shard, StreamId, StreamPlan, WindowId};
+use etg_core::{Gaps, Shard, StreamId, StreamPlan, WindowId};
 use etg_store::{PartStatus, StoreError, StoredPlan};
 
 use crate::assembler::Assembler;
@@ -49,14 +49,40 @@ pub enum RebuildError {
     /// It came out with another digest. The text names the ranges that its window reads.
     #[error("it would not be what was output, so a stream has changed; restore lines {0}")]
     Differs(String),
-    /// The streams or the store could not be read.
-    #[error(transparent)]
-    Failed(#[from] CallError),
+    /// The streams no longer have what its window reads. The text says what they lack.
+    #[error("{0}")]
+    InputIsGone(String),
+    /// A part of the window before is lost, or has been deleted by retention.
+    #[error("it needs the list of held traces of the window before, which is lost")]
+    ListIsGone,
+    /// The assembler has failed for a reason of its own, such as a lack of room for sorting.
+    #[error("{0}")]
+    Unmakeable(String),
+    /// The streams or the store could not be read, which may pass.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl RebuildError {
+    /// Whether the same attempt would fail again, unless an operator restores or changes something.
+    pub fn is_lasting(&self) -> bool {
+        !matches!(self, Self::Unavailable(_))
+    }
+}
+
+impl From<CallError> for RebuildError {
+    fn from(error: CallError) -> Self {
+        match error {
+            CallError::StreamChanged(how) => Self::InputIsGone(how),
+            CallError::Declined(reason) => Self::Unmakeable(reason),
+            _ => Self::Unavailable(error.to_string()),
+        }
+    }
 }
 
 impl From<StoreError> for RebuildError {
     fn from(error: StoreError) -> Self {
-        Self::Failed(error.into())
+        Self::Unavailable(error.to_string())
     }
 }
 
@@ -100,6 +126,18 @@ impl Repair<'_> {
         Ok(report)
     }
 
+    /// Writes the parts that an unfinished window lacks, as the cluster would.
+    pub async fn finish_window(self, plan: &StoredPlan) -> Result<(), RebuildError> {
+        let Assembler { store, manifest, .. } = self.assembler;
+        let gaps = store.gaps(manifest).await?;
+        for shard in plan.shards() {
+            if !store.has_part(plan.window, shard).await? {
+                self.assembler.prepare(plan.clone(), shard, &gaps).await?.finish().await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether the part had to be rebuilt.
     async fn repair_part(
         self,
@@ -111,19 +149,24 @@ impl Repair<'_> {
         if store.is_intact(plan, shard).await? {
             return Ok(false);
         }
-        let digest = match (
+        let summary = match (
             store.part_summary(window, shard).await?,
             store.part_status(window, shard).await?,
         ) {
-            (Some(summary), _) | (None, PartStatus::Written(summary)) => Some(summary.digest),
+            (Some(summary), _) | (None, PartStatus::Written(summary)) => Some(summary),
             // It is still to be written, and that is the cluster's work.
             (None, PartStatus::Absent) if !is_finished => return Ok(false),
             (None, _) if self.trusts_streams => None,
             (None, _) => return Err(RebuildError::NoDigest),
         };
+        if !store.has_lists_for(plan).await? {
+            return Err(RebuildError::ListIsGone);
+        }
+        let Gaps(mut gaps) = store.gaps(&self.assembler.manifest).await?;
+        gaps.truncate(summary.map_or(usize::MAX, |summary| summary.gaps as usize));
         store.discard_pages(window, shard).await?;
-        let part = self.assembler.prepare(plan.clone(), shard).await?;
-        if digest.is_some_and(|digest| digest != part.digest()) {
+        let part = self.assembler.prepare(plan.clone(), shard, &Gaps(gaps)).await?;
+        if summary.is_some_and(|summary| summary.digest != part.digest()) {
             return Err(RebuildError::Differs(self.read_ranges(plan)));
         }
         store.discard_part(plan, shard).await?;

@@ -29,8 +29,8 @@ pub const LIST_BLOCKS_MAX: usize = 512;
 pub struct Segment {
     /// The numbers of their windows.
     pub windows: Range<u64>,
-    /// For each stream that has blocks in the segment: where they start, and what they hold.
-    pub streams: BTreeMap<StreamId, (Offset, Positions)>,
+    /// For each stream that has blocks in the segment: their offsets and their positions.
+    pub streams: BTreeMap<StreamId, (Range<Offset>, Positions)>,
     /// How many error spans the blocks have.
     pub errors: u64,
     /// All blocks are in exactly one of these.
@@ -66,22 +66,22 @@ impl Segment {
         self.plans.iter().map(of_plan).sum::<usize>()
             + size_of_val(&self.lists[..])
             + 2 * (self.streams.len() + self.skipped.len())
-                * size_of::<(StreamId, Offset, Positions)>()
+                * size_of::<(StreamId, Range<Offset>, Positions)>()
     }
 
     /// Whether the window of `plan` may use the segment in place of its plans. That takes all of its
     /// blocks to lie before the owned range, and none of them to be lost in a gap.
     pub fn is_usable(&self, plan: &Plan, gaps: &Gaps) -> bool {
-        self.streams.iter().all(|(&stream, (offset, positions))| {
+        self.streams.iter().all(|(&stream, (offsets, positions))| {
             plan.streams.get(stream.index()).is_some_and(|it| positions.end <= it.owned.start)
-                && *offset >= gaps.resume_at(stream)
+                && !gaps.overlap(stream, offsets)
         })
     }
 
     /// Whether the window of `plan` reads all of the segment. If not, then some of its plans, and some
     /// of its records, may have been deleted.
     pub fn is_all_read(&self, plan: &Plan) -> bool {
-        let is_read = |(stream, (_, positions)): (&StreamId, &(Offset, Positions))| {
+        let is_read = |(stream, (_, positions)): (&StreamId, &(_, Positions))| {
             plan.streams[stream.index()].read.start <= positions.start
         };
         plan.first_plan_needed.0 <= self.windows.start && self.streams.iter().all(is_read)
@@ -166,8 +166,9 @@ impl SegmentBuilder {
         let mut lists = Vec::with_capacity(entries.len());
         for entry in entries {
             let block = &entry.indexed.block;
-            let empty = (block.start.offset, entry.first..entry.first);
-            let (_, positions) = self.segment.streams.entry(block.stream).or_insert(empty);
+            let empty = (block.start.offset..block.start.offset, entry.first..entry.first);
+            let (offsets, positions) = self.segment.streams.entry(block.stream).or_insert(empty);
+            offsets.end = block.end.end().offset;
             if std::mem::replace(&mut positions.end, entry.positions().end) != entry.first {
                 return false;
             }

@@ -47,7 +47,7 @@ impl fmt::Display for Doubt {
         f.write_str(match self {
             Self::HoldExpired => "the hold ran out while spans of it were still expected",
             Self::BeganBeforeLookback => "it began before the lookback",
-            Self::NearGap => "it lies near a gap in the topic, and may lack spans",
+            Self::NearGap => "it lies near a gap in the streams, and may lack spans",
             Self::NearSkippedRecord => "it lies near a record that could not be read",
             Self::TooLargeToHold => "it is too large to be held until it is over",
         })

@@ -1,18 +1,36 @@
-//! Gaps: records that the source deleted while they were still needed.
+//! Gaps: ranges of the streams that were deleted or damaged while they were still needed.
+//!
+//! Work stops at such a range until an operator has given it up (`etg accept-gap`). From then on it is
+//! not indexed, and no block that overlaps it is read again. A window that would have read it marks its
+//! traces as possibly incomplete.
+//!
+//! # Invariants
+//!
+//! 1. Gaps form a log that only grows, so a count names the gaps that were known at some moment.
+//! 2. A part is made under all gaps that were accepted when its making began, and its
+//!    [summary](crate::PartSummary) records their count. Whoever makes the part again uses that count.
+//!    So shards differ only in a window that was unfinished when a gap was accepted, where those that
+//!    were made before it had every span, and rightly have no mark.
+//! 3. The plans keep the error IDs of a block that is given up. Such an error starts no trace, but it
+//!    still keeps a later error from starting the trace a second time.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Block, LogicalTime, Offset, Plan, Position, StreamId, WindowId};
 
-/// An operator's consent that work may go on without deleted records (`etg accept-gap`).
+/// An operator's consent that work may go on without some ranges of the streams.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
-    /// For each stream, the oldest offset that it still had, or 0 if it had lost nothing.
-    pub resume_at: Vec<Offset>,
+    /// The ranges. One that takes in the oldest offset that was still needed starts at 0.
+    pub lost: Vec<(StreamId, Range<Offset>)>,
+    /// Whether the plans had listed all of it, so that they show which windows would have read it.
+    pub was_indexed: bool,
     /// The first window that was not finished when the gap was accepted.
     pub window: WindowId,
-    /// The logical time of the newest plan then. The deleted records that were never indexed
-    /// entered after it, while the clock stood still.
+    /// The logical time of the newest plan then. What was lost and never indexed had entered by
+    /// that time, or while the clock stood still after it.
     pub time: LogicalTime,
     /// The furthest that any stream was indexed then.
     pub position: Position,
@@ -23,25 +41,76 @@ pub struct Gap {
 pub struct Gaps(pub Vec<Gap>);
 
 impl Gaps {
-    /// The offset below which `stream` is given up.
-    pub fn resume_at(&self, stream: StreamId) -> Offset {
-        let offsets = self.0.iter().filter_map(|gap| gap.resume_at.get(stream.index()));
-        offsets.copied().max().unwrap_or(0)
+    /// The ranges of `stream` that are given up, in no particular order.
+    pub fn of(&self, stream: StreamId) -> impl Iterator<Item = Range<Offset>> {
+        let lost = self.0.iter().flat_map(|gap| &gap.lost);
+        lost.filter(move |(of, _)| *of == stream).map(|(_, range)| range.clone())
     }
 
-    /// Whether `block` begins in a gap, so that it cannot be read again and must be left out.
+    /// One more than the highest number of a stream that has lost anything.
+    pub fn stream_count(&self) -> usize {
+        let lost = self.0.iter().flat_map(|gap| &gap.lost);
+        lost.map(|(stream, _)| stream.index() + 1).max().unwrap_or(0)
+    }
+
+    /// The first offset of `stream` from `offset` on that is not given up.
+    pub fn skip(&self, stream: StreamId, mut offset: Offset) -> Offset {
+        while let Some(range) = self.of(stream).find(|range| range.contains(&offset)) {
+            offset = range.end;
+        }
+        offset
+    }
+
+    /// The offset below which all of `stream` is given up.
+    pub fn resume_at(&self, stream: StreamId) -> Offset {
+        self.skip(stream, 0)
+    }
+
+    /// What is left of `offsets` in `stream`, in order.
+    pub fn outside(&self, stream: StreamId, offsets: Range<Offset>) -> Vec<Range<Offset>> {
+        let (mut kept, mut start) = (Vec::new(), self.skip(stream, offsets.start));
+        while start < offsets.end {
+            let later = self.of(stream).map(|range| range.start).filter(|&it| it > start);
+            let end = later.fold(offsets.end, Ord::min);
+            kept.push(start..end);
+            start = self.skip(stream, end);
+        }
+        kept
+    }
+
+    /// Whether any of `offsets` in `stream` is given up.
+    pub fn overlap(&self, stream: StreamId, offsets: &Range<Offset>) -> bool {
+        self.of(stream).any(|lost| lost.start < offsets.end && offsets.start < lost.end)
+    }
+
+    /// Whether `block` overlaps a gap, so that it cannot be read again and must be left out.
     pub fn has_lost(&self, block: &Block) -> bool {
-        block.start.offset < self.resume_at(block.stream)
+        self.overlap(block.stream, &(block.start.offset..block.end.end().offset))
     }
 
     /// Whether the window of `plan` reads from so close to a gap that its traces may have had
-    /// spans among records that were deleted before anyone indexed them.
+    /// spans among records that were lost before anyone indexed them.
     pub fn are_near(&self, plan: &Plan) -> bool {
         let reach = plan.settings.bounds.reach;
-        self.0.iter().filter(|gap| gap.window <= plan.window).any(|gap| {
+        self.0.iter().filter(|gap| !gap.was_indexed && gap.window <= plan.window).any(|gap| {
             let is_near_in_lines = plan.streams.iter().all(|it| it.read.start <= gap.position);
             reach.millis.is_some_and(|millis| plan.reads_from <= gap.time.plus(millis))
                 || reach.lines.is_some() && is_near_in_lines
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_that_touch_or_overlap_are_passed_together() {
+        let gap = |stream, range| Gap { lost: vec![(StreamId(stream), range)], ..Gap::default() };
+        let gaps = Gaps(vec![gap(0, 8..9), gap(0, 2..4), gap(0, 0..3), gap(0, 6..8), gap(1, 4..5)]);
+        assert_eq!([0, 1].map(|stream| gaps.resume_at(StreamId(stream))), [4, 0]);
+        assert_eq!(gaps.outside(StreamId(0), 1..12), [4..6, 9..12]);
+        assert_eq!(gaps.outside(StreamId(0), 6..9), []);
+        assert!(gaps.overlap(StreamId(1), &(3..5)) && !gaps.overlap(StreamId(1), &(5..6)));
     }
 }

@@ -36,6 +36,9 @@ bitflags::bitflags! {
         const BEGAN_EARLIER = 1 << 4;
         /// An error span that the last of those windows could see.
         const ERROR_SEEN_EARLIER = 1 << 5;
+        /// An error span in the lookback range that lies in a [gap](crate::Gap). The trace may have
+        /// been output for it, but cannot be output with it any more.
+        const LOST_ERROR = 1 << 6;
     }
 }
 
@@ -65,7 +68,7 @@ impl Evidence {
     #[inline]
     pub fn is_candidate(self) -> bool {
         self.intersects(Self::OWNED_ERROR | Self::ERROR_AHEAD)
-            && !self.contains(Self::EARLIER_ERROR)
+            && !self.is_late()
     }
 
     /// Whether the window outputs the trace, given the evidence of all its spans.
@@ -77,7 +80,7 @@ impl Evidence {
 
     /// Whether the trace's spans in the window's new range are late.
     pub fn is_late(self) -> bool {
-        self.contains(Self::EARLIER_ERROR)
+        self.intersects(Self::EARLIER_ERROR | Self::LOST_ERROR)
     }
 
     fn only_if(self, holds: bool) -> Self {

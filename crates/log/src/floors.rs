@@ -36,11 +36,16 @@ pub struct Floors(Vec<Mark>);
 impl Floors {
     /// Fails if there are none. A log is created with one slot, so it must have been removed or unmounted.
     pub async fn read(objects: &Objects) -> Result<Self, StoreError> {
-        let floors = Self::highest(&objects.list(DIRECTORY, ALL).await?);
+        let floors = Self::read_if_any(objects).await?;
         if floors.0.is_empty() {
             return Err(log_is_gone());
         }
         Ok(floors)
+    }
+
+    /// As [`Self::read`], for a log that may have lost them.
+    pub async fn read_if_any(objects: &Objects) -> Result<Self, StoreError> {
+        Ok(Self::highest(&objects.list(DIRECTORY, ALL).await?))
     }
 
     fn highest(names: &[String]) -> Self {

@@ -28,8 +28,13 @@
 //!    *afterwards*, and disregards the result if the number is below the floor.
 //! 6. **The segment just below the floor is kept**, so a slot always has its newest segment. Its header
 //!    has the running total of bytes from which the next segment's is computed.
+//!
+//! A segment that someone else deletes leaves a hole, which would pass for the slot's end. So a slot is
+//! also listed when it is first used, and from time to time while it seems idle. Readers then run into
+//! the hole and stop, until an operator gives it up ([`Log::find_damage`], [`Log::mend`]).
 
 mod appender;
+mod damage;
 mod floors;
 mod log;
 mod objects;
@@ -41,6 +46,7 @@ mod unpack;
 mod writer;
 
 pub use appender::{AppendLimits, Appender};
+pub use damage::SlotDamage;
 pub use floors::SLOTS_MAX;
 pub use log::Log;
 pub use segment::{Compression, Request};

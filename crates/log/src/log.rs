@@ -6,7 +6,7 @@ use std::sync::Arc;
 use etg_core::Offset;
 use etg_store::{Location, StoreError};
 use futures::future::try_join_all;
-use object_store::ObjectStore;
+use object_store::{ObjectStore, PutPayload};
 
 use crate::floors::{Floors, Mark};
 use crate::objects::{ID, Objects};
@@ -45,8 +45,18 @@ impl Log {
     /// that it has afterwards.
     pub async fn initialise(&self, id: u64) -> Result<u64, StoreError> {
         Floors::record(&self.objects, 0, Mark::default()).await?;
-        self.objects.ensure(&ID.into(), format!("{id:016x}\n").into()).await?;
+        self.objects.ensure(&ID.into(), id_content(id)).await?;
         self.id().await?.ok_or_else(|| damaged(ID))
+    }
+
+    /// Gives the log the ID `id`, unless it has a readable one.
+    pub(crate) async fn record_id(&self, id: u64) -> Result<(), StoreError> {
+        match self.id().await {
+            Ok(None) | Err(StoreError::Damaged { .. }) => {
+                self.objects.replace(&ID.into(), id_content(id)).await
+            }
+            found => found.map(drop),
+        }
     }
 
     /// The ID that tells this log from all others, or `None` if it was never initialised.
@@ -60,8 +70,8 @@ impl Log {
     pub async fn extents(&self) -> Result<Vec<Range<Offset>>, StoreError> {
         let floors = Floors::read(&self.objects).await?;
         let slots = 0..floors.slot_count();
-        let known = slots.clone().map(|slot| (slot, floors.of(slot).segment)).collect();
-        let (ends, floors) = self.find_ends(known).await?;
+        let known = slots.clone().map(|slot| self.pass_holes(slot, floors.of(slot).segment));
+        let (ends, floors) = self.find_ends(try_join_all(known).await?).await?;
         Ok(slots.zip(ends).map(|(slot, end)| floors.of(slot).segment..end).collect())
     }
 
@@ -109,6 +119,28 @@ impl Log {
         }
     }
 
+    /// The numbers of a slot's segments from `start` on, in order, according to a listing.
+    pub(crate) async fn segments_from(
+        &self,
+        slot: u32,
+        start: Offset,
+    ) -> Result<Vec<Offset>, StoreError> {
+        let before = start.checked_sub(1).map_or("0".into(), segment::file_name);
+        let names = self.objects.list_after(&segment::directory(slot), &before).await?;
+        let mut segments = Vec::from_iter(names.iter().filter_map(|name| name.parse().ok()));
+        segments.sort_unstable();
+        Ok(segments)
+    }
+
+    /// Given that `slot` has reached `known`, returns it with a number beyond all holes that it has.
+    pub(crate) async fn pass_holes(
+        &self,
+        slot: u32,
+        known: Offset,
+    ) -> Result<(u32, Offset), StoreError> {
+        Ok((slot, self.segments_from(slot, known).await?.last().map_or(known, |last| last + 1)))
+    }
+
     /// An exponential search from `known`, and then a binary search. It takes one request if nothing is new.
     async fn first_missing(&self, slot: u32, known: Offset) -> Result<Offset, StoreError> {
         let (mut present_below, mut missing) = (known, None);
@@ -144,6 +176,10 @@ impl Log {
         let start = self.objects.read(&name, 0..HEADER_BYTES_MAX as u64).await?;
         start.map(|start| Header::decode(&start).ok_or_else(|| damaged(name.as_ref()))).transpose()
     }
+}
+
+fn id_content(id: u64) -> PutPayload {
+    format!("{id:016x}\n").into()
 }
 
 fn damaged(name: &str) -> StoreError {

@@ -50,6 +50,12 @@ impl Objects {
         self.make_durable(name).await
     }
 
+    /// Durably writes `name`, whether or not it exists.
+    pub async fn replace(&self, name: &Path, content: PutPayload) -> Result<(), StoreError> {
+        self.store.put(name, content).await?;
+        self.make_durable(name).await
+    }
+
     pub async fn exists(&self, name: &Path) -> Result<bool, StoreError> {
         Ok(if_found(self.store.head(name).await)?.is_some())
     }
@@ -119,6 +125,19 @@ impl Objects {
         }
     }
 
+    /// The names in `directory` that sort after `start`, in no particular order.
+    pub async fn list_after(&self, directory: &str, start: &str) -> Result<Vec<String>, StoreError> {
+        if self.folder.is_some() {
+            let mut names = self.list(directory, "~").await?;
+            names.retain(|name| name.as_str() > start);
+            return Ok(names);
+        }
+        let offset = format!("{directory}/{start}").into();
+        let objects = self.store.list_with_offset(Some(&directory.into()), &offset);
+        let names = objects.map_ok(|it| it.location.filename().unwrap_or_default().to_owned());
+        Ok(names.try_collect().await?)
+    }
+
     /// Deletes those of `names` in `directory` that exist.
     pub async fn delete(&self, directory: &str, names: Vec<String>) -> Result<(), StoreError> {
         let Some(root) = &self.folder else {
@@ -140,7 +159,7 @@ impl Objects {
 }
 
 pub fn log_is_gone() -> StoreError {
-    StoreError::Unavailable("its log is gone, or is not mounted".into())
+    StoreError::Unavailable("its log is gone, or is not mounted; if it is gone for good, run `etg accept-gap`".into())
 }
 
 pub async fn blocking<T: Send + 'static>(

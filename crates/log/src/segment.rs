@@ -118,6 +118,13 @@ pub fn encode(id: WriteId, total_bytes: u64, requests: &[Request]) -> PutPayload
     std::iter::once(header.into()).chain(bodies).collect()
 }
 
+/// Makes a header without the body that it lists. It stands in for a lost segment, and cannot be read.
+pub fn placeholder(total_bytes: u64) -> PutPayload {
+    let body = Bytes::from_static(&[0]);
+    let request = Request { body, compression: Compression::None, decompressed_bytes: 1 };
+    encode(WriteId { writer: 0, write: 0 }, total_bytes, &[request]).into_iter().take(1).collect()
+}
+
 impl Header {
     /// Decodes the header at the start of `segment`, or returns `None` if it is damaged.
     pub fn decode(segment: &[u8]) -> Option<Self> {

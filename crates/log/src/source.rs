@@ -1,11 +1,16 @@
 //! A log as a [`Source`], whose streams are its slots and whose offsets are segment numbers.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_core::{Interval, StreamEnd, StreamId};
+use etg_core::{Interval, Offset, StreamEnd, StreamId};
 use etg_source::{Ending, Ends, Reader, Readers, Source, SourceError};
+use etg_store::StoreError;
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
+use tokio::time::Instant;
 
 use crate::floors::SLOTS_MAX;
 use crate::log::Log;
@@ -14,6 +19,11 @@ use crate::segment;
 
 /// How many readers one [`Source::open`] prepares at once. They share the memory of one fetch.
 const OPENED_AT_ONCE: usize = 8;
+/// A slot that has not grown for this long is listed, in case its seeming end is a hole. That is less
+/// than the usual reach, so the hole is found before a trace is output for lack of news.
+const FOLDER_IDLE_MAX: Duration = Duration::from_secs(2);
+/// Longer, because a listing costs as much as a dozen other requests.
+const BUCKET_IDLE_MAX: Duration = Duration::from_secs(4);
 
 /// The slots of a log, as streams in the format `otlp-proto`.
 #[derive(Debug)]
@@ -22,6 +32,8 @@ pub struct LogSource {
     ending: Ending,
     /// For each slot, an end up to which its segments are known to be durable.
     known_ends: Vec<AtomicU64>,
+    /// For each slot, when it was last listed or seen to grow.
+    confirmed_at: Mutex<Vec<Option<Instant>>>,
 }
 
 impl Log {
@@ -29,7 +41,24 @@ impl Log {
     /// whatever is appended afterwards is never read.
     pub fn source(&self, ending: Ending) -> LogSource {
         let known_ends = (0..SLOTS_MAX).map(|_| AtomicU64::new(0)).collect();
-        LogSource { log: self.clone(), ending, known_ends }
+        let confirmed_at = Mutex::new(vec![None; SLOTS_MAX as usize]);
+        LogSource { log: self.clone(), ending, known_ends, confirmed_at }
+    }
+}
+
+impl LogSource {
+    /// Where the search for the end of `slot` is to start, given that it has reached `known`.
+    async fn start_of_search(&self, slot: u32, known: Offset) -> Result<(u32, Offset), StoreError> {
+        let idle_max = if self.log.is_billed() { BUCKET_IDLE_MAX } else { FOLDER_IDLE_MAX };
+        let confirmed_at = self.confirmed_at.lock().unwrap()[slot as usize];
+        if confirmed_at.is_some_and(|at| at.elapsed() < idle_max) {
+            return Ok((slot, known));
+        }
+        self.log.pass_holes(slot, known).await.inspect(|_| self.confirm(slot))
+    }
+
+    fn confirm(&self, slot: u32) {
+        self.confirmed_at.lock().unwrap()[slot as usize] = Some(Instant::now());
     }
 }
 
@@ -48,13 +77,16 @@ impl Source for LogSource {
             None => Err(SourceError::Unavailable(format!("a log has no slot {}", stream.0))),
         };
         let known = streams.iter().map(known).collect::<Result<Vec<_>, _>>()?;
-        let (ends, floors) = self.log.find_ends(known.clone()).await.map_err(unavailable)?;
+        let starts = known.iter().map(|&(slot, known)| self.start_of_search(slot, known));
+        let starts = try_join_all(starts).await.map_err(unavailable)?;
+        let (ends, floors) = self.log.find_ends(starts).await.map_err(unavailable)?;
         for ((slot, known), &end) in known.into_iter().zip(&ends) {
             if end > known {
                 // A plan must not name a segment that a loss of power could still take away.
                 let newest = segment::name(slot, end - 1);
                 self.log.objects.make_durable(&newest).await.map_err(unavailable)?;
                 self.known_ends[slot as usize].fetch_max(end, Relaxed);
+                self.confirm(slot);
             }
         }
         let ends = ends.into_iter().map(|offset| Ok(StreamEnd { offset, is_final })).collect();

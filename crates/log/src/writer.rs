@@ -112,6 +112,11 @@ impl Writer {
             // go on after one that went astray would leave a hole, beyond which nothing is ever read.
             self.floors = Floors::read(&self.log.objects).await?;
             self.check_not_astray(at).await?;
+            if self.slot >= self.floors.slot_count() {
+                // The log was lost, and has been begun anew without this slot.
+                (self.next, self.ends) = Default::default();
+                return Err(AppendError::Unavailable("its log was begun anew".into()));
+            }
             (self.next, self.ends[self.slot as usize]) = (Some(after), after);
             self.unmeasured_bytes += bytes;
             if at.segment >= self.floors.of(self.slot).segment {
@@ -141,6 +146,10 @@ impl Writer {
         // This fails if the log is gone. Recording the slot would then begin a log that nobody reads.
         Floors::read(&self.log.objects).await?;
         Floors::record(&self.log.objects, self.slot, Mark::default()).await?;
+        // A write into a hole would hide that acknowledged requests are lost.
+        let slot = self.slot as usize;
+        self.ends.resize(self.ends.len().max(slot + 1), Mark::default());
+        (_, self.ends[slot].segment) = self.log.pass_holes(self.slot, self.ends[slot].segment).await?;
         self.measure().await?;
         let vanished = || StoreError::Unavailable(format!("slot {} is not listed", self.slot));
         Ok(*self.next.insert(*self.ends.get(self.slot as usize).ok_or_else(vanished)?))
@@ -216,7 +225,7 @@ impl Writer {
             self.log.find_ends((0..floors.slot_count()).map(known).collect()).await?;
         let marks =
             try_join_all((0..).zip(ends).map(|(slot, end)| self.log.mark(slot, end))).await?;
-        let deleted = || StoreError::Unavailable("the newest segment of a slot is missing".into());
+        let deleted = || StoreError::Damaged { object: "the log's newest segment".into(), defect: "missing" };
         self.ends = marks.into_iter().collect::<Option<_>>().ok_or_else(deleted)?;
         (self.floors, self.measured_at, self.unmeasured_bytes) = (floors, Some(Instant::now()), 0);
         Ok(())

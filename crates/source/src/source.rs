@@ -154,11 +154,16 @@ pub enum Change {
 }
 
 impl Change {
-    /// What happened to the stream, and what an operator can do about it.
-    pub fn with_remedy(&self) -> String {
+    /// What happened to the stream, and what an operator can do about it. `is_slot` says whether the
+    /// stream is a slot of a log of requests.
+    pub fn with_remedy(&self, is_slot: bool) -> String {
         match self {
-            Self::Deleted(_) => format!("{self}; to go on without them, run `etg accept-gap`"),
-            Self::Trimmed(_) => self.to_string(),
+            Self::Deleted(_) | Self::Trimmed(_) => {
+                format!("{self}; to go on without them, run `etg accept-gap`")
+            }
+            Self::Shrunk | Self::Replaced if is_slot => "has a damaged or missing segment; restore \
+                it, or run `etg accept-gap` to go on without it"
+                .into(),
             _ => format!("{self}; restore the stream, or start a new store"),
         }
     }

@@ -1,6 +1,8 @@
-//! The gaps that an operator has accepted: records that were deleted while they were still needed.
+//! The log of the gaps that an operator has accepted, and how the next one is drawn up.
 
-use etg_core::{Gap, Gaps};
+use std::ops::Range;
+
+use etg_core::{Gap, Gaps, Offset, Position, StreamId, WindowId};
 use object_store::path::Path;
 
 use crate::envelope::Envelope;
@@ -10,22 +12,80 @@ fn gap_name(number: usize) -> Path {
     format!("gaps/{number:06}").into()
 }
 
+/// A gap that is not accepted yet.
+#[derive(Debug)]
+pub struct ProposedGap {
+    /// What [`Store::accept_gap`] is to record.
+    pub gap: Gap,
+    /// The ranges in it that were still needed, and that no earlier gap has given up.
+    pub needed: Vec<(StreamId, Range<Offset>)>,
+}
+
 impl Store {
     /// All gaps. If the store began in the middle of a topic, what came before is missing like any gap,
-    /// and is the first. Files cannot have gaps, so for them this takes no request.
+    /// and is the first. This takes one request if there is no new gap, and none for files, which
+    /// cannot have gaps.
     pub async fn gaps(&self, manifest: &Manifest) -> Result<Gaps, StoreError> {
-        let Some(topic) = &manifest.topic else { return Ok(Gaps::default()) };
-        let start = Gap { resume_at: topic.start_offsets.clone(), ..Gap::default() };
-        let start = Some(start).filter(|gap| gap.resume_at.iter().any(|&offset| offset > 0));
+        if !manifest.has_record_offsets() {
+            return Ok(Gaps::default());
+        }
+        let starts = manifest.topic.iter().flat_map(|topic| &topic.start_offsets);
+        let skipped = (0..).map(StreamId).zip(starts).filter(|&(_, &start)| start > 0);
+        let lost = skipped.map(|(stream, &start)| (stream, 0..start)).collect();
+        let start = Some(Gap { lost, ..Gap::default() }).filter(|gap| !gap.lost.is_empty());
         Ok(Gaps(start.into_iter().chain(self.accepted_gaps().await?).collect()))
     }
 
     async fn accepted_gaps(&self) -> Result<Vec<Gap>, StoreError> {
-        let mut gaps = Vec::new();
+        let mut gaps = self.known_gaps.lock().unwrap().clone();
         while let Some(gap) = self.get_as(&gap_name(gaps.len()), |object| object.json()).await? {
             gaps.push(gap);
         }
+        self.known_gaps.lock().unwrap().clone_from(&gaps);
         Ok(gaps)
+    }
+
+    /// The gap that lets the work go on without the `missing` ranges, unless it needs none of them.
+    pub async fn propose_gap(
+        &self,
+        manifest: &Manifest,
+        missing: impl IntoIterator<Item = (StreamId, Range<Offset>)>,
+    ) -> Result<Option<ProposedGap>, StoreError> {
+        let mut gap = Gap { was_indexed: true, ..Gap::default() };
+        let (mut needed_from, mut indexed) = (Vec::new(), Vec::new());
+        if let Some(latest) = self.latest_plan().await? {
+            (gap.window, gap.time) = (self.first_unfinished().await?, latest.time);
+            let oldest = self.existing_plan(gap.window.min(latest.window)).await?;
+            needed_from.extend(oldest.streams.iter().map(|stream| stream.needed_from.offset));
+            indexed.extend(latest.streams.iter().map(|stream| stream.indexed.offset));
+            let furthest = latest.streams.iter().map(|stream| stream.totals.positions).max();
+            gap.position = Position(furthest.unwrap_or(0));
+        }
+        let (accepted, mut needed) = (self.gaps(manifest).await?, Vec::new());
+        for (stream, range) in missing {
+            let of_stream = |offsets: &[Offset]| offsets.get(stream.index()).copied().unwrap_or(0);
+            let from = of_stream(&needed_from);
+            let new = accepted.outside(stream, range.start.max(from)..range.end);
+            if !new.is_empty() {
+                gap.was_indexed &= range.end <= of_stream(&indexed);
+                gap.lost.push((stream, if range.start <= from { 0..range.end } else { range }));
+                needed.extend(new.into_iter().map(|range| (stream, range)));
+            }
+        }
+        Ok((!needed.is_empty()).then_some(ProposedGap { gap, needed }))
+    }
+
+    /// The oldest window that lacks a part, or else the one after the newest plan.
+    pub async fn first_unfinished(&self) -> Result<WindowId, StoreError> {
+        let Some(latest) = self.latest_plan().await? else { return Ok(WindowId(0)) };
+        for window in (latest.finished_below.0..=latest.window.0).map(WindowId) {
+            for shard in self.existing_plan(window).await?.shards() {
+                if !self.has_part(window, shard).await? {
+                    return Ok(window);
+                }
+            }
+        }
+        Ok(latest.window.next())
     }
 
     /// Records `gap`, for good.

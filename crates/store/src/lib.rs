@@ -4,15 +4,15 @@
 //! |---|---|
 //! | `manifest` | The [`Manifest`]: which streams the store is for, and its first settings |
 //! | `windows/G/N.plan` | The [`Plan`](etg_core::Plan) of window N, and the blocks indexed since the plan before |
-//! | `windows/G/N-S.part` | The traces of its shard S, from a [`PartWriter`] |
+//! | `windows/G/N-S.part` | The traces of its shard S, from a [`PartWriter`], or the [`Placeholder`] of a part that an operator has given up |
 //! | `windows/G/N-S.HASH.page` | Earlier pages of a part that is too large for one object |
 //! | `settings/N` | Revision N of the [`Settings`](etg_core::Settings), as `etg reconfigure` has requested it |
-//! | `gaps/N` | A [`Gap`](etg_core::Gap) in a topic that an operator has accepted |
+//! | `gaps/N` | A [`Gap`](etg_core::Gap) in the streams that an operator has accepted |
 //! | `low-watermarks/N` | The Nth [`LowWatermark`]: where the output starts, once retention has deleted some |
 //! | `merged-indexes/N-DIGEST` | A collector's index of some blocks that plans up to N list. It is only a cache |
 //! | `log/...` | The log of requests (crate `etg-log`), if the store has one and it is not kept elsewhere |
 //! | `exports/NAME/...` | An exporter's [`CheckpointLog`] |
-//! | `cluster-info`, `halt` | The cluster info and the reason for a halt. Only these are replaced, and no output depends on them |
+//! | `cluster-info`, `halt` | The cluster info and the reason for a halt. Only these and damaged parts are replaced, and no output depends on these |
 //! | `end` | Says that the streams have ended and every part is there |
 //!
 //! Each object is a zstd file with a checksum. There are two readers, and both return the output in
@@ -26,6 +26,7 @@ mod envelope;
 mod error;
 mod folder;
 mod gaps;
+mod give_up;
 mod held;
 mod location;
 mod low_watermark;
@@ -45,11 +46,13 @@ mod traces;
 
 pub use checkpoint_log::CheckpointLog;
 pub use error::StoreError;
+pub use gaps::ProposedGap;
+pub use give_up::Placeholder;
 pub use location::Location;
 pub use low_watermark::LowWatermark;
 pub use manifest::{LogOrigin, Manifest, TopicOrigin};
 pub use output::{Next, Output};
-pub use part::{CarriedPages, Page, PartStatus, Section, Sections};
+pub use part::{CarriedPages, Loss, Page, PartStatus, Section, Sections};
 pub use part_writer::PartWriter;
 pub use store::{Store, StoredPlan};
 pub use traces::{Checkpoint, NextTrace, TracePiece, Traces};

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use etg_core::{Doubts, OutputCounts, Shard, TraceId, WindowId};
 use futures::future::{OptionFuture, join3};
+use tracing::warn;
 
 use crate::part::PartReader;
 use crate::prefetch::Prefetcher;
@@ -17,7 +18,8 @@ use crate::{Page, Section, Sections, Store, StoreError, StoredPlan};
 /// The order of the output is fixed, and the reader stops at the first part that is not written
 /// yet. So, apart from retention, what one reader has returned is a prefix of what any later reader
 /// will return. If retention overtakes the reader, it fails between two traces with
-/// [`StoreError::Expired`] until [`Self::skip_to`] is called.
+/// [`StoreError::Expired`] until [`Self::skip_to`] is called. It logs a warning as it passes a part that
+/// an operator has given up.
 ///
 /// To follow a store, call [`Self::next`] in a loop. After each [`Next::Pending`], call
 /// [`Self::check_if_due`] and sleep for [`Self::poll_interval`].
@@ -40,6 +42,7 @@ pub struct Output {
     listed_below: AtomicU64,
     sections: Sections,
     counts: OutputCounts,
+    parts_given_up: u64,
     last_page_at: Instant,
     last_check: Option<Instant>,
 }
@@ -77,6 +80,7 @@ impl Output {
             listed_below: AtomicU64::new(0),
             sections: Sections::default(),
             counts: OutputCounts::default(),
+            parts_given_up: 0,
             last_page_at: Instant::now(),
             last_check: None,
         }
@@ -106,6 +110,11 @@ impl Output {
     /// What all parts hold that were read to their end, whichever of their sections were read.
     pub fn counts(&self) -> OutputCounts {
         self.counts
+    }
+
+    /// How many parts it has passed that lack traces because an operator gave them up.
+    pub fn parts_given_up(&self) -> u64 {
+        self.parts_given_up
     }
 
     /// After [`Next::Page`]: whether it holds late records.
@@ -184,6 +193,13 @@ impl Output {
             let Some(plan) = self.plan.clone() else { return Ok(Next::Pending) };
             let shard = Shard::new(self.shard, plan.shards);
             self.part = self.open_part(&plan, shard).await?;
+            if let Some(loss) = self.part.as_ref().map(|it| it.loss).filter(|it| !it.is_empty()) {
+                self.parts_given_up += 1;
+                warn!(
+                    "traces are missing: part {} of window {} was given up, with {loss}",
+                    self.shard, self.window
+                );
+            }
             match shard {
                 Some(_) if self.part.is_none() => return Ok(Next::Pending),
                 Some(_) => self.prefetch(&plan),

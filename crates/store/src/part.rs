@@ -61,6 +61,46 @@ pub(crate) struct Header {
     pub digest: u64,
     /// The size of the separate pages.
     pub pages_bytes: u64,
+    /// As [`PartSummary::gaps`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub gaps: u32,
+    /// The part was given up, and this is its [`Placeholder`](crate::Placeholder).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_placeholder: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub loss: Loss,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// What is missing from the output because a part was given up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The part's traces and late records.
+    pub traces: bool,
+    /// The traces that were held at its end.
+    pub held_traces: bool,
+}
+
+impl Loss {
+    /// Whether no trace is missing.
+    pub fn is_empty(self) -> bool {
+        self == Self::default()
+    }
+}
+
+/// What is missing, as the object of a sentence about the part.
+impl std::fmt::Display for Loss {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match (self.traces, self.held_traces) {
+            (true, true) => "its traces and late records, and the traces that it held",
+            (true, false) => "its traces and late records",
+            (false, true) => "the traces that it held",
+            (false, false) => "no trace",
+        })
+    }
 }
 
 /// The place of the carried traces in [`Header::pages`].
@@ -76,9 +116,9 @@ pub(crate) struct PageHeader {
 impl Header {
     /// `bytes` is the size of the part's own object.
     pub fn part_summary(&self, window: WindowId, bytes: u64) -> PartSummary {
-        let Self { shard, digest, counts: output, carried, pages_bytes, .. } = *self;
+        let Self { shard, digest, counts: output, carried, pages_bytes, gaps, .. } = *self;
         let bytes = bytes.saturating_add(pages_bytes);
-        PartSummary { window, shard, digest, bytes, output, carried }
+        PartSummary { window, shard, digest, bytes, output, carried, gaps }
     }
 }
 
@@ -121,6 +161,7 @@ pub(crate) struct PartReader {
     page_header: PageHeader,
     part_doubts: Doubts,
     pub counts: OutputCounts,
+    pub loss: Loss,
 }
 
 impl PartReader {
@@ -154,7 +195,7 @@ impl PartReader {
             }
             pages.extend((section == Section::Traces).then_some((section, None)));
         }
-        let Header { counts, part_doubts, .. } = header;
+        let Header { counts, part_doubts, loss, .. } = header;
         let (decompressed, pages_read, page_header) = Default::default();
         Ok(Some(Self {
             name,
@@ -166,6 +207,7 @@ impl PartReader {
             page_header,
             part_doubts,
             counts,
+            loss,
         }))
     }
 
@@ -253,12 +295,12 @@ pub struct CarriedPages<'a> {
 
 impl<'a> CarriedPages<'a> {
     /// Opens one of the parts of the window before that of `plan`. It must be there, and must be the
-    /// one that the plan has recorded.
+    /// one that the plan has recorded, or its placeholder.
     pub async fn open(store: &'a Store, plan: &Plan, shard: Shard) -> Result<Self, StoreError> {
         let window = WindowId(plan.window.0.saturating_sub(1));
         let is_that_part = |it: &&PartSummary| (it.window, it.shard) == (window, shard.index());
         let recorded = plan.part_summaries.iter().find(is_that_part);
-        let is_recorded = |header: &Header| recorded.is_none_or(|it| it.digest == header.digest);
+        let is_recorded = |header: &Header| header.is_placeholder || recorded.is_none_or(|it| it.digest == header.digest);
         let checksums = if recorded.is_some_and(|it| it.carried.is_empty()) {
             Vec::new()
         } else {
@@ -282,7 +324,7 @@ impl<'a> CarriedPages<'a> {
         }))
     }
 
-    fn of_pages(store: &'a Store, window: WindowId, shard: Shard, checksums: Vec<u64>) -> Self {
+    pub(crate) fn of_pages(store: &'a Store, window: WindowId, shard: Shard, checksums: Vec<u64>) -> Self {
         let pages = checksums.into_iter().map(|sum| (page_name(window, shard, sum), sum));
         Self { store, unread: Vec::from_iter(pages).into_iter() }
     }
@@ -298,7 +340,7 @@ impl<'a> CarriedPages<'a> {
     }
 }
 
-async fn get_page(store: &Store, name: &Path, checksum: u64) -> Result<Envelope, StoreError> {
+pub(crate) async fn get_page(store: &Store, name: &Path, checksum: u64) -> Result<Envelope, StoreError> {
     let page = store.get_as(name, |page| (page.checksum() == checksum).then_some(page)).await?;
     page.ok_or_else(|| StoreError::damaged(name, "missing"))
 }

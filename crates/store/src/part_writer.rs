@@ -91,6 +91,11 @@ impl<'a> PartWriter<'a> {
         self.header.part_doubts = doubts;
     }
 
+    /// Records how many gaps the part is made under.
+    pub fn set_gaps(&mut self, count: usize) {
+        self.header.gaps = count as u32;
+    }
+
     /// Chooses the section for the traces that follow. At first it is [`Section::Traces`].
     pub fn select(&mut self, section: Section) {
         self.section = section;

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use etg_core::{BlockEntry, PartSummary, Plan, Position, Shard, WindowId};
+use etg_core::{BlockEntry, Gap, PartSummary, Plan, Position, Shard, WindowId};
 use futures::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -33,6 +33,8 @@ pub struct Store {
     pub(crate) known_low_watermark: Arc<Mutex<(u64, LowWatermark)>>,
     /// Every window below this had a plan at some time.
     pub(crate) known_plans: Arc<AtomicU64>,
+    /// The accepted gaps that this handle has seen.
+    pub(crate) known_gaps: Arc<Mutex<Vec<Gap>>>,
 }
 
 /// The content of `end`.
@@ -105,8 +107,8 @@ pub(crate) fn part_name(window: WindowId, shard: Shard) -> Path {
 impl Store {
     /// A store on `objects`, whose writes must be durable once they are visible.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        let (known_low_watermark, known_plans) = Default::default();
-        Self { objects, folder: None, is_billed: false, known_low_watermark, known_plans }
+        let (known_low_watermark, known_plans, known_gaps) = Default::default();
+        Self { objects, folder: None, is_billed: false, known_low_watermark, known_plans, known_gaps }
     }
 
     /// A store in the folder `root`, which must exist.

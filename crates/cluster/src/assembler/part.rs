@@ -203,12 +203,12 @@ impl Errors {
         }
     }
 
-    /// An error span in a lost block does not count, or a trace could be output without it.
+    /// An error span in a lost block makes no candidate, or a trace could be output without it.
     fn may_be_in(self, puller: &Puller, entry: &BlockEntry) -> bool {
         let block = &entry.indexed.block;
         block.counts.errors > 0
             && entry.lines_at(&self.positions(puller, entry)).is_some()
-            && !puller.gaps.has_lost(block)
+            && (matches!(self, Self::Earlier) || !puller.gaps.has_lost(block))
     }
 }
 
@@ -253,11 +253,15 @@ pub async fn sort_errors(
     } {
         for entry in entries.iter().filter(|entry| errors.may_be_in(puller, entry)) {
             let positions = errors.positions(puller, entry);
+            let is_lost = puller.gaps.has_lost(&entry.indexed.block);
             for span in entry.indexed.errors.iter() {
                 let position = entry.first + span.line.into();
                 if positions.contains(&position) && choose(span.fingerprint, Some(span)) {
                     let stream = entry.indexed.block.stream;
-                    let evidence = Evidence::of_error(plan, stream, position);
+                    let evidence = match is_lost {
+                        true => Evidence::LOST_ERROR,
+                        false => Evidence::of_error(plan, stream, position),
+                    };
                     sorter
                         .push(SortKey::of_error(span.trace_id(), evidence, stream, position), &[])
                         .await?;

@@ -1,10 +1,11 @@
 //! The driver performs the planner's actions, and tells it what has come of them. It decides nothing
 //! itself but which node gets each call. This is what all of its actions share.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use etg_core::Gaps;
 use etg_core::planner::{Event, Failure, Planner, Task};
 use etg_store::StoreError;
 use tokio::sync::Notify;
@@ -33,6 +34,8 @@ pub struct Driver<'a> {
     pub assemblers: &'a Peers,
     pub retainer: &'a Retainer,
     pub collectors: Arc<Collectors>,
+    /// The gaps that were accepted when the planner resumed.
+    pub gaps: Mutex<Arc<Gaps>>,
     /// Notified when the planner has been given an event.
     pub changed: Notify,
     pub queries: AtomicU64,
@@ -53,6 +56,7 @@ impl<'a> Driver<'a> {
             assemblers,
             retainer,
             collectors: assembler.collectors(),
+            gaps: Mutex::default(),
             changed: Notify::new(),
             queries: AtomicU64::new(0),
             malformed_reports: Throttle::new(100, Duration::from_secs(1)),

@@ -80,8 +80,7 @@ impl Driver<'_> {
             store.newest_settings(revision),
             store.check_unplanned(next_window)
         )?;
-        let streams =
-            gaps.0.iter().map(|gap| gap.resume_at.len()).fold(manifest.streams.len(), usize::max);
+        let streams = gaps.stream_count().max(manifest.streams.len());
         let intervals = (2 * self.collectors.peers.count()).div_ceil(streams);
         let intervals = intervals.clamp(2, INTERVALS_PER_STREAM_MAX);
         let setup = Setup {
@@ -92,6 +91,7 @@ impl Driver<'_> {
             shard_key: xxhash_rust::xxh3::xxh3_64(&manifest.id.to_le_bytes()),
             pace,
         };
+        *self.gaps.lock().unwrap() = Arc::new(gaps);
         let is_foreign = |plan: &Plan| {
             let has_added =
                 plan.streams.len() > manifest.streams.len() && !manifest.may_gain_streams();

@@ -187,6 +187,12 @@ impl Coordinator {
         Ok(latest.await?.map(|plan| plan.window))
     }
 
+    async fn count_gaps(&self) -> Result<usize, Halt> {
+        let Assembler { store, manifest, watchdog, .. } = &*self.assembler;
+        let gaps = retry(|failure| self.warn(&failure.reason), || store.gaps(manifest));
+        Ok(watchdog.during(gaps).await?.0.len())
+    }
+
     fn warn(&self, reason: &str) {
         if self.warnings.allows() {
             warn!(reason, "traces are waiting: {reason}");
@@ -211,9 +217,14 @@ impl Coordinator {
             never = WaitLog::default().run(&self.assembler) => match never {},
         };
         // A leader that has fallen behind another may find its windows deleted, or the records that they
-        // read. That is no damage, so only a leader that is up to date may halt the cluster.
+        // read. That is no damage, so only a leader that is up to date may halt the cluster. The same
+        // goes for one that has run into a gap which an operator has accepted since it resumed.
+        let known_gaps = driver.gaps.lock().unwrap().0.len();
         match result {
             Err(_) if self.latest_window().await? > known => Ok(Outcome::Overtaken),
+            Err(Halt::StreamChanged(_)) if self.count_gaps().await? > known_gaps => {
+                Ok(Outcome::Overtaken)
+            }
             result => result,
         }
     }

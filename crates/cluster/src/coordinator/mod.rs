@@ -7,6 +7,7 @@
 
 mod driver;
 mod event_loop;
+mod gaps;
 mod halt;
 mod leadership;
 mod reading;

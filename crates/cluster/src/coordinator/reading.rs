@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use tracing::info;
 
 use super::driver::{Driver, Performed};
+use super::gaps;
 use super::halt::{Halt, StepError, retry};
 use crate::dispatch::Route;
 use crate::protocol::{Answer, Call, CallError, Index};
@@ -84,7 +85,29 @@ impl Driver<'_> {
         calls.into_values().collect()
     }
 
-    pub async fn index(&self, requests: Vec<IndexRequest>, stagger: Duration) -> Performed {
+    pub async fn index(&self, mut requests: Vec<IndexRequest>, stagger: Duration) -> Performed {
+        let gaps = self.gaps.lock().unwrap().clone();
+        requests.retain(|request| {
+            let Some(outcome) = gaps::pass(&gaps, request) else { return true };
+            self.handle(Event::Indexed(request.interval, outcome));
+            false
+        });
+        if !requests.is_empty() {
+            let shortened = requests.iter().map(|&it| gaps::shorten(&gaps, it)).collect();
+            for (request, outcome) in requests.iter().zip(self.outcomes(shortened, stagger).await?) {
+                let outcome = gaps::lengthen(&gaps, request, outcome);
+                self.handle(Event::Indexed(request.interval, outcome));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Has a collector index `requests`.
+    async fn outcomes(
+        &self,
+        requests: Vec<IndexRequest>,
+        stagger: Duration,
+    ) -> Result<Vec<IndexOutcome>, Halt> {
         let IndexRequest { interval, bytes_max, turn, .. } = requests[0];
         // A backlog is never delayed. Kafka's offsets are far fewer than bytes, so neither is a topic.
         let offsets = interval.until.offset.saturating_sub(interval.from.offset);
@@ -114,10 +137,7 @@ impl Driver<'_> {
                 Err(error) => Err(error.into()),
             }
         };
-        for (request, outcome) in requests.iter().zip(retry(&on_delay, attempt).await?) {
-            self.handle(Event::Indexed(request.interval, outcome));
-        }
-        Ok(None)
+        retry(&on_delay, attempt).await
     }
 
     /// Checks what `node` has answered to `requests`, and marks the blocks as indexed by it.

@@ -2,18 +2,23 @@
 
 use std::iter::repeat;
 use std::sync::Arc;
+use std::time::Duration;
 
 use etg_core::planner::{Cause, Event, Failure, Task};
 use etg_core::{BlockEntry, Format, PartSummary, Plan, Shard, WindowId};
 use etg_store::{PartStatus, StoreError};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::sleep;
 use tracing::{debug, warn};
 
 use super::driver::{Driver, Outcome, Performed};
 use super::halt::{Halt, StepError, retry};
 use crate::assembler::Assembler;
 use crate::dispatch::CallStatus;
-use crate::protocol::{Answer, Call};
+use crate::protocol::{Answer, Call, CallError};
+
+/// While a part is slow to be made, the leader looks this often whether an operator has given it up.
+const PLACEHOLDER_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Driver<'_> {
     pub async fn create_plan(&self, plan: Arc<Plan>, entries: Vec<BlockEntry>) -> Performed {
@@ -85,10 +90,26 @@ impl Driver<'_> {
         if is_adopted && let Some(summary) = existing().await? {
             return Ok(summary);
         }
-        match retry(self.on_delay(task), || self.have_assembled(plan, shard)).await {
+        let assembled = tokio::select! {
+            biased;
+            assembled = retry(self.on_delay(task), || self.have_assembled(plan, shard)) => assembled,
+            summary = self.await_part(plan.window, shard) => Ok(summary),
+        };
+        match assembled {
             Ok(summary) => Ok(Some(summary)),
             // Another leader may have had the part written, and then released its records for deletion.
             Err(halt) => existing().await?.ok_or(halt),
+        }
+    }
+
+    /// Returns once the store has the part, whoever has put it there.
+    async fn await_part(&self, window: WindowId, shard: Shard) -> PartSummary {
+        loop {
+            sleep(PLACEHOLDER_POLL_INTERVAL).await;
+            let status = self.assembler.store.part_status(window, shard).await;
+            if let Ok(PartStatus::Written(summary)) = status {
+                return summary;
+            }
         }
     }
 
@@ -116,7 +137,7 @@ impl Driver<'_> {
             Ok(_) => Err(StepError::malformed_answer(Cause::Assemblers)),
             Err(error) => match watchdog.during(store.check_retained(oldest_needed)).await {
                 Err(expired @ StoreError::Expired { .. }) => Err(expired.into()),
-                _ => Err(error.into()),
+                _ => Err(with_remedy(error, window).into()),
             },
         }
     }
@@ -132,4 +153,12 @@ impl Driver<'_> {
         self.with_store(Task::CreatePlan, || store.end(last, &part_summaries)).await?;
         Ok(Some(Outcome::AllDone))
     }
+}
+
+/// Adds a way out to `error`, if it is the assemblers' own failure to make a part of `window`.
+fn with_remedy(error: CallError, window: WindowId) -> CallError {
+    let CallError::Declined(reason) = error else { return error };
+    CallError::Declined(format!(
+        "{reason}; if that cannot be put right, `etg accept-gap --window {window}` gives the window up"
+    ))
 }

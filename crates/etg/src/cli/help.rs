@@ -36,7 +36,7 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
     ("repair", "Rebuild what is damaged", "--streams streams --store store"),
     (
         "accept-gap",
-        "See which records would be skipped",
+        "See what would be given up",
         "--streams kafka://broker:9092/otlp_spans --store store --dry-run",
     ),
     ("positions", "See what may be deleted from the streams", "--store store"),

@@ -1,13 +1,33 @@
-//! `etg accept-gap`: lets a cluster go on after Kafka has deleted records that it still needed.
+//! `etg accept-gap`: finds what holds up the cluster or its readers for good, and gives it up.
+//!
+//! It looks in three places, in the order of cause and effect: the streams, for records or segments that
+//! are lost while still needed; the stored parts, for those that cannot be rebuilt; and, if neither
+//! explains anything, the oldest unfinished window, which it tries to make.
 
-use anyhow::{Context, Result, bail};
-use etg_core::{Gap, Offset, Position, StreamId, WindowId};
-use etg_kafka::Edge;
-use etg_store::{Store, StoreError};
+use std::io::{self, IsTerminal};
+use std::ops::Range;
+use std::time::Duration;
 
-use crate::flags::{Source, StoreFlag, StreamsFlags};
+use anyhow::{Context, Result, bail, ensure};
+use etg_cluster::{PartId, RebuildError, Repair};
+use etg_core::{Offset, Shard, StreamId, WindowId};
+use etg_kafka::{Address, Edge};
+use etg_log::Log;
+use etg_status::words::several;
+use etg_store::{LogOrigin, Manifest, Placeholder, ProposedGap, Store, StoreError, StoredPlan};
+use tokio::time::timeout;
+
+use super::repair;
+use crate::flags::{Source, StoreFlag, StreamsFlags, log_location};
+
+/// A window that takes longer may merely be large, so only an operator can say that it is hopeless.
+const WINDOW_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
+#[command(after_help = "It finds deleted records of a topic, damaged or deleted segments of a log of \
+    requests, parts that cannot be rebuilt, and a window that cannot be made. It says what will be \
+    lost, and asks first if it runs in a terminal. Parts that can be rebuilt or made are written \
+    instead, even in a dry run. It is safe beside a running cluster.")]
 pub struct Args {
     #[command(flatten)]
     streams: StreamsFlags,
@@ -16,65 +36,212 @@ pub struct Args {
     /// Only say what would be given up
     #[arg(long)]
     dry_run: bool,
+    /// Do not ask
+    #[arg(long, short)]
+    yes: bool,
+    /// Give up the parts that this unfinished window lacks, without trying to make them
+    #[arg(long, value_name = "N")]
+    window: Option<u64>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) = args.store.open().await?;
     args.streams.check(&manifest)?;
-    let Some(Source::Topic(address)) = &args.streams.source else {
-        bail!("only a topic can have gaps")
+    let search = Search { args, store, manifest };
+    if let Some(window) = search.args.window {
+        return search.give_up_window(WindowId(window)).await;
+    }
+    let has_gap = match (&search.args.streams.source, search.manifest.log) {
+        (_, Some(origin)) => search.give_up_segments(origin).await?,
+        (Some(Source::Topic(address)), None) => search.give_up_records(address).await?,
+        _ => false,
     };
-    let client = args.streams.config.client(address)?;
-    let unreadable = || format!("cannot read {address}");
-    let id = client.describe().await.with_context(unreadable)?.id;
-    if manifest.topic.as_ref().is_none_or(|topic| topic.id != id) {
-        bail!("topic {} was replaced, which is no gap; start a new store", address.topic);
+    let Search { args, store, manifest } = &search;
+    let assembler = repair::assembler(&args.streams, &args.store.location, store, manifest).await;
+    if has_gap && args.dry_run && assembler.is_err() {
+        println!("the parts can be checked only once that is given up");
+        return Ok(());
     }
-    let ((needed, gap), accepted) = (needed_offsets(&store).await?, store.gaps(&manifest).await?);
-    let oldest = client.offsets(Edge::Start).await.with_context(unreadable)?;
-    let mut resume_at = vec![0; oldest.len()];
-    for (stream, oldest) in (0..).map(StreamId).zip(oldest) {
-        let needed =
-            needed.get(stream.index()).copied().unwrap_or(0).max(accepted.resume_at(stream));
-        if needed < oldest {
-            println!("partition {} has lost offsets {needed} to {}", stream.0, oldest - 1);
-            resume_at[stream.index()] = oldest;
-        }
-    }
-    if resume_at.iter().all(|&offset| offset == 0) {
-        println!("nothing that is needed has been deleted");
-    } else if !args.dry_run {
-        store.accept_gap(&Gap { resume_at, ..gap }).await?;
-        println!(
-            "accepted: the cluster can go on, and marks traces near the gap as possibly incomplete"
-        );
+    let repair = Repair { assembler: &assembler?, trusts_streams: false };
+    if !(search.give_up_parts(repair).await? || has_gap || search.try_window(repair).await?) {
+        println!("nothing that is needed has been deleted or damaged");
     }
     Ok(())
 }
 
-/// The offset from which each stream is still needed, and a gap as of now that lacks only its offsets.
-async fn needed_offsets(store: &Store) -> Result<(Vec<Offset>, Gap), StoreError> {
-    let Some(latest) = store.latest_plan().await? else { return Ok(Default::default()) };
-    let mut window = latest.finished_below;
-    while window <= latest.window && is_finished(store, window).await? {
-        window = window.next();
-    }
-    let oldest = store.existing_plan(window.min(latest.window)).await?;
-    let furthest = latest.streams.iter().map(|stream| stream.totals.positions).max();
-    let gap = Gap {
-        resume_at: Vec::new(),
-        window,
-        time: latest.time,
-        position: Position(furthest.unwrap_or(0)),
-    };
-    Ok((oldest.streams.iter().map(|stream| stream.needed_from.offset).collect(), gap))
+/// Each of its searches returns whether it has found anything to give up.
+struct Search {
+    args: Args,
+    store: Store,
+    manifest: Manifest,
 }
 
-async fn is_finished(store: &Store, window: WindowId) -> Result<bool, StoreError> {
-    for shard in store.existing_plan(window).await?.shards() {
-        if !store.has_part(window, shard).await? {
-            return Ok(false);
+impl Search {
+    async fn give_up_records(&self, address: &Address) -> Result<bool> {
+        let client = self.args.streams.config.client(address)?;
+        let unreadable = || format!("cannot read {address}");
+        let id = client.describe().await.with_context(unreadable)?.id;
+        if self.manifest.topic.as_ref().is_none_or(|topic| topic.id != id) {
+            bail!("topic {} was replaced, which is no gap; start a new store", address.topic);
+        }
+        let oldest = client.offsets(Edge::Start).await.with_context(unreadable)?;
+        let deleted = (0..).map(StreamId).zip(oldest.into_iter().map(|oldest| 0..oldest));
+        self.give_up_ranges(deleted.collect(), |partition, Range { start, end }| {
+            format!("partition {} has lost offsets {start} to {}", partition.0, end - 1)
+        })
+        .await
+    }
+
+    async fn give_up_segments(&self, origin: LogOrigin) -> Result<bool> {
+        let (source, store) = (self.args.streams.source.as_ref(), &self.args.store.location);
+        ensure!(
+            source.is_some() || origin.is_with_store,
+            "the store's log of requests is kept elsewhere; give its folder or bucket as --streams"
+        );
+        let location = log_location(source, store)?;
+        if location.open()?.is_none() {
+            println!("{location} is gone; if it is only not mounted, mount it and give nothing up");
+            // An empty folder is no more of a log than a missing one, and can be searched.
+            location.create()?;
+        }
+        let log = Log::open(&location)?;
+        match log.id().await {
+            Ok(Some(id)) if id != origin.id => bail!("{location} is the log of another store"),
+            Ok(_) | Err(StoreError::Damaged { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let latest = self.store.latest_plan().await?;
+        let reached = latest.iter().flat_map(|plan| &plan.streams);
+        let reached = Vec::from_iter(reached.map(|stream| stream.indexed.end().offset));
+        let damage = log.find_damage(&reached).await?;
+        let missing = (0..).map(StreamId).zip(&damage).flat_map(|(slot, damage)| {
+            let ranges = std::iter::once(0..damage.floor).chain(damage.lost.iter().cloned());
+            ranges.map(move |range| (slot, range))
+        });
+        let describe = |slot: StreamId, Range { start, end }| {
+            let segments = match end - 1 {
+                _ if damage[slot.index()].is_wiped => format!("all segments from {start} on"),
+                last if last == start => format!("segment {start}"),
+                last => format!("segments {start} to {last}"),
+            };
+            format!("{} has lost {segments}", self.manifest.stream_name(slot))
+        };
+        let has_gap = self.give_up_ranges(missing.collect(), describe).await?;
+        if !self.args.dry_run {
+            log.mend(origin.id, &damage).await?;
+        }
+        Ok(has_gap)
+    }
+
+    async fn give_up_ranges(
+        &self,
+        missing: Vec<(StreamId, Range<Offset>)>,
+        describe: impl Fn(StreamId, Range<Offset>) -> String,
+    ) -> Result<bool> {
+        let proposed = self.store.propose_gap(&self.manifest, missing).await?;
+        let Some(ProposedGap { gap, needed }) = proposed else { return Ok(false) };
+        needed.into_iter().for_each(|(stream, range)| println!("{}", describe(stream, range)));
+        println!(
+            "this gives up the spans in there and in the blocks around them, and the traces whose \
+             first error is among those, unless they are output already"
+        );
+        if self.is_confirmed()? {
+            self.store.accept_gap(&gap).await?;
+            println!(
+                "accepted: the cluster can go on, and marks traces near the gap as possibly incomplete"
+            );
+        }
+        Ok(true)
+    }
+
+    async fn give_up_parts(&self, repair: Repair<'_>) -> Result<bool> {
+        let (report, mut lost) = (repair.run().await?, Vec::new());
+        report.rebuilt.iter().for_each(|part| println!("rebuilt {part}"));
+        for (part, reason) in report.not_rebuilt {
+            ensure!(reason.is_lasting(), "cannot tell whether {part} can be rebuilt: {reason}");
+            let plan = self.store.existing_plan(part.window).await?;
+            let shard = Shard::new(part.shard, plan.shards).expect("the plan has this shard");
+            match reason {
+                // Its text recommends this very command.
+                RebuildError::InputIsGone(_) => {
+                    println!("{part} cannot be rebuilt: the streams no longer have its spans");
+                }
+                _ => println!("{part} cannot be rebuilt: {reason}"),
+            }
+            lost.push((plan, shard));
+        }
+        self.replace_parts(lost).await
+    }
+
+    async fn try_window(&self, repair: Repair<'_>) -> Result<bool> {
+        let window = self.store.first_unfinished().await?;
+        let Some(plan) = self.store.plan(window).await? else { return Ok(false) };
+        match timeout(WINDOW_TIMEOUT, repair.finish_window(&plan)).await {
+            Ok(Ok(())) => Ok(false),
+            // A running cluster has finished the window, and may have deleted what it read.
+            _ if self.store.first_unfinished().await? > window => Ok(false),
+            Ok(Err(reason)) if reason.is_lasting() => {
+                println!("window {window} cannot be made: {reason}");
+                self.give_up_window(window).await.map(|()| true)
+            }
+            Ok(Err(reason)) => bail!("cannot tell whether window {window} can be made: {reason}"),
+            Err(_) => bail!(
+                "window {window} was not made within {WINDOW_TIMEOUT:?}; to give it up, add --window {window}"
+            ),
         }
     }
-    Ok(true)
+
+    async fn give_up_window(&self, window: WindowId) -> Result<()> {
+        let (plan, mut lacking) = (self.store.plan(window).await?, Vec::new());
+        if let Some(plan) = plan {
+            for shard in plan.shards() {
+                if !self.store.has_part(window, shard).await? {
+                    lacking.push((plan.clone(), shard));
+                }
+            }
+        }
+        ensure!(self.replace_parts(lacking).await?, "window {window} is waiting for no part");
+        Ok(())
+    }
+
+    async fn replace_parts(&self, parts: Vec<(StoredPlan, Shard)>) -> Result<bool> {
+        let id = |plan: &StoredPlan, shard: Shard| PartId { window: plan.window, shard: shard.index() };
+        for (plan, shard) in &parts {
+            let placeholder = self.store.placeholder_for(plan, *shard).await?;
+            println!("giving up {} loses {}", id(plan, *shard), describe_loss(&placeholder));
+        }
+        if !parts.is_empty() && self.is_confirmed()? {
+            // A placeholder may keep a large page, so they are not all held in memory.
+            for (plan, shard) in &parts {
+                let placeholder = self.store.placeholder_for(plan, *shard).await?;
+                if !self.store.give_up(plan, placeholder).await? {
+                    println!("{} was written meanwhile, and is kept", id(plan, *shard));
+                }
+            }
+            println!("accepted: the cluster can go on, and readers pass the place with a warning");
+        }
+        Ok(!parts.is_empty())
+    }
+
+    /// Whether to give up what was just described. It fails if the operator declines.
+    fn is_confirmed(&self) -> Result<bool> {
+        if !self.args.dry_run && !self.args.yes && io::stdin().is_terminal() {
+            eprint!("Give that up for good? [y/N] ");
+            let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+            ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "it was not given up");
+        }
+        Ok(!self.args.dry_run)
+    }
+}
+
+/// What is lost with a part, in numbers if a plan has recorded them.
+fn describe_loss(Placeholder { loss, summary, .. }: &Placeholder) -> String {
+    let Some(summary) = summary.filter(|_| !loss.is_empty()) else { return loss.to_string() };
+    let counts = [
+        (loss.traces, summary.output.traces, "trace"),
+        (loss.traces, summary.output.late_records, "late record"),
+        (loss.held_traces, summary.carried.held, "held trace"),
+    ];
+    let lost = counts.into_iter().filter(|&(is_lost, count, _)| is_lost && count > 0);
+    Vec::from_iter(lost.map(|(_, count, unit)| several(count, unit))).join(" and ")
 }

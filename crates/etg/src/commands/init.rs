@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::MEMORY_BYTES_MIN;
-use etg_core::{Format, Rule, Settings, StreamId};
+use etg_core::{Cursor, Format, Rule, Settings, StreamId};
 use etg_kafka::Edge;
 use etg_log::Log;
 use etg_source::{Change, SourceError, check_cursor};
@@ -262,12 +262,13 @@ async fn check_streams(
     let Some(plan) = store.latest_plan().await? else { return Ok(()) };
     let gaps = store.gaps(manifest).await?;
     let cursors = (0..).map(StreamId).zip(plan.streams.iter().map(|stream| stream.indexed));
-    for (id, cursor) in cursors.filter(|&(id, cursor)| cursor.offset >= gaps.resume_at(id)) {
+    let is_given_up = |id, cursor: Cursor| gaps.skip(id, cursor.offset) > cursor.offset;
+    for (id, cursor) in cursors.filter(|&(id, cursor)| !is_given_up(id, cursor)) {
         let name = manifest.stream_name(id);
         match check_cursor(source, id, cursor).await {
             // A running cluster has gone on since that plan, and has deleted what lay at its cursor.
             Ok(()) | Err(SourceError::Changed(Change::Trimmed(_))) => {}
-            Err(SourceError::Changed(change)) => bail!("stream {name} {}", change.with_remedy()),
+            Err(SourceError::Changed(change)) => bail!("stream {name} {}", change.with_remedy(manifest.log.is_some())),
             Err(error) => bail!("cannot read stream {name}: {error}"),
         }
     }

@@ -67,7 +67,7 @@ pub enum Command {
     Repair(repair::Args),
     /// Say how much of each stream is no longer needed
     Positions(positions::Args),
-    /// Go on without records that Kafka has deleted too early
+    /// Give up records, segments, parts or a window that hold everything up
     AcceptGap(accept_gap::Args),
     /// Write streams of made-up traffic
     Generate(etg_traffic::Args),

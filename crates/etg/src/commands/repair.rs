@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits, Repair, RepairReport};
+use etg_status::words::several;
+use etg_store::{Location, Manifest, Store};
 
 use crate::flags::{EndFlags, StoreFlag, StreamsFlags};
 use crate::log;
@@ -21,25 +23,40 @@ pub struct Args {
     trust_streams: bool,
 }
 
-/// Safe beside a running cluster: it is one more assembler, with a collector of its own.
 pub async fn run(args: Args) -> Result<()> {
     let (store, manifest) = args.store.open().await?;
-    store.prove_conditional_write(fastrand::u64(..)).await?;
-    let (location, end) = (&args.store.location, EndFlags::default());
-    let source = args.streams.open(location, &manifest, &end, MEMORY_BYTES_PER_ROLE).await?;
-    let limits = CollectorLimits::for_store(MEMORY_BYTES_PER_ROLE, &manifest);
-    let collector = Arc::new(Collector::new(source, manifest.input, limits, 0));
-    let limits = AssemblerLimits::within(MEMORY_BYTES_PER_ROLE);
-    let assembler = Assembler::new(store, manifest, vec![(collector, None)], limits);
-    let report = Repair { assembler: &assembler, trusts_streams: args.trust_streams }.run().await?;
-
-    let RepairReport { checked, rebuilt, mut not_rebuilt, leftovers_deleted } = report;
+    let assembler = &assembler(&args.streams, &args.store.location, &store, &manifest).await?;
+    let RepairReport { checked, rebuilt, not_rebuilt, leftovers_deleted } =
+        Repair { assembler, trusts_streams: args.trust_streams }.run().await?;
     rebuilt.iter().for_each(|part| println!("rebuilt {part}"));
     let rebuilt = rebuilt.len();
     println!("{checked} parts checked, {rebuilt} rebuilt, {leftovers_deleted} leftovers deleted");
-    let Some((last, reason)) = not_rebuilt.pop() else { return Ok(()) };
-    for (part, reason) in not_rebuilt {
+    for (part, reason) in &not_rebuilt {
         log::fatal(&format!("error: cannot rebuild {part}: {reason}"));
     }
-    bail!("cannot rebuild {last}: {reason}")
+    match not_rebuilt.iter().filter(|(_, reason)| reason.is_lasting()).count() as u64 {
+        0 if not_rebuilt.is_empty() => Ok(()),
+        0 => bail!("try again once the streams and the store can be read"),
+        lost => bail!(
+            "{} cannot be rebuilt from the streams as they are; `etg accept-gap` gives up what is \
+             lost, so that readers and the cluster go on",
+            several(lost, "part")
+        ),
+    }
+}
+
+/// One more assembler for the store at `location`, with a collector of its own.
+pub async fn assembler(
+    streams: &StreamsFlags,
+    location: &Location,
+    store: &Store,
+    manifest: &Manifest,
+) -> Result<Assembler> {
+    store.prove_conditional_write(fastrand::u64(..)).await?;
+    let end = EndFlags::default();
+    let source = streams.open(location, manifest, &end, MEMORY_BYTES_PER_ROLE).await?;
+    let limits = CollectorLimits::for_store(MEMORY_BYTES_PER_ROLE, manifest);
+    let collector = Arc::new(Collector::new(source, manifest.input, limits, 0));
+    let limits = AssemblerLimits::within(MEMORY_BYTES_PER_ROLE);
+    Ok(Assembler::new(store.clone(), manifest.clone(), vec![(collector, None)], limits))
 }

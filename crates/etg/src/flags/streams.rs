@@ -71,6 +71,13 @@ pub async fn open_log(
         "the store's log of requests is kept elsewhere; give its folder or bucket as --streams"
     );
     let location = log_location(streams, store)?;
+    let is_gone = || {
+        format!(
+            "there is no log of requests in {location}; mount it or give its place as --streams, or \
+             run `etg accept-gap` if it is gone for good"
+        )
+    };
+    ensure!(location.open()?.is_some(), is_gone());
     let log = Log::open(&location)?;
     let deadline = Instant::now() + LOG_WAIT_MAX;
     let id = loop {
@@ -85,7 +92,7 @@ pub async fn open_log(
         }
     };
     ensure!(
-        id == Some(origin.id),
+        id.with_context(is_gone)? == origin.id,
         "{location} is not the log of requests that the store was made from; give that, or start a new store"
     );
     Ok(log)

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etg_core::planner::Progress;
-use etg_core::{Gap, Position, StreamId, WindowId};
-use etg_store::{Store, StoreError};
+use etg_core::StreamId;
+use etg_store::{ProposedGap, Store, StoreError};
 use tokio::time::sleep;
 
 use super::process::Role;
@@ -82,37 +82,13 @@ fn note_progress(sim: &Sim, progress: &Progress) {
 /// Does what `etg accept-gap` does.
 async fn accept_gap(sim: &Sim) -> Result<(), StoreError> {
     let store = Store::new(Arc::new(sim.objects.clone()));
-    let (accepted, mut gap, mut needed) =
-        (store.gaps(&sim.manifest()).await?, Gap::default(), Vec::new());
-    if let Some(latest) = store.latest_plan().await? {
-        gap.window = latest.finished_below;
-        while gap.window <= latest.window && is_finished(&store, gap.window).await? {
-            gap.window = gap.window.next();
-        }
-        let oldest = store.existing_plan(gap.window.min(latest.window)).await?;
-        needed.extend(oldest.streams.iter().map(|stream| stream.needed_from.offset));
-        let position = latest.streams.iter().map(|stream| Position(stream.totals.positions)).max();
-        (gap.time, gap.position) = (latest.time, position.unwrap_or_default());
-    }
     let log_starts = sim.state().log_starts[..sim.scenario.world.streams_at(sim.now())].to_vec();
-    for (stream, log_start) in (0..).map(StreamId).zip(log_starts) {
-        let needed =
-            needed.get(stream.index()).copied().unwrap_or(0).max(accepted.resume_at(stream));
-        gap.resume_at.push(if needed < log_start { log_start } else { 0 });
-    }
-    if gap.resume_at.iter().any(|&offset| offset > 0) {
+    let deleted = (0..).map(StreamId).zip(log_starts.into_iter().map(|start| 0..start));
+    if let Some(ProposedGap { gap, .. }) = store.propose_gap(&sim.manifest(), deleted).await? {
         tracing::info!("the operator accepts {gap:?}");
         store.accept_gap(&gap).await?;
         let now = sim.now();
         sim.state().record.gaps_accepted.push(now);
     }
     Ok(())
-}
-
-async fn is_finished(store: &Store, window: WindowId) -> Result<bool, StoreError> {
-    let mut is_finished = true;
-    for shard in store.existing_plan(window).await?.shards() {
-        is_finished &= store.has_part(window, shard).await?;
-    }
-    Ok(is_finished)
 }

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits, Node};
-use etg_core::WindowId;
+use etg_core::{Gaps, WindowId};
 use etg_store::{PartStatus, Store};
 use tokio::time::sleep;
 
@@ -29,28 +29,23 @@ pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
     let (store, manifest) = (Store::new(Arc::new(sim.archive.fork())), sim.manifest());
     let gaps = Store::new(Arc::new(sim.objects.clone())).gaps(&manifest).await;
     let gaps = gaps.expect("memory does not fail").0;
-    if sim.scenario.layout.retains() {
-        // The operator writes to the real store alone, and not to its archive.
-        for gap in &gaps {
-            store.accept_gap(gap).await.expect("memory does not fail");
-        }
-    }
     let source = nodes::source(sim, Host::Collector(0), Arc::default());
     let limits = CollectorLimits::within(BUDGET_BYTES as _);
     let collector: Arc<dyn Node> = Arc::new(Collector::new(source, manifest.input, limits, 0));
     let limits = opposite_of(sim.scenario.layout.assemblers[0]);
     let assembler = Assembler::new(store.clone(), manifest, vec![(collector, None)], limits);
 
-    // The parts from before a gap had spans that are now given up.
-    let mut window = gaps.last().map_or(WindowId(0), |gap| gap.window.next());
-    let mut differing = Vec::new();
+    let (mut window, mut differing) = (WindowId(0), Vec::new());
     while let Ok(Some(plan)) = store.plan(window).await {
         for shard in plan.shards() {
-            let stored = store.part_status(window, shard).await;
-            let plan = store.existing_plan(window).await.expect("it was just read");
-            match (assembler.prepare(plan, shard).await.map(|part| part.digest()), stored) {
-                (Ok(digest), Ok(PartStatus::Written(stored))) if digest == stored.digest => {}
-                (made, _) => differing.push(format!("{window}-{}: {made:?}", shard.index())),
+            let Ok(PartStatus::Written(stored)) = store.part_status(window, shard).await else {
+                differing.push(format!("{window}-{} is not there", shard.index()));
+                continue;
+            };
+            let known = Gaps(gaps[..stored.gaps as usize].to_vec());
+            let made = assembler.prepare(plan.clone(), shard, &known).await.map(|it| it.digest());
+            if made != Ok(stored.digest) {
+                differing.push(format!("{window}-{}: {made:?}", shard.index()));
             }
         }
         window = window.next();

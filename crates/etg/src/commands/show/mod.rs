@@ -32,6 +32,7 @@ const EXIT_NOT_THERE: u8 = 4;
 const SENTENCE_CHARS_MAX: usize = 2_000;
 
 pub async fn run(args: Args) -> Result<ExitCode> {
+    crate::log::start("show".into());
     let (store, manifest) = args.cluster.store.open().await?;
     let ids = spellings(args.id, manifest.input);
     // The progress is read before the search, so that a trace which the search does not find was

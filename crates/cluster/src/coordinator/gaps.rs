@@ -1,0 +1,41 @@
+//! Keeps indexing out of the gaps in the middle of a stream, so that the planner need not know of them.
+//!
+//! To the planner, a gap is a block without records. The block before it ends where the gap starts.
+
+use etg_core::planner::{IndexOutcome, IndexRequest, Stop};
+use etg_core::{Block, Cursor, Gaps, IndexedBlock, Interval, StreamEnd};
+
+/// The answer to `request`, if its interval starts in a gap.
+pub fn pass(gaps: &Gaps, request: &IndexRequest) -> Option<IndexOutcome> {
+    let Interval { stream, from, until } = request.interval;
+    let after = gaps.skip(stream, from.offset);
+    // Only a collector can end a stream, so it is asked even if nothing is left before the end.
+    let (end, stop) = match after <= until.offset {
+        _ if after == from.offset => return None,
+        true => (Cursor::at(after), Stop::Full),
+        false => (Cursor::at(until.offset), Stop::IntervalEnd),
+    };
+    let block = Block { stream, start: from, end, counts: Default::default(), digest: 0 };
+    let (errors, malformed, indexed_by) = Default::default();
+    Some(IndexOutcome::Block(IndexedBlock { block, errors, malformed, indexed_by }, stop))
+}
+
+/// `request` up to the first gap in its interval.
+pub fn shorten(gaps: &Gaps, mut request: IndexRequest) -> IndexRequest {
+    let Interval { stream, from, until } = request.interval;
+    let starts = gaps.of(stream).map(|lost| lost.start);
+    if let Some(start) = starts.filter(|start| (from.offset..until.offset).contains(start)).min() {
+        request.interval.until = StreamEnd::at(start);
+    }
+    request
+}
+
+/// The answer to `request`, given the `outcome` of what [`shorten`] has made of it.
+pub fn lengthen(gaps: &Gaps, request: &IndexRequest, outcome: IndexOutcome) -> IndexOutcome {
+    match outcome {
+        IndexOutcome::Block(block, Stop::IntervalEnd) if shorten(gaps, *request) != *request => {
+            IndexOutcome::Block(block, Stop::Full)
+        }
+        outcome => outcome,
+    }
+}

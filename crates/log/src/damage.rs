@@ -1,0 +1,143 @@
+//! Finds the segments that are damaged or missing, and makes the log usable without them.
+//!
+//! The store records which segments an operator has given up, and readers leave those out. The log
+//! itself needs little. A segment's header has the running total of bytes, from which the next segment
+//! and the floor go on, so the last of each run of lost segments is replaced by a header alone. A run at
+//! the start of a slot is passed by raising the floor.
+//!
+//! A slot that has lost all its segments no longer shows where it ended, and a receiver may still be
+//! writing there. Its floor is therefore raised beyond any number that it can have reached. By the
+//! log's fifth invariant, that receiver then finds itself below the floor, and joins the slot anew.
+
+use std::ops::Range;
+
+use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
+use etg_source::{More, Reader, SourceError};
+use etg_store::StoreError;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::floors::{Floors, Mark};
+use crate::log::Log;
+use crate::reader::{FETCH_BYTES_MAX, SlotReader};
+use crate::segment;
+
+/// No slot gets this far ahead of the plans: that takes two months of the fastest writing.
+const LEAP_SEGMENTS: u64 = 1_000_000_000;
+/// How many segments are checked at once.
+const CHECKS_AT_ONCE: usize = 8;
+const CHECK_BUFFER_BYTES: usize = 64 << 10;
+
+/// What is wrong with one slot.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SlotDamage {
+    /// All segments below this number were deleted on purpose.
+    pub floor: Offset,
+    /// The runs of segments that are damaged or missing, in order.
+    pub lost: Vec<Range<Offset>>,
+    /// The slot has no segment left, so the end of its one run is a guess that errs on the high side.
+    pub is_wiped: bool,
+}
+
+impl Log {
+    /// Reads every segment, and returns the damage of each slot. `reached` has for some slots a
+    /// number that they are known to have reached. It is safe beside receivers and a leader.
+    pub async fn find_damage(&self, reached: &[Offset]) -> Result<Vec<SlotDamage>, StoreError> {
+        let slots = Floors::read_if_any(&self.objects).await?.slot_count();
+        let mut damage = Vec::new();
+        for slot in 0..slots.max(reached.len() as u32).max(1) {
+            let reached = reached.get(slot as usize).copied().unwrap_or(0);
+            damage.push(self.damage_of(slot, reached).await?);
+        }
+        Ok(damage)
+    }
+
+    async fn damage_of(&self, slot: u32, reached: Offset) -> Result<SlotDamage, StoreError> {
+        let floors = Floors::read_if_any(&self.objects).await?;
+        let start = floors.of(slot).segment.saturating_sub(1);
+        let listed = self.segments_from(slot, start).await?;
+        let reached = reached.max(floors.of(slot).segment);
+        let Some(&newest) = listed.last() else {
+            let is_wiped = reached > 0 || slot >= floors.slot_count();
+            let lost = Vec::from_iter(is_wiped.then_some(start..reached + LEAP_SEGMENTS));
+            return Ok(SlotDamage { floor: floors.of(slot).segment, lost, is_wiped });
+        };
+        let check = async |segment| Ok((segment, self.is_readable(slot, segment).await?));
+        let checks = stream::iter(listed).map(check).buffered(CHECKS_AT_ONCE);
+        let checked: Result<Vec<_>, StoreError> = checks.try_collect().await;
+        let readable = checked?.into_iter().filter_map(|(it, is_so)| is_so.then_some(it));
+        let (mut lost, mut next) = (Vec::new(), start);
+        for segment in readable.chain([reached.max(newest + 1)]) {
+            // A listing may leave out a segment that was created while it ran.
+            while next < segment && self.is_readable(slot, next).await? {
+                next += 1;
+            }
+            lost.extend(Some(next..segment).filter(|run| !run.is_empty()));
+            next = segment + 1;
+        }
+        // Segments that the leader has deleted meanwhile are not lost.
+        let floor = Floors::read_if_any(&self.objects).await?.of(slot).segment;
+        lost.retain(|run| run.end >= floor);
+        Ok(SlotDamage { floor, lost, is_wiped: false })
+    }
+
+    async fn is_readable(&self, slot: u32, segment: Offset) -> Result<bool, StoreError> {
+        if !self.objects.exists(&segment::name(slot, segment)).await? {
+            return Ok(false);
+        }
+        let (from, until) = (Cursor::at(segment), StreamEnd::at(segment + 1));
+        let read_all = async {
+            let interval = Interval { stream: StreamId(slot), from, until };
+            let mut reader = SlotReader::open(self, interval, FETCH_BYTES_MAX).await?;
+            let mut buffer = vec![0; CHECK_BUFFER_BYTES];
+            while reader.read(&mut buffer, FETCH_BYTES_MAX).await?.more != More::None {}
+            Ok(())
+        };
+        match read_all.await {
+            Err(SourceError::Unavailable(reason)) => Err(StoreError::Unavailable(reason)),
+            read => Ok(read.is_ok()),
+        }
+    }
+
+    /// Lets receivers and the leader go on in spite of `damage`, and gives the log the ID `id` if it has
+    /// lost its own. The store must have recorded the gap by now. After a failure, start again from
+    /// [`Self::find_damage`].
+    pub async fn mend(&self, id: u64, damage: &[SlotDamage]) -> Result<(), StoreError> {
+        for (slot, SlotDamage { floor, lost, .. }) in (0..).zip(damage) {
+            let mut floor = Mark { segment: *floor, ..Mark::default() };
+            for run in lost {
+                let total_bytes = self.close_run(slot, run).await?;
+                if run.start <= floor.segment {
+                    floor = Mark { segment: run.end, total_bytes };
+                }
+            }
+            let floors = Floors::read_if_any(&self.objects).await?;
+            if slot >= floors.slot_count() || floor.segment > floors.of(slot).segment {
+                Floors::record(&self.objects, slot, floor).await?;
+            }
+        }
+        // This comes last, as nodes take a log without an ID to be away.
+        self.record_id(id).await
+    }
+
+    /// Makes sure that the last segment of `run` has a header, and returns the total of bytes in it.
+    async fn close_run(&self, slot: u32, run: &Range<Offset>) -> Result<u64, StoreError> {
+        let total_before = async |segment: Offset| match segment.checked_sub(1) {
+            Some(it) if self.objects.exists(&segment::name(slot, it)).await? => {
+                match self.mark(slot, segment).await {
+                    Err(StoreError::Damaged { .. }) => Ok(None),
+                    mark => Ok(mark?.map(|mark| mark.total_bytes)),
+                }
+            }
+            _ => Ok::<_, StoreError>(None),
+        };
+        if let Some(total_bytes) = total_before(run.end).await? {
+            return Ok(total_bytes);
+        }
+        // What the run held is unknown, so the log may seem larger than it is until the floor has passed.
+        let floor = Floors::read_if_any(&self.objects).await?.of(slot);
+        let total_bytes = total_before(run.start).await?.unwrap_or(floor.total_bytes);
+        let name = segment::name(slot, run.end - 1);
+        self.objects.replace(&name, segment::placeholder(total_bytes)).await?;
+        Ok(total_bytes)
+    }
+}
