@@ -1,6 +1,8 @@
 //! The [`Log`] handle: creating a log, finding where its slots end, and deleting old segments.
 
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use etg_core::Offset;
@@ -16,6 +18,8 @@ use crate::segment::{self, HEADER_BYTES_MAX, Header};
 #[derive(Clone, Debug)]
 pub struct Log {
     pub(crate) objects: Objects,
+    /// Whether the traces that come of its requests are written to the same disk.
+    pub(crate) shares_disk: bool,
 }
 
 impl Log {
@@ -27,13 +31,23 @@ impl Log {
             Location::Folder(root) => Some(root.clone()),
             Location::Bucket { .. } => None,
         };
-        Ok(Self { objects: Objects { store, folder } })
+        Ok(Self { objects: Objects { store, folder }, shares_disk: false })
     }
 
     /// A log on `store`, whose writes must be durable once they are visible, and whose listings must be
     /// in ascending order.
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { objects: Objects { store, folder: None } }
+        Self { objects: Objects { store, folder: None }, shares_disk: false }
+    }
+
+    /// Tells the log where its store is. If that is on the same disk, appenders leave room for the traces.
+    pub fn for_store(self, store: &Location) -> Self {
+        let device = |path: &PathBuf| path.metadata().ok().map(|found| found.dev());
+        let shares_disk = match (&self.objects.folder, store) {
+            (Some(log), Location::Folder(store)) => device(log) == device(store),
+            _ => false,
+        };
+        Self { shares_disk, ..self }
     }
 
     /// Whether each request costs money, as in a bucket.

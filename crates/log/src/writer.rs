@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_store::StoreError;
+use etg_store::{Disk, StoreError};
 use futures::future::try_join_all;
 use object_store::PutPayload;
 use tokio::time::{Instant, sleep};
@@ -19,12 +19,18 @@ const ATTEMPT_INTERVAL: Duration = Duration::from_millis(50);
 const FULL_INTERVAL: Duration = Duration::from_secs(1);
 /// Between two measurements of the log's size, all writers together add at most its limit divided by this.
 const MEASUREMENTS_PER_LIMIT: u64 = 16;
+/// With less free space than this, the store on the same disk is about to refuse plans.
+const PLANS_BYTES_MIN: u64 = 2 * Disk::LAST_BYTES;
+/// The directory of the objects that [`Writer::probe`] writes and deletes, and their largest size.
+const PROBES: &str = "probes";
+const PROBE_BYTES_MAX: u64 = 256 << 10;
 
 /// Why a request was not acknowledged. In each case the client should send it again later.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AppendError {
-    /// The log has reached its size limit. The request was not stored.
-    #[error("the log has reached its size limit")]
+    /// The log has reached its size limit or its share of the disk, and will shrink as the lookback
+    /// passes. The request was not stored.
+    #[error("the log has reached its size limit, or has taken its share of the disk")]
     Full,
     /// The log could not be written. The request may have been stored nevertheless.
     #[error("the log cannot be written: {0}")]
@@ -65,6 +71,8 @@ pub struct Writer {
     measured_at: Option<Instant>,
     /// What this writer has added since then.
     unmeasured_bytes: u64,
+    /// The size of the last segment that it tried to write.
+    last_bytes: u64,
 }
 
 impl Writer {
@@ -79,12 +87,14 @@ impl Writer {
             ends: Vec::new(),
             measured_at: None,
             unmeasured_bytes: 0,
+            last_bytes: 0,
         }
     }
 
     /// Stores `requests` as one segment, and returns once that is durable and certain to be read.
     pub async fn write(&mut self, requests: &[Request]) -> Result<(), AppendError> {
         let bytes = segment::size(requests);
+        self.last_bytes = bytes;
         self.check_room(bytes).await?;
         loop {
             let at = match self.next {
@@ -131,6 +141,18 @@ impl Writer {
         }
     }
 
+    /// Finds out whether the last write would succeed now, without adding to the log.
+    pub async fn probe(&mut self) -> Result<(), AppendError> {
+        self.check_room(self.last_bytes).await?;
+        let (objects, name) = (&self.log.objects, format!("{:03}", self.slot));
+        objects.check_present().await?;
+        let content = vec![0; self.last_bytes.min(PROBE_BYTES_MAX) as usize];
+        // What an earlier probe has left behind would keep this one from writing anything.
+        objects.delete(PROBES, vec![name.clone()]).await?;
+        objects.create(&format!("{PROBES}/{name}").into(), content.into()).await?;
+        Ok(objects.delete(PROBES, vec![name]).await?)
+    }
+
     /// Fails if the segment after `at` was written below a bare mount point, whose volume is back by now.
     async fn check_not_astray(&self, at: Mark) -> Result<(), StoreError> {
         let (objects, name) = (&self.log.objects, segment::name(self.slot, at.segment));
@@ -159,7 +181,7 @@ impl Writer {
     /// write, the segment is durable.
     async fn create(&self, at: Mark, content: PutPayload) -> Result<WriteId, StoreError> {
         let (objects, name) = (&self.log.objects, segment::name(self.slot, at.segment));
-        objects.check_present()?;
+        objects.check_present().await?;
         let mut failure = StoreError::Unavailable(format!("writes of {name} collided"));
         for attempt in 0..ATTEMPTS_MAX {
             if attempt > 0 {
@@ -185,25 +207,53 @@ impl Writer {
         self.log.objects.folder.is_some() && self.unmeasured_bytes == 0
     }
 
-    /// Fails if `bytes` more would take the log beyond its limit. An empty log takes any segment, so
-    /// that a limit below the size of a request cannot refuse it for ever.
+    /// Fails if `bytes` more would take the log beyond its limit, or leave too little of its disk.
     async fn check_room(&mut self, bytes: u64) -> Result<(), AppendError> {
-        let has_room = |writer: &Self| {
-            let size = writer.size();
-            size == 0 || size.saturating_add(bytes) <= writer.log_bytes_max
+        let disk = match &self.log.objects.folder {
+            Some(folder) => Disk::measure(folder).await.map_err(StoreError::from)?,
+            None => None,
         };
         let slots = u64::from(self.floors.slot_count().max(1));
         let is_due = match self.measured_at {
             None => true,
-            Some(at) if !has_room(self) => {
+            Some(at) if self.room_for(bytes, disk).is_err() => {
                 self.unmeasured_bytes > 0 || at.elapsed() >= FULL_INTERVAL
             }
-            Some(_) => self.unmeasured_bytes >= self.log_bytes_max / MEASUREMENTS_PER_LIMIT / slots,
+            Some(_) => {
+                let limit = disk.map_or(u64::MAX, |disk| disk.free_bytes).min(self.log_bytes_max);
+                self.unmeasured_bytes >= limit / MEASUREMENTS_PER_LIMIT / slots
+            }
         };
         if is_due {
             self.measure().await?;
         }
-        if has_room(self) { Ok(()) } else { Err(AppendError::Full) }
+        self.room_for(bytes, disk)
+    }
+
+    /// An empty log takes any segment, so that a limit below the size of a request cannot refuse it for
+    /// ever. [`Disk`] explains how much of the disk is left free.
+    ///
+    /// A lack of space counts as [`AppendError::Full`] only if trimming would cure it, and the plans that
+    /// lead to trimming can still be written. Otherwise the lookback would be used up for nothing.
+    fn room_for(&self, bytes: u64, disk: Option<Disk>) -> Result<(), AppendError> {
+        let size = self.size();
+        if let Some(disk) = disk {
+            let for_traces = |log_bytes| if self.log.shares_disk { log_bytes } else { 0 };
+            let needed = |size: u64| disk.reserve_bytes() + bytes + for_traces(size + bytes);
+            let can_plan = !self.log.shares_disk || disk.free_bytes >= PLANS_BYTES_MIN;
+            if !can_plan || disk.free_bytes.saturating_add(size) < needed(0) {
+                return Err(AppendError::Unavailable(format!(
+                    "its disk is full, with less than {} MB free; free some space, or limit the \
+                     traces with --retain-size",
+                    needed(0).div_ceil(1_000_000)
+                )));
+            }
+            if disk.free_bytes < needed(size) {
+                return Err(AppendError::Full);
+            }
+        }
+        let has_room = size == 0 || size.saturating_add(bytes) <= self.log_bytes_max;
+        if has_room { Ok(()) } else { Err(AppendError::Full) }
     }
 
     /// The size of all segments from the floors on, as far as this writer knows.

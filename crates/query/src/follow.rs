@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use etg_core::{LogicalTime, WindowId};
-use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, Traces};
+use etg_store::{Checkpoint, Disk, Manifest, NextTrace, Sections, Store, StoreError, Traces};
 use etg_trace::Decoder;
 use tracing::{info, warn};
 
@@ -141,6 +141,10 @@ fn write(app: &App, source: &Source, mut writer: Writer, work: mpsc::Receiver<Wo
     for work in work {
         match work {
             Work::Add(batch) => {
+                ensure!(
+                    Disk::of(source.index.path()).is_none_or(Disk::has_room_for_index),
+                    "the disk is nearly full, and what is left is kept for the traces; free some space"
+                );
                 writer.add(&batch)?;
                 if batch.rows.iter().any(|row| row.group.is_none()) {
                     merge_late_records(&mut writer)?;

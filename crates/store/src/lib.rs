@@ -22,6 +22,7 @@
 mod bucket;
 mod checkpoint_log;
 mod cluster_info;
+mod disk;
 mod envelope;
 mod error;
 mod folder;
@@ -45,6 +46,7 @@ mod sweep;
 mod traces;
 
 pub use checkpoint_log::CheckpointLog;
+pub use disk::Disk;
 pub use error::StoreError;
 pub use gaps::ProposedGap;
 pub use give_up::Placeholder;

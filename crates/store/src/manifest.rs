@@ -58,7 +58,7 @@ impl LogOrigin {
 
 impl Manifest {
     /// The version that this program reads and writes.
-    pub const VERSION: u32 = 2;
+    pub const VERSION: u32 = 3;
 
     /// The manifest of a new store for files of lines.
     pub fn new(id: u64, streams: Vec<String>, settings: Settings) -> Self {
@@ -69,6 +69,11 @@ impl Manifest {
     /// Whether every offset of a stream is the start of a record, so that reading can begin anywhere.
     pub fn has_record_offsets(&self) -> bool {
         self.topic.is_some() || self.log.is_some()
+    }
+
+    /// Whether the store was made from a topic whose first records were skipped or already deleted.
+    pub fn begins_in_mid_stream(&self) -> bool {
+        self.topic.iter().flat_map(|topic| &topic.start_offsets).any(|&offset| offset > 0)
     }
 
     /// Whether streams may be added after the store was made.

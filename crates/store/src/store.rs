@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::envelope::Envelope;
 use crate::folder::LocalFolder;
 
-use crate::names::{MANIFEST, low_watermark_name};
-use crate::{LowWatermark, Manifest, StoreError};
+use crate::names::{LOW_WATERMARKS, MANIFEST, low_watermark_name};
+use crate::{Disk, LowWatermark, Manifest, StoreError};
 
 pub(crate) const END: &str = "end";
 pub(crate) const WINDOWS: &str = "windows";
@@ -133,6 +133,12 @@ impl Store {
     /// Whether each request costs money.
     pub fn is_billed(&self) -> bool {
         self.is_billed
+    }
+
+    /// The disk that the store is on, if it is in a folder.
+    pub async fn disk(&self) -> Result<Option<Disk>, StoreError> {
+        let Some(folder) = &self.folder else { return Ok(None) };
+        Ok(Disk::measure(folder.root()).await?)
     }
 
     /// The store's manifest, or `None` if it was never initialised.
@@ -305,6 +311,7 @@ impl Store {
     /// object exists durably afterwards.
     pub(crate) async fn create(&self, name: &Path, object: &Envelope) -> Result<bool, StoreError> {
         self.check_present()?;
+        self.check_room(name, object).await?;
         let is_ours = self.put_if_absent(name, object).await?;
         match &self.folder {
             Some(folder) if is_ours => folder.make_path_durable(name).await?,
@@ -312,6 +319,18 @@ impl Store {
         }
         self.check_present()?;
         Ok(is_ours)
+    }
+
+    /// Keeps the last of a disk for the low watermark, without which retention could free nothing.
+    async fn check_room(&self, name: &Path, object: &Envelope) -> Result<(), StoreError> {
+        let needed_bytes = object.bytes().len() as u64 + Disk::LAST_BYTES;
+        let is_short = |disk: Disk| disk.free_bytes < needed_bytes;
+        if !name.as_ref().starts_with(LOW_WATERMARKS) && self.disk().await?.is_some_and(is_short) {
+            return Err(StoreError::Unavailable(
+                "No space is left on its disk; free some, or limit the traces with --retain-size".into(),
+            ));
+        }
+        Ok(())
     }
 
     pub(crate) async fn replace(&self, name: &Path, object: &Envelope) -> Result<(), StoreError> {

@@ -62,7 +62,9 @@ pub async fn run(args: Args) -> Result<()> {
         println!("the parts can be checked only once that is given up");
         return Ok(());
     }
-    let repair = Repair { assembler: &assembler?, trusts_streams: false };
+    // Every request in a log has a checksum, so only a gap could make a part come out differently.
+    let trusts_streams = manifest.log.is_some() && !has_gap && store.gaps(manifest).await?.0.is_empty();
+    let repair = Repair { assembler: &assembler?, trusts_streams };
     if !(search.give_up_parts(repair).await? || has_gap || search.try_window(repair).await?) {
         println!("nothing that is needed has been deleted or damaged");
     }

@@ -1,6 +1,6 @@
 //! Starts the nodes, restarts those that die, and detects the end of the run.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,13 +11,14 @@ use futures::future::{join_all, select_all};
 use serde::Serialize;
 use serde_json::json;
 use tokio::signal::unix::SignalKind;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 use super::process::{Entry, Event, Process, Role};
 use crate::node::ending;
 
 const NODES_JSON: &str = "nodes.json";
+const LIST_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// No node is restarted while the store is asked. If it does not answer, the end is noticed later.
 const END_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,11 +35,13 @@ pub struct Supervisor {
     processes: Vec<Process>,
     run_dir: PathBuf,
     restarts: bool,
+    /// Whether `nodes.json` is yet to be written, because the disk was full.
+    is_list_due: bool,
 }
 
 impl Supervisor {
     pub fn new(processes: Vec<Process>, run_dir: &Path, restarts: bool) -> Self {
-        Self { processes, run_dir: run_dir.into(), restarts }
+        Self { processes, run_dir: run_dir.into(), restarts, is_list_due: false }
     }
 
     /// Runs the nodes until the work is done. `on_start` is called once they all listen.
@@ -51,6 +54,10 @@ impl Supervisor {
             let (event, index) = tokio::select! {
                 () = &mut ended => return Ok(Outcome::Done),
                 (event, index, _) = select_all(events) => (event?, index),
+                () = sleep(LIST_RETRY_INTERVAL), if self.is_list_due => {
+                    self.is_list_due = self.write_nodes_json().is_err();
+                    continue;
+                }
             };
             match event {
                 // A node also exits successfully after SIGTERM, so check the store.
@@ -89,7 +96,10 @@ impl Supervisor {
                 process.wait_until_listening().await;
             }
         }
-        self.write_nodes_json()?;
+        match self.write_nodes_json() {
+            Err(error) if is_disk_full(&error) => self.postpone_list(&error),
+            written => written?,
+        }
         let count = |role: Role| {
             let count = self.processes.iter().filter(|it| it.entry.role == role).count();
             (count > 0).then(|| several(count as u64, &role.to_string()))
@@ -106,13 +116,18 @@ impl Supervisor {
             warn!("{error:#}");
             self.processes[index].schedule_restart();
         } else if let Err(error) = self.write_nodes_json() {
-            warn!("{error:#}");
+            self.postpone_list(&error);
         }
+    }
+
+    fn postpone_list(&mut self, error: &anyhow::Error) {
+        warn!("{error:#}; the nodes run all the same");
+        self.is_list_due = true;
     }
 
     pub async fn stop_all(&mut self) {
         // Assemblers first, so that none lives to report the collectors dead.
-        join_all(self.processes.iter_mut().rev().map(Process::kill)).await;
+        join_all(self.processes.iter_mut().rev().map(Process::stop)).await;
     }
 
     fn nodes_json(&self) -> PathBuf {
@@ -139,4 +154,9 @@ impl Supervisor {
             .and_then(|()| std::fs::rename(&temporary, &path))
             .with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+fn is_disk_full(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }

@@ -1,0 +1,65 @@
+//! The free space of a local disk, and who may use how much of it.
+//!
+//! Deleting takes a write: a plan must release segments before the log is trimmed, and a low watermark
+//! must be recorded before traces are deleted. A disk that is filled to the last byte would therefore
+//! stay full. So the writers give way in turn as space runs out, those first that cause further writes.
+//!
+//! | Free space below | What happens |
+//! |---|---|
+//! | Twice the reserve | With a limit by size, retention deletes the oldest traces early |
+//! | The reserve, plus the size of the log | Receivers refuse requests |
+//! | Half the reserve | The page's index stops growing |
+//! | [`Disk::LAST_BYTES`] | Windows wait. What is left is for low watermarks and floors |
+//!
+//! The reserve is a twentieth of the disk, within 4 MB and 256 MB. It takes the plans of a whole
+//! lookback, and what several writers add between two looks at the disk. Receivers leave the size of the
+//! log on top of that, because every span in the log may yet turn out to belong to an error trace.
+
+use std::io;
+use std::path::Path;
+
+const RESERVE_DIVISOR: u64 = 20;
+const RESERVE_BYTES_MIN: u64 = 4_000_000;
+const RESERVE_BYTES_MAX: u64 = 256_000_000;
+
+/// A file system at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Disk {
+    /// What a user without privileges can still write.
+    pub free_bytes: u64,
+    /// Its size.
+    pub total_bytes: u64,
+}
+
+impl Disk {
+    /// Plans, parts and merged indexes leave this much free.
+    pub const LAST_BYTES: u64 = 256 << 10;
+
+    /// The file system that has `path`, unless it cannot be asked or states no size. This may block.
+    pub fn of(path: &Path) -> Option<Self> {
+        let found = rustix::fs::statvfs(path).ok().filter(|found| found.f_blocks > 0)?;
+        let bytes = |blocks: u64| blocks.saturating_mul(found.f_frsize);
+        Some(Self { free_bytes: bytes(found.f_bavail), total_bytes: bytes(found.f_blocks) })
+    }
+
+    /// As [`Self::of`], on a thread that may block.
+    pub async fn measure(path: &Path) -> io::Result<Option<Self>> {
+        let path = path.to_owned();
+        Ok(tokio::task::spawn_blocking(move || Self::of(&path)).await?)
+    }
+
+    /// The space that is kept free of new requests.
+    pub fn reserve_bytes(self) -> u64 {
+        (self.total_bytes / RESERVE_DIVISOR).clamp(RESERVE_BYTES_MIN, RESERVE_BYTES_MAX)
+    }
+
+    /// How much retention should free early, if it has a limit by size.
+    pub fn shortage_bytes(self) -> u64 {
+        (2 * self.reserve_bytes()).saturating_sub(self.free_bytes)
+    }
+
+    /// Whether the page's index may grow.
+    pub fn has_room_for_index(self) -> bool {
+        self.free_bytes >= self.reserve_bytes() / 2
+    }
+}
