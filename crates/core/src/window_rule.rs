@@ -67,8 +67,7 @@ impl Evidence {
     /// Whether the trace's error spans make it worth pulling its other spans.
     #[inline]
     pub fn is_candidate(self) -> bool {
-        self.intersects(Self::OWNED_ERROR | Self::ERROR_AHEAD)
-            && !self.is_late()
+        self.intersects(Self::OWNED_ERROR | Self::ERROR_AHEAD) && !self.is_late()
     }
 
     /// Whether the window outputs the trace, given the evidence of all its spans.

@@ -139,7 +139,11 @@ impl Objects {
     }
 
     /// The names in `directory` that sort after `start`, in no particular order.
-    pub async fn list_after(&self, directory: &str, start: &str) -> Result<Vec<String>, StoreError> {
+    pub async fn list_after(
+        &self,
+        directory: &str,
+        start: &str,
+    ) -> Result<Vec<String>, StoreError> {
         if self.folder.is_some() {
             let mut names = self.list(directory, "~").await?;
             names.retain(|name| name.as_str() > start);
@@ -172,7 +176,9 @@ impl Objects {
 }
 
 pub fn log_is_gone() -> StoreError {
-    StoreError::Unavailable("its log is gone, or is not mounted; if it is gone for good, run `etg accept-gap`".into())
+    StoreError::Unavailable(
+        "its log is gone, or is not mounted; if it is gone for good, run `etg accept-gap`".into(),
+    )
 }
 
 pub async fn blocking<T: Send + 'static>(

@@ -171,7 +171,8 @@ impl Writer {
         // A write into a hole would hide that acknowledged requests are lost.
         let slot = self.slot as usize;
         self.ends.resize(self.ends.len().max(slot + 1), Mark::default());
-        (_, self.ends[slot].segment) = self.log.pass_holes(self.slot, self.ends[slot].segment).await?;
+        (_, self.ends[slot].segment) =
+            self.log.pass_holes(self.slot, self.ends[slot].segment).await?;
         self.measure().await?;
         let vanished = || StoreError::Unavailable(format!("slot {} is not listed", self.slot));
         Ok(*self.next.insert(*self.ends.get(self.slot as usize).ok_or_else(vanished)?))
@@ -275,7 +276,8 @@ impl Writer {
             self.log.find_ends((0..floors.slot_count()).map(known).collect()).await?;
         let marks =
             try_join_all((0..).zip(ends).map(|(slot, end)| self.log.mark(slot, end))).await?;
-        let deleted = || StoreError::Damaged { object: "the log's newest segment".into(), defect: "missing" };
+        let deleted =
+            || StoreError::Damaged { object: "the log's newest segment".into(), defect: "missing" };
         self.ends = marks.into_iter().collect::<Option<_>>().ok_or_else(deleted)?;
         (self.floors, self.measured_at, self.unmeasured_bytes) = (floors, Some(Instant::now()), 0);
         Ok(())

@@ -96,7 +96,8 @@ impl Checker<'_> {
         let mut records = late.map_or(Vec::new(), |late| late.of(id).to_vec());
         let mut own = printed.digests.clone();
         if expected.is_partial {
-            let known = HashSet::<_>::from_iter(expected.spans_of(trace).iter().map(|it| it.digest));
+            let known =
+                HashSet::<_>::from_iter(expected.spans_of(trace).iter().map(|it| it.digest));
             let is_whole = records.iter().flatten().chain(&own).all(|it| known.contains(it));
             self.report.unchecked += u64::from(!is_whole);
             records.iter_mut().chain([&mut own]).for_each(|it| it.retain(|it| known.contains(it)));
@@ -138,9 +139,15 @@ impl Checker<'_> {
         }
         let pieces = self.comparable(id, trace, printed);
         let pieces = || pieces.iter();
+        let starts = with_copies.iter().filter(|_| self.expected.is_partial);
+        let starts = HashMap::<_, _>::from_iter(starts.map(|span| (span.digest, span.start)));
         // The copy that is first in the order may be the one that came late. The span was then
         // output in the place of another copy.
         let is_sorted = |piece: &Vec<Digest>| {
+            if self.expected.is_partial {
+                // Of spans with one start time, a deleted copy may have decided the order.
+                return piece.iter().map(|digest| starts.get(digest)).is_sorted();
+            }
             let mut rest = with_copies.iter().filter(|span| may_be_late || !span.is_copy);
             piece.iter().all(|digest| rest.any(|span| span.digest == *digest))
         };

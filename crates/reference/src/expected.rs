@@ -20,7 +20,7 @@ const READ_BYTES: usize = 256 * 1024;
 pub(crate) struct FailingSpan {
     /// An index into `Expected::ids`.
     trace: u32,
-    start: u64,
+    pub start: u64,
     stream: u32,
     position: u64,
     /// The span's index among all spans of the stream. It orders the spans within one OTLP record.

@@ -44,6 +44,21 @@ fn right_output_passes_in_any_order_of_traces() {
 }
 
 #[test]
+fn what_is_left_of_trimmed_streams_still_shows_every_flaw_that_it_can() {
+    let flaws = |output: &[&str]| {
+        let expected = Expected::from_memory(&[lines(&[A2, A3])], &Rules::default());
+        let report = expected.of_partial_streams().check(lines(output).as_bytes()).unwrap();
+        (Vec::from_iter(report.flaws()), report.unchecked())
+    };
+    assert_eq!(flaws(&[A1, A2, A3, "", B, ""]), (vec![], 2));
+    assert_eq!(flaws(&[A2, A3, ""]), (vec![], 0));
+    assert_eq!(flaws(&[B, ""]).0, [Flaw::Missing]);
+    assert_eq!(flaws(&[A1, A2, ""]).0, [Flaw::Partial]);
+    assert_eq!(flaws(&[A2, A3, "", B, "", B, ""]).0, [Flaw::Repeated]);
+    assert_eq!(flaws(&[A2, A3, "", HEALTHY, ""]).0, [Flaw::Healthy]);
+}
+
+#[test]
 fn the_streams_are_summed_up() {
     let expected = expected();
     assert_eq!((expected.traces(), expected.spans(), expected.malformed()), (2, 6, 1));

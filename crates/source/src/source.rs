@@ -163,9 +163,11 @@ impl Change {
             Self::Deleted(_) | Self::Trimmed(_) => {
                 format!("{self}; to go on without them, run `etg accept-gap`")
             }
-            Self::Shrunk | Self::Replaced if is_slot => "has a damaged or missing segment; restore \
+            Self::Shrunk | Self::Replaced if is_slot => {
+                "has a damaged or missing segment; restore \
                 it, or run `etg accept-gap` to go on without it"
-                .into(),
+                    .into()
+            }
             _ => format!("{self}; restore the stream, or start a new store"),
         }
     }

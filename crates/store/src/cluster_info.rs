@@ -25,7 +25,9 @@ impl Store {
     pub async fn write_cluster_info(&self, info: &impl Serialize) -> Result<(), StoreError> {
         let (name, object) = (CLUSTER_INFO.into(), Envelope::of_json(info));
         match (self.replace(&name, &object).await, &self.folder) {
-            (Err(error), Some(folder)) => folder.overwrite(&name, object.bytes()).await.or(Err(error)),
+            (Err(error), Some(folder)) => {
+                folder.overwrite(&name, object.bytes()).await.or(Err(error))
+            }
             (replaced, _) => replaced,
         }
     }

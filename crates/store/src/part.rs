@@ -300,7 +300,9 @@ impl<'a> CarriedPages<'a> {
         let window = WindowId(plan.window.0.saturating_sub(1));
         let is_that_part = |it: &&PartSummary| (it.window, it.shard) == (window, shard.index());
         let recorded = plan.part_summaries.iter().find(is_that_part);
-        let is_recorded = |header: &Header| header.is_placeholder || recorded.is_none_or(|it| it.digest == header.digest);
+        let is_recorded = |header: &Header| {
+            header.is_placeholder || recorded.is_none_or(|it| it.digest == header.digest)
+        };
         let checksums = if recorded.is_some_and(|it| it.carried.is_empty()) {
             Vec::new()
         } else {
@@ -324,7 +326,12 @@ impl<'a> CarriedPages<'a> {
         }))
     }
 
-    pub(crate) fn of_pages(store: &'a Store, window: WindowId, shard: Shard, checksums: Vec<u64>) -> Self {
+    pub(crate) fn of_pages(
+        store: &'a Store,
+        window: WindowId,
+        shard: Shard,
+        checksums: Vec<u64>,
+    ) -> Self {
         let pages = checksums.into_iter().map(|sum| (page_name(window, shard, sum), sum));
         Self { store, unread: Vec::from_iter(pages).into_iter() }
     }
@@ -340,7 +347,11 @@ impl<'a> CarriedPages<'a> {
     }
 }
 
-pub(crate) async fn get_page(store: &Store, name: &Path, checksum: u64) -> Result<Envelope, StoreError> {
+pub(crate) async fn get_page(
+    store: &Store,
+    name: &Path,
+    checksum: u64,
+) -> Result<Envelope, StoreError> {
     let page = store.get_as(name, |page| (page.checksum() == checksum).then_some(page)).await?;
     page.ok_or_else(|| StoreError::damaged(name, "missing"))
 }

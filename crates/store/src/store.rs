@@ -108,7 +108,14 @@ impl Store {
     /// A store on `objects`, whose writes must be durable once they are visible.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
         let (known_low_watermark, known_plans, known_gaps) = Default::default();
-        Self { objects, folder: None, is_billed: false, known_low_watermark, known_plans, known_gaps }
+        Self {
+            objects,
+            folder: None,
+            is_billed: false,
+            known_low_watermark,
+            known_plans,
+            known_gaps,
+        }
     }
 
     /// A store in the folder `root`, which must exist.
@@ -327,7 +334,8 @@ impl Store {
         let is_short = |disk: Disk| disk.free_bytes < needed_bytes;
         if !name.as_ref().starts_with(LOW_WATERMARKS) && self.disk().await?.is_some_and(is_short) {
             return Err(StoreError::Unavailable(
-                "No space is left on its disk; free some, or limit the traces with --retain-size".into(),
+                "No space is left on its disk; free some, or limit the traces with --retain-size"
+                    .into(),
             ));
         }
         Ok(())

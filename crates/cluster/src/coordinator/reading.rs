@@ -98,7 +98,8 @@ impl Driver<'_> {
         });
         if !requests.is_empty() {
             let shortened = requests.iter().map(|&it| gaps::shorten(&gaps, it)).collect();
-            for (request, outcome) in requests.iter().zip(self.outcomes(shortened, stagger).await?) {
+            for (request, outcome) in requests.iter().zip(self.outcomes(shortened, stagger).await?)
+            {
                 let outcome = gaps::lengthen(&gaps, request, outcome);
                 self.handle(Event::Indexed(request.interval, outcome));
             }

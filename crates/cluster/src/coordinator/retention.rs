@@ -129,7 +129,11 @@ impl Retainer {
     /// A user who limits the size has chosen new traces over old ones. So if the disk is smaller than the
     /// limit has assumed, the limit is lowered until receivers have room again. But it is never lowered by
     /// more than half of what was once stored, or another program that fills the disk would wipe the store.
-    async fn size_limit(&self, store: &Store, stored_bytes: u64) -> Result<Option<u64>, StoreError> {
+    async fn size_limit(
+        &self,
+        store: &Store,
+        stored_bytes: u64,
+    ) -> Result<Option<u64>, StoreError> {
         let Some(limit) = self.retention.bytes else { return Ok(None) };
         let within_limit = stored_bytes.min(limit);
         let peak_bytes = self.peak_bytes.fetch_max(within_limit, Relaxed).max(within_limit);

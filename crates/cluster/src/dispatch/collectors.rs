@@ -126,9 +126,13 @@ impl Collectors {
             on_delay(failure);
         };
         self.peers.ask(self.order(route), call, on_status).await.map_err(|error| match error {
-            CallError::Source(stream, SourceError::Changed(change)) => CallError::StreamChanged(
-                format!("stream {} {}", self.manifest.stream_name(stream), change.with_remedy(self.manifest.log.is_some())),
-            ),
+            CallError::Source(stream, SourceError::Changed(change)) => {
+                CallError::StreamChanged(format!(
+                    "stream {} {}",
+                    self.manifest.stream_name(stream),
+                    change.with_remedy(self.manifest.log.is_some())
+                ))
+            }
             CallError::Source(_, SourceError::BeyondEnd) => error,
             _ => CallError::Blocked(self.explain(route, &error)),
         })

@@ -24,10 +24,12 @@ use crate::flags::{Source, StoreFlag, StreamsFlags, log_location};
 const WINDOW_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
-#[command(after_help = "It finds deleted records of a topic, damaged or deleted segments of a log of \
+#[command(
+    after_help = "It finds deleted records of a topic, damaged or deleted segments of a log of \
     requests, parts that cannot be rebuilt, and a window that cannot be made. It says what will be \
     lost, and asks first if it runs in a terminal. Parts that can be rebuilt or made are written \
-    instead, even in a dry run. It is safe beside a running cluster.")]
+    instead, even in a dry run. It is safe beside a running cluster."
+)]
 pub struct Args {
     #[command(flatten)]
     streams: StreamsFlags,
@@ -63,7 +65,8 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     // Every request in a log has a checksum, so only a gap could make a part come out differently.
-    let trusts_streams = manifest.log.is_some() && !has_gap && store.gaps(manifest).await?.0.is_empty();
+    let trusts_streams =
+        manifest.log.is_some() && !has_gap && store.gaps(manifest).await?.0.is_empty();
     let repair = Repair { assembler: &assembler?, trusts_streams };
     if !(search.give_up_parts(repair).await? || has_gap || search.try_window(repair).await?) {
         println!("nothing that is needed has been deleted or damaged");
@@ -207,7 +210,8 @@ impl Search {
     }
 
     async fn replace_parts(&self, parts: Vec<(StoredPlan, Shard)>) -> Result<bool> {
-        let id = |plan: &StoredPlan, shard: Shard| PartId { window: plan.window, shard: shard.index() };
+        let id =
+            |plan: &StoredPlan, shard: Shard| PartId { window: plan.window, shard: shard.index() };
         for (plan, shard) in &parts {
             let placeholder = self.store.placeholder_for(plan, *shard).await?;
             println!("giving up {} loses {}", id(plan, *shard), describe_loss(&placeholder));

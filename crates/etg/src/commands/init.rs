@@ -268,7 +268,9 @@ async fn check_streams(
         match check_cursor(source, id, cursor).await {
             // A running cluster has gone on since that plan, and has deleted what lay at its cursor.
             Ok(()) | Err(SourceError::Changed(Change::Trimmed(_))) => {}
-            Err(SourceError::Changed(change)) => bail!("stream {name} {}", change.with_remedy(manifest.log.is_some())),
+            Err(SourceError::Changed(change)) => {
+                bail!("stream {name} {}", change.with_remedy(manifest.log.is_some()))
+            }
             Err(error) => bail!("cannot read stream {name}: {error}"),
         }
     }

@@ -116,14 +116,19 @@ impl Limits {
             parts @ 1.. => Some(format!("an operator has given up {}", several(parts, "part"))),
             _ if self.has_gaps => Some("an operator has accepted a gap".into()),
             _ if windows > 0 => Some(format!("retention has deleted {windows} windows")),
-            _ if self.have_rules_changed && absent > 0 => Some("the error rules were changed".into()),
+            _ if self.have_rules_changed && absent > 0 => {
+                Some("the error rules were changed".into())
+            }
             _ => None,
         };
         let is_all_due = cause.is_none() && self.is_finished;
         match cause {
             Some(cause) => writeln!(out, "{cause}, so {absent} absent traces prove nothing")?,
             None if self.is_finished => {}
-            None => writeln!(out, "the store is unfinished, with {absent} traces still to come; so far it is")?,
+            None => writeln!(
+                out,
+                "the store is unfinished, with {absent} traces still to come; so far it is"
+            )?,
         }
         report = if is_all_due { report } else { report.excuse_missing() };
         report = if self.has_gaps { report.excuse_partial() } else { report };

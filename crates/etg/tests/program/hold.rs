@@ -67,7 +67,7 @@ pub fn send(world: &World, stream: u64, spans: &[Span]) {
 }
 
 /// Each trace that `etg cat` prints, as `ID:NAME,NAME`, and its warnings.
-fn cat(world: &World, flags: &str) -> (Vec<String>, String) {
+pub fn cat(world: &World, flags: &str) -> (Vec<String>, String) {
     let mut cat = world.etg(&format!("cat --store store --format items {flags}"));
     let (stdout, mut traces, mut spans) = (cat.succeeds().stdout(), Vec::new(), Vec::<Span>::new());
     for item in Format::OtlpProto.items(&stdout) {
@@ -278,6 +278,20 @@ fn a_leaked_trace_id_is_output_once_and_loses_no_span() {
     let numbers =
         leaked.flat_map(|names| names.split(',')).map(|name| name.parse::<u64>().unwrap());
     assert!(numbers.eq(1..=ROUNDS * SPANS));
+}
+
+#[test]
+fn a_copy_that_a_giant_trace_repeats_does_not_make_the_store_wrong() {
+    let world = World::new(2);
+    let mut up = world.up_live(FLAGS);
+    let orphan = |number| span(1, number, u64::MAX, SpanKind::Internal);
+    send(&world, 1, &Vec::from_iter((2..150_000).map(orphan).chain([failed(orphan(1))])));
+    await_marker(&world, &mut up, 901);
+    send(&world, 1, &[orphan(2)]);
+    await_marker(&world, &mut up, 902);
+    finish(&world, &mut up);
+    assert!(cat(&world, "--late").0.contains(&"1:2".into()));
+    world.etg("verify --streams streams --store store").succeeds();
 }
 
 #[test]

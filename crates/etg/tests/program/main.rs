@@ -12,6 +12,8 @@ mod bucket;
 mod capture;
 mod chosen_ids;
 mod export;
+mod full_disk;
+mod gaps;
 mod hold;
 mod hostile;
 mod kafka;

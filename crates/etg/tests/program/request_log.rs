@@ -156,7 +156,9 @@ fn drains_and_refuses_a_sleeper(world: &World) {
     sleeper.send(100, true, "after");
     finish(world, &mut nodes);
     assert_eq!(output(world), BTreeMap::from_iter((1..=refused).chain([100]).map(|it| (it, 1))));
-    assert!(world.etg("verify --store store").fails().contains("were deleted"));
+    let mut verify = world.etg("verify --store store");
+    assert_eq!(verify.exits().code(), Some(4));
+    assert!(String::from_utf8(verify.stdout()).unwrap().contains("were deleted"));
 }
 
 #[test]

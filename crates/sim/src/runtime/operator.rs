@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_core::planner::Progress;
 use etg_core::StreamId;
+use etg_core::planner::Progress;
 use etg_store::{ProposedGap, Store, StoreError};
 use tokio::time::sleep;
 

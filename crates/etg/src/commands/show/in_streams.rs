@@ -82,8 +82,9 @@ pub async fn find(
     for (id, planned) in (0..).map(StreamId).zip(&progress.streams) {
         let start = match &log {
             Some(log) => log.extents().await?.get(id.index()).map_or(0, |extent| extent.start),
-            None => gaps.resume_at(id),
+            None => 0,
         };
+        let start = gaps.of(id).map(|lost| lost.end).fold(start, Ord::max);
         found.is_trimmed |= log.is_some() && start > 0;
         let searched = search.read_stream(id, start, planned.indexed).await;
         let (matches, up_to_indexed) =

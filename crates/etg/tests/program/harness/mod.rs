@@ -1,6 +1,7 @@
 //! What the tests share: a [`World`] to run in, the [`Process`]es started there, and [`Traffic`].
 
 mod process;
+mod receiving;
 mod status;
 mod traffic;
 mod world;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 pub use etg_harness::{Node, http_get, send_signal as send};
 pub use process::Process;
+pub use receiving::Sender;
 pub use traffic::{Traffic, noise};
 pub use world::World;
 

@@ -34,6 +34,19 @@ fn all_before_the_published_offsets_may_be_deleted() {
 }
 
 #[test]
+fn what_a_topic_has_kept_is_still_verified() {
+    let mut site = Site::new(1);
+    let (first, second) = (span("a1", 1, "old", "error=1"), span("b2", 1, "old", ""));
+    site.world.append(0, first + &second + &span("b2", 2, "kept", "error=1"));
+    site.send();
+    site.finish(&mut site.up(BY_TIME));
+    site.delete_before(&[2]);
+    let mut verify = site.etg("verify");
+    assert_eq!(verify.exits().code(), Some(4), "{}", verify.stderr());
+    assert!(String::from_utf8(verify.stdout()).unwrap().contains("2 traces could not be checked"));
+}
+
+#[test]
 fn an_idle_partition_may_lose_all_its_records() {
     let mut site = Site::new(2);
     site.world.append(0, span("a1", 1, "old", "error=1"));

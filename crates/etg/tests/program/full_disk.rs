@@ -1,0 +1,110 @@
+//! A small disk under `etg up` with a receiver, which the log, the traces or another program fills.
+
+use std::fs;
+
+use etg_harness::{Signal, free_address};
+use etg_otlp::proto::trace::v1::Span;
+use etg_otlp::proto::trace::v1::span::SpanKind;
+
+use crate::harness::{Process, Sender, World, noise, wait_for};
+use crate::hold::{cat, exception, span};
+use crate::storage::Tmpfs;
+
+const FLAGS: &str = "--run-dir store/run --reach-time 300ms --hold 0s";
+
+/// Runs `test` with the store on a disk of 24 MB.
+fn on_a_small_disk(test: impl FnOnce(&World, &Sender)) {
+    let world = World::new(0);
+    match Tmpfs::mount(world.path("store"), "24m") {
+        Some(_mounted) => test(&world, &Sender::new()),
+        None => etg_harness::skip("this user may not mount a tmpfs"),
+    }
+}
+
+/// `span` with 200 kB of text that compresses to no less than half.
+fn padded(span: Span) -> Span {
+    let seed = u128::from_be_bytes(span.trace_id[..].try_into().unwrap()) as u64;
+    Span { trace_state: (0..12_500).map(|n| format!("{:016x}", noise(n, seed))).collect(), ..span }
+}
+
+fn await_trace(world: &World, up: &mut Process, trace: u128) {
+    up.runs_until(&format!("trace {trace}"), || cat(world, "").0.contains(&format!("{trace}:1")));
+}
+
+#[test]
+fn a_disk_that_the_log_has_filled_drains_by_itself() {
+    on_a_small_disk(|world, sender| {
+        let mut up = world.up_receiving(sender, &format!("{FLAGS} --lookback 5s"));
+        sender.send(&[exception(1)]);
+        // Requests get smaller until not even the smallest is taken.
+        let healthy = |trace| span(trace, 1, 0, SpanKind::Server);
+        (100..).find(|&trace| !sender.try_send(&[padded(healthy(trace))]));
+        (100_000..101_000).find(|&trace| !sender.try_send(&[healthy(trace)]));
+        sender.send(&[padded(exception(2))]);
+        await_trace(world, &mut up, 2);
+        assert_eq!(cat(world, "").0, ["1:1", "2:1"]);
+    });
+}
+
+#[test]
+fn traces_and_their_index_make_room_for_new_ones_if_their_size_is_limited() {
+    on_a_small_disk(|world, sender| {
+        let page = free_address().unwrap();
+        let flags = format!("{FLAGS} --lookback 1s --retain-size 100MB --page {page}");
+        let mut up = world.up_receiving(sender, &flags);
+        // The traces alone come to more than the disk holds.
+        (1..=250).for_each(|trace| sender.send(&[padded(exception(trace))]));
+        await_trace(world, &mut up, 250);
+        assert!(up.stderr().contains("traces are deleted before they reach --retain-size"));
+    });
+}
+
+#[test]
+fn without_a_limit_by_size_no_trace_is_deleted_and_all_that_was_acknowledged_comes_out() {
+    on_a_small_disk(|world, sender| {
+        let mut up = world.up_receiving(sender, &format!("{FLAGS} --lookback 1s"));
+        fs::write(world.path("store/other"), vec![1; 14 << 20]).unwrap();
+        let (mut acknowledged, is_refusing) = (0, "limit the traces with --retain-size");
+        wait_for("the remedy", || {
+            acknowledged += u128::from(sender.try_send(&[padded(exception(acknowledged + 1))]));
+            up.stderr().contains(is_refusing).then_some(())
+        });
+        fs::remove_file(world.path("store/other")).unwrap();
+        sender.send(&[exception(acknowledged + 1)]);
+        await_trace(world, &mut up, acknowledged + 1);
+        assert_eq!(cat(world, "").0.len() as u128, acknowledged + 1);
+        assert!(!up.stderr().contains("No space"), "the reserve did not suffice");
+    });
+}
+
+#[test]
+fn a_disk_that_another_program_has_filled_is_named_and_survived_also_through_a_restart() {
+    on_a_small_disk(|world, sender| {
+        let flags = format!("{FLAGS} --lookback 1m --retain-size 100MB");
+        let mut up = world.up_receiving(sender, &flags);
+        for trace in 1..=4 {
+            sender.send(&[padded(exception(trace))]);
+            await_trace(world, &mut up, trace);
+        }
+        sender.send(&[exception(5)]);
+        up.signal(Signal::KILL);
+        world.kill_everything();
+        fs::remove_dir_all(world.path("store/run")).unwrap();
+        fs::write(world.path("store/other"), vec![1; 24 << 20]).expect_err("the disk is too small");
+
+        let mut up = world.up_receiving(sender, &flags);
+        up.runs_until("the receiver to name the cause", || {
+            assert!(!sender.try_send(&[exception(6)]));
+            up.stderr().contains("its disk is full")
+        });
+        // The nodes listen on other ports than before, and must be found there.
+        let status = world.await_status("the nodes", |it| it["verdict"]["condition"] != "stopped");
+        assert!(status["nodes"].as_array().is_some_and(|nodes| !nodes.is_empty()), "{status}");
+
+        fs::remove_file(world.path("store/other")).unwrap();
+        sender.send(&[exception(6)]);
+        await_trace(world, &mut up, 6);
+        assert_eq!(cat(world, "").0.len(), 6);
+        up.runs_until("nodes.json", || world.path("store/run/nodes.json").exists());
+    });
+}

@@ -1,0 +1,276 @@
+//! Damage to a store with a log of requests: what `etg repair` rebuilds, and what `etg accept-gap` gives up.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use etg_harness::Signal;
+use etg_otlp::proto::trace::v1::span::SpanKind;
+
+use crate::harness::{Process, Sender, World, linger, long_span, span as line, wait_for};
+use crate::hold::{self, callee, cat, exception, failed, span, timeout};
+use crate::query::Query;
+
+const SHORT: &str = "--run-dir run --reach-time 300ms --lookback 1s --hold 1s";
+const LONG: &str = "--run-dir run --reach-time 300ms --lookback 10m --hold 10m";
+
+fn flip_a_bit(path: &Path, place: impl FnOnce(usize) -> usize) {
+    let mut bytes = fs::read(path).unwrap();
+    let place = place(bytes.len());
+    bytes[place] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+fn segment(world: &World, number: u64) -> PathBuf {
+    world.path(format!("store/log/segments/000/{number:012}"))
+}
+
+fn accept_gap(world: &World, flags: &str) -> String {
+    let mut command = world.etg(&format!("accept-gap --store store {flags}"));
+    String::from_utf8(command.succeeds().stdout()).unwrap()
+}
+
+/// What `etg verify` prints of a store that is right as far as it can tell.
+#[track_caller]
+fn verify(world: &World) -> String {
+    let mut verify = world.etg("verify --store store");
+    let (code, text) = (verify.exits().code(), String::from_utf8(verify.stdout()).unwrap());
+    assert_eq!(code, Some(4), "{text}{}", verify.stderr());
+    text
+}
+
+/// Sends a trace that is over, and waits for it. Returns all traces.
+fn send_and_await(world: &World, up: &mut Process, sender: &Sender, trace: u128) -> Vec<String> {
+    sender.send(&[exception(trace)]);
+    let is_out = || cat(world, "").0.contains(&format!("{trace}:1"));
+    up.runs_until("the store", || world.path("store/manifest").exists());
+    up.runs_until(&format!("trace {trace}"), is_out);
+    cat(world, "").0
+}
+
+/// Stops `etg up` in good order, so that its receiver's absence is no outage.
+fn stop(world: &World, mut up: Process) {
+    up.signal(Signal::TERM);
+    up.exits();
+    world.kill_everything();
+}
+
+#[test]
+fn the_log_keeps_what_it_takes_to_rebuild_the_list_that_a_window_waits_for() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, SHORT);
+    let mut traces = 0;
+    // Holds begin and end all the time, so that each window reads from further on than the last.
+    up.runs_until("the log to be trimmed", || {
+        traces += 1;
+        sender.send(&timeout(traces, "seats"));
+        !segment(&world, 0).exists()
+    });
+    // The newest window's list is damaged while nothing runs. If the next window has its plan already, it
+    // is the one that waits.
+    world.kill_everything();
+    let newest = world.stored("part").pop().unwrap();
+    let stem = newest.file_stem().unwrap().to_str().unwrap();
+    let pages = world.stored("page").into_iter().filter(|it| it.to_str().unwrap().contains(stem));
+    pages.for_each(|page| flip_a_bit(&page, |bytes| bytes / 2));
+
+    let mut up = world.up_receiving(&sender, SHORT);
+    let status = world.await_condition("store_unavailable");
+    assert!(status["verdict"]["sentence"].as_str().unwrap().contains("`etg repair`"), "{status}");
+    linger(4);
+    world.etg("repair --store store").succeeds();
+    up.runs_until("every trace", || cat(&world, "").0.len() as u128 == traces);
+}
+
+#[test]
+fn every_reader_passes_a_part_that_can_no_longer_be_rebuilt_once_it_is_given_up() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, SHORT);
+    send_and_await(&world, &mut up, &sender, 1);
+    let earlier = world.stored("part");
+    send_and_await(&world, &mut up, &sender, 2);
+    let has_trace =
+        |part: &PathBuf| !zstd::decode_all(fs::File::open(part).unwrap()).unwrap().is_empty();
+    let part = world.stored("part").into_iter().find(|it| !earlier.contains(it) && has_trace(it));
+    send_and_await(&world, &mut up, &sender, 3);
+    up.runs_until("the log to be trimmed", || !segment(&world, 1).exists());
+    assert!(verify(&world).contains("3 traces could not be checked in full"));
+    assert!(accept_gap(&world, "").starts_with("nothing that is needed"));
+
+    flip_a_bit(&part.unwrap(), |_| 12);
+    assert!(world.etg("cat --store store").fails().contains("`etg accept-gap`"));
+    let complaint = world.etg("repair --store store").fails();
+    assert!(
+        complaint.contains("1 part cannot be rebuilt") && complaint.contains("`etg accept-gap`")
+    );
+    assert!(accept_gap(&world, "--dry-run").contains("loses 1 trace"));
+    world.etg("cat --store store").fails();
+    assert!(accept_gap(&world, "").contains("accepted"));
+
+    assert_eq!(send_and_await(&world, &mut up, &sender, 4), ["1:1", "3:1", "4:1"]);
+    let is_warning = |text: String| text.contains("was given up, with its traces");
+    assert!(is_warning(cat(&world, "").1));
+    assert!(is_warning(world.etg("show 1 --store store").succeeds().stderr()));
+    assert!(verify(&world).contains("given up 1 part"));
+    world.etg("repair --store store").succeeds();
+    Query::start(&world, "").await_traces(3);
+
+    let (backend, to_backend) = (World::new(0), Sender::new());
+    let mut backend_up = backend.up_receiving(&to_backend, SHORT);
+    send_and_await(&backend, &mut backend_up, &to_backend, 9);
+    let export =
+        world.etg(&format!("export otlp --store store --to http://{}", to_backend.address));
+    backend_up.runs_until("the exported traces", || cat(&backend, "").0.len() == 4);
+    assert!(is_warning(export.stderr()));
+}
+
+#[test]
+fn a_list_of_held_traces_that_cannot_be_rebuilt_is_given_up_beside_a_running_cluster() {
+    let world = World::new(2);
+    let flags = format!("{} --hold 1h", hold::FLAGS);
+    let mut up = world.up_live(&flags);
+    hold::send(&world, 0, &[timeout(1, "seats").as_slice(), &[exception(2)]].concat());
+    up.runs_until("the trace that is over", || cat(&world, "").0 == ["2:1"]);
+    world.kill_everything();
+    // No list is left from which a later one could be rebuilt, and the stream is not what it was.
+    world.stored("page").iter().for_each(|page| fs::remove_file(page).unwrap());
+    let (stream, records) = (world.stream(0), fs::read(world.stream(0)).unwrap());
+    let host = memchr::memmem::find(&records, b"seats").unwrap();
+
+    let mut up = world.up_live(&flags);
+    hold::send(&world, 1, &[failed(callee(1)), exception(3)]);
+    world.await_condition("store_unavailable");
+    flip_a_bit(&stream, |_| host);
+    let said = accept_gap(&world, "--streams streams");
+    flip_a_bit(&stream, |_| host);
+    assert!(
+        said.contains("loses 1 held trace") || said.contains("the traces that it held"),
+        "{said}"
+    );
+
+    // The trace in a part whose list is lost is kept, and the held trace does not begin anew.
+    up.runs_until("the next trace", || cat(&world, "").0 == ["2:1", "3:1"]);
+    assert!(cat(&world, "").1.contains("was given up, with the traces that it held"));
+    assert_eq!(cat(&world, "--late").0, ["1:3"]);
+}
+
+#[test]
+fn only_the_lost_segments_of_a_backlog_are_given_up() {
+    let (world, sender) = (World::new(0), Sender::new());
+    world
+        .etg("init --request-log --store store --reach-time 300ms --lookback 1s --hold 1s")
+        .succeeds();
+    let mut receiver =
+        world.etg(&format!("receiver --store store --listen-otlp {}", sender.address));
+    (1..=9).for_each(|trace| sender.send(&[exception(trace)]));
+    receiver.signal(Signal::TERM);
+    receiver.succeeds();
+    // A missing segment looks like the slot's end, to collectors and to receivers.
+    fs::remove_file(segment(&world, 1)).unwrap();
+    let complaint = world.up_receiving(&sender, SHORT).fails();
+    assert!(complaint.contains("slot-0 has a damaged") && complaint.contains("`etg accept-gap`"));
+    assert_eq!(world.json("status")["verdict"]["condition"], "halted");
+
+    flip_a_bit(&segment(&world, 4), |bytes| bytes - 1);
+    flip_a_bit(&segment(&world, 5), |_| 0);
+    flip_a_bit(&segment(&world, 8), |_| 0);
+    let said = accept_gap(&world, "");
+    let lost =
+        ["segment 1", "segments 4 to 5", "segment 8"].map(|it| format!("slot-0 has lost {it}\n"));
+    assert!(said.starts_with(&lost.concat()), "{said}");
+    assert!(accept_gap(&world, "").starts_with("nothing that is needed"));
+
+    let mut up = world.up_receiving(&sender, SHORT);
+    let traces = send_and_await(&world, &mut up, &sender, 10);
+    assert_eq!(traces, ["1:1", "3:1", "4:1", "7:1", "8:1", "10:1"]);
+    assert_eq!(cat(&world, "").1.matches("near a gap").count().min(5), 5);
+    assert!(verify(&world).contains("accepted a gap"));
+    up.runs_until("the log to be trimmed", || !segment(&world, 8).exists());
+}
+
+#[test]
+fn a_trace_whose_first_error_is_given_up_is_not_output_again_for_its_second() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    send_and_await(&world, &mut up, &sender, 1);
+    let before = send_and_await(&world, &mut up, &sender, 2);
+    stop(&world, up);
+    flip_a_bit(&segment(&world, 0), |bytes| bytes - 1);
+    assert!(accept_gap(&world, "").starts_with("slot-0 has lost segment 0\n"));
+
+    let mut up = world.up_receiving(&sender, LONG);
+    sender.send(&[failed(span(1, 2, 1, SpanKind::Internal))]);
+    assert_eq!(send_and_await(&world, &mut up, &sender, 3), [before, vec!["3:1".into()]].concat());
+    assert_eq!(cat(&world, "--late").0, ["1:2"]);
+    let warnings = cat(&world, "").1;
+    assert!(warnings.contains("03 is possibly incomplete") && !warnings.contains("02 is"));
+    assert_eq!(world.etg("show 77 --store store").exits().code(), Some(4));
+
+    // A part from before the gap is made again as it was then, without a mark.
+    let has_second = |part: &PathBuf| {
+        let spans = zstd::decode_all(fs::File::open(part).unwrap()).unwrap();
+        memchr::memmem::find(&spans, &2_u128.to_be_bytes()).is_some()
+    };
+    stop(&world, up);
+    flip_a_bit(&segment(&world, 0), |bytes| bytes - 1);
+    fs::remove_file(world.stored("part").into_iter().find(has_second).unwrap()).unwrap();
+    world.etg("repair --store store").succeeds();
+    assert_eq!(cat(&world, "").1.lines().count(), warnings.lines().count());
+}
+
+#[test]
+fn a_deleted_log_is_begun_anew_under_a_running_receiver_or_before_a_restart() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, SHORT);
+    let delete_log =
+        || wait_for("the log to go", || fs::remove_dir_all(world.path("store/log")).ok());
+    send_and_await(&world, &mut up, &sender, 1);
+    // The receiver gets further than the plans, and would write beyond the end of a log that resumed there.
+    world.collectors().iter().for_each(|node| node.signal(Signal::STOP));
+    (0..5).for_each(|_| sender.send(&[span(99, 1, 0, SpanKind::Server)]));
+    delete_log();
+    world.collectors().iter().for_each(|node| node.signal(Signal::CONT));
+    world.await_status("the remedy", |status| {
+        status["verdict"]["sentence"].as_str().unwrap().contains("`etg accept-gap`")
+    });
+    assert!(accept_gap(&world, "").contains("slot-0 has lost all segments from"));
+    assert_eq!(send_and_await(&world, &mut up, &sender, 2), ["1:1", "2:1"]);
+
+    stop(&world, up);
+    delete_log();
+    assert!(world.up_receiving(&sender, SHORT).fails().contains("`etg accept-gap`"));
+    accept_gap(&world, "--dry-run");
+    assert!(world.up_receiving(&sender, SHORT).fails().contains("`etg accept-gap`"));
+    accept_gap(&world, "");
+    let mut up = world.up_receiving(&sender, SHORT);
+    assert_eq!(send_and_await(&world, &mut up, &sender, 3), ["1:1", "2:1", "3:1"]);
+}
+
+#[test]
+fn a_window_that_cannot_be_made_is_given_up_and_later_ones_come_out() {
+    for names_the_window in [false, true] {
+        let world = World::new(1);
+        // No assembler can sort this trace in memory, and none has a folder for temporary files.
+        let no_room = [("TMPDIR", "/dev/null/absent")];
+        (0..70).for_each(|n| world.append(0, long_span("a", 1_000_000, &format!("n={n}&error=1"))));
+        world.pad_streams(200);
+        let flags = "--follow --collectors 1 --reach 100 --assembler-memory 64MiB";
+        let up = format!("up --streams streams --store store --run-dir run {flags}");
+        let mut up = world.etg_with(&up, &no_room);
+        up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
+        let remedy = wait_for("the remedy", || {
+            let status = world.json("status");
+            let (_, rest) = status["verdict"]["sentence"].as_str()?.split_once("`etg ")?;
+            Some(rest.split_once('`')?.0.to_owned())
+        });
+        assert!(remedy.starts_with("accept-gap --window "), "{remedy}");
+
+        let command = if names_the_window { &remedy } else { "accept-gap" };
+        world.etg_with(&format!("{command} --streams streams --store store"), &no_room).succeeds();
+        let later = line("b", 1, "later", "error=1");
+        world.append(0, &later);
+        world.end_streams();
+        up.succeeds();
+        assert_eq!(world.cat(), (later + "\n").as_bytes());
+        assert!(world.etg("cat --store store").succeeds().stderr().contains("was given up"));
+    }
+}
