@@ -162,8 +162,7 @@ impl Repair<'_> {
         if !store.has_lists_for(plan).await? {
             return Err(RebuildError::ListIsGone);
         }
-        let Gaps(mut gaps) = store.gaps(&self.assembler.manifest).await?;
-        gaps.truncate(summary.map_or(usize::MAX, |summary| summary.gaps as usize));
+        let Gaps(gaps) = store.gaps(&self.assembler.manifest).await?;
         store.discard_pages(window, shard).await?;
         let part = self.assembler.prepare(plan.clone(), shard, &Gaps(gaps)).await?;
         if summary.is_some_and(|summary| summary.digest != part.digest()) {

@@ -93,9 +93,9 @@ fn a_disk_that_another_program_has_filled_is_named_and_survived_also_through_a_r
         fs::write(world.path("store/other"), vec![1; 24 << 20]).expect_err("the disk is too small");
 
         let mut up = world.up_receiving(sender, &flags);
-        up.runs_until("the receiver to name the cause", || {
+        wait_for("the receiver to name the cause", || {
             assert!(!sender.try_send(&[exception(6)]));
-            up.stderr().contains("its disk is full")
+            up.stderr().contains("its disk is full").then_some(())
         });
         // The nodes listen on other ports than before, and must be found there.
         let status = world.await_status("the nodes", |it| it["verdict"]["condition"] != "stopped");

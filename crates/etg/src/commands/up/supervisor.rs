@@ -51,13 +51,14 @@ impl Supervisor {
         let mut ended = std::pin::pin!(ending::ended(store));
         loop {
             let events = self.processes.iter_mut().map(|process| Box::pin(process.next_event()));
-            let (event, index) = tokio::select! {
+            let next = tokio::select! {
                 () = &mut ended => return Ok(Outcome::Done),
-                (event, index, _) = select_all(events) => (event?, index),
-                () = sleep(LIST_RETRY_INTERVAL), if self.is_list_due => {
-                    self.is_list_due = self.write_nodes_json().is_err();
-                    continue;
-                }
+                (event, index, _) = select_all(events) => Some((event?, index)),
+                () = sleep(LIST_RETRY_INTERVAL), if self.is_list_due => None,
+            };
+            let Some((event, index)) = next else {
+                self.is_list_due = self.write_nodes_json().is_err();
+                continue;
             };
             match event {
                 // A node also exits successfully after SIGTERM, so check the store.
