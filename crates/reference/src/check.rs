@@ -1,19 +1,21 @@
 //! Compares output with the expected answer, one trace at a time.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::BufRead;
 use std::mem;
 
 use anyhow::{Context, Result};
 
 use crate::line::{Digest, TraceId};
-use crate::printed::{Printed, for_each_entry};
-use crate::{Expected, Flaw, Report};
+use crate::printed::{COMPARED_BYTES_MAX, Printed, for_each_entry};
+use crate::{Expected, Flaw, Input, Report};
 
 struct Checker<'a> {
     expected: &'a Expected,
     /// For each failing trace, whether it has been printed.
     seen: Vec<bool>,
+    /// The printed traces whose errors are no longer in the streams.
+    seen_unknown: HashSet<TraceId>,
     report: Report,
 }
 
@@ -24,11 +26,13 @@ impl Expected {
         let mut checker = Checker {
             expected: self,
             seen: vec![false; self.ids.len()],
+            seen_unknown: HashSet::new(),
             report: Report::new(self.traces()),
         };
-        self.late.iter().for_each(|late| late.add_to(&mut checker.report, &self.indexes));
+        let is_healthy = |id: &TraceId| !self.is_partial && !self.indexes.contains_key(id);
+        self.late.iter().for_each(|late| late.add_to(&mut checker.report, is_healthy));
         // Without late records, a trace that has all its spans has its error span.
-        let rules = self.late.as_ref().map(|_| &self.rules);
+        let rules = (self.late.is_some() || self.is_partial).then_some(&self.rules);
         let is_framed =
             for_each_entry(self.input(), output, rules, |printed| checker.check_entry(&printed));
         if !is_framed.context("cannot read the output")? {
@@ -66,12 +70,59 @@ impl Checker<'_> {
             );
         }
         let Some(&trace) = self.expected.indexes.get(&id) else {
-            return self.report_flaw(Flaw::Healthy, id, "has no error span in the streams");
+            return self.check_unknown(id, printed);
         };
         if mem::replace(&mut self.seen[trace as usize], true) {
             return self.report_flaw(Flaw::Repeated, id, "was already output");
         }
         self.compare(id, trace, printed);
+    }
+
+    /// Checks a trace that has no error span in the streams.
+    fn check_unknown(&mut self, id: TraceId, printed: &Printed) {
+        if !self.expected.is_partial || !printed.has_error {
+            self.report_flaw(Flaw::Healthy, id, "has no error span in the streams");
+        } else if !self.seen_unknown.insert(id) {
+            self.report_flaw(Flaw::Repeated, id, "was already output");
+        } else {
+            self.report.unchecked += 1;
+        }
+    }
+
+    /// The digests of a trace's late records, and last of the trace itself, without those spans that
+    /// prove nothing: the ones that were deleted from the streams, and the copies that a giant trace may have.
+    fn comparable(&mut self, id: TraceId, trace: u32, printed: &Printed) -> Vec<Vec<Digest>> {
+        let (expected, late) = (self.expected, self.expected.late.as_ref());
+        let mut records = late.map_or(Vec::new(), |late| late.of(id).to_vec());
+        let mut own = printed.digests.clone();
+        if expected.is_partial {
+            let known =
+                HashSet::<_>::from_iter(expected.spans_of(trace).iter().map(|it| it.digest));
+            let is_whole = records.iter().flatten().chain(&own).all(|it| known.contains(it));
+            self.report.unchecked += u64::from(!is_whole);
+            records.iter_mut().chain([&mut own]).for_each(|it| it.retain(|it| known.contains(it)));
+        }
+        let bytes = printed.counted_bytes + late.map_or(0, |late| late.counted_bytes(id));
+        if expected.input() != Input::Lines && bytes > COMPARED_BYTES_MAX {
+            let mut copies = HashMap::<_, u64>::new();
+            for copy in expected.spans_of(trace).iter().filter(|span| span.is_copy) {
+                *copies.entry(copy.digest).or_default() += 1;
+            }
+            let mut earlier = HashSet::<_>::from_iter(own.iter().copied());
+            for record in &mut records {
+                record.retain(|digest| match copies.get_mut(digest) {
+                    Some(left @ 1..) if earlier.contains(digest) => {
+                        *left -= 1;
+                        false
+                    }
+                    // The span that it is a copy of may have been deleted.
+                    _ => !(expected.is_partial && earlier.contains(digest)),
+                });
+                earlier.extend(record.iter().copied());
+            }
+        }
+        records.push(own);
+        records
     }
 
     fn compare(&mut self, id: TraceId, trace: u32, printed: &Printed) {
@@ -86,10 +137,17 @@ impl Checker<'_> {
         if may_be_late && !printed.has_error {
             return self.report_flaw(Flaw::Healthy, id, "was output without its error span");
         }
-        let pieces = || late.iter().chain([&printed.digests]);
+        let pieces = self.comparable(id, trace, printed);
+        let pieces = || pieces.iter();
+        let starts = with_copies.iter().filter(|_| self.expected.is_partial);
+        let starts = HashMap::<_, _>::from_iter(starts.map(|span| (span.digest, span.start)));
         // The copy that is first in the order may be the one that came late. The span was then
         // output in the place of another copy.
         let is_sorted = |piece: &Vec<Digest>| {
+            if self.expected.is_partial {
+                // Of spans with one start time, a deleted copy may have decided the order.
+                return piece.iter().map(|digest| starts.get(digest)).is_sorted();
+            }
             let mut rest = with_copies.iter().filter(|span| may_be_late || !span.is_copy);
             piece.iter().all(|digest| rest.any(|span| span.digest == *digest))
         };

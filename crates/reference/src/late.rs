@@ -13,6 +13,8 @@ use crate::{Flaw, Input, Report};
 #[derive(Default)]
 pub(crate) struct Late {
     by_trace: BTreeMap<TraceId, Vec<Vec<Digest>>>,
+    /// The sum of [`Printed::counted_bytes`] over the records of each trace.
+    counted_bytes: HashMap<TraceId, u64>,
     /// Entries that are not the spans of one trace, followed by an empty line.
     malformed: u64,
 }
@@ -22,7 +24,8 @@ impl Late {
     pub fn read(input: Input, records: impl BufRead) -> Result<Self> {
         let mut late = Self::default();
         let is_framed = for_each_entry(input, records, None, |printed| match printed {
-            Printed { id: Some(id), digests, foreign_lines: 0, .. } => {
+            Printed { id: Some(id), digests, foreign_lines: 0, counted_bytes, .. } => {
+                *late.counted_bytes.entry(id).or_default() += counted_bytes;
                 late.by_trace.entry(id).or_default().push(digests);
             }
             _ => late.malformed += 1,
@@ -35,13 +38,16 @@ impl Late {
         self.by_trace.get(&id).map_or(&[], Vec::as_slice)
     }
 
-    /// Counts the records in `report`, and reports those that belong to none of the `failing`
-    /// traces.
-    pub fn add_to(&self, report: &mut Report, failing: &HashMap<TraceId, u32>) {
+    pub fn counted_bytes(&self, id: TraceId) -> u64 {
+        self.counted_bytes.get(&id).copied().unwrap_or(0)
+    }
+
+    /// Counts the records in `report`, and reports those of traces that `is_healthy`.
+    pub fn add_to(&self, report: &mut Report, is_healthy: impl Fn(&TraceId) -> bool) {
         for (id, records) in &self.by_trace {
             report.late_records += records.len() as u64;
             report.late_spans += records.iter().map(|record| record.len() as u64).sum::<u64>();
-            if !failing.contains_key(id) {
+            if is_healthy(id) {
                 report.add(Flaw::Healthy, || format!("trace {id} has a late record, but no error"));
             }
         }

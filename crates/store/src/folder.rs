@@ -6,11 +6,12 @@
 //! relies on an object first syncs the directories above it, no matter who wrote the object.
 
 use std::fs::{DirBuilder, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use etg_core::WindowId;
 use object_store::path::Path;
 
@@ -43,6 +44,21 @@ pub fn create_durably(root: &std::path::Path) -> io::Result<()> {
 impl LocalFolder {
     pub fn new(root: PathBuf) -> Self {
         Self { root, durable: Arc::default() }
+    }
+
+    pub fn root(&self) -> &std::path::Path {
+        &self.root
+    }
+
+    /// Writes over an object that exists. That takes no new block of a full disk, but is not atomic.
+    pub async fn overwrite(&self, object: &Path, bytes: Bytes) -> io::Result<()> {
+        let path = self.root.join(object.as_ref());
+        let write = move || {
+            let mut file = File::options().write(true).open(path)?;
+            file.write_all(&bytes)?;
+            file.set_len(bytes.len() as u64)
+        };
+        tokio::task::spawn_blocking(write).await?
     }
 
     /// Fails if the store was moved or unmounted. Without this check, a write would create a second

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use etg_core::{BlockEntry, PartSummary, Plan, Position, Shard, WindowId};
+use etg_core::{BlockEntry, Gap, PartSummary, Plan, Position, Shard, WindowId};
 use futures::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::envelope::Envelope;
 use crate::folder::LocalFolder;
 
-use crate::names::{MANIFEST, low_watermark_name};
-use crate::{LowWatermark, Manifest, StoreError};
+use crate::names::{LOW_WATERMARKS, MANIFEST, low_watermark_name};
+use crate::{Disk, LowWatermark, Manifest, StoreError};
 
 pub(crate) const END: &str = "end";
 pub(crate) const WINDOWS: &str = "windows";
@@ -33,6 +33,8 @@ pub struct Store {
     pub(crate) known_low_watermark: Arc<Mutex<(u64, LowWatermark)>>,
     /// Every window below this had a plan at some time.
     pub(crate) known_plans: Arc<AtomicU64>,
+    /// The accepted gaps that this handle has seen.
+    pub(crate) known_gaps: Arc<Mutex<Vec<Gap>>>,
 }
 
 /// The content of `end`.
@@ -105,8 +107,15 @@ pub(crate) fn part_name(window: WindowId, shard: Shard) -> Path {
 impl Store {
     /// A store on `objects`, whose writes must be durable once they are visible.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        let (known_low_watermark, known_plans) = Default::default();
-        Self { objects, folder: None, is_billed: false, known_low_watermark, known_plans }
+        let (known_low_watermark, known_plans, known_gaps) = Default::default();
+        Self {
+            objects,
+            folder: None,
+            is_billed: false,
+            known_low_watermark,
+            known_plans,
+            known_gaps,
+        }
     }
 
     /// A store in the folder `root`, which must exist.
@@ -131,6 +140,12 @@ impl Store {
     /// Whether each request costs money.
     pub fn is_billed(&self) -> bool {
         self.is_billed
+    }
+
+    /// The disk that the store is on, if it is in a folder.
+    pub async fn disk(&self) -> Result<Option<Disk>, StoreError> {
+        let Some(folder) = &self.folder else { return Ok(None) };
+        Ok(Disk::measure(folder.root()).await?)
     }
 
     /// The store's manifest, or `None` if it was never initialised.
@@ -303,6 +318,7 @@ impl Store {
     /// object exists durably afterwards.
     pub(crate) async fn create(&self, name: &Path, object: &Envelope) -> Result<bool, StoreError> {
         self.check_present()?;
+        self.check_room(name, object).await?;
         let is_ours = self.put_if_absent(name, object).await?;
         match &self.folder {
             Some(folder) if is_ours => folder.make_path_durable(name).await?,
@@ -310,6 +326,19 @@ impl Store {
         }
         self.check_present()?;
         Ok(is_ours)
+    }
+
+    /// Keeps the last of a disk for the low watermark, without which retention could free nothing.
+    async fn check_room(&self, name: &Path, object: &Envelope) -> Result<(), StoreError> {
+        let needed_bytes = object.bytes().len() as u64 + Disk::LAST_BYTES;
+        let is_short = |disk: Disk| disk.free_bytes < needed_bytes;
+        if !name.as_ref().starts_with(LOW_WATERMARKS) && self.disk().await?.is_some_and(is_short) {
+            return Err(StoreError::Unavailable(
+                "No space is left on its disk; free some, or limit the traces with --retain-size"
+                    .into(),
+            ));
+        }
+        Ok(())
     }
 
     pub(crate) async fn replace(&self, name: &Path, object: &Envelope) -> Result<(), StoreError> {

@@ -5,12 +5,13 @@ use std::io::{self, BufReader, Read, Write};
 use std::ops::Range;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
-use etg_core::{Cursor, Format, Interval, StreamEnd, StreamId};
+use anyhow::{Result, bail};
+use etg_core::{Cursor, Format, Interval, Offset, StreamEnd, StreamId};
 use etg_kafka::{Client, Edge};
-use etg_log::Log;
+use etg_log::{Log, LogSource};
 use etg_reference::{Expected, Flaw, Report, Rules};
-use etg_source::{Ending, Filled, More, open_one};
+use etg_source::{Change, Ending, Filled, More, SourceError, open_one};
+use etg_status::words::several;
 use etg_store::{Manifest, Output, Sections, Store};
 use tempfile::TempDir;
 
@@ -23,7 +24,8 @@ const READ_BYTES: usize = 64 << 10;
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits 0 if the store is right and complete, 4 if it is right so far but \
-    unfinished, thinned by retention or made under changing error rules, and 1 if it is wrong or cannot be checked.")]
+    unfinished, thinned by retention, made under changing error rules or from streams that have been \
+    trimmed since, and 1 if it is wrong or cannot be checked.")]
 pub struct Args {
     #[command(flatten)]
     streams: StreamsFlags,
@@ -57,101 +59,179 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     }
     let output_bytes = if is_finished { u64::MAX } else { so_far.0 };
     let rules = Rules::parse(&rules)?;
-    let mut expected = read_streams(&args, (&store, &manifest), is_finished, &rules).await?;
+    let gaps = store.gaps(&manifest).await?;
+    let (mut expected, is_trimmed) =
+        read_streams(&args, (&store, &manifest), is_finished, &rules).await?;
     let (spans, malformed) = (expected.spans(), expected.malformed());
     // The streams do not show when a span entered them, so only a reach in lines can be judged.
-    if let Some(reach) = log.iter().filter_map(|settings| settings.bounds.lines_alone()).min() {
-        expected = expected.with_reach(reach);
+    let reach = log.iter().filter_map(|settings| settings.bounds.lines_alone()).min();
+    match reach {
+        _ if is_trimmed => expected = expected.of_partial_streams(),
+        Some(reach) => expected = expected.with_reach(reach),
+        None => {}
     }
     if has_lookback {
         expected = expected.with_late_records(&late[..])?;
     }
-    let report = check(store.clone(), output_bytes, expected).await?;
+    let (report, parts_given_up) = check(store.clone(), output_bytes, expected).await?;
 
-    let (due, is_right) = (report.count(Flaw::Missing), report.is_right());
     let units = if manifest.input == Format::Lines { "lines" } else { "records or spans" };
     let mut out = crate::terminal::raw_stdout();
     writeln!(out, "the streams hold {spans} spans and {malformed} malformed {units}")?;
-    let low_watermark = store.low_watermark().await?.window;
-    if low_watermark.0 > 0 {
-        writeln!(
-            out,
-            "retention has deleted {low_watermark} windows, so {due} absent traces prove nothing"
-        )?;
-    } else if have_rules_changed && due > 0 {
-        writeln!(out, "the error rules were changed, so {due} absent traces prove nothing")?;
-    } else if is_finished {
-        writeln!(out, "{report}{}", if is_right { "; the store is complete" } else { "" })?;
-        return Ok(if is_right { ExitCode::SUCCESS } else { ExitCode::FAILURE });
-    } else {
-        writeln!(out, "the store is unfinished, with {due} traces still to come; so far it is")?;
-    }
-    let report = report.excuse_missing();
-    writeln!(out, "{report}")?;
-    Ok(if report.is_right() { EXIT_UNFINISHED.into() } else { ExitCode::FAILURE })
+    let limits = Limits {
+        is_finished,
+        is_trimmed,
+        have_rules_changed,
+        windows_deleted: store.low_watermark().await?.window.0,
+        // Where a store began in a topic counts as a gap, but nothing was given up there.
+        has_gaps: gaps.0.len() > usize::from(manifest.begins_in_mid_stream()),
+        parts_given_up,
+    };
+    limits.conclude(report, &mut out)
 }
 
-/// What the reference makes of the streams.
+/// What keeps a check from being conclusive.
+struct Limits {
+    is_finished: bool,
+    is_trimmed: bool,
+    have_rules_changed: bool,
+    windows_deleted: u64,
+    has_gaps: bool,
+    parts_given_up: u64,
+}
+
+impl Limits {
+    /// Prints what could not be checked and the verdict on the rest, and returns the exit code.
+    fn conclude(&self, mut report: Report, out: &mut impl Write) -> Result<ExitCode> {
+        let (absent, windows) = (report.count(Flaw::Missing), self.windows_deleted);
+        if self.is_trimmed {
+            writeln!(
+                out,
+                "older spans were deleted from the streams, so {} could not be checked in full, nor \
+                 whether any from that time is missing",
+                several(report.unchecked(), "trace")
+            )?;
+        }
+        let cause = match self.parts_given_up {
+            parts @ 1.. => Some(format!("an operator has given up {}", several(parts, "part"))),
+            _ if self.has_gaps => Some("an operator has accepted a gap".into()),
+            _ if windows > 0 => Some(format!("retention has deleted {windows} windows")),
+            _ if self.have_rules_changed && absent > 0 => {
+                Some("the error rules were changed".into())
+            }
+            _ => None,
+        };
+        let is_all_due = cause.is_none() && self.is_finished;
+        match cause {
+            Some(cause) => writeln!(out, "{cause}, so {absent} absent traces prove nothing")?,
+            None if self.is_finished => {}
+            None => writeln!(
+                out,
+                "the store is unfinished, with {absent} traces still to come; so far it is"
+            )?,
+        }
+        report = if is_all_due { report } else { report.excuse_missing() };
+        report = if self.has_gaps { report.excuse_partial() } else { report };
+        let is_complete = report.is_right() && is_all_due && !self.is_trimmed;
+        writeln!(out, "{report}{}", if is_complete { "; the store is complete" } else { "" })?;
+        Ok(match report.is_right() {
+            true if is_complete => ExitCode::SUCCESS,
+            true => EXIT_UNFINISHED.into(),
+            false => ExitCode::FAILURE,
+        })
+    }
+}
+
+/// What the reference makes of the streams, and whether they lack any of what the store was made from.
 async fn read_streams(
     args: &Args,
     (store, manifest): (&Store, &Manifest),
     is_finished: bool,
     rules: &Rules,
-) -> Result<Expected> {
+) -> Result<(Expected, bool)> {
     let input = manifest.input.to_string().parse()?;
     Ok(match &args.streams.source {
         Some(Source::Folder(folder)) if manifest.log.is_none() => {
-            Expected::from_streams_of(input, folder, rules)?
+            (Expected::from_streams_of(input, folder, rules)?, false)
         }
         None | Some(Source::Folder(_) | Source::Bucket(_)) => {
             let log = args.streams.open_log(&args.store.location, manifest).await?;
-            Expected::from_streams_of(
-                input,
-                copy_log(&log, store, is_finished).await?.path(),
-                rules,
-            )?
+            let (copy, is_trimmed) = copy_log(&log, store, manifest, is_finished).await?;
+            (Expected::from_streams_of(input, copy.path(), rules)?, is_trimmed)
         }
         Some(Source::Topic(address)) => {
             let properties = args.streams.config.properties()?.for_librdkafka()?;
             let config = properties.with_brokers(address).collect();
             let client = args.streams.config.client(address)?;
-            let offsets = offsets(store, manifest, is_finished, client).await?;
-            Expected::from_topic(input, &config, &address.topic, &offsets, rules)?
+            let (offsets, is_trimmed) = offsets(store, manifest, is_finished, client).await?;
+            (Expected::from_topic(input, &config, &address.topic, &offsets, rules)?, is_trimmed)
         }
     })
 }
 
-/// What the store is to hold of each partition: up to where it ended, or up to now.
+/// What the store is to hold of each partition: up to where it ended, or up to now. The start is
+/// left out if Kafka has deleted it, which the second result says.
 async fn offsets(
     store: &Store,
     manifest: &Manifest,
     is_finished: bool,
     client: Client,
-) -> Result<Vec<Range<u64>>> {
+) -> Result<(Vec<Range<u64>>, bool)> {
     let ends: Vec<_> = match store.latest_plan().await?.filter(|_| is_finished) {
         Some(last) => last.streams.iter().map(|stream| stream.indexed.offset).collect(),
         None => client.offsets(Edge::End).await?,
     };
     let starts = manifest.topic.iter().flat_map(|topic| topic.start_offsets.iter().copied());
-    Ok(starts.chain(std::iter::repeat(0)).zip(ends).map(|(start, end)| start..end).collect())
+    let starts = starts.chain(std::iter::repeat(0)).zip(client.offsets(Edge::Start).await?);
+    let is_trimmed = starts.clone().any(|(start, oldest)| start < oldest);
+    let ranges = starts.zip(ends).map(|((start, oldest), end)| start.max(oldest)..end);
+    Ok((ranges.collect(), is_trimmed))
 }
 
 /// Copies what the store is to hold of each slot into a temporary file, which the reference can read.
-async fn copy_log(log: &Log, store: &Store, is_finished: bool) -> Result<TempDir> {
-    let mut extents = log.extents().await?;
-    ensure!(
-        extents.iter().all(|extent| extent.start == 0),
-        "the oldest segments of the log were deleted, so the output cannot be checked against it"
-    );
+/// Also returns whether any segment was left out, because it is deleted or given up.
+async fn copy_log(
+    log: &Log,
+    store: &Store,
+    manifest: &Manifest,
+    is_finished: bool,
+) -> Result<(TempDir, bool)> {
+    let (mut extents, gaps) = (log.extents().await?, store.gaps(manifest).await?);
     if let Some(last) = store.latest_plan().await?.filter(|_| is_finished) {
-        extents = last.streams.iter().map(|stream| 0..stream.indexed.offset).collect();
+        let ends = last.streams.iter().map(|stream| stream.indexed.offset);
+        extents = extents.iter().zip(ends).map(|(extent, end)| extent.start..end).collect();
     }
     let (folder, source) = (TempDir::new()?, log.source(Ending::Never));
+    let mut is_trimmed = !gaps.0.is_empty();
+    for (slot, mut extent) in (0..).map(StreamId).zip(extents) {
+        let path = folder.path().join(format!("{:03}.log", slot.0));
+        loop {
+            let ranges = gaps.outside(slot, extent.clone());
+            match copy_slot(&source, slot, ranges, File::create(&path)?).await {
+                Ok(()) => break,
+                // A running cluster has trimmed the slot meanwhile.
+                Err(SourceError::Changed(Change::Trimmed(deleted))) => extent.start = deleted.end,
+                Err(SourceError::Changed(change)) => {
+                    bail!("stream {} {}", manifest.stream_name(slot), change.with_remedy(true));
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        is_trimmed |= extent.start > 0;
+    }
+    Ok((folder, is_trimmed))
+}
+
+async fn copy_slot(
+    source: &LogSource,
+    stream: StreamId,
+    ranges: Vec<Range<Offset>>,
+    mut file: File,
+) -> Result<(), SourceError> {
     let mut buffer = vec![0; READ_BYTES];
-    for (stream, extent) in (0..).map(StreamId).zip(extents) {
-        let mut file = File::create(folder.path().join(format!("{:03}.log", stream.0)))?;
-        let interval = [Interval { stream, from: Cursor::at(0), until: StreamEnd::at(extent.end) }];
-        let mut reader = open_one(&source, &interval, usize::MAX).await?;
+    for Range { start, end } in ranges {
+        let interval = [Interval { stream, from: Cursor::at(start), until: StreamEnd::at(end) }];
+        let mut reader = open_one(source, &interval, usize::MAX).await?;
         loop {
             let Filled { bytes, more } = reader.read(&mut buffer, usize::MAX).await?;
             file.write_all(&buffer[..bytes])?;
@@ -160,22 +240,24 @@ async fn copy_log(log: &Log, store: &Store, is_finished: bool) -> Result<TempDir
             }
         }
     }
-    Ok(folder)
+    Ok(())
 }
 
-/// Checks the first `output_bytes` of what `etg cat --format items` would print.
-async fn check(store: Store, output_bytes: u64, expected: Expected) -> Result<Report> {
+/// Checks the first `output_bytes` of what `etg cat --format items` would print. Also returns how many
+/// parts were given up.
+async fn check(store: Store, output_bytes: u64, expected: Expected) -> Result<(Report, u64)> {
     let (reader, mut writer) = io::pipe()?;
     let checker = tokio::task::spawn_blocking(move || {
         let mut reader = BufReader::with_capacity(READ_BYTES, reader);
         let report = expected.check(reader.by_ref().take(output_bytes))?;
         // The writer goes on to where the store stands by now.
         io::copy(&mut reader, &mut io::sink())?;
-        Ok(report)
+        anyhow::Ok(report)
     });
-    cat::copy(&mut Output::new(store), &mut writer).await?;
+    let mut output = Output::new(store);
+    cat::copy(&mut output, &mut writer).await?;
     drop(writer);
-    checker.await?
+    Ok((checker.await??, output.parts_given_up()))
 }
 
 struct ByteCount(u64);
