@@ -14,6 +14,8 @@ pub const MEMORY_BYTES_MIN: u64 = 64 << 20;
 const READING_BYTES: usize = 40 << 20;
 /// Kept free for the largest OTLP record and its index, beyond the slack that any budget has.
 const GIANT_RECORD_BYTES: usize = 20 << 20;
+/// The byte cache gives way to that only down to this size, which holds a Collector's usual batch.
+const BATCH_BYTES: usize = 8 << 20;
 /// What one reader of a remote source takes for a fetch and its decompression.
 const FETCH_BYTES: usize = 6 << 20;
 /// With a longer reach, a topic's bytes have left the cache by the time their spans are pulled.
@@ -70,6 +72,8 @@ impl CollectorLimits {
         }
         let record_bytes = if manifest.input == Format::Lines { 0 } else { GIANT_RECORD_BYTES };
         limits.index_bytes = limits.index_bytes.min(data_bytes - record_bytes);
+        let left_bytes = data_bytes - record_bytes - limits.index_bytes;
+        limits.reading.cached_bytes = limits.reading.cached_bytes.min(left_bytes.max(BATCH_BYTES));
         // Only OTLP's traces are held, and so pulled more than once.
         let bounds = manifest.settings.bounds;
         if manifest.is_costly_to_read()

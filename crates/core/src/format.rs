@@ -46,12 +46,18 @@ impl Format {
     /// trace.
     #[inline]
     pub fn frame(self, item: &[u8], mut write: impl FnMut(&[u8])) {
-        if self == Self::OtlpProto {
-            write(&(item.len() as u32).to_be_bytes());
-            write(item);
-        } else {
-            write(item);
-            write(b"\n");
+        let (header, trailer) = self.framing(item.len());
+        header.inspect(|header| write(header));
+        write(item);
+        trailer.inspect(|trailer| write(trailer));
+    }
+
+    /// What comes before an item of this size, and what after it.
+    #[inline]
+    pub fn framing(self, item_bytes: usize) -> (Option<[u8; 4]>, Option<[u8; 1]>) {
+        match self {
+            Self::OtlpProto => (Some((item_bytes as u32).to_be_bytes()), None),
+            Self::Lines | Self::OtlpJson => (None, Some(*b"\n")),
         }
     }
 

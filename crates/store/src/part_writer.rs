@@ -14,6 +14,8 @@ use crate::{PartStatus, Section, Store, StoreError, StoredPlan};
 
 /// Pages that are smaller than this are not divided further for the sake of speed.
 const BACKGROUND_PAGE_BYTES_MIN: usize = 8 << 20;
+/// How much of a giant span is compressed before it is freed.
+const PIECE_BYTES: usize = 1 << 20;
 const NO_PANIC: &str = "writing a page does not panic";
 
 /// Writes one part. Its sections may be filled in any order, a trace at a time, but within a section
@@ -111,9 +113,30 @@ impl<'a> PartWriter<'a> {
     pub fn push_span(&mut self, item: &[u8]) -> bool {
         let buffer = &mut self.buffers[self.section as usize];
         self.format.frame(item, |bytes| buffer.push(bytes, self.is_in_background));
+        self.count_span(item.len())
+    }
+
+    /// As [`Self::push_span`], and frees `item` piece by piece as it is compressed. The smallest budget
+    /// has no room for the largest span twice.
+    #[must_use]
+    pub fn push_giant_span(&mut self, mut item: Vec<u8>) -> bool {
+        let (buffer, item_bytes) = (&mut self.buffers[self.section as usize], item.len());
+        let (header, trailer) = self.format.framing(item_bytes);
+        header.inspect(|header| buffer.push(header, self.is_in_background));
+        while !item.is_empty() {
+            buffer
+                .push(item.drain(..item.len().min(PIECE_BYTES)).as_slice(), self.is_in_background);
+            item.shrink_to_fit();
+        }
+        trailer.inspect(|trailer| buffer.push(trailer, self.is_in_background));
+        self.count_span(item_bytes)
+    }
+
+    fn count_span(&mut self, item_bytes: usize) -> bool {
+        let buffer = &mut self.buffers[self.section as usize];
         buffer.doubts.extend(self.doubted.filter(|it| buffer.doubts.last() != Some(it)));
         self.header.counts.late_spans += u64::from(self.section == Section::Late);
-        self.is_full_after(item.len() + 1)
+        self.is_full_after(item_bytes + 1)
     }
 
     /// Ends the current trace.

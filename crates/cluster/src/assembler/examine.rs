@@ -10,6 +10,7 @@
 //! compared. The copy that comes first in the output's order is kept, and the span counts as having
 //! entered when its earliest copy did. A copy therefore neither makes a late record nor prolongs a hold.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -149,7 +150,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
     }
 
     /// Takes the next of the sorted records.
-    pub async fn take(&mut self, key: SortKey, item: &[u8]) -> Result<(), CallError> {
+    pub async fn take(&mut self, key: SortKey, item: Cow<'_, [u8]>) -> Result<(), CallError> {
         let (id, plan) = (key.trace_id(), self.puller.plan);
         if let Some(ended) = self.trace.take_if(|trace| trace.id != id) {
             self.conclude(ended).await?;
@@ -180,7 +181,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
                 }
             }
             Record::Carried => {
-                let carried = CarriedTrace::from_bytes(item).ok_or(DecodeError("held trace"))?;
+                let carried = CarriedTrace::from_bytes(&item).ok_or(DecodeError("held trace"))?;
                 trace.carried = Some(carried.state);
             }
             Record::Link => {
@@ -212,7 +213,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         Ok(self.part)
     }
 
-    async fn take_span(&mut self, key: SortKey, item: &[u8]) -> Result<(), CallError> {
+    async fn take_span(&mut self, key: SortKey, item: Cow<'_, [u8]>) -> Result<(), CallError> {
         let ((stream, position), plan) = (key.place(), self.puller.plan);
         let ranges = &plan.streams[stream.index()];
         let is_new = position >= ranges.new_from;
@@ -228,7 +229,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
             self.seen.clear();
         }
         let next_number = trace.spans_drained + self.spans.len();
-        let number = *self.seen.entry(xxh3_128(item)).or_insert(next_number);
+        let number = *self.seen.entry(xxh3_128(&item)).or_insert(next_number);
         if number != next_number {
             if let Some(place) = number.checked_sub(trace.spans_drained) {
                 let kept = &mut self.spans[place];
@@ -240,7 +241,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         trace.bytes += item.len() + SPAN_OVERHEAD_BYTES;
         let buffered = self.items.len() + (self.spans.len() + 1) * SPAN_OVERHEAD_BYTES;
         if buffered + item.len() <= BUFFER_BYTES_MAX {
-            self.items.extend_from_slice(item);
+            self.items.extend_from_slice(&item);
             let bytes = self.items.len() - item.len()..self.items.len();
             self.spans.push(BufferedSpan { bytes, is_new, entered });
             return Ok(());
@@ -253,11 +254,6 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let doubts =
             self.early_doubts(&trace).with(Doubt::TooLargeToHold, could_be_held && !plan.is_last());
         self.drain(&mut trace, section, doubts).await?;
-        if item.len() > BUFFER_BYTES_MAX {
-            // It is about to be in memory twice, and the smallest budget has room for little else then.
-            self.items = Vec::new();
-            self.puller.plans.watchdog.during(self.part.flush_pages()).await?;
-        }
         if is_new || !is_released {
             write_span(self.puller, &mut self.part, item).await?;
             trace.is_being_written = true;
@@ -281,7 +277,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         }
         trace.spans_drained += self.spans.len();
         for span in self.spans.drain(..).filter(|span| span.is_new || section != Section::Late) {
-            write_span(self.puller, &mut self.part, &self.items[span.bytes]).await?;
+            write_span(self.puller, &mut self.part, self.items[span.bytes].into()).await?;
             trace.is_being_written = true;
         }
         self.items.clear();
@@ -421,9 +417,13 @@ enum Verdict {
 async fn write_span(
     puller: &Puller<'_>,
     part: &mut PartWriter<'_>,
-    item: &[u8],
+    item: Cow<'_, [u8]>,
 ) -> Result<(), CallError> {
-    if part.push_span(item) {
+    let is_full = match item {
+        Cow::Borrowed(item) => part.push_span(item),
+        Cow::Owned(item) => part.push_giant_span(item),
+    };
+    if is_full {
         puller.plans.watchdog.during(part.flush_pages()).await?;
     }
     Ok(())

@@ -88,7 +88,7 @@ pub async fn make<'store>(
     }
     let mut examiner = Examiner::new(puller, Arrivals::of(puller).await?, part);
     let (mut sorted, mut steps) = (sorter.sorted().await?, 0);
-    while let Some((key, item)) = sorted.next()? {
+    while let Some((key, item)) = sorted.next_owning_giants()? {
         examiner.take(key, item).await?;
         yield_now_and_then(&mut steps).await;
     }

@@ -5,6 +5,7 @@
 //! a large sorter has spilled, it divides its memory into two batches, and fills one while another
 //! thread writes the other.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fs::File;
@@ -291,6 +292,8 @@ pub enum Sorted<'a> {
 /// The key of a run's next item, the run's number, and the item's length.
 type Head = (SortKey, usize, usize);
 
+type Taken<'a> = (SortKey, Cow<'a, [u8]>);
+
 impl<'a> Sorted<'a> {
     fn of_runs(files: Vec<File>) -> Result<Self, SpillError> {
         let open = |file| BufReader::with_capacity(RUN_BUFFER_BYTES, file);
@@ -316,12 +319,23 @@ impl<'a> Sorted<'a> {
             Self::Runs { runs, heads, item } => {
                 let Some(Reverse((key, number, length))) = heads.pop() else { return Ok(None) };
                 item.resize(length, 0);
-                item.shrink_to(BATCHED_BYTES_MAX);
                 runs[number].read_exact(item)?;
                 heads.extend(read_head(&mut runs[number], number)?);
                 Ok(Some((key, item)))
             }
         }
+    }
+
+    /// As [`Self::next`], but an item that is too large for a batch is handed over, so that the caller
+    /// can free it.
+    pub fn next_owning_giants(&mut self) -> Result<Option<Taken<'_>>, SpillError> {
+        let length = |heads: &BinaryHeap<Reverse<Head>>| heads.peek().map_or(0, |it| it.0.2);
+        if !matches!(self, Self::Runs { heads, .. } if length(heads) > BATCHED_BYTES_MAX) {
+            return Ok(self.next()?.map(|(key, item)| (key, item.into())));
+        }
+        let key = self.next()?.map(|(key, _)| key);
+        let Self::Runs { item, .. } = self else { unreachable!("it was just matched") };
+        Ok(key.map(|key| (key, std::mem::take(item).into())))
     }
 
     fn into_run(mut self) -> Result<File, SpillError> {
