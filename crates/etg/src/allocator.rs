@@ -15,7 +15,7 @@ use std::time::Duration;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Freed memory is kept only while so much of the budget is unused, and a quarter of it. The largest
 /// record can take most of this between two checks.
-const HEADROOM_BYTES_MIN: u64 = 64 << 20;
+const HEADROOM_BYTES_MIN: u64 = 40 << 20;
 
 /// Makes the allocator return large buffers to the kernel. By default, glibc keeps tens of
 /// megabytes for each thread that once handled a very large trace.
