@@ -88,6 +88,17 @@ impl Content {
     }
 }
 
+impl std::io::Write for Content {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.push(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Envelope {
     /// Wraps `content`, with a `header` that can be read without decompressing the content.
     pub fn new(header: &impl Serialize, mut content: Content) -> Self {
@@ -152,7 +163,7 @@ impl Envelope {
     /// Decompresses the content. Returns `None` if it is invalid or too large.
     pub fn content(&self) -> Option<Vec<u8>> {
         let frame = &self.bytes[..self.content_end];
-        let mut content = Vec::with_capacity((8 * frame.len()).min(CONTENT_BYTES_MAX));
+        let mut content = Vec::with_capacity(declared_bytes(frame).min(CONTENT_BYTES_MAX));
         let decoder = zstd::Decoder::with_buffer(frame).ok()?;
         decoder.take(CONTENT_BYTES_MAX as u64 + 1).read_to_end(&mut content).ok()?;
         (content.len() <= CONTENT_BYTES_MAX).then_some(content)
@@ -170,6 +181,16 @@ impl Envelope {
     pub fn json<T: DeserializeOwned>(&self) -> Option<T> {
         serde_json::from_slice(&self.content()?).ok()
     }
+}
+
+/// The size of the content of `frames`, as far as their headers tell it.
+fn declared_bytes(mut frames: &[u8]) -> usize {
+    let sizes = std::iter::from_fn(|| {
+        let frame =
+            frames.split_off(..zstd::zstd_safe::find_frame_compressed_size(frames).ok()?)?;
+        zstd::zstd_safe::get_frame_content_size(frame).ok()??.try_into().ok()
+    });
+    sizes.fold(0, usize::saturating_add)
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::Envelope;
+use crate::envelope::{Content, Envelope};
 use crate::folder::LocalFolder;
 
 use crate::names::{LOW_WATERMARKS, MANIFEST, low_watermark_name};
@@ -70,20 +70,28 @@ impl StoredPlan {
 
     /// The blocks that were indexed between the plan before and this one.
     pub fn blocks(&self) -> Result<Vec<BlockEntry>, StoreError> {
+        self.clone().into_blocks()
+    }
+
+    /// The same, and it frees the compressed blocks before it decodes them.
+    pub fn into_blocks(self) -> Result<Vec<BlockEntry>, StoreError> {
+        let Self { plan, envelope } = self;
+        let content = envelope.content();
+        drop(envelope);
         let is_sound = |entry: &BlockEntry| {
             let block = &entry.indexed.block;
             let indexed_to =
-                self.streams.get(block.stream.index()).map(|it| Position(it.totals.positions));
+                plan.streams.get(block.stream.index()).map(|it| Position(it.totals.positions));
             entry.indexed.is_plausible()
                 && block.counts.positions > 0
                 && Some(entry.positions().end) <= indexed_to
         };
         let decode = || {
-            let content = self.envelope.content()?;
+            let content = content?;
             let blocks = content.splitn(2, |&byte| byte == b'\n').nth(1)?;
             postcard::from_bytes(blocks).ok().filter(|blocks: &Vec<_>| blocks.iter().all(is_sound))
         };
-        decode().ok_or_else(|| StoreError::damaged(&plan_name(self.window), "damaged"))
+        decode().ok_or_else(|| StoreError::damaged(&plan_name(plan.window), "damaged"))
     }
 
     /// The plan alone.
@@ -264,11 +272,12 @@ impl Store {
         plan: Arc<Plan>,
         blocks: &[BlockEntry],
     ) -> Result<Option<StoredPlan>, StoreError> {
-        let mut content = serde_json::to_vec(&*plan).expect("a plan is plain data");
-        content.push(b'\n');
-        let envelope = Envelope::of_bytes(
-            &postcard::to_extend(blocks, content).expect("blocks are plain data"),
-        );
+        // The error spans of one record can take megabytes, so they are compressed without a copy.
+        let mut content = Content::default();
+        serde_json::to_writer(&mut content, &*plan).expect("a plan is plain data");
+        content.push(b"\n");
+        let content = postcard::to_io(blocks, content).expect("blocks are plain data");
+        let envelope = Envelope::new(&(), content);
         let name = plan_name(plan.window);
         let is_same = |stored: Envelope| Some(stored.checksum() == envelope.checksum());
         let is_ours = (self.create(&name, &envelope).await?
