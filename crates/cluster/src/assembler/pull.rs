@@ -261,6 +261,7 @@ impl Pulling<'_> {
                 giant.insert(self.giant.lock().await).clear();
             }
             if let Some(fragments) = &mut giant {
+                self.sink.lock().await.0.make_room_for(fragments.len() + items.len()).await?;
                 fragments.extend_from_slice(&items);
                 if fragments.len() > self.puller.format.record_bytes_max() + size_of::<u32>() {
                     return Err(MALFORMED.into());

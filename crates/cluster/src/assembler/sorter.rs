@@ -190,6 +190,17 @@ impl Sorter {
         Ok(())
     }
 
+    /// Frees its batch if an item of so many bytes is on its way, as that would make it spill anyway.
+    pub async fn make_room_for(&mut self, item_bytes: usize) -> Result<(), SpillError> {
+        if item_bytes > BATCHED_BYTES_MAX {
+            if !self.batch.spans.is_empty() {
+                self.spill().await?;
+            }
+            self.batch = Batch::default();
+        }
+        Ok(())
+    }
+
     /// Whether it was given more than fits its memory.
     pub fn has_spilled(&self) -> bool {
         self.runs_added > 0
