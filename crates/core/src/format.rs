@@ -11,6 +11,10 @@ pub const LINE_BYTES_MAX: usize = 1 << 20;
 /// The longest OTLP record that is read, without its framing.
 pub const OTLP_RECORD_BYTES_MAX: usize = 16 << 20;
 
+/// The most that an OTLP record may expand to when each span gets its own copy of its resource and
+/// scope. That admits 8,192 spans under a resource of 15 kB, or 16 MiB of usual spans under one of 4 kB.
+pub const EXPANDED_BYTES_MAX: u64 = 128 << 20;
+
 /// The encoding of a store's streams. Spans stay in this encoding all the way into the parts.
 ///
 /// A span that has been extracted from its stream is an **item**: either a line, or an OTLP request
@@ -42,12 +46,18 @@ impl Format {
     /// trace.
     #[inline]
     pub fn frame(self, item: &[u8], mut write: impl FnMut(&[u8])) {
-        if self == Self::OtlpProto {
-            write(&(item.len() as u32).to_be_bytes());
-            write(item);
-        } else {
-            write(item);
-            write(b"\n");
+        let (header, trailer) = self.framing(item.len());
+        header.inspect(|header| write(header));
+        write(item);
+        trailer.inspect(|trailer| write(trailer));
+    }
+
+    /// What comes before an item of this size, and what after it.
+    #[inline]
+    pub fn framing(self, item_bytes: usize) -> (Option<[u8; 4]>, Option<[u8; 1]>) {
+        match self {
+            Self::OtlpProto => (Some((item_bytes as u32).to_be_bytes()), None),
+            Self::Lines | Self::OtlpJson => (None, Some(*b"\n")),
         }
     }
 

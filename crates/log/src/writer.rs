@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etg_store::StoreError;
+use etg_store::{Disk, StoreError};
 use futures::future::try_join_all;
 use object_store::PutPayload;
 use tokio::time::{Instant, sleep};
@@ -19,6 +19,8 @@ const ATTEMPT_INTERVAL: Duration = Duration::from_millis(50);
 const FULL_INTERVAL: Duration = Duration::from_secs(1);
 /// Between two measurements of the log's size, all writers together add at most its limit divided by this.
 const MEASUREMENTS_PER_LIMIT: u64 = 16;
+/// With less free space than this, the store on the same disk is about to refuse plans.
+const PLANS_BYTES_MIN: u64 = 2 * Disk::LAST_BYTES;
 /// The directory of the objects that [`Writer::probe`] writes and deletes, and their largest size.
 const PROBES: &str = "probes";
 const PROBE_BYTES_MAX: u64 = 256 << 10;
@@ -26,8 +28,9 @@ const PROBE_BYTES_MAX: u64 = 256 << 10;
 /// Why a request was not acknowledged. In each case the client should send it again later.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AppendError {
-    /// The log has reached its size limit. The request was not stored.
-    #[error("the log has reached its size limit")]
+    /// The log has reached its size limit or its share of the disk, and will shrink as the lookback
+    /// passes. The request was not stored.
+    #[error("the log has reached its size limit, or has taken its share of the disk")]
     Full,
     /// The log could not be written. The request may have been stored nevertheless.
     #[error("the log cannot be written: {0}")]
@@ -119,6 +122,11 @@ impl Writer {
             // go on after one that went astray would leave a hole, beyond which nothing is ever read.
             self.floors = Floors::read(&self.log.objects).await?;
             self.check_not_astray(at).await?;
+            if self.slot >= self.floors.slot_count() {
+                // The log was lost, and has been begun anew without this slot.
+                (self.next, self.ends) = Default::default();
+                return Err(AppendError::Unavailable("its log was begun anew".into()));
+            }
             (self.next, self.ends[self.slot as usize]) = (Some(after), after);
             self.unmeasured_bytes += bytes;
             if at.segment >= self.floors.of(self.slot).segment {
@@ -160,6 +168,11 @@ impl Writer {
         // This fails if the log is gone. Recording the slot would then begin a log that nobody reads.
         Floors::read(&self.log.objects).await?;
         Floors::record(&self.log.objects, self.slot, Mark::default()).await?;
+        // A write into a hole would hide that acknowledged requests are lost.
+        let slot = self.slot as usize;
+        self.ends.resize(self.ends.len().max(slot + 1), Mark::default());
+        (_, self.ends[slot].segment) =
+            self.log.pass_holes(self.slot, self.ends[slot].segment).await?;
         self.measure().await?;
         let vanished = || StoreError::Unavailable(format!("slot {} is not listed", self.slot));
         Ok(*self.next.insert(*self.ends.get(self.slot as usize).ok_or_else(vanished)?))
@@ -195,25 +208,53 @@ impl Writer {
         self.log.objects.folder.is_some() && self.unmeasured_bytes == 0
     }
 
-    /// Fails if `bytes` more would take the log beyond its limit. An empty log takes any segment, so
-    /// that a limit below the size of a request cannot refuse it for ever.
+    /// Fails if `bytes` more would take the log beyond its limit, or leave too little of its disk.
     async fn check_room(&mut self, bytes: u64) -> Result<(), AppendError> {
-        let has_room = |writer: &Self| {
-            let size = writer.size();
-            size == 0 || size.saturating_add(bytes) <= writer.log_bytes_max
+        let disk = match &self.log.objects.folder {
+            Some(folder) => Disk::measure(folder).await.map_err(StoreError::from)?,
+            None => None,
         };
         let slots = u64::from(self.floors.slot_count().max(1));
         let is_due = match self.measured_at {
             None => true,
-            Some(at) if !has_room(self) => {
+            Some(at) if self.room_for(bytes, disk).is_err() => {
                 self.unmeasured_bytes > 0 || at.elapsed() >= FULL_INTERVAL
             }
-            Some(_) => self.unmeasured_bytes >= self.log_bytes_max / MEASUREMENTS_PER_LIMIT / slots,
+            Some(_) => {
+                let limit = disk.map_or(u64::MAX, |disk| disk.free_bytes).min(self.log_bytes_max);
+                self.unmeasured_bytes >= limit / MEASUREMENTS_PER_LIMIT / slots
+            }
         };
         if is_due {
             self.measure().await?;
         }
-        if has_room(self) { Ok(()) } else { Err(AppendError::Full) }
+        self.room_for(bytes, disk)
+    }
+
+    /// An empty log takes any segment, so that a limit below the size of a request cannot refuse it for
+    /// ever. [`Disk`] explains how much of the disk is left free.
+    ///
+    /// A lack of space counts as [`AppendError::Full`] only if trimming would cure it, and the plans that
+    /// lead to trimming can still be written. Otherwise the lookback would be used up for nothing.
+    fn room_for(&self, bytes: u64, disk: Option<Disk>) -> Result<(), AppendError> {
+        let size = self.size();
+        if let Some(disk) = disk {
+            let for_traces = |log_bytes| if self.log.shares_disk { log_bytes } else { 0 };
+            let needed = |size: u64| disk.reserve_bytes() + bytes + for_traces(size + bytes);
+            let can_plan = !self.log.shares_disk || disk.free_bytes >= PLANS_BYTES_MIN;
+            if !can_plan || disk.free_bytes.saturating_add(size) < needed(0) {
+                return Err(AppendError::Unavailable(format!(
+                    "its disk is full, with less than {} MB free; free some space, or limit the \
+                     traces with --retain-size",
+                    needed(0).div_ceil(1_000_000)
+                )));
+            }
+            if disk.free_bytes < needed(size) {
+                return Err(AppendError::Full);
+            }
+        }
+        let has_room = size == 0 || size.saturating_add(bytes) <= self.log_bytes_max;
+        if has_room { Ok(()) } else { Err(AppendError::Full) }
     }
 
     /// The size of all segments from the floors on, as far as this writer knows.
@@ -235,7 +276,8 @@ impl Writer {
             self.log.find_ends((0..floors.slot_count()).map(known).collect()).await?;
         let marks =
             try_join_all((0..).zip(ends).map(|(slot, end)| self.log.mark(slot, end))).await?;
-        let deleted = || StoreError::Unavailable("the newest segment of a slot is missing".into());
+        let deleted =
+            || StoreError::Damaged { object: "the log's newest segment".into(), defect: "missing" };
         self.ends = marks.into_iter().collect::<Option<_>>().ok_or_else(deleted)?;
         (self.floors, self.measured_at, self.unmeasured_bytes) = (floors, Some(Instant::now()), 0);
         Ok(())

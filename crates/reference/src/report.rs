@@ -43,6 +43,7 @@ pub struct Report {
     pub(crate) beyond_reach: u64,
     pub(crate) late_records: u64,
     pub(crate) late_spans: u64,
+    pub(crate) unchecked: u64,
     flaws: BTreeMap<Flaw, Cases>,
 }
 
@@ -75,6 +76,18 @@ impl Report {
         self.flaws.remove(&Flaw::Missing);
         self.flaws.remove(&Flaw::Unrecorded);
         self
+    }
+
+    /// The report without the traces that lack spans, for a store in which some spans were given up.
+    #[must_use]
+    pub fn excuse_partial(mut self) -> Self {
+        self.flaws.remove(&Flaw::Partial);
+        self
+    }
+
+    /// How many traces could not be held against the streams in full, as their spans were deleted there.
+    pub fn unchecked(&self) -> u64 {
+        self.unchecked
     }
 
     /// The kinds of flaw that were found.

@@ -1,6 +1,6 @@
 //! The cluster info (node addresses and output progress) and the reason for a halt.
 //!
-//! These are the only objects in a store that are ever replaced. The output does not depend on
+//! These objects are replaced all the time. The output does not depend on
 //! them: if they are lost, `etg status` merely has less to say.
 
 use object_store::path::Path;
@@ -21,9 +21,16 @@ impl Store {
         self.get_if_intact(&CLUSTER_INFO.into()).await
     }
 
-    /// Replaces the cluster info.
+    /// Replaces the cluster info. A cluster that starts on a full disk must still be found, so there
+    /// the old file is written over. Its checksum keeps a reader from using half of each.
     pub async fn write_cluster_info(&self, info: &impl Serialize) -> Result<(), StoreError> {
-        self.replace(&CLUSTER_INFO.into(), &Envelope::of_json(info)).await
+        let (name, object) = (CLUSTER_INFO.into(), Envelope::of_json(info));
+        match (self.replace(&name, &object).await, &self.folder) {
+            (Err(error), Some(folder)) => {
+                folder.overwrite(&name, object.bytes()).await.or(Err(error))
+            }
+            (replaced, _) => replaced,
+        }
     }
 
     /// The reason why a planner halted. Returns `None` if a planner has made progress since.

@@ -71,6 +71,11 @@ impl Manifest {
         self.topic.is_some() || self.log.is_some()
     }
 
+    /// Whether the store was made from a topic whose first records were skipped or already deleted.
+    pub fn begins_in_mid_stream(&self) -> bool {
+        self.topic.iter().flat_map(|topic| &topic.start_offsets).any(|&offset| offset > 0)
+    }
+
     /// Whether streams may be added after the store was made.
     pub fn may_gain_streams(&self) -> bool {
         self.topic.is_some() || self.log.is_some()

@@ -10,6 +10,7 @@
 //! compared. The copy that comes first in the output's order is kept, and the span counts as having
 //! entered when its earliest copy did. A copy therefore neither makes a late record nor prolongs a hold.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -65,6 +66,8 @@ struct Trace {
     last_unowned: Option<LogicalTime>,
     /// Those of its spans that a consumer links to.
     linked: BTreeSet<SpanId>,
+    /// Some span of it in the read range cannot be decoded.
+    has_undecodable_span: bool,
     /// Some span of it, or a link to one, lies in the new range.
     is_touched: bool,
     /// When its first span began, in nanoseconds on that span's host.
@@ -147,7 +150,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
     }
 
     /// Takes the next of the sorted records.
-    pub async fn take(&mut self, key: SortKey, item: &[u8]) -> Result<(), CallError> {
+    pub async fn take(&mut self, key: SortKey, item: Cow<'_, [u8]>) -> Result<(), CallError> {
         let (id, plan) = (key.trace_id(), self.puller.plan);
         if let Some(ended) = self.trace.take_if(|trace| trace.id != id) {
             self.conclude(ended).await?;
@@ -159,6 +162,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
             first_owned_error: None,
             last_unowned: None,
             linked: BTreeSet::new(),
+            has_undecodable_span: false,
             is_touched: false,
             began: None,
             bytes: 0,
@@ -177,7 +181,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
                 }
             }
             Record::Carried => {
-                let carried = CarriedTrace::from_bytes(item).ok_or(DecodeError("held trace"))?;
+                let carried = CarriedTrace::from_bytes(&item).ok_or(DecodeError("held trace"))?;
                 trace.carried = Some(carried.state);
             }
             Record::Link => {
@@ -187,6 +191,8 @@ impl<'a, 'store> Examiner<'a, 'store> {
                     trace.linked.insert(key.linked_span());
                 }
             }
+            // It is pulled again when a held trace is released, so nothing need be handed on.
+            Record::UndecodableSpan => trace.has_undecodable_span = true,
             Record::Span => {
                 // Whether any earlier spans of a trace that is too large were pulled is chance.
                 let is_left_out = trace.carried == Some(Carried::TooLarge) && !is_new();
@@ -207,7 +213,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         Ok(self.part)
     }
 
-    async fn take_span(&mut self, key: SortKey, item: &[u8]) -> Result<(), CallError> {
+    async fn take_span(&mut self, key: SortKey, item: Cow<'_, [u8]>) -> Result<(), CallError> {
         let ((stream, position), plan) = (key.place(), self.puller.plan);
         let ranges = &plan.streams[stream.index()];
         let is_new = position >= ranges.new_from;
@@ -223,7 +229,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
             self.seen.clear();
         }
         let next_number = trace.spans_drained + self.spans.len();
-        let number = *self.seen.entry(xxh3_128(item)).or_insert(next_number);
+        let number = *self.seen.entry(xxh3_128(&item)).or_insert(next_number);
         if number != next_number {
             if let Some(place) = number.checked_sub(trace.spans_drained) {
                 let kept = &mut self.spans[place];
@@ -235,7 +241,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         trace.bytes += item.len() + SPAN_OVERHEAD_BYTES;
         let buffered = self.items.len() + (self.spans.len() + 1) * SPAN_OVERHEAD_BYTES;
         if buffered + item.len() <= BUFFER_BYTES_MAX {
-            self.items.extend_from_slice(item);
+            self.items.extend_from_slice(&item);
             let bytes = self.items.len() - item.len()..self.items.len();
             self.spans.push(BufferedSpan { bytes, is_new, entered });
             return Ok(());
@@ -245,8 +251,8 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let section = if is_released { Section::Late } else { Section::Traces };
         let could_be_held =
             plan.settings.reach_and_hold().is_some_and(|(reach, hold)| hold.millis > reach);
-        let doubts = self.doubts_by_place(&trace);
-        let doubts = doubts.with(Doubt::TooLargeToHold, could_be_held && !plan.is_last());
+        let doubts =
+            self.early_doubts(&trace).with(Doubt::TooLargeToHold, could_be_held && !plan.is_last());
         self.drain(&mut trace, section, doubts).await?;
         if is_new || !is_released {
             write_span(self.puller, &mut self.part, item).await?;
@@ -271,7 +277,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
         }
         trace.spans_drained += self.spans.len();
         for span in self.spans.drain(..).filter(|span| span.is_new || section != Section::Late) {
-            write_span(self.puller, &mut self.part, &self.items[span.bytes]).await?;
+            write_span(self.puller, &mut self.part, self.items[span.bytes].into()).await?;
             trace.is_being_written = true;
         }
         self.items.clear();
@@ -332,7 +338,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
     /// Decides on a pending trace, all of whose spans are in the buffer.
     fn judge(&self, trace: &Trace) -> Verdict {
         let Puller { plan, format, .. } = *self.puller;
-        let doubts = self.doubts_by_place(trace);
+        let doubts = self.early_doubts(trace);
         let Some((reach, hold)) = plan.settings.reach_and_hold() else {
             return Verdict::Release(doubts);
         };
@@ -364,12 +370,7 @@ impl<'a, 'store> Examiner<'a, 'store> {
                 Some(_) => self.spans.iter().any(|span| span.is_new),
             };
             return Verdict::Hold {
-                state: Carried::Held {
-                    first_error,
-                    due,
-                    reads_from,
-                    is_near_skipped: self.is_near_skipped(trace),
-                },
+                state: Carried::Held { first_error, due, reads_from },
                 is_shown,
             };
         }
@@ -382,10 +383,10 @@ impl<'a, 'store> Examiner<'a, 'store> {
         Verdict::Release(doubts.with(Doubt::BeganBeforeLookback, began_before))
     }
 
-    /// The doubts that follow from where a trace lies, whatever its spans say.
-    fn doubts_by_place(&self, trace: &Trace) -> Doubts {
+    /// The doubts that do not depend on having all of a trace's spans in the buffer.
+    fn early_doubts(&self, trace: &Trace) -> Doubts {
         Doubts::default()
-            .with(Doubt::NearSkippedRecord, self.is_near_skipped(trace))
+            .with(Doubt::UndecodableSpan, trace.has_undecodable_span)
             .with(Doubt::ReceiverOutage, self.overlaps_loss(trace, Duration::ZERO))
     }
 
@@ -402,21 +403,6 @@ impl<'a, 'store> Examiner<'a, 'store> {
         let began = LogicalTime(first_error.0.saturating_sub(reach.saturating_add(length)));
         plan.outages.may_have_lost(began..plan.indexed_until)
     }
-
-    /// Whether a record that could not be decoded may have entered no earlier than one reach before the
-    /// trace's first error. Only the window that owns the error knows how early that may have entered,
-    /// so it hands its answer on. Whatever later windows see for the first time entered after the error.
-    fn is_near_skipped(&self, trace: &Trace) -> bool {
-        let plan = self.puller.plan;
-        let first_error = match (trace.carried, &trace.first_owned_error) {
-            (Some(Carried::Held { is_near_skipped: true, .. }), _) => return true,
-            (None, Some(entered)) => entered.start,
-            _ => trace.origin(plan).0,
-        };
-        let reach = plan.settings.bounds.reach.millis;
-        let is_near = |skipped: LogicalTime| reach.is_none_or(|it| first_error <= skipped.plus(it));
-        self.arrivals.last_skipped.is_some_and(is_near)
-    }
 }
 
 enum Verdict {
@@ -431,9 +417,13 @@ enum Verdict {
 async fn write_span(
     puller: &Puller<'_>,
     part: &mut PartWriter<'_>,
-    item: &[u8],
+    item: Cow<'_, [u8]>,
 ) -> Result<(), CallError> {
-    if part.push_span(item) {
+    let is_full = match item {
+        Cow::Borrowed(item) => part.push_span(item),
+        Cow::Owned(item) => part.push_giant_span(item),
+    };
+    if is_full {
         puller.plans.watchdog.during(part.flush_pages()).await?;
     }
     Ok(())

@@ -5,6 +5,7 @@
 //! a large sorter has spilled, it divides its memory into two batches, and fills one while another
 //! thread writes the other.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fs::File;
@@ -35,6 +36,8 @@ pub enum Record {
     Carried,
     /// A consumer span, perhaps of another trace, links to one of this trace's spans.
     Link,
+    /// A span of this trace cannot be decoded.
+    UndecodableSpan,
     Span,
 }
 
@@ -70,6 +73,10 @@ impl SortKey {
 
     pub fn of_carried(id: TraceId) -> Self {
         Self { record: Record::Carried, ..Self::of_span(id, 0, StreamId(0), Position(0)) }
+    }
+
+    pub fn of_undecodable_span(id: TraceId) -> Self {
+        Self { record: Record::UndecodableSpan, ..Self::of_carried(id) }
     }
 
     /// A link to `span` of trace `id`, from a consumer span at that place.
@@ -183,6 +190,17 @@ impl Sorter {
         Ok(())
     }
 
+    /// Frees its batch if an item of so many bytes is on its way, as that would make it spill anyway.
+    pub async fn make_room_for(&mut self, item_bytes: usize) -> Result<(), SpillError> {
+        if item_bytes > BATCHED_BYTES_MAX {
+            if !self.batch.spans.is_empty() {
+                self.spill().await?;
+            }
+            self.batch = Batch::default();
+        }
+        Ok(())
+    }
+
     /// Whether it was given more than fits its memory.
     pub fn has_spilled(&self) -> bool {
         self.runs_added > 0
@@ -192,7 +210,8 @@ impl Sorter {
     pub async fn sorted(&mut self) -> Result<Sorted<'_>, SpillError> {
         if !self.runs.is_empty() {
             self.spill().await?;
-            self.runs_added = 0;
+            // The merge has to hold the largest item, and needs no batch.
+            (self.runs_added, self.batch) = (0, Batch::default());
             return Sorted::of_runs(std::mem::take(&mut self.runs));
         }
         let mut batch = std::mem::take(&mut self.batch);
@@ -284,6 +303,8 @@ pub enum Sorted<'a> {
 /// The key of a run's next item, the run's number, and the item's length.
 type Head = (SortKey, usize, usize);
 
+type Taken<'a> = (SortKey, Cow<'a, [u8]>);
+
 impl<'a> Sorted<'a> {
     fn of_runs(files: Vec<File>) -> Result<Self, SpillError> {
         let open = |file| BufReader::with_capacity(RUN_BUFFER_BYTES, file);
@@ -316,6 +337,18 @@ impl<'a> Sorted<'a> {
         }
     }
 
+    /// As [`Self::next`], but an item that is too large for a batch is handed over, so that the caller
+    /// can free it.
+    pub fn next_owning_giants(&mut self) -> Result<Option<Taken<'_>>, SpillError> {
+        let length = |heads: &BinaryHeap<Reverse<Head>>| heads.peek().map_or(0, |it| it.0.2);
+        if !matches!(self, Self::Runs { heads, .. } if length(heads) > BATCHED_BYTES_MAX) {
+            return Ok(self.next()?.map(|(key, item)| (key, item.into())));
+        }
+        let key = self.next()?.map(|(key, _)| key);
+        let Self::Runs { item, .. } = self else { unreachable!("it was just matched") };
+        Ok(key.map(|key| (key, std::mem::take(item).into())))
+    }
+
     fn into_run(mut self) -> Result<File, SpillError> {
         let mut run = BufWriter::with_capacity(RUN_BUFFER_BYTES, tempfile::tempfile()?);
         while let Some((SortKey { id, digits, record, value, stream, position }, item)) =
@@ -339,8 +372,9 @@ fn read_head(run: &mut BufReader<File>, number: usize) -> io::Result<Option<Reve
     let mut head = [[0; 8]; 6];
     run.read_exact(head.as_flattened_mut())?;
     let [high, low, small, value, position, length] = head.map(u64::from_le_bytes);
-    let record =
-        [Record::Evidence, Record::Carried, Record::Link, Record::Span][small as usize & 3];
+    let records =
+        [Record::Evidence, Record::Carried, Record::Link, Record::UndecodableSpan, Record::Span];
+    let record = records[usize::from(small as u8)];
     let (digits, stream) = ((small >> 8) as u8, (small >> 32) as u32);
     let key = SortKey { id: [high, low], digits, record, value, stream, position };
     Ok(Some(Reverse((key, number, length as usize))))

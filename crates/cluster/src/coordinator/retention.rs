@@ -5,15 +5,17 @@
 
 use std::convert::Infallible;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use etg_core::{Plan, WindowId};
-use etg_store::{LowWatermark, Store, StoreError, StoredPlan};
+use etg_store::{Disk, LowWatermark, Store, StoreError, StoredPlan};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use crate::assembler::Assembler;
+use crate::throttle::Throttle;
 
 /// How often the merged indexes that are no longer needed are deleted.
 const MERGED_INDEXES_INTERVAL: Duration = Duration::from_secs(30);
@@ -31,17 +33,21 @@ pub struct Retention {
     pub interval: Duration,
 }
 
-#[derive(Default)]
 pub struct Retainer {
     retention: Retention,
     /// The newest window, and when it was first seen. An idle store's clock is in no plan.
     newest: Mutex<Option<(WindowId, Instant)>>,
     swept: Mutex<LowWatermark>,
+    /// The largest size that the output was seen to have, up to its limit.
+    peak_bytes: AtomicU64,
+    warnings: Throttle,
 }
 
 impl Retainer {
     pub fn new(retention: Retention) -> Self {
-        Self { retention, ..Self::default() }
+        let (newest, swept, peak_bytes) = Default::default();
+        let warnings = Throttle::new(1, Duration::from_secs(60));
+        Self { retention, newest, swept, peak_bytes, warnings }
     }
 
     fn is_off(&self) -> bool {
@@ -105,7 +111,7 @@ impl Retainer {
             witness =
                 Some(last(store, low_watermark, latest.window, |plan| age(plan) >= limit).await?);
         }
-        if let Some(limit) = self.retention.bytes
+        if let Some(limit) = self.size_limit(store, bytes_since(&oldest)).await?
             && bytes_since(&oldest) > limit
         {
             let aim = limit - limit / u64::from(STEP_DIVISOR);
@@ -117,6 +123,33 @@ impl Retainer {
             Some(witness) => store.existing_plan(witness).await.map(Some),
             None => Ok(None),
         }
+    }
+
+    /// The limit on the output's size, given that it is `stored_bytes` now.
+    ///
+    /// A user who limits the size has chosen new traces over old ones. So if the disk is smaller than the
+    /// limit has assumed, the limit is lowered until receivers have room again. But it is never lowered by
+    /// more than half of what was once stored, or another program that fills the disk would wipe the store.
+    async fn size_limit(
+        &self,
+        store: &Store,
+        stored_bytes: u64,
+    ) -> Result<Option<u64>, StoreError> {
+        let Some(limit) = self.retention.bytes else { return Ok(None) };
+        let within_limit = stored_bytes.min(limit);
+        let peak_bytes = self.peak_bytes.fetch_max(within_limit, Relaxed).max(within_limit);
+        let shortage_bytes = store.disk().await?.map_or(0, Disk::shortage_bytes);
+        let lowered = stored_bytes.saturating_sub(shortage_bytes).max(peak_bytes / 2);
+        if lowered >= within_limit {
+            return Ok(Some(limit));
+        }
+        if self.warnings.allows() {
+            warn!(
+                "the store's disk is nearly full, so traces are deleted before they reach \
+                 --retain-size; free some space, or lower that limit"
+            );
+        }
+        Ok(Some(lowered))
     }
 
     fn idle_since(&self, latest: WindowId) -> Instant {
