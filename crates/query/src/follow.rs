@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use etg_core::{LogicalTime, WindowId};
-use etg_store::{Checkpoint, Disk, Manifest, NextTrace, Sections, Store, StoreError, Traces};
+use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, Traces};
 use etg_trace::Decoder;
 use tracing::{info, warn};
 
@@ -35,7 +35,8 @@ fn mark_caught_up(app: &App) {
 }
 
 enum Work {
-    Add(Box<Batch>),
+    /// A batch, and about its size.
+    Add(Box<Batch>, usize),
     DropBelow(WindowId),
     /// See [`Writer::drop_snapshots`].
     DropSnapshots(WindowId, LogicalTime),
@@ -140,11 +141,8 @@ fn write(app: &App, source: &Source, mut writer: Writer, work: mpsc::Receiver<Wo
     merge_late_records(&mut writer)?;
     for work in work {
         match work {
-            Work::Add(batch) => {
-                ensure!(
-                    Disk::of(source.index.path()).is_none_or(Disk::has_room_for_index),
-                    "the disk is nearly full, and what is left is kept for the traces; free some space"
-                );
+            Work::Add(batch, bytes) => {
+                writer.make_room(source.index.path(), bytes as u64)?;
                 writer.add(&batch)?;
                 if batch.rows.iter().any(|row| row.group.is_none()) {
                     merge_late_records(&mut writer)?;
@@ -258,8 +256,9 @@ impl Follower<'_> {
     }
 
     fn commit(&mut self) -> Result<()> {
+        let bytes = self.batcher.bytes();
         if let Some(batch) = self.batcher.take()? {
-            self.sender.send(Work::Add(Box::new(batch)))?;
+            self.sender.send(Work::Add(Box::new(batch), bytes))?;
         }
         Ok(())
     }

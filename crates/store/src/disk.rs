@@ -2,13 +2,13 @@
 //!
 //! Deleting takes a write: a plan must release segments before the log is trimmed, and a low watermark
 //! must be recorded before traces are deleted. A disk that is filled to the last byte would therefore
-//! stay full. So the writers give way in turn as space runs out, those first that cause further writes.
+//! stay full. So the writers give way in turn as space runs out.
 //!
 //! | Free space below | What happens |
 //! |---|---|
 //! | Twice the reserve | With a limit by size, retention deletes the oldest traces early |
+//! | One and a half times the reserve | The page's index stops growing |
 //! | The reserve, plus the size of the log | Receivers refuse requests |
-//! | Half the reserve | The page's index stops growing |
 //! | [`Disk::LAST_BYTES`] | Windows wait. What is left is for low watermarks and floors |
 //!
 //! The reserve is a twentieth of the disk, within 4 MB and 256 MB. It takes the plans of a whole
@@ -58,8 +58,8 @@ impl Disk {
         (2 * self.reserve_bytes()).saturating_sub(self.free_bytes)
     }
 
-    /// Whether the page's index may grow.
-    pub fn has_room_for_index(self) -> bool {
-        self.free_bytes >= self.reserve_bytes() / 2
+    /// Whether the page's index may grow by `bytes`.
+    pub fn has_room_for_index(self, bytes: u64) -> bool {
+        self.free_bytes >= self.reserve_bytes() / 2 * 3 + bytes
     }
 }

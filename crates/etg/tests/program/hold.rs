@@ -297,8 +297,10 @@ fn a_copy_that_a_giant_trace_repeats_does_not_make_the_store_wrong() {
     let orphan = |number| span(1, number, u64::MAX, SpanKind::Internal);
     send(&world, 1, &Vec::from_iter((2..150_000).map(orphan).chain([failed(orphan(1))])));
     await_marker(&world, &mut up, 901);
-    send(&world, 1, &[orphan(2)]);
-    await_marker(&world, &mut up, 902);
+    for (late, marker) in [(150_000, 902), (2, 903)] {
+        send(&world, 1, &[orphan(late)]);
+        await_marker(&world, &mut up, marker);
+    }
     finish(&world, &mut up);
     assert!(cat(&world, "--late").0.contains(&"1:2".into()));
     world.etg("verify --streams streams --store store").succeeds();

@@ -1,9 +1,11 @@
 //! The transactions that change the index.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use etg_core::{LogicalTime, WindowId};
+use etg_store::Disk;
 use rusqlite::{Connection, OptionalExtension, Transaction, params};
 
 use super::rows::Batch;
@@ -32,6 +34,25 @@ impl Writer {
         ))?;
         sql.set_prepared_statement_cache_capacity(32);
         Ok(Self { sql })
+    }
+
+    /// Fails if a batch of `bytes` would leave too little of the disk that has the index's `file`. The
+    /// index is only a cache, and must not keep receivers from taking spans.
+    pub fn make_room(&self, file: &Path, bytes: u64) -> Result<()> {
+        let has_room = || {
+            let Some(disk) = Disk::of(file) else { return anyhow::Ok(true) };
+            let number = |name| self.sql.pragma_query_value(None, name, |row| row.get::<_, u64>(0));
+            let reusable_bytes = number("freelist_count")? * number("page_size")?;
+            // All that is written goes to the write-ahead log first, and is copied from there later.
+            let logged_bytes = file.with_extension("sqlite-wal").metadata().map_or(0, |it| it.len());
+            let copied_bytes = (logged_bytes + bytes).saturating_sub(reusable_bytes);
+            Ok(disk.has_room_for_index(bytes + copied_bytes))
+        };
+        if !has_room()? {
+            self.sql.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+            ensure!(has_room()?, "the disk is nearly full, and the rest is kept for traces; free some space");
+        }
+        Ok(())
     }
 
     pub fn add(&mut self, batch: &Batch) -> Result<()> {
