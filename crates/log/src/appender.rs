@@ -65,6 +65,17 @@ impl Log {
     /// Starts an appender on the current Tokio runtime. It writes to `preferred_slot`, which it adds to
     /// the log if necessary, until it finds another appender writing there.
     pub fn appender(&self, preferred_slot: u32, limits: AppendLimits) -> Appender {
+        let (appender, writing) = self.unstarted_appender(preferred_slot, limits);
+        tokio::spawn(writing);
+        appender
+    }
+
+    /// The same, but the caller runs the appender's work, and can therefore pause or end it.
+    pub fn unstarted_appender(
+        &self,
+        preferred_slot: u32,
+        limits: AppendLimits,
+    ) -> (Appender, impl Future<Output = ()> + Send + use<>) {
         let (queue, queued) = mpsc::unbounded_channel();
         let writer = Writer::new(self.clone(), preferred_slot, limits.log_bytes_max);
         let interval = limits.write_interval.unwrap_or(match self.is_billed() {
@@ -72,8 +83,9 @@ impl Log {
             false => FOLDER_WRITE_INTERVAL,
         });
         let queued_bytes_max = limits.queued_bytes_max.clamp(1, 1 << 30);
-        tokio::spawn(write_all(writer, queued, interval, queued_bytes_max / 2));
-        Appender { queue, room: Arc::new(Semaphore::new(queued_bytes_max)), queued_bytes_max }
+        let room = Arc::new(Semaphore::new(queued_bytes_max));
+        let writing = write_all(writer, queued, interval, queued_bytes_max / 2);
+        (Appender { queue, room, queued_bytes_max }, writing)
     }
 }
 

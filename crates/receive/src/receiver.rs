@@ -64,6 +64,14 @@ impl Receiver {
         }
     }
 
+    /// Answers a request that has come by no socket, as those of the simulator do.
+    pub async fn answer<B: Body<Data = Bytes> + Unpin>(
+        self: Arc<Self>,
+        request: Request<B>,
+    ) -> Reply {
+        self.handle(request, Arc::new(Connection::new())).await
+    }
+
     /// Answers `request`. The headers are dropped before the future is returned, so that a request
     /// that is slow to arrive holds no memory outside the pool.
     pub(crate) fn handle<B: Body<Data = Bytes> + Unpin>(

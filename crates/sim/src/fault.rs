@@ -12,6 +12,10 @@ pub enum Host {
     Collector(usize),
     /// The assembler of this number, with its coordinator.
     Assembler(usize),
+    /// The receiver of this number.
+    Receiver(usize),
+    /// All that send to the receivers. Their only fault is a pause.
+    Senders,
     /// Reads the output all along.
     Follower,
 }
@@ -64,6 +68,15 @@ pub enum Fault {
     StoreFull(Vec<Host>),
     /// Half their writes report a failure, and take effect at once, much later, or never.
     StoreUnsure(Vec<Host>),
+    /// Nothing gets from these hosts to the bucket, so their operations hang.
+    StoreCut(Vec<Host>),
+    /// Their operations take effect, but nothing gets back to them.
+    StoreRepliesLost(Vec<Host>),
+    /// One in so many of their operations on the log of requests takes seconds, or reports a failure or
+    /// a conflict and takes effect at once, much later, or never.
+    LogErratic(Vec<Host>, u32),
+    /// This receiver gets requests, but nothing gets from it to a sender.
+    RepliesLost(Host),
 }
 
 /// A fault and its time.

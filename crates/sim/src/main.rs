@@ -24,8 +24,8 @@ struct Args {
     #[arg(long, requires = "seed")]
     verbose: bool,
     /// The first seed. Each billion is another kind of scenario: 0 has a reach in lines, 1000000000 a
-    /// reach in time or a lookback, 2000000000 retention, 3000000000 Kafka, 4000000000 OTLP, and
-    /// 5000000000 OTLP traces that are held
+    /// reach in time or a lookback, 2000000000 retention, 3000000000 Kafka, 4000000000 OTLP, 5000000000
+    /// OTLP traces that are held, 6000000000 receivers, and 7000000000 receivers with the default settings
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// How many seeds to try
@@ -124,7 +124,8 @@ fn report(mut totals: Totals) -> ExitCode {
         println!("{deleted} objects deleted, {recreated} plans created again, {skips} skips");
     }
     totals.waits.sort();
-    for weather in [Weather::Calm, Weather::OneFault] {
+    for weather in [Weather::Calm, Weather::OneFault, Weather::ReceiverLost, Weather::ReceiverFlaps]
+    {
         let waits: Vec<_> =
             totals.waits.iter().filter(|run| Weather::of(run.1) == weather).collect();
         if let (Some((median, _)), Some((worst, seed))) = (waits.get(waits.len() / 2), waits.last())

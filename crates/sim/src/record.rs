@@ -11,6 +11,7 @@ use etg_core::{Doubts, OutputCounts, Plan, WindowId};
 use object_store::path::Path;
 
 use crate::fault::Host;
+use crate::log_record::LogRecord;
 
 /// What happened in a run.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -75,6 +76,12 @@ pub struct Record {
     pub plans: Vec<Arc<Plan>>,
     /// How much of the streams collectors read.
     pub bytes_read: u64,
+    /// How often each host has read each plan.
+    pub plan_reads: BTreeMap<(Host, WindowId), u32>,
+    /// What senders and receivers did, and what became of the log of requests.
+    pub log: LogRecord,
+    /// When the last fault that has an end is over, and the last that has none begins.
+    pub faults_end: Duration,
     /// Whether the trap's moment came.
     pub trap_has_sprung: bool,
     /// The simulated time that the run took.
@@ -167,7 +174,7 @@ pub fn window_of(name: &Path) -> Option<WindowId> {
     file.split(['.', '-']).next()?.parse().ok().map(WindowId)
 }
 
-fn plan_of(name: &Path) -> Option<WindowId> {
+pub fn plan_of(name: &Path) -> Option<WindowId> {
     window_of(name).filter(|_| name.extension() == Some("plan"))
 }
 

@@ -4,9 +4,23 @@ use std::time::Duration;
 
 use etg_cluster::{AssemblerLimits, CollectorLimits, Retention};
 use etg_core::planner::Pace;
+use etg_core::{Bounds, Distance, Format, Settings};
+use etg_store::{LogOrigin, Manifest};
 
 use crate::fault::{Episode, Fault, Host, Trap};
 use crate::world::World;
+
+/// The reach and the lookback of the command line for OTLP.
+pub const DEFAULT_BOUNDS: Bounds = Bounds {
+    reach: Distance { lines: None, millis: Some(6_000) },
+    lookback: Some(Distance { lines: None, millis: Some(300_000) }),
+};
+/// The hold of the command line.
+pub const DEFAULT_HOLD: Duration = Duration::from_secs(60);
+/// The longest that a trace may wait after its last span if one of several receivers is lost.
+pub const WAIT_FOR_LOST_RECEIVER: Duration = Duration::from_secs(35);
+/// The leader trims the log every 10 s. This allows for one round that fails.
+const TRIMMING_TIME: Duration = Duration::from_secs(25);
 
 /// All that decides a run.
 #[derive(Clone, Debug)]
@@ -38,6 +52,65 @@ pub struct Limits {
     pub passes_max: Option<f64>,
     /// No node may become a suspect, and the leader may not change.
     pub blames_no_node: bool,
+    /// How many times over collectors may fetch any one segment of the log of requests.
+    pub segment_passes_max: Option<f64>,
+    /// How often any one assembler may read any one plan.
+    pub plan_reads_max: Option<u32>,
+    /// What faults may do to the traces that go through receivers.
+    pub wholeness: Wholeness,
+    /// No receiver may refuse a request, or cease to be ready while it runs.
+    pub refuses_nothing: bool,
+    /// A request that is stored long after its sender has given that try up makes no second trace.
+    pub recognises_late_copies: bool,
+}
+
+impl Limits {
+    /// A byte is fetched to be indexed, to be pulled, and once more if a cache was too small for it. An
+    /// assembler reads a plan for its own window, for the lookback of later ones, and for retention.
+    pub(crate) fn cost_of_healthy_nodes() -> Self {
+        Self { segment_passes_max: Some(3.0), plan_reads_max: Some(3), ..Self::default() }
+    }
+
+    /// All that is promised for healthy nodes with receivers.
+    pub(crate) fn of_healthy_deployment() -> Self {
+        Self {
+            wait_max: Some(Duration::from_secs(10)),
+            blames_no_node: true,
+            wholeness: Wholeness::WholeAndUnmarked,
+            refuses_nothing: true,
+            ..Self::cost_of_healthy_nodes()
+        }
+    }
+}
+
+/// What is promised for a trace that would be whole without the faults.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wholeness {
+    /// It is whole, or it is marked. This is always promised.
+    #[default]
+    WholeOrMarked,
+    /// It is whole.
+    Whole,
+    /// It is whole, and it has no mark that it would not have without the faults.
+    WholeAndUnmarked,
+}
+
+/// What a receiver is started with.
+#[derive(Clone, Copy, Debug)]
+pub struct ReceiverFlags {
+    /// The slot of the log that it tries first.
+    pub slot: u32,
+    /// The size limit of the log.
+    pub log_bytes_max: u64,
+    /// The least time between two of its writes, unless that is the default for a bucket.
+    pub write_interval: Option<Duration>,
+}
+
+impl ReceiverFlags {
+    /// The defaults for a bucket.
+    pub fn new(slot: usize) -> Self {
+        Self { slot: slot as u32, log_bytes_max: 1_000_000_000_000, write_interval: None }
+    }
 }
 
 /// The nodes and their limits.
@@ -53,6 +126,10 @@ pub struct Layout {
     pub pace: Pace,
     /// That of every planner.
     pub retention: Retention,
+    /// One for each receiver. If there are any, the streams are the slots of a log of requests.
+    pub receivers: Vec<ReceiverFlags>,
+    /// Each operation on the bucket takes this long, on top of the usual 1 to 3 ms.
+    pub store_latency: Duration,
 }
 
 impl Scenario {
@@ -60,6 +137,18 @@ impl Scenario {
     pub(crate) fn new(seed: u64, world: World, layout: Layout) -> Self {
         let (episodes, trap, deletes_released_records, limits) = Default::default();
         Self { seed, world, layout, episodes, trap, deletes_released_records, limits }
+    }
+
+    /// With receivers: every trace is output within this time of its last span and the last fault.
+    pub(crate) fn output_within(&self) -> Duration {
+        let hold = self.world.sdk_traffic.as_ref().map_or(Duration::ZERO, |traffic| traffic.hold);
+        hold + WAIT_FOR_LOST_RECEIVER
+    }
+
+    /// With receivers: every segment is trimmed within this time of its creation and the last fault.
+    pub(crate) fn trimmed_within(&self) -> Duration {
+        let behind = Duration::from_millis(self.world.bounds.behind().millis.unwrap_or(0));
+        behind + self.output_within() + TRIMMING_TIME
     }
 
     /// Whether Kafka deletes records without regard to whether they are needed.
@@ -77,6 +166,22 @@ impl Layout {
             assemblers: vec![AssemblerLimits::within(512_000_000); assemblers],
             pace: Pace { block_bytes: 512, ..Pace::default() },
             retention: Retention::default(),
+            receivers: Vec::new(),
+            store_latency: Duration::ZERO,
+        }
+    }
+
+    /// So many nodes on a log of requests, with the limits that the command line gives them by default.
+    pub(crate) fn with_receivers(receivers: usize, collectors: usize, assemblers: usize) -> Self {
+        let settings = Settings::new(DEFAULT_BOUNDS, Vec::new());
+        let manifest = Manifest::new(1, Vec::new(), settings);
+        let log = Some(LogOrigin::default());
+        let manifest = Manifest { input: Format::OtlpProto, log, ..manifest };
+        Self {
+            receivers: (0..receivers).map(ReceiverFlags::new).collect(),
+            collectors: vec![CollectorLimits::for_store(512_000_000, &manifest); collectors],
+            pace: Pace::within(512_000_000),
+            ..Self::new(1, collectors, assemblers)
         }
     }
 
@@ -84,9 +189,15 @@ impl Layout {
         self.retention.age.is_some() || self.retention.bytes.is_some()
     }
 
-    /// The collectors, then the assemblers.
+    /// The collectors, then the assemblers, and then the receivers.
     pub fn hosts(&self) -> Vec<Host> {
         let collectors = (0..self.collectors.len()).map(Host::Collector);
-        collectors.chain((0..self.assemblers.len()).map(Host::Assembler)).collect()
+        let assemblers = (0..self.assemblers.len()).map(Host::Assembler);
+        collectors.chain(assemblers).chain(self.receiver_hosts()).collect()
+    }
+
+    /// The receivers.
+    pub fn receiver_hosts(&self) -> Vec<Host> {
+        (0..self.receivers.len()).map(Host::Receiver).collect()
     }
 }

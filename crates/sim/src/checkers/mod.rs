@@ -3,8 +3,11 @@
 mod any_world;
 mod by_lines;
 mod by_time;
+mod cost;
 mod held;
 mod held_output;
+mod received;
+mod receivers;
 mod verdict;
 mod violation;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::violation::Violation;
-use super::{any_world, by_lines, by_time, held};
+use super::{any_world, by_lines, by_time, cost, held, received, receivers};
 use crate::record::Record;
 use crate::scenario::Scenario;
 
@@ -11,7 +11,11 @@ use crate::scenario::Scenario;
 /// for its cause and not for the standstill that follows from it.
 pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     any_world::check_safety(scenario, record)?;
-    if scenario.world.sdk_traffic.is_some() {
+    if scenario.world.has_log() {
+        any_world::check_liveness(scenario, record)?;
+        received::check(scenario, record)?;
+        receivers::check(scenario, record)?;
+    } else if scenario.world.sdk_traffic.is_some() {
         any_world::check_liveness(scenario, record)?;
         held::check(scenario, record)?;
     } else if let Some(timing) = &scenario.world.timing {
@@ -23,12 +27,14 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         any_world::check_liveness(scenario, record)?;
         evidence.check_liveness()?;
     }
-    any_world::check_rest(scenario, record)
+    any_world::check_rest(scenario, record)?;
+    cost::check(scenario, record)
 }
 
 /// The longest that any trace waited after its last span, not counting what the producers are to blame for.
 pub fn longest_wait(scenario: &Scenario, record: &Record) -> Duration {
     match &scenario.world.timing {
+        _ if scenario.world.has_log() => received::longest_wait(scenario, record),
         _ if scenario.world.sdk_traffic.is_some() => held::longest_wait(scenario, record),
         Some(timing) => by_time::longest_wait(scenario, timing, record),
         None => by_lines::longest_wait(scenario, record),

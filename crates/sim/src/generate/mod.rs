@@ -5,6 +5,8 @@
 
 mod by_lines;
 mod by_time;
+mod deployment;
+mod exports;
 mod faults;
 mod layouts;
 mod sdk;

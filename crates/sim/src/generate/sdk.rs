@@ -68,7 +68,7 @@ pub fn draw(rng: &mut Rng, weather: Weather, streams: usize, format: Format) -> 
         Reconfiguration { at, bounds, hold }
     }));
     changes.sort_by_key(|change| change.at);
-    let traffic = SdkTraffic { hold, traces, garbage, changes };
+    let traffic = SdkTraffic { hold, traces, garbage, changes, senders: Vec::new() };
     let streams = traffic.streams(rng, format, &timing.added_at);
     timing.outages.retain(|it| streams.iter().any(|stream| it.during.start < stream.ends_at));
     let (timing, sdk_traffic) = (Some(timing), Some(traffic));

@@ -19,12 +19,25 @@ pub enum Kind {
     /// OTLP traces with real structure, in files or in a topic, and a store that holds them until they
     /// are over. Some stores have very short retention.
     Hold,
+    /// Senders, receivers and a log of requests, with a short hold and a short lookback.
+    Receivers,
+    /// The same with the default settings, requests of hundreds of spans, and traffic that goes on for
+    /// longer than the lookback.
+    Defaults,
 }
 
 impl Kind {
     /// All kinds, in the order of their seeds.
-    pub const ALL: [Self; 6] =
-        [Self::Lines, Self::Time, Self::Retention, Self::Kafka, Self::Otlp, Self::Hold];
+    pub const ALL: [Self; 8] = [
+        Self::Lines,
+        Self::Time,
+        Self::Retention,
+        Self::Kafka,
+        Self::Otlp,
+        Self::Hold,
+        Self::Receivers,
+        Self::Defaults,
+    ];
 
     /// The kind that a seed stands for.
     pub fn of(seed: u64) -> Self {
@@ -52,6 +65,16 @@ pub enum Weather {
     Gap,
     /// The topic starts with far more than the collectors can keep in memory.
     Backlog,
+    /// One of several receivers is lost, paused or cut off.
+    ReceiverLost,
+    /// Receivers drain and start again one by one, while another is ready.
+    ReceiversDrain,
+    /// One receiver fails every few seconds, for minutes.
+    ReceiverFlaps,
+    /// No request can enter the log for a while: all receivers, the bucket, the disk or everything fails.
+    Outage,
+    /// The log is so small that it fills again and again, and its bucket is erratic all along.
+    FullLog,
     /// Erratic streams, absurdly small limits, and any faults.
     Storm,
 }
@@ -62,6 +85,11 @@ impl Weather {
         match (Kind::of(seed), seed % 10, seed % 100) {
             (_, 0, _) => Self::Calm,
             (_, 1 | 2, _) => Self::OneFault,
+            (Kind::Receivers | Kind::Defaults, 3 | 4, _) => Self::ReceiverLost,
+            (Kind::Receivers | Kind::Defaults, 5, ..50) => Self::ReceiversDrain,
+            (Kind::Receivers | Kind::Defaults, 5, _) => Self::ReceiverFlaps,
+            (Kind::Receivers | Kind::Defaults, 6, _) | (Kind::Defaults, 7, _) => Self::Outage,
+            (Kind::Receivers, 7, _) => Self::FullLog,
             (Kind::Lines, 3, ..50) => Self::Stall,
             (Kind::Kafka, 3, _) | (Kind::Hold, 3, ..50) => Self::BrokersFail,
             (Kind::Kafka | Kind::Hold, 4, _) => Self::Gap,

@@ -2,13 +2,18 @@
 
 mod bucket;
 mod files;
+mod log;
+mod log_bucket;
 mod network;
 mod nodes;
 mod operator;
 mod process;
+mod receiver;
 mod remake;
+mod repair;
 mod retention;
 mod run;
+mod senders;
 mod sim;
 mod topic;
 

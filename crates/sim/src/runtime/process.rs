@@ -12,11 +12,15 @@ use futures::FutureExt;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::{AbortHandle, JoinHandle};
 
+use super::receiver::Server;
+
 /// The node that a process runs.
 #[derive(Clone)]
 pub enum Role {
     Collector(Arc<Collector>),
     Assembler(Arc<Assembler>, Arc<Coordinator>),
+    Receiver(Arc<Server>),
+    Senders,
 }
 
 pub struct Process {
@@ -46,6 +50,7 @@ impl Process {
         match &self.role {
             Role::Collector(collector) => &**collector,
             Role::Assembler(assembler, _) => &**assembler,
+            Role::Receiver(_) | Role::Senders => unreachable!("no node calls this host"),
         }
     }
 

@@ -1,5 +1,5 @@
 //! Makes every part again after a run, as `etg repair` would, to show that a part is a function of the
-//! plans and the streams alone.
+//! plans and the streams alone. A log of requests is trimmed by then, and is left to `repair`.
 //!
 //! The assembler and the collector that do it are new, and have the opposite limits of the run's first
 //! assembler. With small limits, fingerprints select many spans that are not wanted, and with large
@@ -16,7 +16,7 @@ use super::nodes;
 use super::sim::{Sim, start_offsets};
 use crate::fault::Host;
 
-const BUDGET_BYTES: usize = 512_000_000;
+pub const BUDGET_BYTES: usize = 512_000_000;
 
 /// Stops the cluster, and describes each part that does not come out as it was stored.
 pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
@@ -58,7 +58,7 @@ pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
     differing
 }
 
-fn opposite_of(limits: AssemblerLimits) -> AssemblerLimits {
+pub fn opposite_of(limits: AssemblerLimits) -> AssemblerLimits {
     let large = AssemblerLimits::within(BUDGET_BYTES as _);
     match limits.set_bytes {
         ..=8 => large,

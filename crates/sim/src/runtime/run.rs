@@ -9,7 +9,7 @@ use etg_store::{Next, Output, Sections, Store, StoreError};
 use tokio::time::sleep;
 
 use super::sim::Sim;
-use super::{bucket, nodes, operator, remake, retention};
+use super::{bucket, log, log_bucket, nodes, operator, remake, repair, retention};
 use crate::fault::Host;
 use crate::record::Record;
 use crate::scenario::Scenario;
@@ -35,12 +35,20 @@ pub fn on_simulated_time<T>(work: impl Future<Output = T>) -> T {
 }
 
 async fn play(scenario: Scenario) -> Record {
+    // Appenders draw their IDs from this thread's generator.
+    fastrand::seed(scenario.seed);
     let sim = Sim::new(scenario, nodes::start);
     let format = sim.scenario.world.format;
     tracing::info!("{:?}, {:?}", sim.scenario.world.bounds, sim.scenario.layout);
     let [real, faultless] = [&sim.objects, &sim.archive].map(|it| Store::new(Arc::new(it.clone())));
     for store in [real, faultless.clone()] {
         store.initialise(&sim.manifest()).await.expect("memory does not fail");
+    }
+    let has_log = sim.scenario.world.has_log();
+    if has_log {
+        log_bucket::faultless(&sim.log_objects).initialise(1).await.expect("memory does not fail");
+        tokio::spawn(log::watch_and_end(sim.clone()));
+        tokio::spawn(repair::try_now_and_then(sim.clone()));
     }
     sim.settle_processes();
     for episode in sim.scenario.episodes.clone() {
@@ -86,7 +94,8 @@ async fn play(scenario: Scenario) -> Record {
     }
     let (took, history) = (sim.now(), sim.state().history.finish());
     let record = sim.state().record.clone();
-    let irreproducible = match store_has_ended && sim.scenario.world.sdk_traffic.is_some() {
+    let holds_traces = sim.scenario.world.sdk_traffic.is_some();
+    let irreproducible = match store_has_ended && holds_traces && !has_log {
         true => remake::parts_that_differ(&sim).await,
         false => Vec::new(),
     };

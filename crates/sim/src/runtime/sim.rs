@@ -6,15 +6,17 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use etg_core::Offset;
-use etg_store::{Manifest, TopicOrigin};
+use etg_store::{LogOrigin, Manifest, TopicOrigin};
 use fastrand::Rng;
 use object_store::memory::InMemory;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tracing::{debug, info};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::process::Process;
 use crate::fault::{Fault, Host, Moment, Step};
+use crate::log_record::RequestId;
 use crate::random::millis;
 use crate::record::Record;
 use crate::scenario::Scenario;
@@ -33,6 +35,12 @@ pub struct Sim {
     pub archive: InMemory,
     /// Spares the follower from polling a store in which nothing is new.
     pub object_created: Notify,
+    /// The objects of the log of requests.
+    pub log_objects: InMemory,
+    /// Tells of each new floor in the log.
+    pub floor_created: Notify,
+    /// The requests that senders have to send, by the hashes of their bytes.
+    pub requests: BTreeMap<u64, RequestId>,
     start_process: StartProcess,
     started: Instant,
     state: Mutex<State>,
@@ -53,27 +61,40 @@ pub struct State {
     pub has_ended: bool,
     /// How many processes have been started.
     pub incarnations: u64,
+    /// For each slot of the log, the number after that of its newest segment.
+    pub slot_ends: BTreeMap<u32, Offset>,
+    /// Whether every request is acknowledged or dropped.
+    pub have_senders_finished: bool,
+    /// Whether the ends of the log's slots are final.
+    pub has_log_ended: bool,
     trap_moments: usize,
 }
 
 impl Sim {
     pub fn new(scenario: Scenario, start_process: StartProcess) -> Arc<Self> {
         let ends = scenario.episodes.iter().map(|e| e.at + e.lasts.unwrap_or_default());
+        let faults_end = ends.max().unwrap_or_default();
         let state = Mutex::new(State {
             rng: Rng::with_seed(scenario.seed),
             faults: Vec::new(),
             processes: BTreeMap::new(),
-            record: Record::default(),
+            record: Record { faults_end, ..Record::default() },
             history: DefaultHasher::new(),
-            excused_until: ends.fold(scenario.world.ends_at(), Duration::max),
+            excused_until: faults_end.max(scenario.world.ends_at()),
             log_starts: start_offsets(&scenario),
             has_ended: false,
             incarnations: 0,
+            slot_ends: BTreeMap::new(),
+            have_senders_finished: false,
+            has_log_ended: false,
             trap_moments: 0,
         });
         let (objects, object_created): (InMemory, _) = Default::default();
         let archive = if scenario.layout.retains() { InMemory::new() } else { objects.clone() };
         Arc::new(Self {
+            log_objects: InMemory::new(),
+            floor_created: Notify::new(),
+            requests: scenario.world.requests().map(|(id, bytes)| (xxh3_64(bytes), id)).collect(),
             scenario,
             objects,
             archive,
@@ -94,7 +115,11 @@ impl Sim {
 
     pub fn manifest(&self) -> Manifest {
         let Scenario { world, layout, .. } = &self.scenario;
-        let names = (0..layout.streams).map(|stream| format!("{stream}.log"));
+        let log = world.has_log().then_some(LogOrigin { id: 1, is_with_store: true });
+        let names = (0..layout.streams).map(|stream| match log {
+            Some(_) => LogOrigin::stream_name(stream as u32),
+            None => format!("{stream}.log"),
+        });
         let topic = world.is_topic().then(|| TopicOrigin {
             name: "spans".into(),
             id: "1".into(),
@@ -102,7 +127,7 @@ impl Sim {
         });
         let hold = world.sdk_traffic.as_ref().map(|traffic| traffic.hold);
         let settings = settings_of(world.bounds, hold);
-        Manifest { topic, input: world.format, ..Manifest::new(1, names.collect(), settings) }
+        Manifest { topic, log, input: world.format, ..Manifest::new(1, names.collect(), settings) }
     }
 
     /// When `fault` began, if it is in force.
@@ -143,6 +168,10 @@ impl Sim {
         let entry = (fault, self.now());
         let mut state = self.state();
         state.excused_until = state.excused_until.max(entry.1 + lasts.unwrap_or_default());
+        if state.record.log.stopped_at.is_none() {
+            let end = entry.1 + lasts.unwrap_or_default();
+            state.record.faults_end = state.record.faults_end.max(end);
+        }
         if let Fault::RecordsDeleted(stream) = entry.0 {
             let partition = self.scenario.world.streams[stream].partition.as_ref();
             let stable = partition.expect("only a topic deletes").last_stable_offset(entry.1);
@@ -165,7 +194,8 @@ impl Sim {
 
     /// Starts, kills, pauses and wakes processes, as the faults in force demand.
     pub fn settle_processes(self: &Arc<Self>) {
-        for host in self.scenario.layout.hosts() {
+        let senders = self.scenario.world.has_log().then_some(Host::Senders);
+        for host in self.scenario.layout.hosts().into_iter().chain(senders) {
             let process = self.state().processes.remove(&host);
             if self.has(|fault| fault.kills(host)) {
                 process.inspect(|process| process.kill());

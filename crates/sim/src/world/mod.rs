@@ -9,6 +9,7 @@ mod partition;
 mod producers;
 mod promise;
 mod sdk;
+mod senders;
 mod stream;
 
 pub use self::otlp::to_lines;
@@ -18,4 +19,5 @@ pub use self::promise::{FailingTrace, Span, Time};
 pub use self::sdk::{
     Arrival, Reconfiguration, Role, SdkSpan, SdkTraffic, has_open_end, settings_of, trace_id,
 };
+pub use self::senders::{Sender, TRY_TIMEOUT};
 pub use self::stream::{Lines, Stream};

@@ -10,6 +10,7 @@ use super::otlp::{is_malformed, resource_of};
 use super::partition::Transaction;
 use super::promise::FailingTrace;
 use super::sdk::SdkTraffic;
+use super::senders::Sender;
 use super::stream::Stream;
 
 /// What the producers do.
@@ -82,6 +83,24 @@ impl World {
     pub(crate) fn has_undecodable_otlp(&self) -> bool {
         let mut lines = self.streams.iter().flat_map(|stream| stream.lines.iter().flatten());
         self.format != Format::Lines && lines.any(|line| is_malformed(line))
+    }
+
+    /// The senders, if the spans go through receivers.
+    pub(crate) fn senders(&self) -> &[Sender] {
+        self.sdk_traffic.as_ref().map_or(&[], |traffic| &traffic.senders)
+    }
+
+    /// Each request of the senders: their number, its place in their queue, and its bytes.
+    pub(crate) fn requests(&self) -> impl Iterator<Item = ((usize, usize), &[u8])> {
+        let queues = self.streams.iter().enumerate().take(self.senders().len());
+        queues.flat_map(|(sender, queue)| {
+            let requests = self.format.items(&queue.bytes).enumerate();
+            requests.map(move |(place, bytes)| ((sender, place), bytes))
+        })
+    }
+
+    pub(crate) fn has_log(&self) -> bool {
+        !self.senders().is_empty()
     }
 
     pub(crate) fn is_topic(&self) -> bool {

@@ -9,11 +9,14 @@ use std::time::Duration;
 use etg_core::{Bounds, Format, Hold, Settings};
 use fastrand::Rng;
 
+use super::senders::Sender;
 use super::stream::{Lines, Stream};
 
 /// The name of every peer and queue for which [`SdkSpan::has_silent_peer`] is set.
 const SILENT_PEER: &str = "bank";
 const SPANS_PER_RECORD_MAX: usize = 8;
+/// The default of the SDKs.
+const SPANS_PER_REQUEST_MAX: usize = 512;
 
 /// What a span stands for in its trace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +69,8 @@ pub struct SdkTraffic {
     pub garbage: Vec<Arrival>,
     /// In the order of time.
     pub changes: Vec<Reconfiguration>,
+    /// Only where there are receivers. The streams are then these senders' queues.
+    pub senders: Vec<Sender>,
 }
 
 /// An operator's request for other settings.
@@ -151,11 +156,13 @@ impl SdkTraffic {
                 batches[*stream].entry(*at).or_default().push(line.clone());
             }
         }
+        let spans_max =
+            if self.senders.is_empty() { SPANS_PER_RECORD_MAX } else { SPANS_PER_REQUEST_MAX };
         let stream = |(stream, batches): (usize, BTreeMap<Duration, Lines>)| {
             let garbage = self.garbage.iter().filter(|it| it.stream == stream);
             let mut records = Vec::from_iter(garbage.map(|it| (it.at, vec!["garbage".into()])));
             for (at, lines) in batches {
-                records.extend(lines.chunks(SPANS_PER_RECORD_MAX).map(|it| (at, it.to_vec())));
+                records.extend(lines.chunks(spans_max).map(|it| (at, it.to_vec())));
             }
             records.sort_by_key(|&(at, _)| at);
             Stream::scheduled(rng, format, records, ends_at[stream])

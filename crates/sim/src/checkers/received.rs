@@ -1,0 +1,282 @@
+//! One checker for each promise about the traces that go through receivers.
+//!
+//! Such a trace has two histories: when its senders first tried to export each span, and when each
+//! really entered the log. By the second it must keep all that [`held`] demands of any stream. The
+//! checkers here go by the first, which says what the trace would have been without any fault.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use etg_core::Doubt;
+
+use super::held;
+use super::held_output::History;
+use super::violation::{Checker, Violation, ensure, first_violation};
+use crate::log_record::RequestId;
+use crate::random::millis;
+use crate::record::Record;
+use crate::scenario::{Scenario, Wholeness};
+use crate::world::{Arrival, SdkSpan, SdkTraffic, has_open_end};
+
+/// Without a fault, one request takes at most this much longer to enter the log than another.
+const ENTRY_JITTER: Duration = Duration::from_secs(1);
+
+struct Evidence<'a> {
+    scenario: &'a Scenario,
+    record: &'a Record,
+    traces: Vec<Trace<'a>>,
+    reach: Duration,
+    lookback: Duration,
+    hold: Duration,
+}
+
+struct Trace<'a> {
+    /// The spans, which arrive when their senders first try.
+    sent: &'a [SdkSpan],
+    /// For each span, the request that has it, unless it is never exported.
+    requests: Vec<Option<RequestId>>,
+    /// The spans as they entered the log, and what was read of them.
+    history: History<'a>,
+}
+
+pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
+    let entered = as_entered(scenario, record);
+    let evidence = Evidence::new(scenario, &entered, record)
+        .map_err(|detail| Violation { checker: "only_what_was_sent", detail })?;
+    held::check(&entered, record)?;
+    let checkers: &[Checker<_>] = &[
+        ("acknowledged_requests_are_in_the_log", acknowledged_requests_are_in_the_log),
+        ("no_acknowledged_span_is_lost", no_acknowledged_span_is_lost),
+        ("no_trace_is_split_or_doubled", no_trace_is_split_or_doubled),
+        ("a_dropped_span_marks_its_trace", a_dropped_span_marks_its_trace),
+        ("whole_or_marked", whole_or_marked),
+        ("whole_despite_the_fault", whole_despite_the_fault),
+        ("no_mark_without_a_cause", no_mark_without_a_cause),
+        ("wait_after_acknowledgement_is_bounded", wait_after_acknowledgement_is_bounded),
+        ("output_resumes_after_faults", output_resumes_after_faults),
+    ];
+    first_violation(checkers, &evidence)
+}
+
+/// The longest that a trace without an open end waited after its last acknowledgement.
+pub fn longest_wait(scenario: &Scenario, record: &Record) -> Duration {
+    let entered = as_entered(scenario, record);
+    let Ok(evidence) = Evidence::new(scenario, &entered, record) else { return Duration::ZERO };
+    evidence.traces.iter().filter_map(|trace| evidence.wait(trace)).max().unwrap_or_default()
+}
+
+fn traffic(scenario: &Scenario) -> &SdkTraffic {
+    scenario.world.sdk_traffic.as_ref().expect("senders export the spans of SDKs")
+}
+
+/// For each request, the places of its spans' traces and of those spans.
+fn spans_by_request(scenario: &Scenario) -> BTreeMap<RequestId, Vec<(usize, usize)>> {
+    let places = BTreeMap::from_iter(traffic(scenario).lines());
+    let spans = |(id @ (sender, place), _): (RequestId, _)| {
+        let lines = &scenario.world.streams[sender].lines[place];
+        (id, lines.iter().map(|line| places[line]).collect())
+    };
+    scenario.world.requests().map(spans).collect()
+}
+
+/// The scenario in which each span arrives when and where it entered the log. Waits are judged here.
+fn as_entered(scenario: &Scenario, record: &Record) -> Scenario {
+    let (mut entered, spans) = (scenario.clone(), spans_by_request(scenario));
+    entered.limits.wait_max = None;
+    let ends_at = record.log.stopped_at.unwrap_or(record.took);
+    entered.world.streams.iter_mut().for_each(|stream| stream.ends_at = ends_at);
+    let traces = &mut entered.world.sdk_traffic.as_mut().expect("it was cloned").traces;
+    traces.iter_mut().flatten().for_each(|span| span.arrivals.clear());
+    for (&(slot, _), segment) in &record.log.segments {
+        let arrival = Arrival { stream: slot as usize, at: segment.created };
+        for &(trace, number) in segment.requests.iter().flat_map(|request| &spans[request]) {
+            traces[trace][number].arrivals.push(arrival);
+        }
+    }
+    traces.iter_mut().flatten().for_each(|span| span.arrivals.sort_by_key(|arrival| arrival.at));
+    entered
+}
+
+impl<'a> Evidence<'a> {
+    fn new(
+        scenario: &'a Scenario,
+        entered: &'a Scenario,
+        record: &'a Record,
+    ) -> Result<Self, String> {
+        let histories = History::of_all(traffic(entered), record)?;
+        let traces = traffic(scenario).traces.iter().zip(histories);
+        let mut traces = Vec::from_iter(traces.map(|(sent, history)| Trace {
+            sent,
+            requests: vec![None; sent.len()],
+            history,
+        }));
+        for (request, spans) in spans_by_request(scenario) {
+            for (trace, number) in spans {
+                traces[trace].requests[number] = Some(request);
+            }
+        }
+        let bounds = scenario.world.bounds;
+        let [reach, lookback] = [bounds.reach, bounds.behind()]
+            .map(|distance| millis(distance.millis.expect("receivers need a reach in time")));
+        Ok(Self { scenario, record, traces, reach, lookback, hold: traffic(scenario).hold })
+    }
+
+    /// Fails with the first trace of which `holds` is false.
+    fn each(&self, holds: impl Fn(&Trace) -> bool) -> Result<(), String> {
+        self.traces.iter().try_for_each(|trace| ensure(holds(trace), || self.describe(trace)))
+    }
+
+    fn describe(&self, trace: &Trace) -> String {
+        let (mut text, log) = (trace.history.to_string(), &self.record.log);
+        for (number, request) in trace.requests.iter().enumerate() {
+            let tries = log.tries.iter().filter(|it| Some(it.request) == *request);
+            let tries = Vec::from_iter(tries.map(|it| (it.receiver, it.began, it.outcome)));
+            let (due, first, last) = (trace.sent[number].entered(), tries.first(), tries.last());
+            let count = tries.len();
+            text +=
+                &format!("  {number}: due {due:?}, {count} tries, from {first:?} to {last:?}\n");
+        }
+        let Self { reach, hold, lookback, scenario, .. } = self;
+        let faults = &scenario.episodes[..scenario.episodes.len().min(20)];
+        text + &format!("  with reach {reach:?}, hold {hold:?}, lookback {lookback:?}, {faults:?}")
+    }
+
+    fn acknowledged(&self, trace: &Trace, number: usize) -> Option<Duration> {
+        self.record.log.acknowledged.get(&trace.requests[number]?).copied()
+    }
+
+    fn is_dropped(&self, trace: &Trace, number: usize) -> bool {
+        trace.requests[number].is_some_and(|it| self.record.log.dropped.contains_key(&it))
+    }
+
+    /// The spans that the trace would surely be output with if there were no fault: those in the lookback
+    /// of its first error, and then each that comes within a reach of the last or to an open end, for
+    /// as long as the hold lasts.
+    fn without_fault(&self, trace: &Trace) -> BTreeSet<usize> {
+        let dues = trace.sent.iter().enumerate().filter_map(|(n, span)| Some((span.entered()?, n)));
+        let (dues, mut present) = (BTreeSet::from_iter(dues), BTreeSet::new());
+        let Some(&(error, _)) = dues.iter().find(|&&(_, n)| trace.sent[n].is_error) else {
+            return present;
+        };
+        let [reach, lookback, limit] = [self.reach, self.lookback, self.hold.max(self.reach)]
+            .map(|time| time.saturating_sub(ENTRY_JITTER));
+        let mut last = error;
+        for &(due, number) in dues.iter().filter(|&&(due, _)| due + lookback >= error) {
+            let is_awaited = due <= last + reach || has_open_end(trace.sent, &present, &[]);
+            if !is_awaited || due > error + limit {
+                break;
+            }
+            present.insert(number);
+            last = last.max(due);
+        }
+        present
+    }
+
+    /// The spans that the trace lacks, and would have if there were no fault.
+    fn lacks(&self, trace: &Trace) -> Vec<usize> {
+        let Some(output) = trace.history.traces.first() else { return Vec::new() };
+        self.without_fault(trace).into_iter().filter(|it| !output.spans.contains(it)).collect()
+    }
+
+    /// How long the trace waited after its last acknowledgement, unless it awaited a span that never came.
+    fn wait(&self, trace: &Trace) -> Option<Duration> {
+        let (history, output) = (&trace.history, trace.history.traces.first()?);
+        let taken_at = |&it: &usize| self.acknowledged(trace, it).or(history.spans[it].entered());
+        let last = output.spans.iter().filter_map(taken_at).max()?;
+        (!history.is_open(&output.spans, |_| true)).then(|| output.read_at.saturating_sub(last))
+    }
+}
+
+impl Trace<'_> {
+    fn is_marked(&self) -> bool {
+        self.history.traces.first().is_some_and(|output| !output.doubts.is_empty())
+    }
+}
+
+fn acknowledged_requests_are_in_the_log(evidence: &Evidence) -> Result<(), String> {
+    evidence.each(|trace| {
+        trace.history.spans.iter().enumerate().all(|(number, span)| {
+            let acknowledged = evidence.acknowledged(trace, number);
+            acknowledged.is_none_or(|at| span.entered().is_some_and(|entered| entered <= at))
+        })
+    })
+}
+
+/// However long a fault lasts, a span that was due within the lookback of an acknowledged error is in
+/// the trace or in a late record, if it was acknowledged itself.
+fn no_acknowledged_span_is_lost(evidence: &Evidence) -> Result<(), String> {
+    let lookback = evidence.lookback.saturating_sub(ENTRY_JITTER);
+    evidence.each(|trace| {
+        let taken = (0..trace.sent.len()).filter(|&it| evidence.acknowledged(trace, it).is_some());
+        let due = |number: usize| trace.sent[number].entered().expect("it was acknowledged");
+        let errors = Vec::from_iter(taken.clone().filter(|&it| trace.sent[it].is_error).map(due));
+        let mut owed = taken.filter(|&it| errors.iter().any(|at| at.abs_diff(due(it)) <= lookback));
+        let History { traces, late, .. } = &trace.history;
+        owed.all(|number| traces.iter().chain(late).any(|entry| entry.spans.contains(&number)))
+    })
+}
+
+/// Errors that were due within the lookback of each other make one trace, however late a fault lets them
+/// enter. A copy is recognized only within the lookback, unless the scenario demands more. So a second
+/// trace is excused if an error entered twice, or without being acknowledged, and those lie further apart.
+fn no_trace_is_split_or_doubled(evidence: &Evidence) -> Result<(), String> {
+    evidence.each(|trace| {
+        let errors = trace.history.errors();
+        let dues = || errors.iter().filter_map(|&(_, number)| trace.sent[number].entered());
+        let dues_apart = dues().max().unwrap_or_default() - dues().min().unwrap_or_default();
+        let is_stray = |&(_, number): &(Duration, usize)| {
+            trace.history.spans[number].arrivals.len() > 1 || evidence.is_dropped(trace, number)
+        };
+        let has_late_copy = errors
+            .windows(2)
+            .any(|pair| pair[1].0 - pair[0].0 > evidence.lookback && pair.iter().any(is_stray));
+        trace.history.traces.len() <= 1
+            || dues_apart + ENTRY_JITTER > evidence.lookback
+            || has_late_copy && !evidence.scenario.limits.recognises_late_copies
+    })
+}
+
+fn a_dropped_span_marks_its_trace(evidence: &Evidence) -> Result<(), String> {
+    evidence.each(|trace| {
+        trace.is_marked() || !evidence.lacks(trace).iter().any(|&it| evidence.is_dropped(trace, it))
+    })
+}
+
+fn whole_or_marked(evidence: &Evidence) -> Result<(), String> {
+    evidence.each(|trace| trace.is_marked() || evidence.lacks(trace).is_empty())
+}
+
+fn whole_despite_the_fault(evidence: &Evidence) -> Result<(), String> {
+    let is_owed = evidence.scenario.limits.wholeness >= Wholeness::Whole;
+    evidence.each(|trace| {
+        let is_output =
+            !trace.history.traces.is_empty() || evidence.without_fault(trace).is_empty();
+        !is_owed || is_output && evidence.lacks(trace).is_empty()
+    })
+}
+
+/// Whether a hold has expired is for [`held`] to judge. Here no span is long, large or undecodable.
+fn no_mark_without_a_cause(evidence: &Evidence) -> Result<(), String> {
+    let is_owed = evidence.scenario.limits.wholeness == Wholeness::WholeAndUnmarked;
+    evidence.each(|Trace { history, .. }| {
+        let mut doubts = history.traces.iter().flat_map(|output| output.doubts.iter());
+        !is_owed || doubts.all(|doubt| doubt == Doubt::HoldExpired)
+    })
+}
+
+fn wait_after_acknowledgement_is_bounded(evidence: &Evidence) -> Result<(), String> {
+    let Some(wait_max) = evidence.scenario.limits.wait_max else { return Ok(()) };
+    let waits = evidence.traces.iter().filter_map(|trace| Some((evidence.wait(trace)?, trace)));
+    let Some((wait, trace)) = waits.max_by_key(|&(wait, _)| wait) else { return Ok(()) };
+    ensure(wait <= wait_max, || format!("it waited {wait:?}: {}", evidence.describe(trace)))
+}
+
+/// This also bounds the waits of traces with an open end, and those after any number of faults.
+fn output_resumes_after_faults(evidence: &Evidence) -> Result<(), String> {
+    evidence.each(|Trace { history, .. }| {
+        history.traces.first().is_none_or(|output| {
+            let from = history.last_entry(output).max(evidence.record.faults_end);
+            output.read_at <= from + evidence.scenario.output_within()
+        })
+    })
+}

@@ -1,0 +1,159 @@
+//! One checker for each promise about receivers themselves, and about the log of requests.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::violation::{Checker, Violation, ensure, first_violation};
+use crate::fault::{Episode, Fault, Host};
+use crate::log_record::{LogRecord, Outcome};
+use crate::record::Record;
+use crate::scenario::Scenario;
+
+/// A receiver that cannot reach the log refuses a request within this time.
+const REFUSAL_TIME: Duration = Duration::from_secs(2);
+/// Its readiness is true within this time even if no request comes. Load balancers probe about so often.
+const READINESS_TIME: Duration = Duration::from_secs(5);
+/// The way to a receiver and back takes at most this long.
+const ROUND_TRIP: Duration = Duration::from_millis(4);
+/// Readiness is looked at so often.
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+
+struct Evidence<'a> {
+    scenario: &'a Scenario,
+    log: &'a LogRecord,
+    faults_end: Duration,
+}
+
+pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
+    let checkers: &[Checker<_>] = &[
+        ("refuses_promptly_without_the_log", refuses_promptly_without_the_log),
+        ("is_not_ready_without_the_log", is_not_ready_without_the_log),
+        ("is_ready_after_faults", is_ready_after_faults),
+        ("nothing_is_refused", nothing_is_refused),
+        ("the_log_is_trimmed", the_log_is_trimmed),
+        ("the_newest_window_can_be_repaired", the_newest_window_can_be_repaired),
+    ];
+    let evidence = Evidence { scenario, log: &record.log, faults_end: record.faults_end };
+    first_violation(checkers, &evidence)
+}
+
+impl Evidence<'_> {
+    fn stopped_at(&self) -> Duration {
+        self.log.stopped_at.unwrap_or(Duration::MAX)
+    }
+
+    fn time_of(&self, episode: &Episode) -> Range<Duration> {
+        episode.at..episode.lasts.map_or(self.stopped_at(), |lasts| episode.at + lasts)
+    }
+
+    /// Each receiver that cannot write to the log, and for which time.
+    fn cut_off(&self) -> impl Iterator<Item = (usize, Range<Duration>)> {
+        self.scenario.episodes.iter().flat_map(|episode| {
+            let hosts = match &episode.fault {
+                Fault::StoreAway(hosts)
+                | Fault::StoreFull(hosts)
+                | Fault::StoreCut(hosts)
+                | Fault::StoreRepliesLost(hosts) => &hosts[..],
+                _ => &[],
+            };
+            hosts.iter().filter_map(|host| match host {
+                Host::Receiver(receiver) => Some((*receiver, self.time_of(episode))),
+                _ => None,
+            })
+        })
+    }
+
+    /// Whether something keeps the receiver from answering, or senders from hearing it, within `during`.
+    fn is_silenced(&self, receiver: usize, during: Range<Duration>) -> bool {
+        let host = Host::Receiver(receiver);
+        let faults = [Fault::Pause, Fault::Vanish, Fault::RepliesLost].map(|fault| fault(host));
+        self.scenario.episodes.iter().any(|episode| {
+            let time = self.time_of(episode);
+            (faults.contains(&episode.fault) || episode.fault == Fault::Pause(Host::Senders))
+                && time.start <= during.end
+                && during.start <= time.end + 3 * LOOK_INTERVAL
+        })
+    }
+
+    fn is_ready_at(&self, receiver: usize, time: Duration) -> bool {
+        let mut changes = self.log.readiness.get(&receiver).into_iter().flatten();
+        changes.rfind(|&&(at, _)| at <= time).is_some_and(|&(_, is_ready)| is_ready)
+    }
+
+    /// Whether the receiver's readiness was `wanted` for all of `during`.
+    fn stays(&self, receiver: usize, wanted: bool, during: Range<Duration>) -> bool {
+        let mut changes = self.log.readiness.get(&receiver).into_iter().flatten();
+        during.is_empty()
+            || self.is_ready_at(receiver, during.start) == wanted
+                && changes.all(|&(at, is_ready)| is_ready == wanted || !during.contains(&at))
+    }
+}
+
+fn refuses_promptly_without_the_log(evidence: &Evidence) -> Result<(), String> {
+    for (receiver, during) in evidence.cut_off() {
+        for attempt in evidence.log.tries.iter().filter(|it| it.receiver == receiver) {
+            let deadline = attempt.began + REFUSAL_TIME + ROUND_TRIP;
+            let is_owed = during.start <= attempt.began
+                && deadline <= during.end
+                && !evidence.is_silenced(receiver, attempt.began..deadline);
+            let is_kept = attempt.ended <= deadline && attempt.outcome != Outcome::Acknowledged;
+            ensure(!is_owed || is_kept, || format!("{attempt:?}, cut off for {during:?}"))?;
+        }
+    }
+    Ok(())
+}
+
+fn is_not_ready_without_the_log(evidence: &Evidence) -> Result<(), String> {
+    evidence.cut_off().try_for_each(|(receiver, during)| {
+        let tries = evidence.log.tries.iter().filter(|it| it.receiver == receiver);
+        let refused = tries.filter(|it| matches!(it.outcome, Outcome::Refused(_)));
+        let refusals = refused.filter(|it| during.contains(&it.began)).map(|it| it.ended);
+        let from = refusals.fold(during.start + READINESS_TIME, Duration::min) + LOOK_INTERVAL;
+        ensure(evidence.stays(receiver, false, from..during.end), || {
+            let changes = evidence.log.readiness.get(&receiver);
+            format!("receiver {receiver}, cut off for {during:?}, had the readiness {changes:?}")
+        })
+    })
+}
+
+/// Senders go only to a receiver that is ready, so it must find out by itself that the log is back.
+fn is_ready_after_faults(evidence: &Evidence) -> Result<(), String> {
+    let Evidence { scenario, log, .. } = evidence;
+    let has_lasting_fault = scenario.episodes.iter().any(|episode| episode.lasts.is_none());
+    let is_ready = |receiver| evidence.is_ready_at(receiver, evidence.stopped_at());
+    let are_ready = (0..scenario.layout.receivers.len()).all(is_ready);
+    ensure(are_ready || has_lasting_fault || scenario.trap.is_some(), || {
+        format!("the readiness was {:?}", log.readiness)
+    })
+}
+
+fn nothing_is_refused(evidence: &Evidence) -> Result<(), String> {
+    let Evidence { scenario, log, .. } = evidence;
+    if !scenario.limits.refuses_nothing {
+        return Ok(());
+    }
+    let refusal = log.tries.iter().find(|it| matches!(it.outcome, Outcome::Refused(_)));
+    ensure(refusal.is_none() && log.dropped.is_empty(), || {
+        format!("{refusal:?}, and {} requests were dropped", log.dropped.len())
+    })?;
+    (0..scenario.layout.receivers.len()).try_for_each(|receiver| {
+        let shutdown = Fault::Shutdown(Host::Receiver(receiver));
+        let stays_ready = scenario.episodes.iter().any(|episode| episode.fault == shutdown)
+            || evidence.stays(receiver, true, READINESS_TIME..evidence.stopped_at());
+        ensure(stays_ready, || format!("the readiness was {:?}", log.readiness))
+    })
+}
+
+fn the_log_is_trimmed(evidence: &Evidence) -> Result<(), String> {
+    evidence.log.segments.iter().try_for_each(|(id, segment)| {
+        let due = segment.created.max(evidence.faults_end) + evidence.scenario.trimmed_within();
+        ensure(segment.trimmed.is_some_and(|trimmed| trimmed <= due), || {
+            let (created, trimmed) = (segment.created, segment.trimmed);
+            format!("the segment {id:?} of {created:?} was due at {due:?}, and went at {trimmed:?}")
+        })
+    })
+}
+
+fn the_newest_window_can_be_repaired(evidence: &Evidence) -> Result<(), String> {
+    evidence.log.failed_repairs.first().cloned().map_or(Ok(()), Err)
+}

@@ -1,0 +1,89 @@
+//! What could be observed of the senders, the receivers and the log of requests.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use etg_core::Offset;
+
+/// A request: the number of its sender, and its place in that sender's queue.
+pub type RequestId = (usize, usize);
+
+/// A segment: its slot and its number.
+pub type SegmentId = (u32, Offset);
+
+/// The part of a [`Record`](crate::Record) that only a run with receivers has.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LogRecord {
+    /// Each try of a sender, in the order in which they ended.
+    pub tries: Vec<Try>,
+    /// When each request was acknowledged.
+    pub acknowledged: BTreeMap<RequestId, Duration>,
+    /// When a sender dropped each request that it did not get acknowledged.
+    pub dropped: BTreeMap<RequestId, Duration>,
+    /// The segments that hold requests.
+    pub segments: BTreeMap<SegmentId, Segment>,
+    /// For each receiver, each time that it became ready or ceased to be.
+    pub readiness: BTreeMap<usize, Vec<(Duration, bool)>>,
+    /// When the receivers were stopped for good, so that the streams could end.
+    pub stopped_at: Option<Duration>,
+    /// How many parts `etg repair` has rebuilt, in copies of the store that were damaged on purpose.
+    pub parts_rebuilt: usize,
+    /// The parts that it should have rebuilt and did not, each with the reason.
+    pub failed_repairs: Vec<String>,
+}
+
+/// One try to send one request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Try {
+    /// What was sent.
+    pub request: RequestId,
+    /// The number of the receiver.
+    pub receiver: usize,
+    /// When it began.
+    pub began: Duration,
+    /// When it ended.
+    pub ended: Duration,
+    /// How it ended.
+    pub outcome: Outcome,
+}
+
+/// How a try ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The receiver has acknowledged the request.
+    Acknowledged,
+    /// The receiver has asked for a retry after this long.
+    Refused(Duration),
+    /// The connection was refused or reset.
+    Disconnected,
+    /// No answer came in time.
+    TimedOut,
+}
+
+/// The life of a segment that holds requests.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Segment {
+    /// When it was created, which is when its requests entered the log.
+    pub created: Duration,
+    /// Its requests.
+    pub requests: Vec<RequestId>,
+    /// Its size.
+    pub bytes: u64,
+    /// How many bytes collectors have fetched of it.
+    pub fetched_bytes: u64,
+    /// When it was seen to be deleted, or to be the one segment that a slot keeps below its floor.
+    pub trimmed: Option<Duration>,
+}
+
+impl LogRecord {
+    /// How many tries ended in a refusal.
+    pub fn refusals(&self) -> usize {
+        self.tries.iter().filter(|it| matches!(it.outcome, Outcome::Refused(_))).count()
+    }
+
+    /// How many times as many bytes collectors have fetched as the log was given.
+    pub fn passes(&self) -> f64 {
+        let sum = |bytes: fn(&Segment) -> u64| self.segments.values().map(bytes).sum::<u64>();
+        sum(|it| it.fetched_bytes) as f64 / sum(|it| it.bytes).max(1) as f64
+    }
+}

@@ -1,0 +1,71 @@
+//! A receiver's process: the real handling of requests and the real appender, without sockets.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use etg_log::{AppendLimits, Appender};
+use etg_receive::{Access, Limits, Receiver};
+use http::StatusCode;
+use http::header::RETRY_AFTER;
+use http_body_util::Full;
+use tokio::sync::RwLock;
+
+use super::log_bucket;
+use super::sim::Sim;
+use crate::fault::Host;
+use crate::log_record::Outcome;
+
+const BUDGET_BYTES: u64 = 512_000_000;
+
+pub struct Server {
+    receiver: Arc<Receiver>,
+    appender: Appender,
+    is_draining: AtomicBool,
+    /// Each request holds this for reading until it is answered.
+    requests: RwLock<()>,
+}
+
+impl Server {
+    /// Also returns the appender's work, which must run in the server's process.
+    pub fn new(sim: &Arc<Sim>, id: usize) -> (Self, impl Future<Output = ()> + Send + use<>) {
+        let (flags, limits) = (sim.scenario.layout.receivers[id], Limits::within(BUDGET_BYTES));
+        let append_limits = AppendLimits {
+            log_bytes_max: flags.log_bytes_max,
+            queued_bytes_max: limits.bodies_bytes,
+            write_interval: flags.write_interval,
+        };
+        let log = log_bucket::log(sim, Host::Receiver(id));
+        let (appender, writing) = log.unstarted_appender(flags.slot, append_limits);
+        let receiver = Receiver::new(appender.clone(), limits, Access::default());
+        let (is_draining, requests) = Default::default();
+        (Self { receiver, appender, is_draining, requests }, writing)
+    }
+
+    /// What `/readyz` says.
+    pub fn is_ready(&self) -> bool {
+        let _ = &self.appender;
+        !self.is_draining.load(Relaxed)
+    }
+
+    pub async fn answer(&self, request: http::Request<Full<Bytes>>) -> Outcome {
+        if self.is_draining.load(Relaxed) {
+            return Outcome::Disconnected;
+        }
+        let _unanswered = self.requests.read().await;
+        let reply = self.receiver.clone().answer(request).await;
+        if reply.status() == StatusCode::OK {
+            return Outcome::Acknowledged;
+        }
+        let retry_after = reply.headers().get(RETRY_AFTER);
+        let seconds = retry_after.and_then(|seconds| seconds.to_str().ok()?.parse().ok());
+        Outcome::Refused(Duration::from_secs(seconds.expect("a valid request may be retried")))
+    }
+
+    /// Closes the port, and returns once the requests that have arrived are answered.
+    pub async fn drain(&self) {
+        self.is_draining.store(true, Relaxed);
+        drop(self.requests.write().await);
+    }
+}

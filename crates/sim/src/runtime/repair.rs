@@ -1,0 +1,78 @@
+//! Tries `etg repair` on copies of the store and of the log, as they are at some moments of a run.
+//!
+//! The copy of the log is as trimmed as the log itself, so older parts may be beyond repair. The newest
+//! finished window must not be, because the next window cannot be made without its list of held traces.
+//! No part may come out differently, although the limits are the opposite of those that it was made with.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use etg_cluster::{Assembler, Collector, CollectorLimits, Node, RebuildError, Repair};
+use etg_source::Ending;
+use etg_store::{Store, StoreError};
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::time::sleep;
+
+use super::log_bucket;
+use super::remake::{BUDGET_BYTES, opposite_of};
+use super::sim::Sim;
+use crate::record::window_of;
+
+/// So many windows are damaged. They are every other one, as each needs the list of the one before.
+const WINDOWS_DAMAGED: u64 = 8;
+
+/// Tries a repair ever more rarely: by the clock, and at the worst moment, when a floor has just risen.
+pub async fn try_now_and_then(sim: Arc<Sim>) {
+    let by_the_clock = async {
+        for doublings in 0..10 {
+            sleep(Duration::from_secs(12 << doublings).saturating_sub(sim.now())).await;
+            try_once(&sim).await.expect("memory does not fail");
+        }
+    };
+    let after_trims = async {
+        for floors in 1u32.. {
+            sim.floor_created.notified().await;
+            if floors.count_ones() <= 2 {
+                try_once(&sim).await.expect("memory does not fail");
+            }
+        }
+    };
+    futures::future::join(by_the_clock, after_trims).await;
+}
+
+async fn try_once(sim: &Sim) -> Result<(), StoreError> {
+    let (objects, log) = (sim.objects.fork(), log_bucket::faultless(&sim.log_objects.fork()));
+    // This deletes what lies below the floors, as the leader is about to.
+    log.trim(&[]).await?;
+    let store = Store::new(Arc::new(objects.clone()));
+    let latest = store.latest_plan().await?;
+    let Some(newest) = latest.and_then(|it| it.finished_below.0.checked_sub(1)) else {
+        return Ok(());
+    };
+    let is_damaged = |window: u64| {
+        newest.checked_sub(window).is_some_and(|age| age % 2 == 0 && age / 2 < WINDOWS_DAMAGED)
+    };
+    for object in objects.list(None).try_collect::<Vec<_>>().await? {
+        let name = object.location;
+        if name.extension() == Some("part") && window_of(&name).is_some_and(|it| is_damaged(it.0)) {
+            objects.delete(&name).await?;
+        }
+    }
+
+    let (manifest, limits) = (sim.manifest(), CollectorLimits::within(BUDGET_BYTES as _));
+    let source = Box::new(log.source(Ending::Never));
+    let collector: Arc<dyn Node> = Arc::new(Collector::new(source, manifest.input, limits, 0));
+    let limits = opposite_of(sim.scenario.layout.assemblers[0]);
+    let assembler = Assembler::new(store, manifest, vec![(collector, None)], limits);
+    let report = Repair { assembler: &assembler, trusts_streams: false }.run().await?;
+
+    let (now, record) = (sim.now(), &mut sim.state().record.log);
+    record.parts_rebuilt += report.rebuilt.len();
+    for (part, reason) in report.not_rebuilt {
+        if part.window.0 >= newest || matches!(reason, RebuildError::Differs(_)) {
+            record.failed_repairs.push(format!("at {now:?}, {part}: {reason}"));
+        }
+    }
+    Ok(())
+}

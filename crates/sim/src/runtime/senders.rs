@@ -1,0 +1,167 @@
+//! The senders. They export their requests on time, and retry as [`Sender`] describes.
+//!
+//! All of them are one process, so that they can be paused together with everything else. Their
+//! timeouts run on during a pause. Their services stand still, so later requests are put off by it.
+//! The way to a receiver fails only by that receiver's faults, because nobody could see any other.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use etg_log::Compression;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use http::header::{CONTENT_ENCODING, CONTENT_TYPE, HOST};
+use http_body_util::Full;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout_at};
+use tracing::{debug, info};
+
+use super::process::Role;
+use super::sim::Sim;
+use crate::fault::{Fault, Host};
+use crate::log_record::{Outcome, RequestId, Try};
+use crate::random::millis;
+use crate::world::{Sender, TRY_TIMEOUT};
+
+/// The services' clock advances in steps of at most this much, and a pause stops it.
+const TICK: Duration = Duration::from_millis(100);
+const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a sender waits if no receiver is ready, and none has said how long to wait.
+const BACKOFF: Duration = Duration::from_secs(1);
+/// A receiver takes up to this long to notice that a sender has hung up.
+const HANG_UP_NOTICE: Duration = Duration::from_millis(5);
+
+type HttpRequest = http::Request<Full<Bytes>>;
+
+/// Returns once every request is acknowledged or dropped.
+pub async fn export_all(sim: &Arc<Sim>) {
+    let world = &sim.scenario.world;
+    let due = |(sender, place): RequestId| world.streams[sender].passes(place as u64);
+    let mut requests = Vec::from_iter(world.requests().map(|(id, bytes)| (due(id), id, bytes)));
+    requests.sort();
+    let receivers = Vec::from_iter(world.senders().iter().map(|it| AtomicUsize::new(it.receiver)));
+    let (mut exports, mut clock) = (FuturesUnordered::new(), Duration::ZERO);
+    for (due, id, content) in requests {
+        while clock < due {
+            let step = TICK.min(due - clock);
+            let until = Instant::now() + step;
+            _ = timeout_at(until, async { while exports.next().await.is_some() {} }).await;
+            tokio::time::sleep_until(until).await;
+            clock += step;
+        }
+        exports.push(export(sim, id, content, &receivers[id.0]));
+    }
+    exports.collect().await
+}
+
+/// Tries until the request is acknowledged, or the sender's patience is over.
+async fn export(sim: &Arc<Sim>, id: RequestId, content: &[u8], current: &AtomicUsize) {
+    let Sender { patience, compression, .. } = sim.scenario.world.senders()[id.0];
+    let (request, deadline) = (http_request(content, compression), Instant::now() + patience);
+    while Instant::now() < deadline {
+        let (receiver, began) = (current.load(Relaxed), sim.now());
+        let (reply, answer) = oneshot::channel();
+        tokio::spawn(exchange(sim.clone(), Host::Receiver(receiver), request.clone(), reply));
+        let answer = timeout_at(deadline.min(Instant::now() + TRY_TIMEOUT), answer).await;
+        let outcome = answer.map_or(Outcome::TimedOut, |it| it.unwrap_or(Outcome::Disconnected));
+        let attempt = Try { request: id, receiver, began, ended: sim.now(), outcome };
+        debug!("{attempt:?}");
+        sim.state().record.log.tries.push(attempt);
+        let backoff = match outcome {
+            Outcome::Acknowledged => {
+                sim.state().record.log.acknowledged.insert(id, attempt.ended);
+                return;
+            }
+            Outcome::Refused(retry_after) => retry_after,
+            Outcome::Disconnected | Outcome::TimedOut => BACKOFF,
+        };
+        if !move_on(sim, receiver, current) {
+            sleep(backoff).await;
+            move_on(sim, receiver, current);
+        }
+    }
+    info!("sender {} drops its request {}", id.0, id.1);
+    let now = sim.now();
+    sim.state().record.log.dropped.insert(id, now);
+}
+
+/// Leaves the receiver that has `failed` for another that is ready. Returns whether there is one.
+fn move_on(sim: &Sim, failed: usize, current: &AtomicUsize) -> bool {
+    let (count, from) = (sim.scenario.layout.receivers.len(), current.load(Relaxed));
+    let mut others = (from..from + count).map(|it| it % count).filter(|&it| it != failed);
+    let answers = |receiver| !sim.has(|it| *it == Fault::RepliesLost(Host::Receiver(receiver)));
+    let next = others.find(|&receiver| is_ready(sim, receiver) && answers(receiver));
+    next.inspect(|&next| current.store(next, Relaxed)).is_some()
+}
+
+/// Whether the receiver runs, and says that it is ready.
+pub fn is_ready(sim: &Sim, receiver: usize) -> bool {
+    let process = sim.state().processes.get(&Host::Receiver(receiver)).cloned();
+    let running = process.filter(|process| !process.is_paused() && !process.is_dead());
+    running.is_some_and(|it| matches!(&it.role, Role::Receiver(server) if server.is_ready()))
+}
+
+/// Carries one request to `host`, and its answer back. A receiver that was paused finds the request
+/// in its socket, and begins to work on it before it notices that the sender has gone.
+async fn exchange(
+    sim: Arc<Sim>,
+    host: Host,
+    request: HttpRequest,
+    mut reply: oneshot::Sender<Outcome>,
+) -> Option<()> {
+    travel(&sim, &reply, &[Fault::Vanish(host)]).await?;
+    let process = sim.state().processes.get(&host).cloned();
+    let mut outcome = None;
+    if let Some(process) = process
+        && let Role::Receiver(server) = process.role.clone()
+    {
+        let (connection, closed) = oneshot::channel::<()>();
+        let notice = sim.up_to(HANG_UP_NOTICE);
+        let mut work = sim.spawn(&process, async move {
+            tokio::select! {
+                biased;
+                outcome = server.answer(request) => outcome,
+                () = async { _ = closed.await; sleep(notice).await } => Outcome::Disconnected,
+            }
+        });
+        tokio::select! {
+            biased;
+            result = &mut work => outcome = result.ok().flatten(),
+            () = reply.closed() => drop(connection),
+        }
+    }
+    travel(&sim, &reply, &[Fault::Vanish(host), Fault::RepliesLost(host)]).await?;
+    reply.send(outcome.unwrap_or(Outcome::Disconnected)).ok()
+}
+
+/// Carries one message once none of `obstacles` is in force, unless the sender gives up first.
+async fn travel(sim: &Sim, reply: &oneshot::Sender<Outcome>, obstacles: &[Fault]) -> Option<()> {
+    sleep(millis(1) + sim.up_to(millis(1))).await;
+    while sim.has(|fault| obstacles.contains(fault)) {
+        sleep(RETRANSMIT_INTERVAL).await;
+        if reply.is_closed() {
+            return None;
+        }
+    }
+    Some(())
+}
+
+fn http_request(content: &[u8], compression: Compression) -> HttpRequest {
+    let (encoding, body) = match compression {
+        Compression::None => ("identity", Ok(content.to_vec())),
+        Compression::Zstd => ("zstd", zstd::bulk::compress(content, 1)),
+        Compression::Gzip => {
+            let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+            ("gzip", gzip.write_all(content).and_then(|()| gzip.finish()))
+        }
+    };
+    http::Request::post("/v1/traces")
+        .header(HOST, "localhost")
+        .header(CONTENT_TYPE, "application/x-protobuf")
+        .header(CONTENT_ENCODING, encoding)
+        .body(Full::from(body.expect("memory does not fail")))
+        .expect("the headers are valid")
+}

@@ -1,0 +1,31 @@
+//! The senders of a world with receivers. Each has a queue of requests, and a time for each.
+//!
+//! Such a world is described like any other with SDKs, but its streams are the senders' queues. So a
+//! span's arrival says which sender exports it, and when that first tries. When and where the span
+//! enters the log of requests is known only after the run.
+
+use std::time::Duration;
+
+use etg_log::Compression;
+
+/// A sender gives a try up after this long.
+pub const TRY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A process that exports spans. It stays with one receiver until a try fails there, and then goes
+/// to the next that is ready.
+#[derive(Clone, Copy, Debug)]
+pub struct Sender {
+    /// The receiver with which it begins.
+    pub receiver: usize,
+    /// It drops a request that is not acknowledged this long after the first try began.
+    pub patience: Duration,
+    /// How it compresses its requests.
+    pub compression: Compression,
+}
+
+impl Sender {
+    /// The patience of OpenTelemetry's Collector.
+    pub const PATIENT: Duration = Duration::from_secs(300);
+    /// The patience of an SDK.
+    pub const IMPATIENT: Duration = Duration::from_secs(10);
+}
