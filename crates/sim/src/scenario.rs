@@ -6,6 +6,7 @@ use etg_cluster::{AssemblerLimits, CollectorLimits, Retention};
 use etg_core::planner::Pace;
 use etg_core::{Bounds, Distance, Format, Settings};
 use etg_store::{LogOrigin, Manifest};
+use serde::{Deserialize, Serialize};
 
 use crate::fault::{Episode, Fault, Host, Trap};
 use crate::world::World;
@@ -23,7 +24,10 @@ pub const WAIT_FOR_LOST_RECEIVER: Duration = Duration::from_secs(35);
 const TRIMMING_TIME: Duration = Duration::from_secs(25);
 
 /// All that decides a run.
-#[derive(Clone, Debug)]
+///
+/// Frozen scenarios are this type as JSON. A new field, here or in any type below, therefore needs a
+/// `#[serde(default)]` that leaves their meaning as it was.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scenario {
     /// Decides the latencies, and which messages a fault hits.
     pub seed: u64,
@@ -33,7 +37,8 @@ pub struct Scenario {
     pub layout: Layout,
     /// The faults that come by the clock.
     pub episodes: Vec<Episode>,
-    /// A fault that comes at an exact moment.
+    /// A fault that comes at an exact moment. Only scripts have one, so it need not be frozen.
+    #[serde(skip)]
     pub trap: Option<Trap>,
     /// Kafka deletes records as soon as a leader reports that they are no longer needed.
     pub deletes_released_records: bool,
@@ -42,7 +47,9 @@ pub struct Scenario {
 }
 
 /// The promises that hold only in some scenarios.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+#[serde(default)]
 pub struct Limits {
     /// The longest that a trace may wait after its last span.
     pub wait_max: Option<Duration>,
@@ -84,7 +91,7 @@ impl Limits {
 }
 
 /// What is promised for a trace that would be whole without the faults.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Wholeness {
     /// It is whole, or it is marked. This is always promised.
     #[default]
@@ -96,7 +103,7 @@ pub enum Wholeness {
 }
 
 /// What a receiver is started with.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReceiverFlags {
     /// The slot of the log that it tries first.
     pub slot: u32,
@@ -107,6 +114,9 @@ pub struct ReceiverFlags {
 }
 
 impl ReceiverFlags {
+    /// The default in a folder.
+    pub const FOLDER_WRITE_INTERVAL: Duration = Duration::from_millis(5);
+
     /// The defaults for a bucket.
     pub fn new(slot: usize) -> Self {
         Self { slot: slot as u32, log_bytes_max: 1_000_000_000_000, write_interval: None }
@@ -114,7 +124,7 @@ impl ReceiverFlags {
 }
 
 /// The nodes and their limits.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Layout {
     /// How many streams there are at the start.
     pub streams: usize,
@@ -123,13 +133,29 @@ pub struct Layout {
     /// One for each assembler. They differ, so that two writers of a part make different pages.
     pub assemblers: Vec<AssemblerLimits>,
     /// That of every planner.
+    #[serde(with = "FrozenPace")]
     pub pace: Pace,
     /// That of every planner.
     pub retention: Retention,
     /// One for each receiver. If there are any, the streams are the slots of a log of requests.
+    #[serde(default)]
     pub receivers: Vec<ReceiverFlags>,
     /// Each operation on the bucket takes this long, on top of the usual 1 to 3 ms.
+    #[serde(default)]
     pub store_latency: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Pace")]
+struct FrozenPace {
+    cut_interval: Duration,
+    plan_interval: Duration,
+    window_spans_max: u64,
+    unfinished_max: usize,
+    block_bytes: usize,
+    turn_bytes: u64,
+    error_bytes_max: usize,
+    shard_bytes: u64,
 }
 
 impl Scenario {

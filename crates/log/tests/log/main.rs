@@ -4,4 +4,3 @@ mod appending;
 mod bucket;
 mod common;
 mod reading;
-mod simulation;

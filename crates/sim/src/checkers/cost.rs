@@ -3,7 +3,7 @@
 //! A window should cost what is new in it. Reading that grows with the lookback, or with what is held,
 //! shows here long before a simulated trace would be late for it.
 
-use super::violation::{Violation, ensure, first_violation};
+use super::violation::{Violation, ensure, judge};
 use crate::fault::Host;
 use crate::record::Record;
 use crate::scenario::{Limits, Scenario};
@@ -11,7 +11,7 @@ use crate::scenario::{Limits, Scenario};
 type Evidence<'a> = (Limits, &'a Record);
 
 pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
-    first_violation(
+    judge(
         &[
             ("each_segment_is_fetched_few_times", each_segment_is_fetched_few_times),
             ("each_plan_is_read_few_times", each_plan_is_read_few_times),

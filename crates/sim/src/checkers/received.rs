@@ -11,7 +11,7 @@ use etg_core::Doubt;
 
 use super::held;
 use super::held_output::History;
-use super::violation::{Checker, Violation, ensure, first_violation};
+use super::violation::{Checker, Violation, combine, ensure, judge};
 use crate::log_record::RequestId;
 use crate::random::millis;
 use crate::record::Record;
@@ -42,8 +42,7 @@ struct Trace<'a> {
 pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     let entered = as_entered(scenario, record);
     let evidence = Evidence::new(scenario, &entered, record)
-        .map_err(|detail| Violation { checker: "only_what_was_sent", detail })?;
-    held::check(&entered, record)?;
+        .map_err(|detail| Violation::new("only_what_was_sent", detail))?;
     let checkers: &[Checker<_>] = &[
         ("acknowledged_requests_are_in_the_log", acknowledged_requests_are_in_the_log),
         ("no_acknowledged_span_is_lost", no_acknowledged_span_is_lost),
@@ -55,7 +54,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         ("wait_after_acknowledgement_is_bounded", wait_after_acknowledgement_is_bounded),
         ("output_resumes_after_faults", output_resumes_after_faults),
     ];
-    first_violation(checkers, &evidence)
+    combine([held::check(&entered, record), judge(checkers, &evidence)])
 }
 
 /// The longest that a trace without an open end waited after its last acknowledgement.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::violation::{Checker, Violation, ensure, first_violation};
+use super::violation::{Checker, Violation, ensure, judge};
 use crate::fault::{Episode, Fault, Host};
 use crate::log_record::{LogRecord, Outcome};
 use crate::record::Record;
@@ -34,7 +34,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         ("the_newest_window_can_be_repaired", the_newest_window_can_be_repaired),
     ];
     let evidence = Evidence { scenario, log: &record.log, faults_end: record.faults_end };
-    first_violation(checkers, &evidence)
+    judge(checkers, &evidence)
 }
 
 impl Evidence<'_> {

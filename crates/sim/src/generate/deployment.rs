@@ -14,13 +14,13 @@ use super::{faults, layouts};
 use crate::fault::{Episode, Fault, Host};
 use crate::random::{chance, millis, pick};
 use crate::scenario::{
-    DEFAULT_BOUNDS, DEFAULT_HOLD, Layout, Limits, Scenario, WAIT_FOR_LOST_RECEIVER, Wholeness,
+    DEFAULT_BOUNDS, DEFAULT_HOLD, Layout, Limits, ReceiverFlags, Scenario, WAIT_FOR_LOST_RECEIVER,
+    Wholeness,
 };
 use crate::world::Sender;
 
 /// Traffic begins once the receivers have had time to start.
 const START_MILLIS: u64 = 3_000;
-const FOLDER_WRITE_INTERVAL: Duration = Duration::from_millis(5);
 
 pub fn draw(rng: &mut Rng, kind: Kind, weather: Weather) -> Scenario {
     if weather == Weather::FullLog {
@@ -98,7 +98,10 @@ fn layout(rng: &mut Rng, kind: Kind, weather: Weather) -> Layout {
     );
     layout.store_latency = millis(pick(rng, &[0, 0, 20, 50, 100]));
     if layout.store_latency.is_zero() && rng.bool() {
-        layout.receivers.iter_mut().for_each(|it| it.write_interval = Some(FOLDER_WRITE_INTERVAL));
+        layout
+            .receivers
+            .iter_mut()
+            .for_each(|it| it.write_interval = Some(ReceiverFlags::FOLDER_WRITE_INTERVAL));
     }
     if kind == Kind::Receivers && weather == Weather::Storm {
         layout.receivers.iter_mut().for_each(|it| it.slot = pick(rng, &[it.slot, 0]));

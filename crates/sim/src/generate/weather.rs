@@ -48,6 +48,11 @@ impl Kind {
     pub fn first_seed(self) -> u64 {
         self as u64 * SEEDS_PER_KIND
     }
+
+    /// The first `count` seeds of this kind, or a tenth as many if each is a long run.
+    pub fn sample(self, count: usize) -> impl Iterator<Item = u64> {
+        (self.first_seed()..).take(if self == Self::Defaults { count / 10 } else { count })
+    }
 }
 
 /// What goes wrong in a scenario.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use etg_core::{Bounds, Format, Hold, Settings};
 use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 
 use super::senders::Sender;
 use super::stream::{Lines, Stream};
@@ -19,7 +20,7 @@ const SPANS_PER_RECORD_MAX: usize = 8;
 const SPANS_PER_REQUEST_MAX: usize = 512;
 
 /// What a span stands for in its trace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     /// The handling of a call.
     Server,
@@ -36,14 +37,14 @@ pub enum Role {
 }
 
 /// The entry of a span, or of a copy of it, into a stream.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Arrival {
     pub stream: usize,
     pub at: Duration,
 }
 
 /// One span. Traces and spans refer to each other by their places in their lists.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SdkSpan {
     pub(crate) role: Role,
     pub(crate) parent: Option<usize>,
@@ -61,7 +62,7 @@ pub struct SdkSpan {
 }
 
 /// All traces of a world whose store holds traces.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SdkTraffic {
     pub hold: Duration,
     pub traces: Vec<Vec<SdkSpan>>,
@@ -70,11 +71,12 @@ pub struct SdkTraffic {
     /// In the order of time.
     pub changes: Vec<Reconfiguration>,
     /// Only where there are receivers. The streams are then these senders' queues.
+    #[serde(default)]
     pub senders: Vec<Sender>,
 }
 
 /// An operator's request for other settings.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reconfiguration {
     pub at: Duration,
     pub bounds: Bounds,

@@ -7,20 +7,30 @@
 use std::time::Duration;
 
 use etg_log::Compression;
+use serde::{Deserialize, Serialize};
 
 /// A sender gives a try up after this long.
 pub const TRY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A process that exports spans. It stays with one receiver until a try fails there, and then goes
 /// to the next that is ready.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sender {
     /// The receiver with which it begins.
     pub receiver: usize,
     /// It drops a request that is not acknowledged this long after the first try began.
     pub patience: Duration,
     /// How it compresses its requests.
+    #[serde(with = "FrozenCompression")]
     pub compression: Compression,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Compression")]
+enum FrozenCompression {
+    None,
+    Gzip,
+    Zstd,
 }
 
 impl Sender {
