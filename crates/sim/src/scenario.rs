@@ -49,7 +49,6 @@ pub struct Scenario {
 /// The promises that hold only in some scenarios.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
-#[serde(default)]
 pub struct Limits {
     /// The longest that a trace may wait after its last span.
     pub wait_max: Option<Duration>,

@@ -1,4 +1,4 @@
-//! The log by itself, and under a real cluster on simulated time.
+//! The log by itself. The simulator runs it under a real cluster.
 
 mod appending;
 mod bucket;
