@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use etg_log::{AppendLimits, Appender};
@@ -45,8 +45,7 @@ impl Server {
 
     /// What `/readyz` says.
     pub fn is_ready(&self) -> bool {
-        let _ = &self.appender;
-        !self.is_draining.load(Relaxed)
+        !self.is_draining.load(Relaxed) && self.appender.reason_not_ready().is_none()
     }
 
     pub async fn answer(&self, request: http::Request<Full<Bytes>>) -> Outcome {
@@ -63,9 +62,14 @@ impl Server {
         Outcome::Refused(Duration::from_secs(seconds.expect("a valid request may be retried")))
     }
 
-    /// Closes the port, and returns once the requests that have arrived are answered.
-    pub async fn drain(&self) {
-        self.is_draining.store(true, Relaxed);
-        drop(self.requests.write().await);
+    /// Reports on the receiver from the time `now` until `terminated`. It then closes the port, and returns
+    /// once the requests that have arrived are answered.
+    pub async fn serve(&self, now: Duration, terminated: impl Future<Output = ()>) {
+        let serving = async {
+            terminated.await;
+            self.is_draining.store(true, Relaxed);
+            drop(self.requests.write().await);
+        };
+        self.appender.report_until(SystemTime::UNIX_EPOCH + now, serving).await;
     }
 }
