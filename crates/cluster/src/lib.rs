@@ -35,3 +35,4 @@ pub use dispatch::{Placement, Readable};
 pub use limits::{AssemblerLimits, CollectorLimits, MEMORY_BYTES_MIN};
 pub use protocol::{CallError, Node};
 pub use repair::{PartId, RebuildError, Repair, RepairReport};
+pub use throttle::Throttle;

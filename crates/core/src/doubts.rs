@@ -13,8 +13,8 @@ pub enum Doubt {
     BeganBeforeLookback,
     /// It lies near a [`Gap`](crate::Gap).
     NearGap,
-    /// It lies near a record or a span that could not be decoded.
-    NearSkippedRecord,
+    /// A span with its trace ID could not be decoded, and was left out.
+    UndecodableSpan,
     /// It was output without a hold because of its size.
     TooLargeToHold,
     /// While it was under way, a receiver failed for so long that senders may have dropped spans.
@@ -27,7 +27,7 @@ impl Doubt {
         Self::HoldExpired,
         Self::BeganBeforeLookback,
         Self::NearGap,
-        Self::NearSkippedRecord,
+        Self::UndecodableSpan,
         Self::TooLargeToHold,
         Self::ReceiverOutage,
     ];
@@ -38,7 +38,7 @@ impl Doubt {
             Self::HoldExpired => "hold_expired",
             Self::BeganBeforeLookback => "began_before_lookback",
             Self::NearGap => "near_gap",
-            Self::NearSkippedRecord => "near_skipped_record",
+            Self::UndecodableSpan => "undecodable_span",
             Self::TooLargeToHold => "too_large_to_hold",
             Self::ReceiverOutage => "receiver_outage",
         }
@@ -51,8 +51,8 @@ impl fmt::Display for Doubt {
         f.write_str(match self {
             Self::HoldExpired => "the hold ran out while spans of it were still expected",
             Self::BeganBeforeLookback => "it began before the lookback",
-            Self::NearGap => "it lies near a gap in the topic, and may lack spans",
-            Self::NearSkippedRecord => "it lies near a record that could not be read",
+            Self::NearGap => "it lies near a gap in the streams, and may lack spans",
+            Self::UndecodableSpan => "one of its spans could not be decoded, and was left out",
             Self::TooLargeToHold => "it is too large to be held until it is over",
             Self::ReceiverOutage => "a receiver was unavailable, so senders may have dropped spans",
         })

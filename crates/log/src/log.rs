@@ -1,12 +1,14 @@
 //! The [`Log`] handle: creating a log, finding where its slots end, and deleting old segments.
 
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use etg_core::Offset;
 use etg_store::{Location, StoreError};
 use futures::future::try_join_all;
-use object_store::ObjectStore;
+use object_store::{ObjectStore, PutPayload};
 
 use crate::floors::{Floors, Mark};
 use crate::objects::{ID, Objects};
@@ -16,6 +18,8 @@ use crate::segment::{self, HEADER_BYTES_MAX, Header};
 #[derive(Clone, Debug)]
 pub struct Log {
     pub(crate) objects: Objects,
+    /// Whether the traces that come of its requests are written to the same disk.
+    pub(crate) shares_disk: bool,
 }
 
 impl Log {
@@ -27,13 +31,23 @@ impl Log {
             Location::Folder(root) => Some(root.clone()),
             Location::Bucket { .. } => None,
         };
-        Ok(Self { objects: Objects { store, folder } })
+        Ok(Self { objects: Objects { store, folder }, shares_disk: false })
     }
 
     /// A log on `store`, whose writes must be durable once they are visible, and whose listings must be
     /// in ascending order.
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { objects: Objects { store, folder: None } }
+        Self { objects: Objects { store, folder: None }, shares_disk: false }
+    }
+
+    /// Tells the log where its store is. If that is on the same disk, appenders leave room for the traces.
+    pub fn for_store(self, store: &Location) -> Self {
+        let device = |path: &PathBuf| path.metadata().ok().map(|found| found.dev());
+        let shares_disk = match (&self.objects.folder, store) {
+            (Some(log), Location::Folder(store)) => device(log) == device(store),
+            _ => false,
+        };
+        Self { shares_disk, ..self }
     }
 
     /// Whether each request costs money, as in a bucket.
@@ -45,8 +59,18 @@ impl Log {
     /// that it has afterwards.
     pub async fn initialise(&self, id: u64) -> Result<u64, StoreError> {
         Floors::record(&self.objects, 0, Mark::default()).await?;
-        self.objects.ensure(&ID.into(), format!("{id:016x}\n").into()).await?;
+        self.objects.ensure(&ID.into(), id_content(id)).await?;
         self.id().await?.ok_or_else(|| damaged(ID))
+    }
+
+    /// Gives the log the ID `id`, unless it has a readable one.
+    pub(crate) async fn record_id(&self, id: u64) -> Result<(), StoreError> {
+        match self.id().await {
+            Ok(None) | Err(StoreError::Damaged { .. }) => {
+                self.objects.replace(&ID.into(), id_content(id)).await
+            }
+            found => found.map(drop),
+        }
     }
 
     /// The ID that tells this log from all others, or `None` if it was never initialised.
@@ -60,8 +84,8 @@ impl Log {
     pub async fn extents(&self) -> Result<Vec<Range<Offset>>, StoreError> {
         let floors = Floors::read(&self.objects).await?;
         let slots = 0..floors.slot_count();
-        let known = slots.clone().map(|slot| (slot, floors.of(slot).segment)).collect();
-        let (ends, floors) = self.find_ends(known).await?;
+        let known = slots.clone().map(|slot| self.pass_holes(slot, floors.of(slot).segment));
+        let (ends, floors) = self.find_ends(try_join_all(known).await?).await?;
         Ok(slots.zip(ends).map(|(slot, end)| floors.of(slot).segment..end).collect())
     }
 
@@ -109,6 +133,28 @@ impl Log {
         }
     }
 
+    /// The numbers of a slot's segments from `start` on, in order, according to a listing.
+    pub(crate) async fn segments_from(
+        &self,
+        slot: u32,
+        start: Offset,
+    ) -> Result<Vec<Offset>, StoreError> {
+        let before = start.checked_sub(1).map_or("0".into(), segment::file_name);
+        let names = self.objects.list_after(&segment::directory(slot), &before).await?;
+        let mut segments = Vec::from_iter(names.iter().filter_map(|name| name.parse().ok()));
+        segments.sort_unstable();
+        Ok(segments)
+    }
+
+    /// Given that `slot` has reached `known`, returns it with a number beyond all holes that it has.
+    pub(crate) async fn pass_holes(
+        &self,
+        slot: u32,
+        known: Offset,
+    ) -> Result<(u32, Offset), StoreError> {
+        Ok((slot, self.segments_from(slot, known).await?.last().map_or(known, |last| last + 1)))
+    }
+
     /// An exponential search from `known`, and then a binary search. It takes one request if nothing is new.
     async fn first_missing(&self, slot: u32, known: Offset) -> Result<Offset, StoreError> {
         let (mut present_below, mut missing) = (known, None);
@@ -144,6 +190,10 @@ impl Log {
         let start = self.objects.read(&name, 0..HEADER_BYTES_MAX as u64).await?;
         start.map(|start| Header::decode(&start).ok_or_else(|| damaged(name.as_ref()))).transpose()
     }
+}
+
+fn id_content(id: u64) -> PutPayload {
+    format!("{id:016x}\n").into()
 }
 
 fn damaged(name: &str) -> StoreError {

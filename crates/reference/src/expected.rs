@@ -20,7 +20,7 @@ const READ_BYTES: usize = 256 * 1024;
 pub(crate) struct FailingSpan {
     /// An index into `Expected::ids`.
     trace: u32,
-    start: u64,
+    pub start: u64,
     stream: u32,
     position: u64,
     /// The span's index among all spans of the stream. It orders the spans within one OTLP record.
@@ -48,6 +48,8 @@ pub struct Expected {
     pub(crate) indexes: HashMap<TraceId, u32>,
     pub(crate) reach: Option<u64>,
     pub(crate) rules: Rules,
+    /// Some of the streams was deleted before it could be read here.
+    pub(crate) is_partial: bool,
     /// The store's late records, if it has a lookback.
     pub(crate) late: Option<Late>,
     /// Sorted, and so grouped by trace.
@@ -97,6 +99,13 @@ impl Expected {
     #[must_use]
     pub fn with_reach(self, reach: u64) -> Self {
         Self { reach: Some(reach), ..self }
+    }
+
+    /// Allows for streams of which some was deleted. A span of the output that they do not hold then
+    /// proves nothing, and a trace that has one counts as [unchecked](crate::Report::unchecked).
+    #[must_use]
+    pub fn of_partial_streams(self) -> Self {
+        Self { is_partial: true, ..self }
     }
 
     /// Expects a store with a lookback, given the bytes of `etg cat --format items --late`. A trace

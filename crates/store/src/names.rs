@@ -4,9 +4,10 @@ use etg_core::WindowId;
 use object_store::path::Path;
 
 pub(crate) const MANIFEST: &str = "manifest";
+pub(crate) const LOW_WATERMARKS: &str = "low-watermarks";
 
 pub(crate) fn low_watermark_name(number: u64) -> Path {
-    format!("low-watermarks/{number:010}").into()
+    format!("{LOW_WATERMARKS}/{number:010}").into()
 }
 
 /// The window that a plan, part or page belongs to, parsed from its file name.
