@@ -115,7 +115,7 @@ impl LogBucket {
             }
         };
         delay.map(|delay| tokio::spawn(sleep(delay).then(|()| effect)));
-        sleep(self.bucket.latency()).await;
+        self.bucket.learn(operation, name).await?;
         Err(error)
     }
 }
