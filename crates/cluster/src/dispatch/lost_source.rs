@@ -39,7 +39,8 @@ pub async fn watch(collectors: &Peers) -> Infallible {
             collectors.found_slow.notified().await;
         }
         let next_round = Instant::now() + ROUND_INTERVAL;
-        let is_doubtful = |&node: &usize| collectors.take_slow(node) || collectors.has_lost_source(node);
+        let is_doubtful =
+            |&node: &usize| collectors.take_slow(node) || collectors.has_lost_source(node);
         let doubtful = Vec::from_iter(all().filter(is_doubtful));
         if doubtful.is_empty() || collectors.count() == 1 {
             continue;

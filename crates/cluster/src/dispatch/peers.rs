@@ -425,7 +425,9 @@ impl Peers {
                 join_all(some.map(|node| self.probe(node))).await;
             }
             let states = self.states.lock().unwrap().clone();
-            let is_due = |it: &NodeState| it.is_suspect && !it.has_lost_source && it.since.elapsed() >= it.backoff;
+            let is_due = |it: &NodeState| {
+                it.is_suspect && !it.has_lost_source && it.since.elapsed() >= it.backoff
+            };
             let due = (0..states.len()).filter(|&node| is_due(&states[node]));
             join_all(due.map(|node| self.recover_if_healthy(node))).await;
         }
@@ -449,8 +451,9 @@ fn is_part(call: &Call) -> bool {
 fn most_telling(errors: Vec<CallError>) -> CallError {
     let changed = errors.iter().filter(|error| error.is_change()).count();
     // A node that is shutting down, or has run out of time, has not looked at the stream either.
-    let has_not_looked =
-        |error: &&CallError| matches!(error, CallError::Unreachable(_) | CallError::Declined(_) | CallError::TimedOut);
+    let has_not_looked = |error: &&CallError| {
+        matches!(error, CallError::Unreachable(_) | CallError::Declined(_) | CallError::TimedOut)
+    };
     let silent = errors.iter().filter(has_not_looked).count();
     let rank = |error: &CallError| match error {
         _ if error.is_change() => 4,

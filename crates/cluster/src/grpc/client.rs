@@ -7,8 +7,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::sync::{Semaphore, watch};
-use tonic::{Code, Request, TimeoutExpired};
 use tonic::transport::{Channel, Endpoint, Error as TransportError};
+use tonic::{Code, Request, TimeoutExpired};
 
 use super::tls::{Certificates, Tls};
 use super::wire::control_client::ControlClient;
@@ -104,7 +104,9 @@ impl Node for Remote {
             client.max_decoding_message_size(MESSAGE_BYTES_MAX).call(request).await
         };
         let reply = reply.map_err(|status| {
-            if status.code() == Code::Cancelled && status.message() == TimeoutExpired(()).to_string() {
+            if status.code() == Code::Cancelled
+                && status.message() == TimeoutExpired(()).to_string()
+            {
                 return CallError::TimedOut;
             }
             self.link.lock().unwrap().renew_certificates();

@@ -69,7 +69,19 @@ fn collectors_that_are_cut_off_from_the_source_are_replaced_as_fast_as_dead_ones
         };
         let dead = strike(Vanish);
         let dead_wait = longest_wait(&dead.scenario(), &dead.check()).as_secs_f64();
-        { let s = strike(SourceHangs); let r = s.check(); println!("DBG {dead_wait} {:?} {:?} | {:?}", dead.check().suspects, longest_wait(&s.scenario(), &r), r.suspects); if at < 4.1 {continue;} }
+        {
+            let s = strike(SourceHangs);
+            let r = s.check();
+            println!(
+                "DBG {dead_wait} {:?} {:?} | {:?}",
+                dead.check().suspects,
+                longest_wait(&s.scenario(), &r),
+                r.suspects
+            );
+            if at < 4.1 {
+                continue;
+            }
+        }
         let record = strike(SourceHangs).waits_at_most(dead_wait + 0.5).check();
         assert!(record.suspects.iter().all(|it| it.1 <= Collector(1)), "{:?}", record.suspects);
         assert_eq!(work_for(&record, Collector(0), 7.0..20.0), 0);

@@ -37,7 +37,9 @@ fn complaints_of_status(world: &World, planner: u32) -> Complaints {
     for node in nodes {
         let [role, state] = ["role", "state"].map(|field| node[field].as_str().unwrap());
         let should_plan = role == "assembler" && node["id"] == planner;
-        if ["avoided", "cut_off", "unreachable"].contains(&state) || (state == "planning") != should_plan {
+        if ["avoided", "cut_off", "unreachable"].contains(&state)
+            || (state == "planning") != should_plan
+        {
             complaints.insert(format!("status shows {role} {} as {state}", node["id"]));
         }
     }
