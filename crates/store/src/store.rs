@@ -197,24 +197,32 @@ impl Store {
 
     /// The newest plan.
     pub async fn latest_plan(&self) -> Result<Option<StoredPlan>, StoreError> {
+        while let Some(latest) = self.latest_window().await? {
+            if let Some(plan) = self.plan(latest).await? {
+                return Ok(Some(plan));
+            }
+            if self.low_watermark().await?.window <= latest {
+                return Err(StoreError::damaged(&plan_name(latest), "missing"));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The newest window that has a plan. This reads no plan, so it suits a caller that polls.
+    pub async fn latest_window(&self) -> Result<Option<WindowId>, StoreError> {
         let mut low_watermark = self.low_watermark().await?.window;
         loop {
             // The low watermark's own window has a plan, unless both are the first.
             let known = low_watermark.0 + u64::from(low_watermark.0 > 0);
             let known = known.max(self.known_plans.load(Ordering::Relaxed));
             let planned = self.first_absent(known, |window| plan_name(WindowId(window))).await?;
-            let latest = WindowId(planned.saturating_sub(1));
-            let plan = if planned > 0 { self.plan(latest).await? } else { None };
+            let latest = planned.checked_sub(1).map(WindowId);
             // Plans that were deleted during the search would have cut it short.
             low_watermark = self.low_watermark().await?.window;
-            if low_watermark > latest {
-                continue;
+            if low_watermark <= latest.unwrap_or(WindowId(0)) {
+                self.known_plans.fetch_max(planned, Ordering::Relaxed);
+                return Ok(latest);
             }
-            if planned > 0 && plan.is_none() {
-                return Err(StoreError::damaged(&plan_name(latest), "missing"));
-            }
-            self.known_plans.fetch_max(planned, Ordering::Relaxed);
-            return Ok(plan);
         }
     }
 

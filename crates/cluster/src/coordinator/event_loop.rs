@@ -117,11 +117,28 @@ impl Driver<'_> {
         let unfinished = (latest.finished_below.0..latest.window.0).map(WindowId);
         let unfinished =
             stream::iter(unfinished).map(|window| store.existing_plan(window)).buffered(2);
-        let unfinished: Vec<_> = unfinished.map_ok(|plan| plan.shared()).try_collect().await?;
+        let unfinished = unfinished.map_ok(|plan| plan.shared()).try_collect::<Vec<_>>();
+        let (unfinished, finished) = futures::try_join!(unfinished, self.last_finished(&latest))?;
+        if let Some(plan) = finished {
+            planner.recall_finished(plan);
+        }
         for plan in unfinished.into_iter().chain([latest.clone()]) {
             planner.adopt(plan, Instant::now().into_std());
         }
         Ok(planner)
+    }
+
+    /// The plan of the newest window that `latest` knows to be finished, if that may have handed traces on.
+    /// Without that plan the window could not be repaired anyway, so its loss stops nothing.
+    async fn last_finished(&self, latest: &Plan) -> Result<Option<Arc<Plan>>, StoreError> {
+        let holds_traces = latest.settings.reach_and_hold().is_some();
+        let Some(window) = latest.finished_below.0.checked_sub(1).filter(|_| holds_traces) else {
+            return Ok(None);
+        };
+        match self.assembler.store.plan(WindowId(window)).await {
+            Err(error @ StoreError::Unavailable(_)) => Err(error),
+            plan => Ok(plan.ok().flatten().map(|plan| plan.shared())),
+        }
     }
 
     fn perform(&self, action: Action) -> Vec<BoxFuture<'_, Performed>> {

@@ -197,9 +197,9 @@ impl Coordinator {
             sleep(RIVAL_PROBE_INTERVAL).await;
             // An outage of the store is reported by the steps that it delays.
             if self.assembler.progress().is_some_and(|it| it.waits.iter().any(is_failing))
-                && let Ok(Some(latest)) = self.assembler.store.latest_plan().await
+                && let Ok(Some(latest)) = self.assembler.store.latest_window().await
                 && let Some(Some(planner)) = &*self.assembler.leadership.lock().unwrap()
-                && latest.window >= planner.next_window()
+                && latest >= planner.next_window()
             {
                 return;
             }
@@ -208,9 +208,7 @@ impl Coordinator {
 
     async fn latest_window(&self) -> Result<Option<WindowId>, Halt> {
         let Assembler { store, watchdog, .. } = &*self.assembler;
-        let latest =
-            watchdog.during(retry(|failure| self.warn(&failure.reason), || store.latest_plan()));
-        Ok(latest.await?.map(|plan| plan.window))
+        watchdog.during(retry(|failure| self.warn(&failure.reason), || store.latest_window())).await
     }
 
     async fn count_gaps(&self) -> Result<usize, Halt> {

@@ -27,6 +27,11 @@ impl Planner {
         self.open(plan, true, now);
     }
 
+    /// Learns the plan of the window before the oldest that it adopts.
+    pub fn recall_finished(&mut self, plan: Arc<Plan>) {
+        self.last_finished = Some(plan);
+    }
+
     /// The plan of the oldest window that is not finished, or else the newest plan.
     pub fn oldest_plan(&self) -> Option<&Plan> {
         self.open_windows.front().map(|open| &*open.plan).or(self.stored.as_deref())
@@ -325,6 +330,7 @@ impl Planner {
                 let part_summaries = self.finished_parts.clone();
                 self.ready.push_back(Action::Finish { last: plan.window, part_summaries });
             }
+            self.last_finished = Some(plan);
         }
     }
 }

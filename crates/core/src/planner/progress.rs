@@ -55,7 +55,8 @@ pub struct StreamProgress {
     pub output_position: Position,
     /// About the offset of `output_position`.
     pub output_offset: Offset,
-    /// According to the stored plans, nothing before this offset will be read again.
+    /// According to the stored plans, nothing before this offset will be read again. Where traces are held,
+    /// that includes a repair of the newest finished window, as the next cannot be made without its list.
     pub needed_offset: Offset,
 }
 
@@ -93,6 +94,8 @@ impl Planner {
         let is_finished = self.open_windows.is_empty();
         let output_position = oldest
             .map_or(Position(0), |it| if is_finished { it.owned.end } else { it.owned.start });
+        let repairable = self.last_finished.as_ref().filter(|plan| plan.may_carry());
+        let needed = repairable.map_or(oldest, |plan| plan.streams.get(index));
         let start_offset = self.setup.start_offsets.get(index).copied().unwrap_or(0);
         StreamProgress {
             totals: history.totals,
@@ -104,7 +107,7 @@ impl Planner {
             grown_at: known.grown_at,
             output_position,
             output_offset: history.offset_near(output_position),
-            needed_offset: oldest.map_or(start_offset, |it| it.needed_from.offset),
+            needed_offset: needed.map_or(start_offset, |it| it.needed_from.offset),
         }
     }
 }

@@ -87,6 +87,8 @@ pub struct Planner {
     pub(super) storing: Option<(Arc<Plan>, usize)>,
     pub(super) planned_at: Instant,
     pub(super) open_windows: VecDeque<OpenWindow>,
+    /// The plan of the newest window that is finished, with all before it.
+    pub(super) last_finished: Option<Arc<Plan>>,
     /// The parts of the windows that have finished since the last plan.
     pub(super) finished_parts: Vec<PartSummary>,
     /// What the newest finished window hands on to the next.
@@ -128,6 +130,7 @@ impl Planner {
             ready: VecDeque::new(),
             waits: BTreeMap::new(),
             stored,
+            last_finished: None,
             setup,
         };
         let planned_streams = planner.stored.as_ref().map_or(0, |plan| plan.streams.len());

@@ -96,7 +96,8 @@ fn a_receiver_without_its_log_refuses_and_is_not_ready_until_the_log_is_back() {
     // It finds out by itself, before any request comes.
     up.runs_until("the receiver not to be ready", || !is_ready(&receiver));
     let (mut socket, body) = (TcpStream::connect(&receiver.addr).unwrap(), request(0, 1));
-    let head = "POST /v1/traces HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/x-protobuf";
+    let head =
+        "POST /v1/traces HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/x-protobuf";
     let head = format!("{head}\r\ncontent-length: {}\r\n\r\n", body.len());
     socket.write_all(&[head.as_bytes(), &body].concat()).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();

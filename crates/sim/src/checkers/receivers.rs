@@ -15,6 +15,8 @@ const REFUSAL_TIME: Duration = Duration::from_secs(2);
 const READINESS_TIME: Duration = Duration::from_secs(5);
 /// The way to a receiver and back takes at most this long.
 const ROUND_TRIP: Duration = Duration::from_millis(4);
+/// A message that was lost arrives within this time after its way is free again.
+const RETRANSMISSION: Duration = Duration::from_millis(300);
 /// Readiness is looked at so often.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -66,12 +68,18 @@ impl Evidence<'_> {
     /// Whether something keeps the receiver from answering, or senders from hearing it, within `during`.
     fn is_silenced(&self, receiver: usize, during: Range<Duration>) -> bool {
         let host = Host::Receiver(receiver);
-        let faults = [Fault::Pause, Fault::Vanish, Fault::RepliesLost].map(|fault| fault(host));
+        let [paused, vanished, unheard] =
+            [Fault::Pause, Fault::Vanish, Fault::RepliesLost].map(|fault| fault(host));
+        self.has_fault(&[paused, vanished, unheard, Fault::Pause(Host::Senders)], during)
+    }
+
+    /// Whether one of `faults` is in force within `during`, or ends a retransmission before it.
+    fn has_fault(&self, faults: &[Fault], during: Range<Duration>) -> bool {
         self.scenario.episodes.iter().any(|episode| {
             let time = self.time_of(episode);
-            (faults.contains(&episode.fault) || episode.fault == Fault::Pause(Host::Senders))
+            faults.contains(&episode.fault)
                 && time.start <= during.end
-                && during.start <= time.end + 3 * LOOK_INTERVAL
+                && during.start <= time.end + RETRANSMISSION
         })
     }
 
@@ -80,12 +88,10 @@ impl Evidence<'_> {
         changes.rfind(|&&(at, _)| at <= time).is_some_and(|&(_, is_ready)| is_ready)
     }
 
-    /// Whether the receiver's readiness was `wanted` for all of `during`.
-    fn stays(&self, receiver: usize, wanted: bool, during: Range<Duration>) -> bool {
+    fn stays_ready(&self, receiver: usize, during: Range<Duration>) -> bool {
         let mut changes = self.log.readiness.get(&receiver).into_iter().flatten();
-        during.is_empty()
-            || self.is_ready_at(receiver, during.start) == wanted
-                && changes.all(|&(at, is_ready)| is_ready == wanted || !during.contains(&at))
+        self.is_ready_at(receiver, during.start)
+            && changes.all(|&(at, is_ready)| is_ready || !during.contains(&at))
     }
 }
 
@@ -109,7 +115,14 @@ fn is_not_ready_without_the_log(evidence: &Evidence) -> Result<(), String> {
         let refused = tries.filter(|it| matches!(it.outcome, Outcome::Refused(_)));
         let refusals = refused.filter(|it| during.contains(&it.began)).map(|it| it.ended);
         let from = refusals.fold(during.start + READINESS_TIME, Duration::min) + LOOK_INTERVAL;
-        ensure(evidence.stays(receiver, false, from..during.end), || {
+        // A receiver that was paused gets that time again once it runs.
+        let is_excused = |time: Duration| {
+            let since = time.saturating_sub(READINESS_TIME);
+            evidence.has_fault(&[Fault::Pause(Host::Receiver(receiver))], since..time)
+        };
+        let looks = std::iter::successors(Some(from), |&time| Some(time + LOOK_INTERVAL));
+        let mut looks = looks.take_while(|&time| time < during.end);
+        ensure(looks.all(|time| !evidence.is_ready_at(receiver, time) || is_excused(time)), || {
             let changes = evidence.log.readiness.get(&receiver);
             format!("receiver {receiver}, cut off for {during:?}, had the readiness {changes:?}")
         })
@@ -139,7 +152,7 @@ fn nothing_is_refused(evidence: &Evidence) -> Result<(), String> {
     (0..scenario.layout.receivers.len()).try_for_each(|receiver| {
         let shutdown = Fault::Shutdown(Host::Receiver(receiver));
         let stays_ready = scenario.episodes.iter().any(|episode| episode.fault == shutdown)
-            || evidence.stays(receiver, true, READINESS_TIME..evidence.stopped_at());
+            || evidence.stays_ready(receiver, READINESS_TIME..evidence.stopped_at());
         ensure(stays_ready, || format!("the readiness was {:?}", log.readiness))
     })
 }

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etg_cluster::{Assembler, Collector, CollectorLimits, Node, RebuildError, Repair};
+use etg_core::{Plan, WindowId};
 use etg_source::Ending;
-use etg_store::{Store, StoreError};
+use etg_store::{PartStatus, Store, StoreError, StoredPlan};
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::time::sleep;
@@ -46,17 +47,16 @@ async fn try_once(sim: &Sim) -> Result<(), StoreError> {
     // This deletes what lies below the floors, as the leader is about to.
     log.trim(&[]).await?;
     let store = Store::new(Arc::new(objects.clone()));
-    let latest = store.latest_plan().await?;
-    let Some(newest) = latest.and_then(|it| it.finished_below.0.checked_sub(1)) else {
-        return Ok(());
-    };
-    let is_damaged = |window: u64| {
-        newest.checked_sub(window).is_some_and(|age| age % 2 == 0 && age / 2 < WINDOWS_DAMAGED)
+    let Some(newest) = newest_finished(&store).await? else { return Ok(()) };
+    let digests_before = digests(&store, &newest).await?;
+    let is_damaged = |window: WindowId| {
+        let age = newest.window.0.checked_sub(window.0);
+        age.is_some_and(|age| age % 2 == 0 && age / 2 < WINDOWS_DAMAGED)
     };
     for object in objects.list(None).try_collect::<Vec<_>>().await? {
         let name = object.location;
-        if name.extension() == Some("part") && window_of(&name).is_some_and(|it| is_damaged(it.0)) {
-            objects.delete(&name).await?;
+        if name.extension() == Some("part") && window_of(&name).is_some_and(is_damaged) {
+            objects.put(&name, "damaged".into()).await?;
         }
     }
 
@@ -64,15 +64,46 @@ async fn try_once(sim: &Sim) -> Result<(), StoreError> {
     let source = Box::new(log.source(Ending::Never));
     let collector: Arc<dyn Node> = Arc::new(Collector::new(source, manifest.input, limits, 0));
     let limits = opposite_of(sim.scenario.layout.assemblers[0]);
-    let assembler = Assembler::new(store, manifest, vec![(collector, None)], limits);
-    let report = Repair { assembler: &assembler, trusts_streams: false }.run().await?;
+    let assembler = Assembler::new(store.clone(), manifest, vec![(collector, None)], limits);
+    // No later plan has the digests of the newest window yet, so those are compared here.
+    let report = Repair { assembler: &assembler, trusts_streams: true }.run().await?;
+    let is_restored = digests(&store, &newest).await? == digests_before;
 
     let (now, record) = (sim.now(), &mut sim.state().record.log);
     record.parts_rebuilt += report.rebuilt.len();
     for (part, reason) in report.not_rebuilt {
-        if part.window.0 >= newest || matches!(reason, RebuildError::Differs(_)) {
+        if part.window >= newest.window || matches!(reason, RebuildError::Differs(_)) {
             record.failed_repairs.push(format!("at {now:?}, {part}: {reason}"));
         }
     }
+    if !is_restored {
+        record.failed_repairs.push(format!("at {now:?}, window {} has changed", newest.window));
+    }
     Ok(())
+}
+
+/// The plan of the newest window that has all its parts, as have all before it.
+async fn newest_finished(store: &Store) -> Result<Option<StoredPlan>, StoreError> {
+    let Some(latest) = store.latest_plan().await? else { return Ok(None) };
+    let mut newest = None;
+    for window in latest.finished_below.0.saturating_sub(1)..=latest.window.0 {
+        // Retention may have deleted the first of these.
+        let Some(plan) = store.plan(WindowId(window)).await? else { continue };
+        if digests(store, &plan).await?.contains(&None) {
+            break;
+        }
+        newest = Some(plan);
+    }
+    Ok(newest)
+}
+
+async fn digests(store: &Store, plan: &Plan) -> Result<Vec<Option<u64>>, StoreError> {
+    let mut digests = Vec::new();
+    for shard in plan.shards() {
+        digests.push(match store.part_status(plan.window, shard).await? {
+            PartStatus::Written(summary) => Some(summary.digest),
+            PartStatus::Absent | PartStatus::Damaged => None,
+        });
+    }
+    Ok(digests)
 }
