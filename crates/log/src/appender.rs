@@ -77,6 +77,17 @@ impl Log {
     ///
     /// A receiver must also run [`Appender::report_until`], or its faults would cut traces short.
     pub fn appender(&self, preferred_slot: u32, limits: AppendLimits) -> Appender {
+        let (appender, writing) = self.unstarted_appender(preferred_slot, limits);
+        tokio::spawn(writing);
+        appender
+    }
+
+    /// The same, but the caller runs the appender's work, and can therefore pause or end it.
+    pub fn unstarted_appender(
+        &self,
+        preferred_slot: u32,
+        limits: AppendLimits,
+    ) -> (Appender, impl Future<Output = ()> + Send + use<>) {
         let (queue, queued) = mpsc::unbounded_channel();
         let writer = Writer::new(self.clone(), preferred_slot, limits.log_bytes_max);
         let interval = limits.write_interval.unwrap_or(match self.is_billed() {
@@ -85,8 +96,8 @@ impl Log {
         });
         let queued_bytes_max = limits.queued_bytes_max.clamp(1, 1 << 30);
         let health = Arc::new(Health::new());
-        tokio::spawn(write_all(writer, queued, health.clone(), interval, queued_bytes_max / 2));
-        Appender {
+        let writing = write_all(writer, queued, health.clone(), interval, queued_bytes_max / 2);
+        let appender = Appender {
             queue,
             room: Arc::new(Semaphore::new(queued_bytes_max)),
             queued_bytes_max,
@@ -94,7 +105,8 @@ impl Log {
             id: preferred_slot,
             write_interval: interval,
             health,
-        }
+        };
+        (appender, writing)
     }
 }
 

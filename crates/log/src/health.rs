@@ -4,7 +4,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use etg_core::ReceiverState;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::writer::AppendError;
@@ -16,7 +16,8 @@ const UNREACHABLE_AFTER: Duration = Duration::from_millis(1750);
 /// Shared by an appender's handles, its writing task and its reporter.
 #[derive(Debug)]
 pub struct Health {
-    is_reachable: watch::Sender<bool>,
+    /// Unlike a `watch` channel, this wakes its waiters in a fixed order, as a simulation needs.
+    became_unreachable: Notify,
     notes: Mutex<Notes>,
 }
 
@@ -42,7 +43,7 @@ impl Health {
             refused_requests: 0,
             without_success: Duration::ZERO,
         };
-        Self { is_reachable: watch::Sender::new(true), notes: Mutex::new(notes) }
+        Self { became_unreachable: Notify::new(), notes: Mutex::new(notes) }
     }
 
     pub fn notes(&self) -> Notes {
@@ -52,7 +53,7 @@ impl Health {
     }
 
     pub fn is_reachable(&self) -> bool {
-        *self.is_reachable.borrow()
+        self.notes.lock().unwrap().without_success < UNREACHABLE_AFTER
     }
 
     /// Runs `work`, unless the log is unreachable or becomes so first.
@@ -60,12 +61,15 @@ impl Health {
         &self,
         work: impl Future<Output = Result<T, AppendError>>,
     ) -> Result<T, AppendError> {
-        let mut is_reachable = self.is_reachable.subscribe();
+        let is_unreachable = async {
+            let became_unreachable = self.became_unreachable.notified();
+            if self.is_reachable() {
+                became_unreachable.await;
+            }
+        };
         tokio::select! {
             biased;
-            _ = async { is_reachable.wait_for(|it| !it).await.map(drop) } => {
-                Err(AppendError::Unavailable("it does not answer".into()))
-            }
+            () = is_unreachable => Err(AppendError::Unavailable("it does not answer".into())),
             result = work => result,
         }
     }
@@ -74,7 +78,6 @@ impl Health {
     pub fn on_success(&self) {
         let mut notes = self.notes.lock().unwrap();
         (notes.has_reached_log, notes.without_success) = (true, Duration::ZERO);
-        self.is_reachable.send_if_modified(|it| !std::mem::replace(it, true));
     }
 
     /// The process has been running for another `period`. Time in which it was paused must not be counted,
@@ -83,7 +86,7 @@ impl Health {
         let mut notes = self.notes.lock().unwrap();
         notes.without_success += period;
         if notes.without_success >= UNREACHABLE_AFTER {
-            self.is_reachable.send_if_modified(|it| std::mem::replace(it, false));
+            self.became_unreachable.notify_waiters();
         }
     }
 

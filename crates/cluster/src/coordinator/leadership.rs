@@ -88,13 +88,18 @@ impl Coordinator {
         self.assemblers.suspects()
     }
 
+    /// The collectors that are cut off from the streams or the store, which other collectors reach.
+    pub fn cut_off_collectors(&self) -> Vec<usize> {
+        self.assembler.collectors().without_source()
+    }
+
     /// Runs for as long as the assembler does and its collectors are the same. Returns once all work
     /// is done, if this node was the leader then or has become it since.
     pub async fn run(&self) -> Result<(), Halt> {
         let collectors = self.assembler.collectors();
         tokio::select! {
             biased;
-            never = collectors.peers.watch_suspects() => match never {},
+            never = collectors.watch() => match never {},
             never = self.assemblers.watch_suspects() => match never {},
             result = self.lead_when_needed() => result,
         }
@@ -192,9 +197,9 @@ impl Coordinator {
             sleep(RIVAL_PROBE_INTERVAL).await;
             // An outage of the store is reported by the steps that it delays.
             if self.assembler.progress().is_some_and(|it| it.waits.iter().any(is_failing))
-                && let Ok(Some(latest)) = self.assembler.store.latest_plan().await
+                && let Ok(Some(latest)) = self.assembler.store.latest_window().await
                 && let Some(Some(planner)) = &*self.assembler.leadership.lock().unwrap()
-                && latest.window >= planner.next_window()
+                && latest >= planner.next_window()
             {
                 return;
             }
@@ -203,9 +208,7 @@ impl Coordinator {
 
     async fn latest_window(&self) -> Result<Option<WindowId>, Halt> {
         let Assembler { store, watchdog, .. } = &*self.assembler;
-        let latest =
-            watchdog.during(retry(|failure| self.warn(&failure.reason), || store.latest_plan()));
-        Ok(latest.await?.map(|plan| plan.window))
+        watchdog.during(retry(|failure| self.warn(&failure.reason), || store.latest_window())).await
     }
 
     async fn count_gaps(&self) -> Result<usize, Halt> {

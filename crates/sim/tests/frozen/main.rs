@@ -39,7 +39,7 @@ fn every_frozen_scenario_has_a_test() {
 
 #[test]
 fn freezing_leaves_out_nothing_that_decides_a_run() {
-    for seed in Kind::ALL.into_iter().flat_map(|kind| (kind.first_seed()..).take(10)) {
+    for seed in Kind::ALL.into_iter().flat_map(|kind| kind.sample(10)) {
         let scenario = draw(seed);
         let copy = serde_json::from_slice(&serde_json::to_vec(&scenario).unwrap()).unwrap();
         assert!(run(&scenario) == run(&copy), "seed {seed}");
