@@ -162,7 +162,8 @@ impl Repair<'_> {
         if !store.has_lists_for(plan).await? {
             return Err(RebuildError::ListIsGone);
         }
-        let Gaps(gaps) = store.gaps(&self.assembler.manifest).await?;
+        let Gaps(mut gaps) = store.gaps(&self.assembler.manifest).await?;
+        gaps.truncate(summary.map_or(usize::MAX, |summary| summary.gaps as usize));
         store.discard_pages(window, shard).await?;
         let part = self.assembler.prepare(plan.clone(), shard, &Gaps(gaps)).await?;
         if summary.is_some_and(|summary| summary.digest != part.digest()) {

@@ -223,6 +223,9 @@ pub struct PartSummary {
     /// The traces that it hands on to the next window.
     #[serde(default)]
     pub carried: CarriedSummary,
+    /// How many [gaps](crate::Gaps) it was made under.
+    #[serde(default)]
+    pub gaps: u32,
 }
 
 /// How much was output. These counts are only ever shown.

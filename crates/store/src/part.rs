@@ -116,9 +116,9 @@ pub(crate) struct PageHeader {
 impl Header {
     /// `bytes` is the size of the part's own object.
     pub fn part_summary(&self, window: WindowId, bytes: u64) -> PartSummary {
-        let Self { shard, digest, counts: output, carried, pages_bytes, .. } = *self;
+        let Self { shard, digest, counts: output, carried, pages_bytes, gaps, .. } = *self;
         let bytes = bytes.saturating_add(pages_bytes);
-        PartSummary { window, shard, digest, bytes, output, carried }
+        PartSummary { window, shard, digest, bytes, output, carried, gaps }
     }
 }
 

@@ -259,7 +259,8 @@ fn a_window_that_cannot_be_made_is_given_up_and_later_ones_come_out() {
         up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
         let remedy = wait_for("the remedy", || {
             let status = world.json("status");
-            let (_, rest) = status["verdict"]["sentence"].as_str()?.split_once("`etg accept-gap")?;
+            let (_, rest) =
+                status["verdict"]["sentence"].as_str()?.split_once("`etg accept-gap")?;
             Some(format!("accept-gap{}", rest.split_once('`')?.0))
         });
         assert!(remedy.starts_with("accept-gap --window "), "{remedy}");

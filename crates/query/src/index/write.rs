@@ -44,13 +44,17 @@ impl Writer {
             let number = |name| self.sql.pragma_query_value(None, name, |row| row.get::<_, u64>(0));
             let reusable_bytes = number("freelist_count")? * number("page_size")?;
             // All that is written goes to the write-ahead log first, and is copied from there later.
-            let logged_bytes = file.with_extension("sqlite-wal").metadata().map_or(0, |it| it.len());
+            let logged_bytes =
+                file.with_extension("sqlite-wal").metadata().map_or(0, |it| it.len());
             let copied_bytes = (logged_bytes + bytes).saturating_sub(reusable_bytes);
             Ok(disk.has_room_for_index(bytes + copied_bytes))
         };
         if !has_room()? {
             self.sql.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
-            ensure!(has_room()?, "the disk is nearly full, and the rest is kept for traces; free some space");
+            ensure!(
+                has_room()?,
+                "the disk is nearly full, and the rest is kept for traces; free some space"
+            );
         }
         Ok(())
     }

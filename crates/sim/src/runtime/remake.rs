@@ -42,7 +42,7 @@ pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
                 differing.push(format!("{window}-{} is not there", shard.index()));
                 continue;
             };
-            let known = Gaps(gaps[..].to_vec());
+            let known = Gaps(gaps[..stored.gaps as usize].to_vec());
             let made = assembler.prepare(plan.clone(), shard, &known).await.map(|it| it.digest());
             if made != Ok(stored.digest) {
                 differing.push(format!("{window}-{}: {made:?}", shard.index()));
