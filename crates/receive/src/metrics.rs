@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use etg_log::AppendError;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -91,8 +92,9 @@ impl Metrics {
     }
 
     /// Logs the cause, which clients are not told because it may name paths and buckets.
-    pub fn append_failed(&self, error: &dyn std::error::Error) {
-        if self.is_due("append_failed", WARNING_INTERVAL) {
+    pub fn append_failed(&self, error: &AppendError) {
+        let kind = if *error == AppendError::Full { "log_full" } else { "log_unavailable" };
+        if self.is_due(kind, WARNING_INTERVAL) {
             warn!("cannot append to the log: {error}");
         }
     }
