@@ -357,3 +357,70 @@ plant cut-off-assembler-seems-healthy gets_no_more_parts \
 file=core/src/planner/planning.rs
 plant times-of-a-plan-are-out-of-order no_implausible_plan \
     'windows.earliest_entry(&own_start).max(reads_from)' 'windows.earliest_entry(&own_start)'
+
+file=log/src/writer.rs
+plant lost-race-counts-as-written begin_on_one_slot \
+    'winner != self.id' 'false'
+plant failed-write-counts-as-written an_unknown_outcome \
+    'objects.create(&name, content.clone()).await' \
+    'objects.create(&name, content.clone()).await.or(Ok::<_, StoreError>(true))'
+plant floor-is-not-read-after-a-write below_the_floor \
+    'at.segment >= self.floors.of(self.slot).segment' 'true'
+
+file=log/src/log.rs
+plant newest-segment-is-deleted on_a_drained_log \
+    'floors.of(slot).segment.saturating_sub(1)' 'floors.of(slot).segment'
+plant deleted-segment-is-the-end on_a_drained_log \
+    'end >= floors.of(slot).segment' 'true'
+
+file=log/src/trimming.rs
+plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed' \
+    'needed == trimmed' 'true'
+
+file=core/src/planner/progress.rs
+plant trimming-prevents-a-repair goes_on_trimming \
+    'plan.may_carry()' 'false'
+plant trimming-ignores-the-lookback keeps_its_segments \
+    'it.needed_from.offset' 'it.indexed.offset'
+
+file=cluster/src/plan_log.rs
+plant plans-are-not-cached is_read_once \
+    'self.cache.lock().unwrap().plans.get(&window)' 'None'
+
+file=log/src/health.rs
+plant cut-off-receiver-refuses-late X \
+    'notes.without_success >= UNREACHABLE_AFTER' 'false'
+
+file=log/src/appender.rs
+plant refusing-receiver-is-ready X \
+    'self.health.notes()' 'crate::health::Notes { state: ReceiverState::Ready, ..self.health.notes() }'
+plant receiver-stays-unready X \
+    'outcome.is_err()' 'false'
+
+file=core/src/planner/clock.rs
+plant clock-runs-through-a-pause X \
+    'self.origin.0.plus(elapsed.as_millis() as u64).min(self.limit)' 'self.origin.0.plus(elapsed.as_millis() as u64)'
+
+file=core/src/planner/receivers/mod.rs
+plant receivers-are-not-awaited X \
+    'accepting.map(|it| it.confirmed).fold(times.requested, Ord::min)' 'times.requested'
+plant failed-receiver-is-no-outage X \
+    'outages.record(since..end)' '()'
+plant silent-receiver-is-awaited-for-ever X \
+    'now.since(self.heard_at) >= ReceiverReport::SILENCE_MILLIS_MAX' 'false'
+plant reported-fault-is-ignored X \
+    'has_new_fault || is_refusing' 'false'
+plant drain-is-a-fault X \
+    'self.health = ReceiverHealth::Stopped' 'self.fail(outages)'
+plant clock-runs-without-receivers X \
+    'self.is_none_accepting().then_some(limit)' 'None'
+plant planner-forgets-receivers X \
+    'saved.processes.iter().map(receiver).collect()' 'BTreeMap::new()'
+
+file=cluster/src/assembler/examine.rs
+plant dropped-spans-mark-nothing X \
+    'plan.outages.may_have_lost(began..plan.indexed_until)' 'false'
+
+file=core/src/time.rs
+plant every-trace-may-have-lost-spans X \
+    'self.losses.iter().any(|loss| loss.start < times.end && times.start < loss.end)' 'true'

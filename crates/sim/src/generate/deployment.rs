@@ -17,7 +17,7 @@ use crate::scenario::{
     DEFAULT_BOUNDS, DEFAULT_HOLD, Layout, Limits, ReceiverFlags, Scenario, WAIT_FOR_LOST_RECEIVER,
     Wholeness,
 };
-use crate::world::Sender;
+use crate::world::{Sender, TRY_TIMEOUT};
 
 /// Traffic begins once the receivers have had time to start.
 const START_MILLIS: u64 = 3_000;
@@ -45,14 +45,25 @@ pub fn draw(rng: &mut Rng, kind: Kind, weather: Weather) -> Scenario {
         Weather::OneFault => (vec![of_other_node(rng, layout, during)], after_a_takeover()),
         Weather::ReceiverLost => (vec![of_one_receiver(rng, layout, during)], lost_receiver),
         Weather::ReceiversDrain => (drains(rng, layout, during), Limits::of_healthy_deployment()),
-        Weather::ReceiverFlaps => {
-            let wait_max = Some(scenario.output_within());
-            (flapping(rng, layout, during), Limits { wait_max, ..Limits::cost_of_healthy_nodes() })
+        Weather::ReceiverFlaps => (flapping(rng, layout, during), lost_receiver),
+        Weather::Outage => {
+            let episodes = outage(rng, layout, during);
+            let limits =
+                Limits { wholeness: wholeness_after(&episodes, patience), ..Limits::default() };
+            (episodes, limits)
         }
-        Weather::Outage => (outage(rng, layout, during), Limits::default()),
         _ => (storm(rng, layout, during), Limits::default()),
     };
     scenario
+}
+
+/// An outage only delays traces, if senders outlast it with a last try to spare, and it can be seen.
+fn wholeness_after(outage: &[Episode], patience: Duration) -> Wholeness {
+    let is_harmless = |episode: &Episode| {
+        !matches!(episode.fault, Fault::RepliesLost(_))
+            && episode.lasts.is_some_and(|lasts| lasts + 2 * TRY_TIMEOUT < patience)
+    };
+    if outage.iter().all(is_harmless) { Wholeness::Whole } else { Wholeness::WholeOrMarked }
 }
 
 /// Whoever stands in for a lost node, and the node itself once it is back, may read all again.

@@ -85,10 +85,11 @@ async fn play(scenario: Scenario) -> Record {
     while let Ok(Some(plan)) = faultless.plan(WindowId(plans.len() as u64)).await {
         let ranges = Vec::from_iter(plan.streams.iter().map(|it| (&it.owned, &it.read)));
         tracing::debug!(
-            "window {} at {:?} has {} shards, and owns and reads {ranges:?}",
+            "window {} at {:?} has {} shards, and owns and reads {ranges:?}, with {:?}",
             plan.window,
             plan.time,
-            plan.shards
+            plan.shards,
+            plan.outages
         );
         plans.push(plan.shared());
     }

@@ -1,7 +1,7 @@
 //! The log of requests: its protocol, its trimming, and what it costs to read.
 
 use etg_sim::Host::{Assembler, Receiver};
-use etg_sim::{Fault, Operation, Role, Script, SdkSpan, Step, Trap, seconds};
+use etg_sim::{Fault, Role, Script, SdkSpan};
 
 fn short(receivers: usize) -> Script {
     Script::receivers(receivers).hold_seconds(25.0).lookback_seconds(40.0)
@@ -9,6 +9,10 @@ fn short(receivers: usize) -> Script {
 
 fn on_one_slot(script: Script) -> Script {
     script.layout(|layout| layout.receivers.iter_mut().for_each(|flags| flags.slot = 0))
+}
+
+fn of_size(script: Script, bytes: u64) -> Script {
+    script.layout(|layout| layout.receivers.iter_mut().for_each(|it| it.log_bytes_max = bytes))
 }
 
 fn failure(sender: usize, at: f64) -> [SdkSpan; 1] {
@@ -26,31 +30,31 @@ fn a_write_with_an_unknown_outcome_is_settled_by_reading_it_back() {
     script.fault(5.0..40.0, Fault::LogErratic(vec![Receiver(0)], 5)).keeps_traces_whole().check();
 }
 
-/// The receiver is paused just before a write. The other takes its slot over, and the number that the
-/// first is about to create is used, trimmed, and so free again.
+/// The first receiver is idle while the second takes its slot over. The number that it was going to create
+/// next is used, trimmed, and so free again.
 #[test]
 fn a_segment_below_the_floor_is_not_acknowledged() {
-    let trap = Trap {
-        fault_at: |moment| match moment.step {
-            Step::Starts(Operation::Write, name) if name.starts_with("segments/") => {
-                (moment.host == Receiver(0)).then_some(Fault::Pause(Receiver(0)))
-            }
-            _ => None,
-        },
-        skip: 3,
-        lasts: Some(seconds(8.0)),
-    };
-    let script = on_one_slot(Script::receivers(2)).reach_seconds(0.5).lookback_seconds(0.5);
-    let script = script.hold_seconds(0.0).fault(..3.0, Fault::Crash(Receiver(1))).trap(trap);
-    assert!(script.exports(1.0..20.0, 12.0).check().trap_has_sprung);
+    let script = on_one_slot(short(2)).sdk_trace(&failure(0, 3.0)).sdk_trace(&failure(0, 100.0));
+    let script = (5..10).fold(script, |script, at| script.sdk_trace(&failure(1, at.into())));
+    assert_eq!(script.check().log.refusals(), 1);
+}
+
+#[test]
+fn nodes_that_start_on_a_drained_log_find_its_end() {
+    let script = short(1).exports(3.0..10.0, 12.0).exports(110.0..115.0, 12.0);
+    let hosts = script.hosts();
+    script.fault_of_each(100.0..101.0, Fault::Crash, &hosts).keeps_traces_whole().check();
 }
 
 #[test]
 fn a_full_log_is_trimmed_and_takes_requests_again() {
-    let small =
-        short(2).layout(|it| it.receivers.iter_mut().for_each(|it| it.log_bytes_max = 200_000));
-    let record = small.exports(3.0..30.0, 12.0).keeps_traces_whole().check();
-    assert!(record.log.refusals() > 0);
+    let script = (3..60).fold(short(2), |it, at| it.sdk_trace(&failure(at % 2, at as f64)));
+    assert!(of_size(script, 100_000).keeps_traces_whole().check().log.refusals() > 0);
+}
+
+#[test]
+fn a_full_log_loses_no_acknowledged_span() {
+    of_size(short(2), 200_000).exports(3.0..30.0, 12.0).keeps_traces_whole().check();
 }
 
 #[test]
@@ -97,9 +101,7 @@ fn a_burst_on_a_slow_bucket_keeps_the_waits_and_is_not_read_again() {
 
 #[test]
 fn a_log_that_is_too_small_for_the_lookback_refuses_nothing() {
-    let small =
-        short(2).layout(|it| it.receivers.iter_mut().for_each(|it| it.log_bytes_max = 600_000));
-    small.exports(3.0..100.0, 12.0).as_if_healthy().check();
+    of_size(short(2), 600_000).exports(3.0..100.0, 12.0).as_if_healthy().check();
 }
 
 /// The request is retried and output long before the receiver wakes, and finds it in its socket.
@@ -108,4 +110,13 @@ fn a_copy_that_a_paused_receiver_stores_after_the_lookback_makes_no_second_trace
     let script = short(2).sdk_trace(&failure(0, 5.0)).sdk_trace(&failure(0, 21.0));
     let script = script.fault(20.0..120.0, Fault::Pause(Receiver(0)));
     script.limits(|limits| limits.recognises_late_copies = true).check();
+}
+
+/// The same request, but its sender has given up. The trace's other span is out of the lookback by then.
+#[test]
+fn an_error_that_a_paused_receiver_stores_after_the_lookback_is_no_unmarked_fragment() {
+    let [root] = failure(0, 21.0);
+    let child = SdkSpan::new(Role::Internal).child_of(0).enters(1, 21.0);
+    let script = short(2).impatient_senders().sdk_trace(&failure(0, 5.0)).sdk_trace(&[root, child]);
+    script.exports(3.0..130.0, 1.0).fault(20.0..120.0, Fault::Pause(Receiver(0))).check();
 }

@@ -128,7 +128,7 @@ fn the_leader_is_lost_just_after_a_receiver() {
 #[test]
 fn a_receiver_that_flaps_does_not_stop_the_output() {
     for fault in [Fault::Pause(Receiver(0)), Fault::StoreAway(vec![Receiver(0)])] {
-        short(200.0).flapping(20.0..200.0, 8.0, &fault).waits_at_most(60.0).check();
+        one_is_lost(short(200.0).flapping(20.0..200.0, 8.0, &fault));
     }
 }
 
