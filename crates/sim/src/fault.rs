@@ -6,6 +6,9 @@ use std::time::Duration;
 use etg_cluster::protocol::{Answer, Call};
 use serde::{Deserialize, Serialize};
 
+/// An operation that an erratic log holds up takes up to this long.
+pub const ERRATIC_DELAY_MAX: Duration = Duration::from_secs(10);
+
 /// A machine with one process on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Host {

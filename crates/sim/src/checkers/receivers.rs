@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::violation::{Checker, Violation, ensure, judge};
-use crate::fault::{Episode, Fault, Host};
+use crate::fault::{ERRATIC_DELAY_MAX, Episode, Fault, Host};
 use crate::log_record::{LogRecord, Outcome};
 use crate::record::Record;
 use crate::scenario::Scenario;
@@ -70,14 +70,15 @@ impl Evidence<'_> {
         let host = Host::Receiver(receiver);
         let [paused, vanished, unheard] =
             [Fault::Pause, Fault::Vanish, Fault::RepliesLost].map(|fault| fault(host));
-        self.has_fault(&[paused, vanished, unheard, Fault::Pause(Host::Senders)], during)
+        let faults = [paused, vanished, unheard, Fault::Pause(Host::Senders)];
+        self.has_fault(|fault| faults.contains(fault), during)
     }
 
-    /// Whether one of `faults` is in force within `during`, or ends a retransmission before it.
-    fn has_fault(&self, faults: &[Fault], during: Range<Duration>) -> bool {
+    /// Whether such a fault is in force within `during`, or ends a retransmission before it.
+    fn has_fault(&self, is_it: impl Fn(&Fault) -> bool, during: Range<Duration>) -> bool {
         self.scenario.episodes.iter().any(|episode| {
             let time = self.time_of(episode);
-            faults.contains(&episode.fault)
+            is_it(&episode.fault)
                 && time.start <= during.end
                 && during.start <= time.end + RETRANSMISSION
         })
@@ -115,10 +116,17 @@ fn is_not_ready_without_the_log(evidence: &Evidence) -> Result<(), String> {
         let refused = tries.filter(|it| matches!(it.outcome, Outcome::Refused(_)));
         let refusals = refused.filter(|it| during.contains(&it.began)).map(|it| it.ended);
         let from = refusals.fold(during.start + READINESS_TIME, Duration::min) + LOOK_INTERVAL;
-        // A receiver that was paused gets that time again once it runs.
+        // A write from before may still succeed if the bucket is erratic. A receiver that was paused gets
+        // its time again once it runs.
+        let is_erratic =
+            |fault: &Fault| matches!(fault, Fault::LogErratic(..) | Fault::StoreUnsure(_));
+        let from = match evidence.has_fault(is_erratic, during.start..during.start) {
+            true => during.start + ERRATIC_DELAY_MAX + READINESS_TIME,
+            false => from,
+        };
         let is_excused = |time: Duration| {
             let since = time.saturating_sub(READINESS_TIME);
-            evidence.has_fault(&[Fault::Pause(Host::Receiver(receiver))], since..time)
+            evidence.has_fault(|it| *it == Fault::Pause(Host::Receiver(receiver)), since..time)
         };
         let looks = std::iter::successors(Some(from), |&time| Some(time + LOOK_INTERVAL));
         let mut looks = looks.take_while(|&time| time < during.end);

@@ -57,12 +57,10 @@ pub fn draw(rng: &mut Rng, kind: Kind, weather: Weather) -> Scenario {
     scenario
 }
 
-/// An outage only delays traces, if senders outlast it with a last try to spare, and it can be seen.
+/// An outage only delays traces, if senders outlast it with a last try to spare.
 fn wholeness_after(outage: &[Episode], patience: Duration) -> Wholeness {
-    let is_harmless = |episode: &Episode| {
-        !matches!(episode.fault, Fault::RepliesLost(_))
-            && episode.lasts.is_some_and(|lasts| lasts + 2 * TRY_TIMEOUT < patience)
-    };
+    let is_harmless =
+        |it: &Episode| it.lasts.is_some_and(|lasts| lasts + 2 * TRY_TIMEOUT < patience);
     if outage.iter().all(is_harmless) { Wholeness::Whole } else { Wholeness::WholeOrMarked }
 }
 
@@ -150,22 +148,27 @@ fn of_other_node(rng: &mut Rng, layout: &Layout, during: Range<u64>) -> Episode 
 }
 
 fn receiver_fault(rng: &mut Rng, host: Host) -> Fault {
-    match rng.u8(..10) {
+    match rng.u8(..9) {
         0 => Fault::Crash(host),
         1 | 2 => Fault::Vanish(host),
         3 | 4 => Fault::Pause(host),
         5 => Fault::StoreCut(vec![host]),
         6 => Fault::StoreRepliesLost(vec![host]),
         7 => Fault::StoreAway(vec![host]),
-        8 => Fault::StoreFull(vec![host]),
-        _ => Fault::RepliesLost(host),
+        _ => Fault::StoreFull(vec![host]),
     }
+}
+
+/// Nobody can see that a healthy receiver's replies are lost, and senders then leave it for good. So no
+/// promise covers that together with a fault of the receivers that they go to.
+fn sole_receiver_fault(rng: &mut Rng, host: Host) -> Fault {
+    if chance(rng, 10) { Fault::RepliesLost(host) } else { receiver_fault(rng, host) }
 }
 
 fn of_one_receiver(rng: &mut Rng, layout: &Layout, during: Range<u64>) -> Episode {
     let host = pick(rng, &layout.receiver_hosts());
     let lasts = chance(rng, 75).then(|| length(rng));
-    Episode { fault: receiver_fault(rng, host), at: time_within(rng, &during), lasts }
+    Episode { fault: sole_receiver_fault(rng, host), at: time_within(rng, &during), lasts }
 }
 
 /// A rolling restart, whose last receiver may stay away.
@@ -182,7 +185,8 @@ fn drains(rng: &mut Rng, layout: &Layout, during: Range<u64>) -> Vec<Episode> {
 
 fn flapping(rng: &mut Rng, layout: &Layout, during: Range<u64>) -> Vec<Episode> {
     let host = pick(rng, &layout.receiver_hosts());
-    let (fault, period) = (receiver_fault(rng, host), pick(rng, &[2_000, 5_000, 15_000, 30_000]));
+    let (fault, period) =
+        (sole_receiver_fault(rng, host), pick(rng, &[2_000, 5_000, 15_000, 30_000]));
     let lasts = Some(millis(rng.u64(period / 4..period * 3 / 4)));
     let starts = during.step_by(period as usize).skip(1);
     starts.map(|start| Episode { fault: fault.clone(), at: millis(start), lasts }).collect()

@@ -22,12 +22,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::bucket::{Bucket, failure};
 use super::sim::Sim;
-use crate::fault::{Fault, Host, Operation, Step};
+use crate::fault::{ERRATIC_DELAY_MAX, Fault, Host, Operation, Step};
 use crate::log_record::{Segment, SegmentId};
 use crate::random::pick;
 
-/// A request that an erratic bucket holds up takes up to this long.
-const ERRATIC_DELAY_MAX: Duration = Duration::from_secs(10);
 const DELETIONS_AT_ONCE: usize = 100;
 
 /// The log, for the use of `host`.

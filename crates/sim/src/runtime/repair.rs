@@ -48,6 +48,10 @@ async fn try_once(sim: &Sim) -> Result<(), StoreError> {
     log.trim(&[]).await?;
     let store = Store::new(Arc::new(objects.clone()));
     let Some(newest) = newest_finished(&store).await? else { return Ok(()) };
+    // The oldest window that retention has kept lacks the list of the one before.
+    if newest.window.0 > 0 && newest.window <= store.low_watermark().await?.window {
+        return Ok(());
+    }
     let digests_before = digests(&store, &newest).await?;
     let is_damaged = |window: WindowId| {
         let age = newest.window.0.checked_sub(window.0);

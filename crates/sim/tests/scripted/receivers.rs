@@ -4,7 +4,7 @@
 //! unmarked that would have been whole without the fault.
 
 use etg_sim::Host::{Assembler, Collector, Receiver, Senders};
-use etg_sim::{Fault, Host, Record, Script, Wholeness};
+use etg_sim::{Fault, Host, Record, Role, Script, SdkSpan, Wholeness};
 
 const RECEIVERS: [Host; 3] = [Receiver(0), Receiver(1), Receiver(2)];
 const COLLECTORS: [Host; 3] = [Collector(0), Collector(1), Collector(2)];
@@ -139,6 +139,26 @@ fn traces_are_marked_if_senders_have_dropped_their_spans() {
     for script in [one, script.fault_of_each(20.0..50.0, Fault::Crash, &RECEIVERS)] {
         assert!(!script.check().log.dropped.is_empty());
     }
+}
+
+/// Senders cannot hear the others, so they stay with the one that refuses. Its reports show that.
+#[test]
+fn traces_are_marked_for_as_long_as_a_receiver_reports_refusals() {
+    let script = short(150.0)
+        .impatient_senders()
+        .fault(20.0..140.0, Fault::StoreRepliesLost(vec![Receiver(0)]));
+    let script = script.fault_of_each(20.0..140.0, Fault::RepliesLost, &RECEIVERS[1..]);
+    assert!(script.check().log.dropped.values().any(|at| at.as_secs() > 120));
+}
+
+/// The first sender exports nothing until its receiver has been gone for a minute.
+#[test]
+fn a_quiet_sender_meets_a_lost_receiver_long_after_the_outage() {
+    let root = SdkSpan::new(Role::Server).failed().enters(1, 80.0);
+    let child = SdkSpan::new(Role::Internal).child_of(0).enters(0, 80.0);
+    one_is_lost(
+        Script::receivers(3).sdk_trace(&[root, child]).fault(20.0.., Fault::Vanish(Receiver(0))),
+    );
 }
 
 #[test]

@@ -17,7 +17,8 @@
 //!    enter, so no reach, hold or lookback is used up. The exception is a full log, which drains only
 //!    as the lookback passes.
 //! 4. **A fault of [`LOSS_MILLIS_MIN`] or more is recorded as a time in which spans may have been lost**,
-//!    before its outage ends. The traces that it touches are marked.
+//!    before its outage ends. So is any later time in which that receiver reports that it has refused a
+//!    request, since some sender is then still using it. The traces that such times touch are marked.
 //!
 //! For example, one of three receivers loses power at 100 s, having confirmed 99.5 s. Nothing that would
 //! fall due after 99.5 s is released. At 103 s the receiver has been silent for too long, and an outage
@@ -136,6 +137,8 @@ impl Receiver {
     /// Takes in a report that is newer than the last.
     fn hear(&mut self, report: ReceiverReport, times: CutTimes, outages: &mut Outages) {
         let has_new_fault = report.fault_millis > self.fault_millis;
+        let has_refused =
+            self.report.is_some_and(|it| it.refused_requests < report.refused_requests);
         self.fault_millis = self.fault_millis.max(report.fault_millis);
         (self.report, self.heard_at) = (Some(report), times.answered);
         let is_refusing = !matches!(report.state, ReceiverState::Ready | ReceiverState::Stopped);
@@ -145,7 +148,12 @@ impl Receiver {
             self.fault_millis_before = self.fault_millis;
         }
         if let ReceiverHealth::Failed { since } = self.health {
-            record_loss(outages, since, self.fault_millis - self.fault_millis_before, times);
+            let lasted_millis = self.fault_millis - self.fault_millis_before;
+            record_loss(outages, since, lasted_millis, times);
+            if has_refused && lasted_millis >= LOSS_MILLIS_MIN {
+                let from = times.previous.unwrap_or(times.requested);
+                outages.record_loss(from..times.answered.plus(RETURN_MILLIS));
+            }
         }
         // What a planner finds in its first cut may be of any age.
         match (report.state, times.previous) {
