@@ -49,6 +49,8 @@ was doing other work too. Every answer was right.
 - [`etg up` with no flags](laptop.md): defaults that depend on `--store`, what it takes when idle, and first figures for the receiver's CPU.
 - [The log of requests](segment-log.md): numbered segments that are created only if absent, with floors in the names of empty objects.
 - [A receiver's fault is an outage](receiver-outages.md): reports in the log, a clock that stands still, and when traces are marked.
+- [Giving something up](giving-up.md): one command for lost segments, parts and windows, and why a part records its gaps.
+- [A full disk](full-disk.md): a reserve, and the order in which writers give way.
 - [A bucket](bucket.md): its conditional write is tested at the start, and receipts keep a repair from changing a trace.
 - [Retention](retention.md): record a floor, then delete.
 - [Exporters](exporters.md): readers of the store with a bookmark, which for Kafka is in the same transaction.

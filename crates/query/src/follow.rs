@@ -143,7 +143,7 @@ fn write(app: &App, source: &Source, mut writer: Writer, work: mpsc::Receiver<Wo
     for work in work {
         match work {
             Work::Add(batch, bytes) => {
-                writer.make_room(source.index.path(), bytes as u64)?;
+                writer.check_disk(source.index.path(), bytes as u64)?;
                 writer.add(&batch)?;
                 if batch.rows.iter().any(|row| row.group.is_none()) {
                     merge_late_records(&mut writer)?;

@@ -45,7 +45,7 @@ impl Writer {
 
     /// Fails if a batch of `bytes` would leave too little of the disk that has the index's `file`. The
     /// index is only a cache, and must not keep receivers from taking spans.
-    pub fn make_room(&self, file: &Path, bytes: u64) -> Result<()> {
+    pub fn check_disk(&self, file: &Path, bytes: u64) -> Result<()> {
         let has_room = || {
             let Some(disk) = Disk::of(file) else { return anyhow::Ok(true) };
             let number = |name| self.sql.pragma_query_value(None, name, |row| row.get::<_, u64>(0));
