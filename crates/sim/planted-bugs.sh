@@ -384,8 +384,9 @@ plant trimming-ignores-the-lookback keeps_its_segments \
     'it.needed_from.offset' 'it.indexed.offset'
 
 file=cluster/src/plan_log.rs
-plant plans-are-not-cached is_read_once \
-    'self.cache.lock().unwrap().plans.get(&window)' 'None'
+plant cached-plans-are-read-again is_read_once \
+    'Ok((window, entries.clone()))' \
+    '{ let store = self.store.clone(); tokio::spawn(async move { store.plan(window).await }); Ok((window, entries.clone())) }'
 
 file=log/src/health.rs
 plant cut-off-receiver-refuses-late X \
@@ -393,7 +394,7 @@ plant cut-off-receiver-refuses-late X \
 
 file=log/src/appender.rs
 plant refusing-receiver-is-ready X \
-    'self.health.notes()' 'crate::health::Notes { state: ReceiverState::Ready, ..self.health.notes() }'
+    'Some("the log of requests cannot be written")' 'None'
 plant receiver-stays-unready X \
     'outcome.is_err()' 'false'
 
@@ -410,6 +411,8 @@ plant silent-receiver-is-awaited-for-ever X \
     'now.since(self.heard_at) >= ReceiverReport::SILENCE_MILLIS_MAX' 'false'
 plant reported-fault-is-ignored X \
     'has_new_fault || is_refusing' 'false'
+plant later-refusals-mark-nothing reports_refusals \
+    'has_refused && lasted_millis >= LOSS_MILLIS_MIN' 'false'
 plant drain-is-a-fault X \
     'self.health = ReceiverHealth::Stopped' 'self.fail(outages)'
 plant clock-runs-without-receivers X \

@@ -1,11 +1,13 @@
-//! Runs the real collectors, assemblers, coordinators and store code on one thread, with a simulated
-//! clock, network, bucket and source. A run is deterministic, so a failure can be repeated.
+//! Runs the real receivers, collectors, assemblers, coordinators, log and store code on one thread, with a
+//! simulated clock, network, bucket and source. A run is deterministic, so a failure can be repeated.
 //!
 //! - A [`Scenario`] is plain data: a [`World`] of growing files or Kafka partitions, a [`Layout`] of
 //!   nodes and their limits, and [`Episode`]s of [`Fault`]s. A [`Trap`] adds a fault at an exact
 //!   [`Moment`].
 //! - [`draw`] makes a scenario from a seed, to search for bugs. The seed's number decides its [`Kind`]
 //!   and its [`Weather`]. A [`Script`] makes one by hand, to guard against a bug's return.
+//! - With receivers, the world's streams are the queues of [`Sender`]s, and the real receivers fill a real
+//!   log of requests during the run. The [`LogRecord`] says what entered it, and when.
 //! - [`run()`] plays a scenario while a follower reads the output, and returns a [`Record`].
 //! - [`check`] holds the record against each promise.
 //!

@@ -251,8 +251,10 @@ fn full_log(rng: &mut Rng) -> Scenario {
     const SENDERS: usize = 4;
     let (reach, lookback) = (Distance::millis(1_000), Some(Distance::millis(20_000)));
     let mut layout = Layout::with_receivers(SENDERS, 2, rng.usize(1..=2));
+    // The smallest segment counts as 4 KiB.
+    let log_bytes_max = pick(rng, &[8, 16, 40]) * 4096;
     for flags in &mut layout.receivers {
-        (flags.slot, flags.log_bytes_max) = (rng.u32(..2), 40 * 4096);
+        (flags.slot, flags.log_bytes_max) = (rng.u32(..2), log_bytes_max);
     }
     let mut limits = CollectorLimits::within(MEMORY_BYTES_MIN);
     limits.reading.cached_bytes = 2_048;

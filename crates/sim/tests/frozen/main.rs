@@ -28,6 +28,11 @@ frozen! {
     leader_wakes_up_alone,
     // Replies are tiny, and the record is read again for each of them.
     record_larger_than_the_caches,
+    // A bucket takes 20 or 100 ms, and whoever takes over makes its requests one after another.
+    leader_loses_a_slow_store,
+    stand_in_rereads_a_slow_bucket,
+    // A receiver stores a minute's requests at once, and the collectors have no room for them.
+    uncached_backlog_on_a_slow_bucket,
 }
 
 #[test]
