@@ -14,7 +14,7 @@ Independent checks found four ways to stop a store for good, each without an exi
 
 ## What was chosen
 
-**The log keeps what the newest finished window read.** That costs one window's worth of segments. Keeping enough to rebuild any part
+**The log keeps what the newest finished window read**, where traces are held. That costs one window's worth of segments. Keeping enough to rebuild any part
 would mean keeping the log for as long as the traces, which is the cost that tail sampling exists to avoid.
 
 **`etg accept-gap` gives up everything else.** It kept its name, so that there is one word for the thing.

@@ -17,9 +17,6 @@ const BUCKET_INTERVAL: Duration = Duration::from_secs(10);
 impl Log {
     /// Trims the log whenever `progress` returns that of a planner, as it does on the leader.
     ///
-    /// It keeps all that the newest finished window has read, so that a part for which the next window is
-    /// waiting can always be rebuilt.
-    ///
     /// The offsets come from stored plans, and no later plan reads anything before them. So they are safe
     /// even if this leader has been replaced. The planner stores plans as time passes even if no request
     /// comes, so a log that is full, and therefore idle, drains once the lookback has passed.
@@ -30,7 +27,7 @@ impl Log {
             let Some(progress) = progress() else { continue };
             // If this fails, so does the trimming below, which says why.
             _ = self.prune_reports(&progress.receivers).await;
-            let needed = Vec::from_iter(progress.streams.iter().map(|stream| stream.repair_offset));
+            let needed = Vec::from_iter(progress.streams.iter().map(|stream| stream.needed_offset));
             if needed == trimmed {
                 continue;
             }

@@ -271,7 +271,6 @@ mod tests {
             output_position: Position(0),
             output_offset: 0,
             needed_offset: 0,
-            repair_offset: 0,
         }
     }
 

@@ -323,7 +323,6 @@ impl Planner {
             let parts = parts.unwrap_or_default();
             self.carried = carried_by(&plan, &parts);
             self.finished_parts.extend(parts);
-            self.finished = Some(plan.clone());
             for (history, stream) in self.histories.iter_mut().zip(&plan.streams) {
                 history.forget_before(stream.read.start);
             }

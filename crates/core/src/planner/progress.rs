@@ -58,9 +58,6 @@ pub struct StreamProgress {
     /// According to the stored plans, nothing before this offset will be read again. Where traces are held,
     /// that includes a repair of the newest finished window, as the next cannot be made without its list.
     pub needed_offset: Offset,
-    /// The same for the newest finished window, or 0 until this planner has seen one finish. The next
-    /// window may be waiting for its parts, which can be rebuilt only while this much is kept.
-    pub repair_offset: Offset,
 }
 
 impl Planner {
@@ -99,7 +96,6 @@ impl Planner {
             .map_or(Position(0), |it| if is_finished { it.owned.end } else { it.owned.start });
         let repairable = self.last_finished.as_ref().filter(|plan| plan.may_carry());
         let needed = repairable.map_or(oldest, |plan| plan.streams.get(index));
-        let finished = self.finished.as_ref().and_then(|plan| plan.streams.get(index));
         let start_offset = self.setup.start_offsets.get(index).copied().unwrap_or(0);
         StreamProgress {
             totals: history.totals,
@@ -112,7 +108,6 @@ impl Planner {
             output_position,
             output_offset: history.offset_near(output_position),
             needed_offset: needed.map_or(start_offset, |it| it.needed_from.offset),
-            repair_offset: finished.map_or(0, |it| it.needed_from.offset),
         }
     }
 }

@@ -89,8 +89,6 @@ pub struct Planner {
     pub(super) open_windows: VecDeque<OpenWindow>,
     /// The plan of the newest window that is finished, with all before it.
     pub(super) last_finished: Option<Arc<Plan>>,
-    /// The newest window that this planner has seen finished, with all before it.
-    pub(super) finished: Option<Arc<Plan>>,
     /// The parts of the windows that have finished since the last plan.
     pub(super) finished_parts: Vec<PartSummary>,
     /// What the newest finished window hands on to the next.
@@ -125,7 +123,6 @@ impl Planner {
             storing: None,
             planned_at: now,
             open_windows: VecDeque::new(),
-            finished: None,
             finished_parts: Vec::new(),
             carried: CarriedSummary::default(),
             stored_bytes: stored_bytes.saturating_add(bytes.unwrap_or(0)),
