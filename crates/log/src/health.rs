@@ -4,7 +4,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use etg_core::ReceiverState;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::writer::AppendError;
@@ -16,7 +16,8 @@ const UNREACHABLE_AFTER: Duration = Duration::from_millis(1750);
 /// Shared by an appender's handles, its writing task and its reporter.
 #[derive(Debug)]
 pub struct Health {
-    is_reachable: watch::Sender<bool>,
+    /// Unlike a `watch` channel, this wakes its waiters in a fixed order, as a simulation needs.
+    became_unreachable: Notify,
     notes: Mutex<Notes>,
     /// Why a report has failed, if one has since a write last succeeded.
     report_error: Mutex<Option<AppendError>>,
@@ -44,8 +45,8 @@ impl Health {
             refused_requests: 0,
             without_success: Duration::ZERO,
         };
-        let (is_reachable, report_error) = (watch::Sender::new(true), Mutex::default());
-        Self { is_reachable, notes: Mutex::new(notes), report_error }
+        let (became_unreachable, report_error) = (Notify::new(), Mutex::default());
+        Self { became_unreachable, notes: Mutex::new(notes), report_error }
     }
 
     pub fn notes(&self) -> Notes {
@@ -55,7 +56,7 @@ impl Health {
     }
 
     pub fn is_reachable(&self) -> bool {
-        *self.is_reachable.borrow()
+        self.notes.lock().unwrap().without_success < UNREACHABLE_AFTER
     }
 
     /// Runs `work`, unless the log is unreachable or becomes so first.
@@ -63,10 +64,15 @@ impl Health {
         &self,
         work: impl Future<Output = Result<T, AppendError>>,
     ) -> Result<T, AppendError> {
-        let mut is_reachable = self.is_reachable.subscribe();
+        let is_unreachable = async {
+            let became_unreachable = self.became_unreachable.notified();
+            if self.is_reachable() {
+                became_unreachable.await;
+            }
+        };
         tokio::select! {
             biased;
-            _ = async { is_reachable.wait_for(|it| !it).await.map(drop) } => Err(self.error()),
+            () = is_unreachable => Err(self.error()),
             result = work => result,
         }
     }
@@ -85,7 +91,6 @@ impl Health {
         *self.report_error.lock().unwrap() = None;
         let mut notes = self.notes.lock().unwrap();
         (notes.has_reached_log, notes.without_success) = (true, Duration::ZERO);
-        self.is_reachable.send_if_modified(|it| !std::mem::replace(it, true));
     }
 
     /// The process has been running for another `period`. Time in which it was paused must not be counted,
@@ -94,9 +99,12 @@ impl Health {
     /// Returns the reason if the log has just become unreachable.
     pub fn on_tick(&self, period: Duration) -> Option<AppendError> {
         let mut notes = self.notes.lock().unwrap();
+        let was_reachable = notes.without_success < UNREACHABLE_AFTER;
         notes.without_success += period;
-        let has_become_unreachable = notes.without_success >= UNREACHABLE_AFTER
-            && self.is_reachable.send_if_modified(|it| std::mem::replace(it, false));
+        let has_become_unreachable = was_reachable && notes.without_success >= UNREACHABLE_AFTER;
+        if has_become_unreachable {
+            self.became_unreachable.notify_waiters();
+        }
         has_become_unreachable.then(|| self.error())
     }
 

@@ -6,6 +6,9 @@ use std::time::Duration;
 use etg_cluster::protocol::{Answer, Call};
 use serde::{Deserialize, Serialize};
 
+/// An operation that an erratic log holds up takes up to this long.
+pub const ERRATIC_DELAY_MAX: Duration = Duration::from_secs(10);
+
 /// A machine with one process on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Host {
@@ -13,6 +16,10 @@ pub enum Host {
     Collector(usize),
     /// The assembler of this number, with its coordinator.
     Assembler(usize),
+    /// The receiver of this number.
+    Receiver(usize),
+    /// All that send to the receivers. Their only fault is a pause.
+    Senders,
     /// Reads the output all along.
     Follower,
 }
@@ -65,6 +72,15 @@ pub enum Fault {
     StoreFull(Vec<Host>),
     /// Half their writes report a failure, and take effect at once, much later, or never.
     StoreUnsure(Vec<Host>),
+    /// Nothing gets from these hosts to the bucket, so their operations hang.
+    StoreCut(Vec<Host>),
+    /// Their operations take effect, but nothing gets back to them.
+    StoreRepliesLost(Vec<Host>),
+    /// One in so many of their operations on the log of requests takes seconds, or reports a failure or
+    /// a conflict and takes effect at once, much later, or never.
+    LogErratic(Vec<Host>, u32),
+    /// This receiver gets requests, but nothing gets from it to a sender.
+    RepliesLost(Host),
 }
 
 /// A fault and its time.

@@ -1,11 +1,13 @@
-//! Runs the real collectors, assemblers, coordinators and store code on one thread, with a simulated
-//! clock, network, bucket and source. A run is deterministic, so a failure can be repeated.
+//! Runs the real receivers, collectors, assemblers, coordinators, log and store code on one thread, with a
+//! simulated clock, network, bucket and source. A run is deterministic, so a failure can be repeated.
 //!
 //! - A [`Scenario`] is plain data: a [`World`] of growing files or Kafka partitions, a [`Layout`] of
 //!   nodes and their limits, and [`Episode`]s of [`Fault`]s. A [`Trap`] adds a fault at an exact
 //!   [`Moment`].
 //! - [`draw`] makes a scenario from a seed, to search for bugs. The seed's number decides its [`Kind`]
 //!   and its [`Weather`]. A [`Script`] makes one by hand, to guard against a bug's return.
+//! - With receivers, the world's streams are the queues of [`Sender`]s, and the real receivers fill a real
+//!   log of requests during the run. The [`LogRecord`] says what entered it, and when.
 //! - [`run()`] plays a scenario while a follower reads the output, and returns a [`Record`].
 //! - [`check`] holds the record against each promise.
 //!
@@ -25,6 +27,7 @@ mod fault;
 pub mod frozen;
 pub mod fuzz;
 mod generate;
+mod log_record;
 mod random;
 mod record;
 mod runtime;
@@ -38,9 +41,10 @@ mod world;
 pub use checkers::{Violation, check, longest_wait};
 pub use fault::{Episode, Fault, Host, Moment, Operation, Step, Trap};
 pub use generate::{Kind, Weather, draw};
+pub use log_record::{LogRecord, Outcome, RequestId, Segment, SegmentId, Try};
 pub use record::{CallKind, CallRecord, Deletions, Record};
 pub use runtime::run;
-pub use scenario::{Layout, Limits, Scenario};
+pub use scenario::{Layout, Limits, ReceiverFlags, Scenario, Wholeness};
 pub use script::{Script, ScriptedSpan, error, seconds, span};
 pub use seed::{check_frozen, check_seed};
-pub use world::{Role, SdkSpan, World};
+pub use world::{Role, SdkSpan, Sender, World};

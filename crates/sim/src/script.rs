@@ -3,6 +3,8 @@
 //! Unlike a seed, a script means the same thing however the engine and the generators change, so it can
 //! guard one mechanism for good. All times are in seconds from the start of the cluster.
 
+mod deployment;
+
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeBounds};
 use std::time::Duration;
@@ -394,6 +396,8 @@ impl Script {
         let last_event =
             arrivals.map(|it| it.at).chain(self.fault_ends()).max().unwrap_or_default();
         let ends_at = self.ends_at.unwrap_or(last_event + traffic.hold + LAST_SILENCE);
+        // A sender's queue ends with its last request.
+        let ends_at = if traffic.senders.is_empty() { ends_at } else { Duration::ZERO };
         let (added_at, outages, rng) =
             (self.added_at.clone(), self.outages.clone(), &mut Rng::with_seed(0));
         let mut streams = traffic.streams(rng, self.format, &vec![ends_at; added_at.len()]);

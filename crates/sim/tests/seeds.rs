@@ -4,13 +4,20 @@
 use std::time::Duration;
 
 use etg_core::Doubt;
-use etg_sim::{Episode, Fault, Host, Kind, Record, Scenario, check, check_seed, draw, frozen, run};
+use etg_sim::{
+    Episode, Fault, Host, Kind, Outcome, Record, Scenario, Try, Weather, check, check_seed, draw,
+    frozen, run,
+};
 use rayon::prelude::*;
 
 /// Every seed must pass every checker. The only exception is a seed whose very scenario is frozen. That
 /// has a test of its own, for which the list of known failures says exactly which checkers may object.
 fn first_seeds(kind: Kind, count: u64) -> Vec<Record> {
-    let seeds = (kind.first_seed()..kind.first_seed() + count).into_par_iter();
+    checked_seeds(kind.first_seed()..kind.first_seed() + count)
+}
+
+fn checked_seeds(seeds: impl Iterator<Item = u64>) -> Vec<Record> {
+    let seeds = Vec::from_iter(seeds).into_par_iter();
     let record = |seed| match check_seed(seed) {
         Ok((_, record)) => Some(record),
         Err(_) if frozen::contains(&draw(seed)).unwrap() => None,
@@ -60,8 +67,30 @@ fn promises_hold_for_held_traces() {
 }
 
 #[test]
+fn promises_hold_with_receivers() {
+    let records = first_seeds(Kind::Receivers, 100);
+    assert!(records.iter().any(|it| !it.log.dropped.is_empty()), "no sender gave up");
+    assert!(records.iter().any(|it| it.log.parts_rebuilt > 0), "no part was repaired");
+    assert!(records.iter().any(|it| it.counts.late_records > 0), "no span was late");
+}
+
+/// One seed in ten has such a log. The first ten of those are among the seeds above.
+#[test]
+fn no_acknowledged_span_is_lost_or_doubled_and_a_full_log_drains() {
+    let seeds = (Kind::Receivers.first_seed()..).filter(|&it| Weather::of(it) == Weather::FullLog);
+    let records = checked_seeds(seeds.skip(10).take(14));
+    let is_full = |attempt: &Try| attempt.outcome == Outcome::Refused(Duration::from_secs(5));
+    assert!(records.iter().flat_map(|it| &it.log.tries).any(is_full), "no log was full");
+}
+
+#[test]
+fn promises_hold_with_the_default_settings() {
+    first_seeds(Kind::Defaults, 10);
+}
+
+#[test]
 fn a_seed_repeats_its_history() {
-    let seeds = Kind::ALL.map(|kind| (kind.first_seed()..).take(20)).into_iter().flatten();
+    let seeds = Kind::ALL.map(|kind| kind.sample(20)).into_iter().flatten();
     Vec::from_iter(seeds.chain(20..100)).into_par_iter().for_each(|seed| {
         assert!(run(&draw(seed)) == run(&draw(seed)), "seed {seed}");
     });

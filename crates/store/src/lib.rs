@@ -12,7 +12,7 @@
 //! | `merged-indexes/N-DIGEST` | A collector's index of some blocks that plans up to N list. It is only a cache |
 //! | `log/...` | The log of requests (crate `etg-log`), if the store has one and it is not kept elsewhere |
 //! | `exports/NAME/...` | An exporter's [`CheckpointLog`] |
-//! | `cluster-info`, `halt` | The cluster info and the reason for a halt. Only these and damaged parts are replaced, and no output depends on these |
+//! | `cluster-info`, `halt` | The cluster info and the reason for a halt. These are replaced, and no output depends on them |
 //! | `readers/NAME` | The [`ReaderReport`] of an exporter or an index. It is replaced too, and is only for `etg status` |
 //! | `end` | Says that the streams have ended and every part is there |
 //!

@@ -1,7 +1,6 @@
-//! The log by itself, and under a real cluster on simulated time.
+//! The log by itself. The simulator runs it under a real cluster.
 
 mod appending;
 mod bucket;
 mod common;
 mod reading;
-mod simulation;

@@ -11,6 +11,7 @@ use super::otlp::resource_of;
 use super::partition::Transaction;
 use super::promise::FailingTrace;
 use super::sdk::SdkTraffic;
+use super::senders::Sender;
 use super::stream::Stream;
 
 type Extents = BTreeMap<Vec<u8>, (u64, u64)>;
@@ -88,6 +89,24 @@ impl World {
             None => stream.bytes.len(),
         });
         bytes.sum::<usize>() as u64
+    }
+
+    /// The senders, if the spans go through receivers.
+    pub(crate) fn senders(&self) -> &[Sender] {
+        self.sdk_traffic.as_ref().map_or(&[], |traffic| &traffic.senders)
+    }
+
+    /// Each request of the senders: their number, its place in their queue, and its bytes.
+    pub(crate) fn requests(&self) -> impl Iterator<Item = ((usize, usize), &[u8])> {
+        let queues = self.streams.iter().enumerate().take(self.senders().len());
+        queues.flat_map(|(sender, queue)| {
+            let requests = self.format.items(&queue.bytes).enumerate();
+            requests.map(move |(place, bytes)| ((sender, place), bytes))
+        })
+    }
+
+    pub(crate) fn has_log(&self) -> bool {
+        !self.senders().is_empty()
     }
 
     pub(crate) fn is_topic(&self) -> bool {

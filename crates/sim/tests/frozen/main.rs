@@ -28,6 +28,11 @@ frozen! {
     leader_wakes_up_alone,
     // Replies are tiny, and the record is read again for each of them.
     record_larger_than_the_caches,
+    // A bucket takes 20 or 100 ms, and whoever takes over makes its requests one after another.
+    leader_loses_a_slow_store,
+    stand_in_rereads_a_slow_bucket,
+    // A receiver stores a minute's requests at once, and the collectors have no room for them.
+    uncached_backlog_on_a_slow_bucket,
 }
 
 #[test]
@@ -39,7 +44,7 @@ fn every_frozen_scenario_has_a_test() {
 
 #[test]
 fn freezing_leaves_out_nothing_that_decides_a_run() {
-    for seed in Kind::ALL.into_iter().flat_map(|kind| (kind.first_seed()..).take(10)) {
+    for seed in Kind::ALL.into_iter().flat_map(|kind| kind.sample(10)) {
         let scenario = draw(seed);
         let copy = serde_json::from_slice(&serde_json::to_vec(&scenario).unwrap()).unwrap();
         assert!(run(&scenario) == run(&copy), "seed {seed}");

@@ -1,0 +1,122 @@
+//! The log of requests: its protocol, its trimming, and what it costs to read.
+
+use etg_sim::Host::{Assembler, Receiver};
+use etg_sim::{Fault, Role, Script, SdkSpan};
+
+fn short(receivers: usize) -> Script {
+    Script::receivers(receivers).hold_seconds(25.0).lookback_seconds(40.0)
+}
+
+fn on_one_slot(script: Script) -> Script {
+    script.layout(|layout| layout.receivers.iter_mut().for_each(|flags| flags.slot = 0))
+}
+
+fn of_size(script: Script, bytes: u64) -> Script {
+    script.layout(|layout| layout.receivers.iter_mut().for_each(|it| it.log_bytes_max = bytes))
+}
+
+fn failure(sender: usize, at: f64) -> [SdkSpan; 1] {
+    [SdkSpan::new(Role::Server).failed().enters(sender, at)]
+}
+
+#[test]
+fn receivers_that_begin_on_one_slot_lose_no_request() {
+    on_one_slot(short(3)).exports(3.0..20.0, 12.0).keeps_traces_whole().check();
+}
+
+#[test]
+fn a_write_with_an_unknown_outcome_is_settled_by_reading_it_back() {
+    let script = short(1).exports(3.0..40.0, 12.0);
+    script.fault(5.0..40.0, Fault::LogErratic(vec![Receiver(0)], 5)).keeps_traces_whole().check();
+}
+
+/// The first receiver is idle while the second takes its slot over. The number that it was going to create
+/// next is used, trimmed, and so free again.
+#[test]
+fn a_segment_below_the_floor_is_not_acknowledged() {
+    let script = on_one_slot(short(2)).sdk_trace(&failure(0, 3.0)).sdk_trace(&failure(0, 100.0));
+    let script = (5..10).fold(script, |script, at| script.sdk_trace(&failure(1, at.into())));
+    assert_eq!(script.check().log.refusals(), 1);
+}
+
+#[test]
+fn nodes_that_start_on_a_drained_log_find_its_end() {
+    let script = short(1).exports(3.0..10.0, 12.0).exports(110.0..115.0, 12.0);
+    let hosts = script.hosts();
+    script.fault_of_each(100.0..101.0, Fault::Crash, &hosts).keeps_traces_whole().check();
+}
+
+#[test]
+fn a_full_log_is_trimmed_and_takes_requests_again() {
+    let script = (3..60).fold(short(2), |it, at| it.sdk_trace(&failure(at % 2, at as f64)));
+    assert!(of_size(script, 100_000).keeps_traces_whole().check().log.refusals() > 0);
+}
+
+#[test]
+fn a_full_log_loses_no_acknowledged_span() {
+    of_size(short(2), 200_000).exports(3.0..30.0, 12.0).keeps_traces_whole().check();
+}
+
+#[test]
+fn the_next_leader_goes_on_trimming() {
+    short(2).exports(3.0..100.0, 6.0).fault(60.0.., Fault::Crash(Assembler(0))).check();
+}
+
+#[test]
+fn a_held_trace_keeps_its_segments_beyond_the_lookback() {
+    let call = SdkSpan::new(Role::Timeout).failed().enters(0, 5.0);
+    let callee = SdkSpan::new(Role::Server).child_of(0).enters(1, 55.0);
+    let script = Script::receivers(2).lookback_seconds(10.0).exports(3.0..60.0, 6.0);
+    let uncached = script.layout(|layout| {
+        for limits in &mut layout.collectors {
+            (limits.reading.cached_bytes, limits.reading.item_bytes) = (2_048, 0);
+        }
+    });
+    uncached.sdk_trace(&[call, callee]).keeps_traces_whole().check();
+}
+
+#[test]
+fn a_steady_load_for_longer_than_the_default_lookback_is_read_once() {
+    let script = Script::receivers(3).one_trace_fails_in(20).exports(3.0..330.0, 20.0);
+    assert!(script.as_if_healthy().check().log.parts_rebuilt > 0);
+}
+
+#[test]
+fn a_bucket_that_takes_100_ms_keeps_the_waits() {
+    let script = Script::receivers(3).bucket_takes(0.1).one_trace_fails_in(20);
+    script.exports(3.0..330.0, 20.0).as_if_healthy().check();
+}
+
+/// This is a scale model: a collector's caches hold about as many seconds of this burst as the default
+/// ones do of a real burst.
+#[test]
+fn a_burst_on_a_slow_bucket_keeps_the_waits_and_is_not_read_again() {
+    let script = Script::receivers(3).bucket_takes(0.05).layout(|layout| {
+        for limits in &mut layout.collectors {
+            (limits.reading.cached_bytes, limits.reading.item_bytes) = (64 << 10, 16 << 10);
+        }
+    });
+    script.one_trace_fails_in(5).exports(3.0..63.0, 200.0).as_if_healthy().check();
+}
+
+#[test]
+fn a_log_that_is_too_small_for_the_lookback_refuses_nothing() {
+    of_size(short(2), 600_000).exports(3.0..100.0, 12.0).as_if_healthy().check();
+}
+
+/// The request is retried and output long before the receiver wakes, and finds it in its socket.
+#[test]
+fn a_copy_that_a_paused_receiver_stores_after_the_lookback_makes_no_second_trace() {
+    let script = short(2).sdk_trace(&failure(0, 5.0)).sdk_trace(&failure(0, 21.0));
+    let script = script.fault(20.0..120.0, Fault::Pause(Receiver(0)));
+    script.limits(|limits| limits.recognises_late_copies = true).check();
+}
+
+/// The same request, but its sender has given up. The trace's other span is out of the lookback by then.
+#[test]
+fn an_error_that_a_paused_receiver_stores_after_the_lookback_is_no_unmarked_fragment() {
+    let [root] = failure(0, 21.0);
+    let child = SdkSpan::new(Role::Internal).child_of(0).enters(1, 21.0);
+    let script = short(2).impatient_senders().sdk_trace(&failure(0, 5.0)).sdk_trace(&[root, child]);
+    script.exports(3.0..130.0, 1.0).fault(20.0..120.0, Fault::Pause(Receiver(0))).check();
+}

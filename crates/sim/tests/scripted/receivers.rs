@@ -1,0 +1,264 @@
+//! The faults of the default deployment, one at a time. Each strikes at 20 s, amid steady traffic.
+//!
+//! Whatever a script demands besides, no acknowledged span may be lost, and no trace may be partial and
+//! unmarked that would have been whole without the fault.
+
+use etg_sim::Host::{Assembler, Collector, Receiver, Senders};
+use etg_sim::{Fault, Host, Record, Role, Script, SdkSpan, Wholeness};
+
+const RECEIVERS: [Host; 3] = [Receiver(0), Receiver(1), Receiver(2)];
+const COLLECTORS: [Host; 3] = [Collector(0), Collector(1), Collector(2)];
+const ASSEMBLERS: [Host; 2] = [Assembler(0), Assembler(1)];
+
+/// Three receivers with the default settings, and traffic until the time `until`.
+fn defaults(until: f64) -> Script {
+    Script::receivers(3).one_trace_fails_in(2).exports(3.0..until, 6.0)
+}
+
+/// The same with a hold and a lookback that a fault of 80 s outlasts.
+fn short(until: f64) -> Script {
+    defaults(until).hold_seconds(25.0).lookback_seconds(40.0)
+}
+
+/// One of the receivers has a fault, so senders go to the others.
+#[track_caller]
+fn one_is_lost(script: Script) -> Record {
+    script.keeps_traces_whole().waits_at_most(35.0).check()
+}
+
+/// One collector or assembler has a fault, which costs little and marks nothing.
+#[track_caller]
+fn another_node_is_lost(script: Script) {
+    script.limits(|it| it.wholeness = Wholeness::WholeAndUnmarked).waits_at_most(10.0).check();
+}
+
+fn of_all_nodes(script: Script, until: f64, fault: fn(Host) -> Fault) -> Script {
+    let hosts = script.hosts();
+    script.fault_of_each(20.0..until, fault, &hosts)
+}
+
+fn of_the_bucket(script: Script, until: f64, fault: fn(Vec<Host>) -> Fault) -> Script {
+    let hosts = script.hosts();
+    script.fault(20.0..until, fault(hosts))
+}
+
+#[test]
+fn without_a_fault_traces_are_prompt_and_unmarked() {
+    assert_eq!(defaults(60.0).as_if_healthy().check().counts.possibly_incomplete, 0);
+}
+
+#[test]
+fn receivers_that_drain_one_by_one_cost_nothing() {
+    short(60.0)
+        .fault(20.0..23.0, Fault::Shutdown(Receiver(0)))
+        .fault(30.0..33.0, Fault::Shutdown(Receiver(1)))
+        .fault(40.0.., Fault::Shutdown(Receiver(2)))
+        .as_if_healthy()
+        .check();
+}
+
+#[test]
+fn a_receiver_is_killed_and_started_again() {
+    one_is_lost(short(60.0).fault(20.0..22.0, Fault::Crash(Receiver(0))));
+}
+
+#[test]
+fn a_receiver_loses_power() {
+    one_is_lost(short(60.0).fault(20.0..35.0, Fault::Vanish(Receiver(0))));
+}
+
+#[test]
+fn a_receivers_machine_is_destroyed() {
+    one_is_lost(short(80.0).fault(20.0.., Fault::Vanish(Receiver(0))));
+}
+
+#[test]
+fn a_receiver_is_paused_for_less_than_a_senders_timeout() {
+    one_is_lost(short(60.0).fault(20.0..28.0, Fault::Pause(Receiver(0))));
+}
+
+#[test]
+fn a_receiver_is_paused_for_longer_than_the_hold() {
+    one_is_lost(short(80.0).fault(20.0..50.0, Fault::Pause(Receiver(0))));
+}
+
+#[test]
+fn a_receiver_is_paused_for_longer_than_the_lookback() {
+    one_is_lost(short(120.0).fault(20.0..100.0, Fault::Pause(Receiver(0))));
+}
+
+#[test]
+fn a_receiver_is_cut_from_the_bucket() {
+    let record = one_is_lost(short(80.0).fault(20.0..50.0, Fault::StoreCut(vec![Receiver(0)])));
+    assert!(record.log.refusals() > 0);
+}
+
+#[test]
+fn a_receiver_gets_no_replies_from_the_bucket() {
+    one_is_lost(short(60.0).fault(20.0..40.0, Fault::StoreRepliesLost(vec![Receiver(0)])));
+}
+
+#[test]
+fn a_receiver_is_cut_from_the_bucket_for_longer_than_the_default_lookback() {
+    one_is_lost(defaults(450.0).fault(20.0..430.0, Fault::StoreCut(vec![Receiver(0)])));
+}
+
+#[test]
+fn a_receivers_replies_are_lost() {
+    one_is_lost(short(60.0).fault(20.0..40.0, Fault::RepliesLost(Receiver(0))));
+}
+
+/// The second receiver stands for the replacement, which is started with the same slot.
+#[test]
+fn a_receiver_that_was_replaced_returns() {
+    let replaced = short(150.0).layout(|layout| layout.receivers[1].slot = 0);
+    let replaced = replaced.fault(..25.0, Fault::Crash(Receiver(1)));
+    one_is_lost(replaced.clone().fault(20.0..130.0, Fault::Pause(Receiver(0))));
+    one_is_lost(replaced.clone().fault(20.0..130.0, Fault::Vanish(Receiver(0))));
+    one_is_lost(replaced.clone().fault(20.0..130.0, Fault::StoreCut(vec![Receiver(0)])));
+    one_is_lost(replaced.fault(20.0..130.0, Fault::StoreRepliesLost(vec![Receiver(0)])));
+}
+
+#[test]
+fn the_leader_is_lost_just_after_a_receiver() {
+    let script = short(80.0).fault(20.0.., Fault::Vanish(Receiver(0)));
+    one_is_lost(script.fault(24.0.., Fault::Crash(Assembler(0))));
+}
+
+#[test]
+fn a_receiver_that_flaps_does_not_stop_the_output() {
+    for fault in [Fault::Pause(Receiver(0)), Fault::StoreAway(vec![Receiver(0)])] {
+        one_is_lost(short(200.0).flapping(20.0..200.0, 8.0, &fault));
+    }
+}
+
+#[test]
+fn traces_are_marked_if_senders_have_dropped_their_spans() {
+    let script = short(80.0).impatient_senders();
+    let one = script.clone().fault(20.0..50.0, Fault::Pause(Receiver(0))).waits_at_most(35.0);
+    for script in [one, script.fault_of_each(20.0..50.0, Fault::Crash, &RECEIVERS)] {
+        assert!(!script.check().log.dropped.is_empty());
+    }
+}
+
+/// Senders cannot hear the others, so they stay with the one that refuses. Its reports show that.
+#[test]
+fn traces_are_marked_for_as_long_as_a_receiver_reports_refusals() {
+    let script = short(150.0)
+        .impatient_senders()
+        .fault(20.0..140.0, Fault::StoreRepliesLost(vec![Receiver(0)]));
+    let script = script.fault_of_each(20.0..140.0, Fault::RepliesLost, &RECEIVERS[1..]);
+    assert!(script.check().log.dropped.values().any(|at| at.as_secs() > 120));
+}
+
+/// The first sender exports nothing until its receiver has been gone for a minute.
+#[test]
+fn a_quiet_sender_meets_a_lost_receiver_long_after_the_outage() {
+    let root = SdkSpan::new(Role::Server).failed().enters(1, 80.0);
+    let child = SdkSpan::new(Role::Internal).child_of(0).enters(0, 80.0);
+    one_is_lost(
+        Script::receivers(3).sdk_trace(&[root, child]).fault(20.0.., Fault::Vanish(Receiver(0))),
+    );
+}
+
+#[test]
+fn all_receivers_lose_power() {
+    short(60.0).fault_of_each(20.0..35.0, Fault::Vanish, &RECEIVERS).keeps_traces_whole().check();
+}
+
+#[test]
+fn all_receivers_are_paused_for_longer_than_the_lookback() {
+    short(120.0).fault_of_each(20.0..100.0, Fault::Pause, &RECEIVERS).keeps_traces_whole().check();
+}
+
+#[test]
+fn the_only_receiver_drains_and_stays_away_for_longer_than_the_lookback() {
+    let script = Script::receivers(1).hold_seconds(25.0).lookback_seconds(40.0).in_folder();
+    let script = script.exports(3.0..120.0, 12.0).fault(20.0..100.0, Fault::Shutdown(Receiver(0)));
+    script.keeps_traces_whole().check();
+}
+
+#[test]
+fn all_nodes_lose_power() {
+    of_all_nodes(short(60.0), 40.0, Fault::Vanish).keeps_traces_whole().check();
+}
+
+#[test]
+fn all_nodes_are_paused_for_longer_than_the_lookback() {
+    of_all_nodes(short(120.0), 100.0, Fault::Pause).keeps_traces_whole().check();
+}
+
+#[test]
+fn everything_is_paused_for_longer_than_the_default_lookback() {
+    of_all_nodes(defaults(60.0), 350.0, Fault::Pause)
+        .fault(20.0..352.0, Fault::Pause(Senders))
+        .check();
+}
+
+#[test]
+fn the_bucket_is_killed_or_cut_off() {
+    for fault in [Fault::StoreAway, Fault::StoreCut] {
+        of_the_bucket(short(80.0), 50.0, fault).keeps_traces_whole().check();
+    }
+}
+
+#[test]
+fn the_disk_is_full() {
+    let script = short(100.0).in_folder();
+    of_the_bucket(script.clone(), 65.0, Fault::StoreFull).keeps_traces_whole().check();
+    let full = of_the_bucket(script, 80.0, Fault::StoreFull);
+    let hosts = full.hosts();
+    full.fault_of_each(40.0..45.0, Fault::Vanish, &hosts).keeps_traces_whole().check();
+}
+
+#[test]
+fn the_disk_is_full_for_longer_than_senders_retry() {
+    let record = of_the_bucket(defaults(400.0).in_folder(), 380.0, Fault::StoreFull).check();
+    assert!(!record.log.dropped.is_empty());
+}
+
+#[test]
+fn a_folder_loses_power_again_and_again() {
+    let script = Script::receivers(1).nodes(1, 1).in_folder().exports(3.0..200.0, 8.0);
+    let hosts = script.hosts();
+    let cut = |script: Script, number: u32| {
+        let at = 10.0 + 19.3 * f64::from(number);
+        script.fault_of_each(at..at + 1.0 + f64::from(number), Fault::Vanish, &hosts)
+    };
+    (0..10).fold(script, cut).keeps_traces_whole().check();
+}
+
+#[test]
+fn a_collector_or_an_assembler_loses_power_or_is_paused() {
+    for host in [Collector(0), Assembler(0), Assembler(1)] {
+        another_node_is_lost(short(60.0).fault(20.0..40.0, Fault::Vanish(host)));
+        another_node_is_lost(short(120.0).fault(20.0..100.0, Fault::Pause(host)));
+    }
+}
+
+#[test]
+fn the_leader_is_cut_off() {
+    let leader = || vec![Assembler(0)];
+    let cuts = [COLLECTORS.into(), vec![Assembler(1)]].map(|others| Fault::Cut(leader(), others));
+    for fault in cuts.into_iter().chain([Fault::StoreCut(leader()), Fault::StoreAway(leader())]) {
+        another_node_is_lost(short(80.0).fault(20.0..50.0, fault));
+    }
+}
+
+#[test]
+fn a_collector_is_cut_from_the_bucket() {
+    for collector in COLLECTORS {
+        another_node_is_lost(short(80.0).fault(20.0..50.0, Fault::StoreCut(vec![collector])));
+    }
+}
+
+#[test]
+fn all_collectors_or_all_assemblers_are_away() {
+    let check = |script: Script| script.keeps_traces_whole().check();
+    for hosts in [&COLLECTORS[..], &ASSEMBLERS] {
+        check(short(60.0).fault_of_each(20.0..40.0, Fault::Vanish, hosts));
+        check(short(120.0).fault_of_each(20.0..100.0, Fault::Pause, hosts));
+    }
+    check(short(60.0).fault(20.0..40.0, Fault::CutOneWay(COLLECTORS.into(), ASSEMBLERS.into())));
+    check(short(80.0).fault(20.0..50.0, Fault::StoreCut(COLLECTORS.into())));
+}
