@@ -61,6 +61,7 @@ was doing other work too. Every answer was right.
 ## Checking and measuring
 
 - [Simulation and fuzzing](simulation.md): the real nodes from a seed, on tokio's paused clock.
+- [The default deployment in the simulator](simulated-deployment.md): real receivers and a real log, senders that retry, and checkers on cost.
 - [Realistic traffic](realistic-traffic.md): generated OTLP comes from simulated SDKs, and matches real captures in size and batching.
 - [A span's CPU](cpu-a-span.md): where it goes, what made it less, and what did not.
 - [Four trade-offs](trade-offs.md), built both ways: an index beats keeping bytes, and the smaller side's fingerprints travel.

@@ -85,3 +85,4 @@ or of the store's own objects. `cargo test -p etg --test program request_log` ru
 
 The simulation passed 400 seeds (`ETG_LOG_SEEDS=400`). Eight bugs were planted by hand, such as not reading the floor after a write,
 and each failed a test. The simulation's usual 24 seeds found only two of them, so the scripted tests beside it matter.
+That simulation has since become [a kind of seed in `etg-sim`](simulated-deployment.md).

@@ -27,14 +27,16 @@ scenario fixes the streams, the nodes' limits and the faults. Named checkers jud
 | 3,000,000,000 | A Kafka topic: transactions, deletion, failing brokers, accepted gaps and backlogs |
 | 4,000,000,000 | OTLP in protobuf or JSON, in files or a topic |
 | 5,000,000,000 | OTLP with real trace structure, in a store that [holds traces](#held-traces) |
+| 6,000,000,000 | [Senders, receivers and the log of requests](simulated-deployment.md), with a short hold and lookback |
+| 7,000,000,000 | The same with the default settings, for longer than the lookback |
 
 One seed in ten is calm, and two have one fault of one node. Most others have up to twenty faults and absurd limits, such as
 blocks of one line, no room for an index, and pages of one byte. A run fails if for 30 s it gains neither output nor a plan that
 gets further, so a livelock ends too.
 
 **Not simulated:** HTTP/2 and Kafka's wire protocol (so not the Kafka client either), the local folder's syncing and loss of
-power, real memory, the time that an assembler computes, collectors that can read only some streams, `etg up` and
-`etg repair`. A collector's time is a guess: 1 ms a call and 1 ms a block. Simulated waits therefore measure the
+power, real memory, the time that an assembler computes, collectors that can read only some streams, and `etg up`.
+A collector's time is a guess: 1 ms a call and 1 ms a block. Simulated waits therefore measure the
 timeouts, not the machine.
 
 ## The model of Kafka
