@@ -24,7 +24,6 @@ mod limits;
 mod plan_log;
 pub mod protocol;
 mod repair;
-mod segment;
 mod throttle;
 mod watchdog;
 

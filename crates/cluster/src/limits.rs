@@ -10,19 +10,12 @@ use crate::protocol::REPLY_BYTES_MAX;
 /// The smallest memory budget that a node can keep to.
 pub const MEMORY_BYTES_MIN: u64 = 64 << 20;
 
-/// What reading the longest record and indexing it take.
-const READING_BYTES: usize = 40 << 20;
 /// Kept free for the largest OTLP record and its index, beyond the slack that any budget has.
 const GIANT_RECORD_BYTES: usize = 20 << 20;
-/// The byte cache gives way to that only down to this size, which holds a Collector's usual batch.
+/// The caches give way to that only down to this size, which holds a Collector's usual batch.
 const BATCH_BYTES: usize = 8 << 20;
 /// What one reader of a remote source takes for a fetch and its decompression.
 const FETCH_BYTES: usize = 6 << 20;
-/// With a longer reach, a topic's bytes have left the cache by the time their spans are pulled.
-const CACHED_MILLIS_MAX: u64 = 60_000;
-/// About 13 s on busy streams. Until its segment is complete, a plan is searched span by span, and a
-/// collector that is lost has saved no index of it. Shorter segments would make more objects in the store.
-const SEGMENT_PLANS: u64 = 32;
 
 /// What a budget leaves for data, after the program itself, its connections, the messages on their
 /// way, and the allocator's waste.
@@ -50,40 +43,34 @@ impl CollectorLimits {
         Self {
             index_bytes: data_bytes / 2,
             reply_bytes: (data_bytes / 128).min(REPLY_BYTES_MAX),
-            reading: ReaderLimits {
-                readers,
-                cached_bytes: data_bytes / 2 - readers * FETCH_BYTES,
-                item_bytes: 0,
-            },
+            reading: ReaderLimits { readers, cached_bytes: data_bytes / 2 - readers * FETCH_BYTES, open_bytes: 0 },
         }
     }
 
-    /// The same, with more for indexes where a store looks far back and the byte cache is of no use.
+    /// The same, but divided as suits the streams of the store that has this `manifest`.
     pub fn for_store(memory_bytes: u64, manifest: &Manifest) -> Self {
-        let (mut limits, data_bytes) = (Self::within(memory_bytes), data_bytes(memory_bytes));
-        let is_cache_unused = match manifest.is_costly_to_read() {
-            true => manifest.settings.bounds.reach.millis >= Some(CACHED_MILLIS_MAX),
-            false => manifest.settings.bounds.needs_time(),
-        };
-        if is_cache_unused {
-            let spare_bytes = (data_bytes / 2).saturating_sub(READING_BYTES);
-            limits.index_bytes += spare_bytes;
-            limits.reading.cached_bytes -= spare_bytes;
+        let mut limits = Self::within(memory_bytes);
+        if manifest.input != Format::Lines {
+            let shared_bytes = limits.index_bytes + limits.reading.cached_bytes;
+            let shared_bytes = shared_bytes.saturating_sub(GIANT_RECORD_BYTES).max(BATCH_BYTES);
+            (limits.index_bytes, limits.reading.open_bytes) = (shared_bytes / 4, shared_bytes / 4);
+            limits.reading.cached_bytes = shared_bytes / 2;
         }
-        let record_bytes = if manifest.input == Format::Lines { 0 } else { GIANT_RECORD_BYTES };
-        limits.index_bytes = limits.index_bytes.min(data_bytes - record_bytes);
-        let left_bytes = data_bytes - record_bytes - limits.index_bytes;
-        limits.reading.cached_bytes = limits.reading.cached_bytes.min(left_bytes.max(BATCH_BYTES));
-        // Only OTLP's traces are held, and so pulled more than once.
-        let bounds = manifest.settings.bounds;
-        if manifest.is_costly_to_read()
-            && manifest.input != Format::Lines
-            && bounds.lookback.is_some()
-        {
-            limits.reading.item_bytes = limits.index_bytes / 4;
-            limits.index_bytes -= limits.reading.item_bytes;
+        // Only a topic's bytes are worth keeping as they were read. A log keeps its own, still compressed.
+        if manifest.topic.is_none() {
+            let spare_bytes = std::mem::take(&mut limits.reading.cached_bytes);
+            match (manifest.input, manifest.log) {
+                (_, Some(_)) => {}
+                (Format::Lines, None) => limits.index_bytes += spare_bytes / 2,
+                (_, None) => limits.index_bytes += spare_bytes,
+            }
         }
         limits
+    }
+
+    /// The memory that [`Self::for_store`] leaves to a log of requests, for the segments that it has fetched.
+    pub fn segment_cache_bytes(&self) -> usize {
+        2 * self.reading.open_bytes
     }
 }
 
@@ -92,9 +79,8 @@ impl CollectorLimits {
 pub struct AssemblerLimits {
     /// For the blocks and error spans of recent plans. Older ones are read from the store again.
     pub plan_cache_bytes: usize,
-    /// How many plans make a segment of a long lookback. All assemblers should agree on it, or
-    /// collectors keep a merged index for each size. Only tests use another than the default.
-    pub segment_plans: u64,
+    /// For the tables of traces, all together: their rows, their spans and the filters of their files.
+    pub table_bytes: usize,
     /// How many parts it works on at once. The limits below are for each of them.
     pub parts: usize,
     /// For the replies of all pulls that are under way.
@@ -116,7 +102,7 @@ impl AssemblerLimits {
         let part_bytes = ((data_bytes - plan_cache_bytes) / parts).min(1 << 30);
         Self {
             plan_cache_bytes,
-            segment_plans: SEGMENT_PLANS,
+            table_bytes: 0,
             parts,
             // Each reply is held twice for a moment.
             replies_bytes: part_bytes / 8,
@@ -124,6 +110,23 @@ impl AssemblerLimits {
             set_bytes: part_bytes / 16,
             // Every reader of the store holds a page, whatever its own budget.
             page_bytes: (part_bytes / 8).min(16 << 20),
+        }
+    }
+
+    /// The same, but divided as suits the store that has this `manifest`.
+    pub fn for_store(memory_bytes: u64, manifest: &Manifest) -> Self {
+        let limits = Self::within(memory_bytes);
+        if manifest.settings.bounds.reach.millis.is_none() {
+            return limits;
+        }
+        // A step of a table sorts little, and its sets and replies are small beside what stays in the table.
+        let data_bytes = data_bytes(memory_bytes);
+        Self {
+            table_bytes: (data_bytes / 2).saturating_sub(BATCH_BYTES / 2),
+            replies_bytes: limits.replies_bytes / 4 * 3,
+            sort_bytes: limits.sort_bytes / 3,
+            page_bytes: limits.page_bytes / 2,
+            ..limits
         }
     }
 }

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use etg_core::planner::{Capacity, Cause, Failure, IndexOutcome, IndexRequest};
 use etg_core::{
-    Block, BlockEntry, DecodeError, NodeIncarnation, PartSummary, Position, Positions, Rule,
+    Block, DecodeError, PartSummary, Rule,
     StreamId, WindowId,
 };
 use etg_source::{Ends, SourceError};
@@ -56,10 +56,10 @@ pub enum Call {
         /// Which of the window's parts.
         shard: u32,
     },
-    /// Assembler to collector. Answered with [`Answer::Found`].
-    Search(Search),
-    /// Assembler to collector: do your source and the store answer within this time? Answered with
-    /// [`Answer::Pinged`], or with [`CallError::TimedOut`] if they do not.
+    /// Assembler to collector. Answered with [`Answer::Entries`].
+    ListEntries(ListEntries),
+    /// Assembler to collector: does your source answer within this time? Answered with
+    /// [`Answer::Pinged`], or with [`CallError::TimedOut`] if it does not.
     Ping(Duration),
 }
 
@@ -92,55 +92,30 @@ pub struct Slice {
     pub lines: Range<u32>,
     /// The plan that lists the block.
     pub listed_in: WindowId,
-    /// The window only looks back on the block, so few of its spans will be wanted.
-    pub is_lookback: bool,
 }
 
-/// A block, with all that an assembler needs to know to pull from it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ListedBlock {
-    /// The block.
-    pub block: Block,
-    /// The position of its first line or record.
-    pub first: Position,
-    /// The plan that lists it.
-    pub listed_in: WindowId,
-    /// The collector that indexed it.
-    pub indexed_by: NodeIncarnation,
-}
-
-impl ListedBlock {
-    /// The block of `entry`, which the plan `listed_in` has.
-    pub fn new(entry: &BlockEntry, listed_in: WindowId) -> Self {
-        let (block, indexed_by) = (entry.indexed.block, entry.indexed.indexed_by);
-        Self { block, first: entry.first, listed_in, indexed_by }
-    }
-
-    /// Its lines or records that lie at `positions`, if any do.
-    pub fn slice_at(&self, positions: &Positions, is_lookback: bool) -> Option<Slice> {
-        let lines = self.block.lines_at(self.first, positions)?;
-        Some(Slice { block: self.block, lines, listed_in: self.listed_in, is_lookback })
-    }
-}
-
-/// Names a list of [`ListedBlock`]s, and so their merged index, without spelling it out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BlockListId {
-    /// No later plan than this lists any of the blocks. It tells when the index can be dropped.
-    pub last_plan: WindowId,
-    /// A hash of the list.
-    pub digest: u128,
-}
-
-/// Find the blocks in these lists that have spans with certain fingerprints.
+/// Send the entries that one shard of the table of traces has in these blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Search {
-    /// Where to look.
-    pub lists: Vec<BlockListId>,
-    /// Empty, or the blocks of the first list, for a collector that has no merged index of them.
-    pub first_list: Vec<ListedBlock>,
-    /// An encoded [`etg_core::Filter`] that has all 32 bits of each fingerprint.
-    pub filter: Bytes,
+pub struct ListEntries {
+    /// Whole blocks. Each comes with the time before which a span must have ended to make its record old.
+    pub blocks: Vec<(Slice, u64)>,
+    /// The entries of the first block before this number were received already.
+    pub first_entry: usize,
+    /// The shard's number.
+    pub shard: u32,
+    /// The number of shards.
+    pub shards: u32,
+    /// The reply is to have no more bytes of entries than this.
+    pub bytes_max: usize,
+}
+
+/// The entries that a [`ListEntries`] has found, as far as they fit one reply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entries {
+    /// For each of the first so many blocks: its encoded [`etg_core::Entry`]s, those of old records apart.
+    pub blocks: Vec<[Bytes; 2]>,
+    /// Where to go on in the last of those blocks, unless that was all of it.
+    pub resume: Option<usize>,
 }
 
 /// List the fingerprints of one shard's spans in these slices.
@@ -163,7 +138,7 @@ pub struct ListSpans {
 pub struct Pull {
     /// Where to look.
     pub slices: Vec<Slice>,
-    /// How many bytes of the items of the first slice's first line were received already.
+    /// How many bytes of the pieces of the first slice's first line were received already.
     pub skip_bytes: u64,
     /// An encoded [`etg_core::Filter`].
     pub filter: Bytes,
@@ -189,11 +164,9 @@ pub enum Answer {
     Spans(Spans),
     /// The part that is in the store, whoever has written it.
     Assembled(PartSummary),
-    /// The blocks, or pieces of blocks, that match in the first so many lists. If those are
-    /// none, then the collector has no
-    /// merged index of the first list yet, and is to be asked again with that list's blocks.
-    Found(Vec<ListedBlock>, usize),
-    /// The collector's source and the store have answered.
+    /// The entries that were listed.
+    Entries(Entries),
+    /// The collector's source has answered.
     Pinged,
 }
 
@@ -220,12 +193,12 @@ impl Health {
 /// The spans that a [`Pull`] has found, as far as they fit one reply.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spans {
-    /// Framed items, in the order of the slices. An item that is larger than a reply comes in
-    /// fragments, each in a reply of its own.
-    pub items: Bytes,
-    /// Where each item lies that ends in this reply.
+    /// Lines with their newlines, or [`etg_core::Frame`]s, in the order of the slices. A piece that is larger
+    /// than a reply comes in fragments, each in a reply of its own.
+    pub pieces: Bytes,
+    /// Where each piece lies that ends in this reply.
     pub places: Vec<Place>,
-    /// Where to go on, unless this is all: at a line, and after so many bytes of its items.
+    /// Where to go on, unless this is all: at a line, and after so many bytes of its pieces.
     pub resume: Option<(Place, u64)>,
 }
 
@@ -253,6 +226,9 @@ pub enum CallError {
     /// An assembler is well, but something that it depends on has failed it.
     #[error("{}", .0.reason)]
     Blocked(Failure),
+    /// An assembler is well, but an object in the store that it needs is damaged or missing.
+    #[error("{0}")]
+    Damaged(String),
     /// Most collectors have found that a stream is not the one that was read before.
     #[error("{0}")]
     StreamChanged(String),
@@ -276,7 +252,10 @@ impl From<DecodeError> for CallError {
 
 impl From<StoreError> for CallError {
     fn from(error: StoreError) -> Self {
-        Self::Blocked(Failure { cause: Cause::Store, reason: error.to_string() })
+        match error {
+ StoreError::Damaged { .. } => Self::Damaged(error.to_string()),
+ _ => Self::Blocked(Failure { cause: Cause::Store, reason: error.to_string() }),
+}
     }
 }
 

@@ -52,9 +52,9 @@ pub enum RebuildError {
     /// The streams no longer have what its window reads. The text says what they lack.
     #[error("{0}")]
     InputIsGone(String),
-    /// A part of the window before is lost, or has been deleted by retention.
-    #[error("it needs the list of held traces of the window before, which is lost")]
-    ListIsGone,
+    /// The records of an earlier part are lost too.
+    #[error("it needs the records of an earlier part: {0}")]
+    RecordsAreGone(String),
     /// The assembler has failed for a reason of its own, such as a lack of room for sorting.
     #[error("{0}")]
     Unmakeable(String),
@@ -74,6 +74,7 @@ impl From<CallError> for RebuildError {
     fn from(error: CallError) -> Self {
         match error {
             CallError::StreamChanged(how) => Self::InputIsGone(how),
+            CallError::Damaged(reason) => Self::RecordsAreGone(reason),
             CallError::Declined(reason) => Self::Unmakeable(reason),
             _ => Self::Unavailable(error.to_string()),
         }
@@ -159,9 +160,6 @@ impl Repair<'_> {
             (None, _) if self.trusts_streams => None,
             (None, _) => return Err(RebuildError::NoDigest),
         };
-        if !store.has_lists_for(plan).await? {
-            return Err(RebuildError::ListIsGone);
-        }
         let Gaps(mut gaps) = store.gaps(&self.assembler.manifest).await?;
         gaps.truncate(summary.map_or(usize::MAX, |summary| summary.gaps as usize));
         store.discard_pages(window, shard).await?;

@@ -21,6 +21,9 @@ pub struct Counts {
     pub errors: u64,
     /// Lines, records and spans that belong to no trace.
     pub malformed: u64,
+    /// The room that it takes in a log of requests. It is 0 in any other source.
+    #[serde(default)]
+    pub stored_bytes: u64,
 }
 
 impl AddAssign for Counts {
@@ -30,6 +33,7 @@ impl AddAssign for Counts {
         self.spans = self.spans.saturating_add(more.spans);
         self.errors = self.errors.saturating_add(more.errors);
         self.malformed = self.malformed.saturating_add(more.malformed);
+        self.stored_bytes = self.stored_bytes.saturating_add(more.stored_bytes);
     }
 }
 
@@ -48,16 +52,15 @@ pub struct Block {
     pub end: Cursor,
     /// What it holds.
     pub counts: Counts,
-    /// A hash of the trace ID and the length of each span. Error rules have no part in it. A
-    /// block that was cut out of a larger one has a [`piece_digest`](crate::BlockIndex::piece_digest).
+    /// A hash of its entries and of the sizes of its lines or records. Error rules have no part in it.
     pub digest: u64,
 }
 
 impl Block {
     /// Indexing stops once a block has this many bytes.
     pub const BYTES_MAX: usize = 8 << 20;
-    /// No block is larger, although the longest record may start just before indexing would stop.
-    const BYTES_POSSIBLE: u64 = 4 * Self::BYTES_MAX as u64;
+    /// No block is larger, although one of records whose index is stored is not limited by its bytes.
+    const BYTES_POSSIBLE: u64 = 32 * Self::BYTES_MAX as u64;
 
     /// The interval that must be read to get the block's bytes again.
     pub fn interval(&self) -> Interval {
@@ -104,6 +107,11 @@ pub struct IndexedBlock {
     pub malformed: Vec<MalformedLine>,
     /// The collector that has its index in memory. This only decides who is asked first.
     pub indexed_by: NodeIncarnation,
+    /// When it was indexed, in milliseconds on that collector's wall clock. It serves to tell spans that were
+    /// delivered long after they ended. A wrong clock can cost a lookup or add a mark.
+    pub indexed_at_millis: u64,
+    /// When its newest span ended, if that was in the day before it was indexed. Otherwise 0.
+    pub ended_millis: u64,
 }
 
 impl IndexedBlock {

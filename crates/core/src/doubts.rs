@@ -19,17 +19,26 @@ pub enum Doubt {
     TooLargeToHold,
     /// While it was under way, a receiver failed for so long that senders may have dropped spans.
     ReceiverOutage,
+    /// It had spans that were deleted before its error came, to make room or by a change of the settings.
+    LookbackShortened,
+    /// One of its errors was delivered so late that spans from the same time had left the lookback.
+    DeliveredLate,
+    /// The reach was shortened while it was under way.
+    ReachShortened,
 }
 
 impl Doubt {
     /// All reasons, each at the index of its discriminant.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 9] = [
         Self::HoldExpired,
         Self::BeganBeforeLookback,
         Self::NearGap,
         Self::UndecodableSpan,
         Self::TooLargeToHold,
         Self::ReceiverOutage,
+        Self::LookbackShortened,
+        Self::DeliveredLate,
+        Self::ReachShortened,
     ];
 
     /// A stable name, for metrics, headers and JSON.
@@ -41,6 +50,9 @@ impl Doubt {
             Self::UndecodableSpan => "undecodable_span",
             Self::TooLargeToHold => "too_large_to_hold",
             Self::ReceiverOutage => "receiver_outage",
+Self::LookbackShortened => "lookback_shortened",
+Self::DeliveredLate => "delivered_late",
+Self::ReachShortened => "reach_shortened",
         }
     }
 }
@@ -55,19 +67,22 @@ impl fmt::Display for Doubt {
             Self::UndecodableSpan => "one of its spans could not be decoded, and was left out",
             Self::TooLargeToHold => "it is too large to be held until it is over",
             Self::ReceiverOutage => "a receiver was unavailable, so senders may have dropped spans",
+Self::LookbackShortened => "the lookback was shortened, and its first spans were deleted",
+Self::DeliveredLate => "its error was delivered late, when spans of that time had left the lookback",
+Self::ReachShortened => "the reach was shortened while it was under way",
         })
     }
 }
 
 /// A set of [`Doubt`]. If it is empty, the trace is complete as far as can be known.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Doubts(pub u8);
+pub struct Doubts(pub u16);
 
 impl Doubts {
     /// This set, with `doubt` added if `applies`.
     #[must_use]
     pub fn with(self, doubt: Doubt, applies: bool) -> Self {
-        Self(self.0 | u8::from(applies) << doubt as u8)
+        Self(self.0 | u16::from(applies) << doubt as u8)
     }
 
     /// The union of two sets.

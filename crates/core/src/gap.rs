@@ -11,8 +11,8 @@
 //!    [summary](crate::PartSummary) records their count. Whoever makes the part again uses that count.
 //!    So shards differ only in a window that was unfinished when a gap was accepted, where those that
 //!    were made before it had every span, and rightly have no mark.
-//! 3. The plans keep the error IDs of a block that is given up. Such an error starts no trace, but it
-//!    still keeps a later error from starting the trace a second time.
+//! 3. The plans keep the error IDs of a block that is given up, but such an error starts no trace. A trace
+//!    that was output for it is not output again.
 
 use std::ops::Range;
 
@@ -92,9 +92,10 @@ impl Gaps {
     /// spans among records that were lost before anyone indexed them.
     pub fn are_near(&self, plan: &Plan) -> bool {
         let reach = plan.settings.bounds.reach;
+        let reads_from = plan.table.as_ref().map_or(plan.reads_from, |it| it.remembers_from);
         self.0.iter().filter(|gap| !gap.was_indexed && gap.window <= plan.window).any(|gap| {
             let is_near_in_lines = plan.streams.iter().all(|it| it.read.start <= gap.position);
-            reach.millis.is_some_and(|millis| plan.reads_from <= gap.time.plus(millis))
+            reach.millis.is_some_and(|millis| reads_from <= gap.time.plus(millis))
                 || reach.lines.is_some() && is_near_in_lines
         })
     }

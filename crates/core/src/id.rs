@@ -3,10 +3,14 @@
 use std::fmt;
 use std::str::FromStr;
 
+use serde::{Deserialize, Serialize};
+
 /// A trace's ID: 1 to 32 lower-case hex digits. Leading zeros count, so `0a` is not `a`.
 ///
 /// The order (by value, then by length) is that of the traces in a part.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, derive_more::Display)]
+#[derive(
+    Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, derive_more::Display, Serialize, Deserialize,
+)]
 #[display("{:01$x}", self.value(), usize::from(*digits))]
 pub struct TraceId {
     high: u64,
@@ -66,12 +70,18 @@ impl TraceId {
         u128::from(self.high) << 64 | u128::from(self.low)
     }
 
-    /// The fingerprint that an index gives to this trace's spans.
+    /// Its fingerprint in a store that has no [`Secret`].
     #[inline(always)]
     pub fn fingerprint(self) -> Fingerprint {
+        self.key(Secret::NONE).fingerprint()
+    }
+
+    /// Its key in the store that has this `secret`.
+    #[inline(always)]
+    pub fn key(self, secret: Secret) -> TraceKey {
         let quarters = [self.high >> 32, self.high, self.low >> 32, self.low];
         let text = quarters.map(|quarter| hex_digits(quarter as u32));
-        Fingerprint::of(&text.as_flattened()[Self::DIGITS_MAX - usize::from(self.digits)..])
+        TraceKey::of(&text.as_flattened()[Self::DIGITS_MAX - usize::from(self.digits)..], secret)
     }
 }
 
@@ -112,10 +122,47 @@ pub struct Fingerprint(pub(crate) u32);
 impl Fingerprint {
     /// The fingerprint of a line that is not a span. No ID hashes to it.
     pub(crate) const NONE: Self = Self(0);
+}
+
+/// Keys the hash of trace IDs in one store, so that producers cannot choose IDs that collide.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secret(pub u64);
+
+impl Secret {
+    /// For a store with a reach in lines, where a collision costs nothing but a needless pull.
+    pub const NONE: Self = Self(0);
+
+    /// The secret of the store or the log of requests that has this random `id`.
+    pub fn of_id(id: u64) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(&id.to_be_bytes()).max(1))
+    }
+}
+
+/// A 64-bit hash of a trace ID, by which the [table of traces](crate::table) knows a trace's spans without
+/// reading them. Its high half is the trace's [`Fingerprint`], and its low half chooses the shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct TraceKey(pub u64);
+
+impl TraceKey {
+    /// The key of a line or a span that has no valid trace ID. No ID hashes to it.
+    pub(crate) const NONE: Self = Self(0);
 
     #[inline(always)]
-    pub(crate) fn of(id_text: &[u8]) -> Self {
-        Self((xxhash_rust::xxh3::xxh3_64(id_text) as u32).max(1))
+    pub(crate) fn of(id_text: &[u8], secret: Secret) -> Self {
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(id_text, secret.0);
+        Self(u64::from((hash as u32).max(1)) << 32 | hash >> 32)
+    }
+
+    /// Its high half.
+    #[inline(always)]
+    pub fn fingerprint(self) -> Fingerprint {
+        Fingerprint((self.0 >> 32) as u32)
+    }
+
+    /// The number of its shard, if there are `count`.
+    #[inline(always)]
+    pub fn shard(self, count: u32) -> u32 {
+        ((u64::from(self.0 as u32) * u64::from(count)) >> 32) as u32
     }
 }
 

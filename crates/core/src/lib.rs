@@ -8,8 +8,9 @@
 //!   range of one stream. Indexing a block also yields its [`ErrorSpans`].
 //! - The [`planner`] is a state machine. It decides when to ask where the streams end, what to
 //!   index, and where each window ends. A window's [`Plan`] records that decision.
-//! - The window rule ([`Evidence`]) says which traces a window outputs, and a [`Filter`] picks
-//!   their spans out of the indexes.
+//! - With a reach in time, the [`table`] of traces says which traces a window outputs. With a reach in
+//!   lines, the window rule ([`Evidence`]) does.
+//! - A [`Filter`] picks their spans out of the indexes.
 
 mod block;
 mod decode_error;
@@ -19,7 +20,6 @@ mod filter;
 mod fingerprint_set;
 mod format;
 mod gap;
-mod hold;
 mod id;
 mod index;
 pub mod line;
@@ -34,6 +34,7 @@ mod settings;
 mod skim;
 mod sort_key;
 mod stream;
+pub mod table;
 mod time;
 mod window_id;
 mod window_rule;
@@ -46,10 +47,9 @@ pub use filter::Filter;
 pub use fingerprint_set::FingerprintSet;
 pub use format::Format;
 pub use gap::{Gap, Gaps};
-pub use hold::{Carried, CarriedSummary, CarriedTrace, Hold};
-pub use id::{Fingerprint, Shard, TraceId};
+pub use id::{Fingerprint, Secret, Shard, TraceId, TraceKey};
 pub use index::{
-    BlockIndex, Item, Layout, MergedIndex, MergedIndexBuilder, PackedIndex, RECORD_INDEX_BYTES_MAX,
+    BlockIndex, Contexts, Entry, EntryHash, EntryKind, Frame, OpenRecord, PendingFrame, RECORD_INDEX_BYTES_MAX, RecordIndex,
     SpanCounts,
 };
 pub use malformed::{Malformed, MalformedLine};
@@ -57,7 +57,7 @@ pub use plan::{OutputCounts, PartSummary, Plan, RestartPoint, StreamPlan};
 pub use receiver::{KnownReceiver, KnownReceivers, ReceiverHealth, ReceiverReport, ReceiverState};
 pub use revision::{Revision, UnsafeChange};
 pub use rules::{Rule, RuleError, Rules};
-pub use settings::{Bounds, Distance, Settings};
+pub use settings::{Bounds, Distance, Hold, Settings};
 pub use stream::{Cursor, Framing, Interval, Offset, Position, Positions, StreamEnd, StreamId};
 pub use time::{Cut, LogicalTime, Outages};
 pub use window_id::WindowId;

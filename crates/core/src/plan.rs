@@ -8,8 +8,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::table::{TablePlan, TableSummary};
 use crate::{
-    CarriedSummary, Counts, Cursor, Cut, Doubt, Doubts, Fingerprint, KnownReceivers, LogicalTime,
+    Counts, Cursor, Cut, Doubt, Doubts, Fingerprint, KnownReceivers, LogicalTime,
     Offset, Outages, Position, Positions, Revision, Rule, Rules, Settings, Shard, StreamEnd,
     WindowId,
 };
@@ -20,8 +21,7 @@ use crate::{
 pub struct Plan {
     /// Which window this is.
     pub window: WindowId,
-    /// The settings in force. For a while after a change, they have the larger of the old and the new
-    /// reach, lookback and hold.
+    /// The settings in force.
     pub settings: Settings,
     /// The last change of the settings.
     #[serde(default, skip_serializing_if = "Revision::is_first")]
@@ -44,24 +44,16 @@ pub struct Plan {
     pub shard_key: u64,
     /// At most this many error spans lie in what the window reads.
     pub errors_max: u64,
-    /// How many parts the window before has, if they hand any traces on to this one. Otherwise 0.
-    #[serde(default)]
-    pub carried_parts: u32,
-    /// The window leaves all decisions on held traces to a later one, even on those that are due. It
-    /// owns nothing and has no new range, so its parts only hand on the lists that they were handed.
-    #[serde(default)]
-    pub is_postponed: bool,
-
+    /// Set if the reach is in time, so that the table of traces decides what is output.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub table: Option<TablePlan>,
     /// The logical time at which the plan was made.
     pub time: LogicalTime,
     /// Everything that entered any stream before this time had been indexed by then.
     pub indexed_until: LogicalTime,
-    /// Nothing that the window reads entered its stream before this time.
+    /// With a reach in time, the window reads the blocks that had not entered before this time. Older ones
+    /// count as dropped, whether or not their stream still has them.
     pub reads_from: LogicalTime,
-    /// The same for the window's own lookback alone, without what it reads for the sake of held traces.
-    /// A trace that it holds needs only this much. If that trace kept `reads_from` instead, then holds
-    /// that overlap would pass the oldest time on to each other, and the lookback would never move.
-    pub looks_back_from: LogicalTime,
     /// The outages that later windows must still allow for.
     pub outages: Outages,
     /// The receivers whose faults those outages allow for.
@@ -89,8 +81,6 @@ pub struct StreamPlan {
     /// Where the other spans of those traces can be. From one window to the next, neither end of
     /// this range ever moves back.
     pub read: Positions,
-    /// Where the read range of the window before ended.
-    pub new_from: Position,
     /// Neither this window nor a later one reads the stream before this.
     pub needed_from: RestartPoint,
     /// How far the stream was indexed.
@@ -108,18 +98,6 @@ pub struct RestartPoint {
     pub offset: Offset,
 }
 
-impl StreamPlan {
-    /// What is read from before the owned range.
-    pub fn lookback(&self) -> Positions {
-        self.read.start..self.owned.start
-    }
-
-    /// What no earlier window has read.
-    pub fn new_range(&self) -> Positions {
-        self.new_from..self.read.end
-    }
-}
-
 impl Plan {
     /// Whether every stream has ended, and no position is left for another window.
     pub fn is_last(&self) -> bool {
@@ -128,9 +106,9 @@ impl Plan {
         self.streams.iter().all(is_done)
     }
 
-    /// Whether the window's parts may hand traces on to the next window.
-    pub fn may_carry(&self) -> bool {
-        self.settings.hold.is_some() && self.shards > 0
+    /// Whether every stream has ended, and is indexed.
+    pub fn has_ended(&self) -> bool {
+        self.streams.iter().all(|it| it.indexed.has_ended())
     }
 
     /// The user's rules that may have made one of the window's spans an error.
@@ -157,7 +135,7 @@ impl Plan {
         (0..count).filter_map(move |index| Shard::new(index, count))
     }
 
-    /// The shard of the traces with this fingerprint, unless the window has no parts.
+    /// With a reach in lines, the shard of the traces with this fingerprint, unless the window has no parts.
     #[inline]
     pub fn shard_of(&self, fingerprint: Fingerprint) -> Option<Shard> {
         Shard::of(fingerprint, self.shard_key, self.shards)
@@ -168,26 +146,32 @@ impl Plan {
     pub fn is_plausible(&self) -> bool {
         let owning = self.streams.iter().filter(|it| !it.owned.is_empty());
         let highest_owned = owning.map(|it| it.owned.end).max().unwrap_or_default();
-        let is_sound = |StreamPlan { owned, read, new_from, indexed, totals, .. }: &StreamPlan| {
+        let is_sound = |StreamPlan { owned, read, indexed, totals, .. }: &StreamPlan| {
             let indexed_to = Position(totals.positions);
             let is_past_reach = |reach| indexed.has_ended() || highest_owned + reach <= indexed_to;
             [read.start, owned.start, owned.end, read.end, indexed_to].is_sorted()
-                && (owned.start..=read.end).contains(new_from)
                 && totals.positions.max(totals.bytes).max(indexed.offset) <= i64::MAX as u64
                 && (highest_owned.0 == 0
                     || self.settings.bounds.lines_alone().is_none_or(is_past_reach))
         };
-        let has_no_work = |it: &StreamPlan| it.owned.is_empty() && it.new_range().is_empty();
         self.streams.iter().all(is_sound)
-            && (!self.is_postponed || self.streams.iter().all(has_no_work) && !self.is_last())
             && self.first_plan_needed.max(self.finished_below) <= self.window
             && self.revision.number <= i64::MAX as u64
-            && u64::from(self.shards)
-                <= self.errors_max.max(self.carried_parts.into()).min(u16::MAX.into())
-            && self.carried_parts <= if self.window.0 == 0 { 0 } else { u16::MAX.into() }
-            && [self.reads_from, self.looks_back_from, self.indexed_until, self.time].is_sorted()
+            && self.shards <= u16::MAX.into()
+            && self.table.is_some() == self.settings.bounds.reach.millis.is_some()
+            && self.table.as_ref().map_or(u64::from(self.shards) <= self.errors_max, |it| self.is_table_plausible(it))
+            && [self.reads_from, self.indexed_until, self.time].is_sorted()
             && self.time.0 <= i64::MAX as u64
             && self.are_cuts_plausible()
+    }
+
+    fn is_table_plausible(&self, table: &TablePlan) -> bool {
+        let TablePlan { sharding, follows, pending_from, unowned_from, records_from, .. } = *table;
+        let mut shardings = table.earlier_sharding.iter().chain([&sharding]);
+        shardings.all(|it| (1..=u16::MAX.into()).contains(&it.count) && it.since <= self.window)
+            && (self.shards == 0 || self.shards == sharding.count)
+            && follows <= self.window
+            && [pending_from, unowned_from].iter().all(|&from| [records_from, self.first_plan_needed, from, self.window].is_sorted())
     }
 
     fn are_cuts_plausible(&self) -> bool {
@@ -220,9 +204,9 @@ pub struct PartSummary {
     pub bytes: u64,
     /// What it holds.
     pub output: OutputCounts,
-    /// The traces that it hands on to the next window.
+    /// What it has left in the table of traces, if the store has one.
     #[serde(default)]
-    pub carried: CarriedSummary,
+    pub table: Option<TableSummary>,
     /// How many [gaps](crate::Gaps) it was made under.
     #[serde(default)]
     pub gaps: u32,

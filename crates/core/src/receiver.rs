@@ -27,6 +27,8 @@ pub struct ReceiverReport {
     pub refused_requests: u64,
     /// How much longer than usual its oldest unanswered request has been waiting for the log.
     pub behind_millis: u64,
+    /// The size of the log at which it would refuse requests, by its limit or its disk. 0 if unknown.
+    pub log_limit_bytes: u64,
 }
 
 /// Whether a receiver takes requests.

@@ -13,10 +13,9 @@
 //! 2. **A larger reach, lookback or hold applies at once**, and is promised for the traces that begin
 //!    after T. It cannot be promised for earlier ones, because read ranges never move back over what
 //!    was released for deletion.
-//! 3. **A smaller one applies only once the old one has passed**, that is, when no trace that began
-//!    before T can have a span left for a later window. Until then, [`Plan::settings`](crate::Plan)
-//!    has the larger of both, which keeps the promise of either. For example, if the lookback is cut
-//!    from 5 minutes to 1, windows look back 5 minutes until they own what entered at T + 5 minutes.
+//! 3. **A smaller one applies at once too**, so that a mistake can be undone, and the traces that lose by it
+//!    are marked. The postings of the old lookback are kept for a while, to tell which those are. Only a reach
+//!    in lines is kept until no trace that began before T can have a span left for a later window.
 //! 4. **The measures never change.** A trace that keeps a reach in lines need not keep any reach in
 //!    time, and the other way round, so no "larger of both" exists for such a change.
 
@@ -42,9 +41,20 @@ pub struct Revision {
     pub kept_from: Option<LogicalTime>,
     /// The shortest lookback from which it has grown. Every window has read at least that far back.
     pub kept_millis: Option<u64>,
+    /// When the reach in time was last shortened, and from how many milliseconds.
+    #[serde(default)]
+    pub shortened_reach: Option<(LogicalTime, u64)>,
+    /// When the lookback was last shortened, and how many milliseconds it really covered then.
+    #[serde(default)]
+    pub shortened_lookback: Option<(LogicalTime, u64)>,
 }
 
 impl Revision {
+    /// How far back from `time` postings are still searched, for the sake of a lookback that was shortened.
+    pub(crate) fn searched_millis(&self, time: LogicalTime) -> u64 {
+        self.shortened_lookback.filter(|&(at, millis)| time < at.plus(millis)).map_or(0, |it| it.1)
+    }
+
     /// Whether the store's settings were never changed.
     pub fn is_first(&self) -> bool {
         self.number == 0

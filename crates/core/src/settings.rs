@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hold, Rule, Rules};
+use crate::{Rule, Rules};
 
 /// A distance between spans. Where both measures are given, both hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,10 +56,6 @@ pub struct Bounds {
 }
 
 impl Bounds {
-    /// Collectors search a lookback of up to this long span by span. In a longer one they search the
-    /// older blocks through merged indexes, which take a tenth of the memory and are kept in the store.
-    pub const SCANNED_MILLIS_MAX: u64 = 30_000;
-
     /// A reach in lines, and no lookback.
     pub fn lines(reach: u64) -> Self {
         Self { reach: Distance::lines(reach), lookback: None }
@@ -82,6 +78,16 @@ impl Bounds {
     }
 }
 
+/// The settings for holding OTLP traces until they are over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// A trace is held for no longer than this after its first error entered. Anything up to the
+    /// reach means that none is held.
+    pub millis: u64,
+    /// Peers that never send a span into their caller's trace, and so are never awaited. Sorted.
+    pub silent_peers: Vec<String>,
+}
+
 /// All settings that the output depends on.
 ///
 /// Every plan records the settings under which its window was closed. Collectors and assemblers have
@@ -93,7 +99,7 @@ pub struct Settings {
     pub bounds: Bounds,
     /// The error rules that the user has added to the built-in ones, sorted.
     pub error_rules: Vec<Rule>,
-    /// Set if each window hands a list of traces on to the next, which only OTLP needs.
+    /// Set if traces are examined for open ends, which takes OTLP and a reach in time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hold: Option<Hold>,
 }

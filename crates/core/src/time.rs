@@ -21,6 +21,11 @@ impl LogicalTime {
         Self(self.0.saturating_add(millis))
     }
 
+    /// That much earlier, but no earlier than 0.
+    pub fn minus(self, millis: u64) -> Self {
+        Self(self.0.saturating_sub(millis))
+    }
+
     /// The milliseconds from `earlier` up to now, or 0 if `earlier` is in fact later.
     pub fn since(self, earlier: Self) -> u64 {
         self.0.saturating_sub(earlier.0)

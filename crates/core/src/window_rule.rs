@@ -1,12 +1,8 @@
-//! The window rule, which decides for each trace which window outputs it.
+//! The window rule, which decides which window outputs a trace if the reach is in lines.
 //!
 //! **A trace belongs to the first window that owns one of its error spans.** A window can apply
 //! that rule alone, knowing nothing of what other windows have output: by the reach, any earlier
-//! error span of one of its traces lies in its lookback range.
-//!
-//! **A span is late** if it lies in a window's new range while its trace has an error span in that
-//! window's lookback range. The trace was then output by an earlier window, and no earlier window
-//! could see the span. As the new ranges of all windows are disjoint, it is reported only once.
+//! error span of one of its traces lies in what it reads before its owned range.
 //!
 //! **Early output.** With a reach in lines, a trace is known to be whole once every stream is a
 //! reach past its *first* span, which can be up to a reach sooner than its error is owned. That is
@@ -24,7 +20,7 @@ bitflags::bitflags! {
     pub struct Evidence: u8 {
         /// A span that has no bearing on the rule.
         const NONE = 0;
-        /// An error span in the lookback range.
+        /// An error span before the owned range.
         const EARLIER_ERROR = 1;
         /// An error span in the owned range.
         const OWNED_ERROR = 1 << 1;
@@ -36,9 +32,6 @@ bitflags::bitflags! {
         const BEGAN_EARLIER = 1 << 4;
         /// An error span that the last of those windows could see.
         const ERROR_SEEN_EARLIER = 1 << 5;
-        /// An error span in the lookback range that lies in a [gap](crate::Gap). The trace may have
-        /// been output for it, but cannot be output with it any more.
-        const LOST_ERROR = 1 << 6;
     }
 }
 
@@ -67,7 +60,7 @@ impl Evidence {
     /// Whether the trace's error spans make it worth pulling its other spans.
     #[inline]
     pub fn is_candidate(self) -> bool {
-        self.intersects(Self::OWNED_ERROR | Self::ERROR_AHEAD) && !self.is_late()
+        self.intersects(Self::OWNED_ERROR | Self::ERROR_AHEAD) && !self.contains(Self::EARLIER_ERROR)
     }
 
     /// Whether the window outputs the trace, given the evidence of all its spans.
@@ -75,11 +68,6 @@ impl Evidence {
         self.is_candidate()
             && self.intersects(Self::OWNED_ERROR | Self::BEGINS_EARLY)
             && !self.contains(Self::BEGAN_EARLIER | Self::ERROR_SEEN_EARLIER)
-    }
-
-    /// Whether the trace's spans in the window's new range are late.
-    pub fn is_late(self) -> bool {
-        self.intersects(Self::EARLIER_ERROR | Self::LOST_ERROR)
     }
 
     fn only_if(self, holds: bool) -> Self {

@@ -94,7 +94,7 @@ impl<'a> Conventions<'a> {
             b"db.system.name" | b"db.system" => self.is_database = true,
             b"messaging.system" => self.is_messaging = true,
             b"messaging.operation.type" | b"messaging.operation" => {
-                self.takes_messages |= value.is_one_of(&["receive", "process", "deliver"]);
+                self.takes_messages |= matches!(value, Value::Text(text) if etg_core::otlp::takes_messages(key, &text));
             }
             b"messaging.destination.name" | b"messaging.destination" => {
                 self.destination = value.into_text()

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use etg_core::otlp::protobuf::Fields;
-use etg_core::otlp::{self, Item, json, protobuf};
+use etg_core::otlp::{self, Facts, Item, json, protobuf};
 use etg_core::{Format, Rules, TraceId};
 
 use crate::conventions::{Conventions, Value};
@@ -25,11 +25,16 @@ const KINDS: [(&[u8], SpanKind); 4] = [
 impl<'a> SpanFacts<'a> {
     /// Decodes an item. Returns `None` if it is not one OTLP span with a valid span ID.
     pub fn of_item(format: Format, item: &'a [u8]) -> Option<Self> {
+        Self::of_span(format, Item::parse(format, item, None)?.span)?.1
+    }
+
+    /// Decodes a `Span` message, unless it is malformed. The second result is `None` if it has no valid span ID.
+    pub fn of_span(format: Format, span: &'a [u8]) -> Option<(Facts, Option<Self>)> {
         // A user's rules choose which traces to keep, and may well match calls that succeeded.
         // Whether a call failed is therefore judged by the default rules.
         static DEFAULT_RULES: LazyLock<Rules> = LazyLock::new(|| Rules::new(&[]));
-        let item = Item::parse(format, item, Some(&DEFAULT_RULES))?;
-        Some(decode(format, &item)).filter(|span| span.id != SpanId::INVALID)
+        let facts = Facts::of(format, span, Some(&DEFAULT_RULES))?;
+        Some((facts, Some(decode(format, span, facts)).filter(|span| span.id != SpanId::INVALID)))
     }
 }
 
@@ -42,27 +47,26 @@ pub fn consumer_links(format: Format, item: &[u8]) -> Vec<(TraceId, SpanId)> {
     }
     let item = Item::parse(format, item, None).filter(|item| item.facts.has_links);
     let mut links = Vec::new();
-    if let Some(item) = item.filter(|item| decode(format, item).is_consumer()) {
+    if let Some(item) = item.filter(|item| otlp::is_consumer(format, item.span)) {
         otlp::for_each_link(format, item.span, |trace, span| links.push((trace, SpanId(span))));
     }
     links
 }
 
-fn decode<'a>(format: Format, item: &Item<'a>) -> SpanFacts<'a> {
+fn decode<'a>(format: Format, message: &'a [u8], facts: Facts) -> SpanFacts<'a> {
     let mut span = SpanFacts {
         id: SpanId::INVALID,
         parent: None,
         kind: SpanKind::Internal,
         flags: 0,
-        is_error: item.facts.is_error,
-        duration: Duration::ZERO,
+        is_error: facts.is_error,
+        duration: Duration::from_nanos(facts.end_nanos.saturating_sub(facts.start_nanos)),
         conventions: Conventions::default(),
     };
-    let end_nanos = match format {
-        Format::OtlpJson => read_json(item.span, &mut span),
-        _ => read_protobuf(item.span, &mut span),
-    };
-    span.duration = Duration::from_nanos(end_nanos.saturating_sub(item.facts.start_nanos));
+    match format {
+        Format::OtlpJson => read_json(message, &mut span),
+        _ => read_protobuf(message, &mut span),
+    }
     span
 }
 
@@ -74,29 +78,25 @@ fn kind_by_number(number: u64) -> SpanKind {
     (2..).zip(KINDS).find(|kind| kind.0 == number).map_or(SpanKind::Internal, |(_, kind)| kind.1)
 }
 
-/// Fills `span` from a `Span` message, and returns its end time.
-fn read_protobuf<'a>(message: &'a [u8], span: &mut SpanFacts<'a>) -> u64 {
-    use protobuf::Value::{Bytes, Fixed32, Fixed64, Varint};
+/// Fills `span` from a `Span` message.
+fn read_protobuf<'a>(message: &'a [u8], span: &mut SpanFacts<'a>) {
+    use protobuf::Value::{Bytes, Fixed32, Varint};
     const SPAN_ID: u32 = 2;
     const PARENT_SPAN_ID: u32 = 4;
     const KIND: u32 = 6;
-    const END_TIME: u32 = 8;
     const ATTRIBUTE: u32 = 9;
     const FLAGS: u32 = 16;
 
-    let mut end_nanos = 0;
     for field in Fields(message).intact() {
         match field {
             (SPAN_ID, Bytes(id)) => span.id = id.try_into().map_or(SpanId::INVALID, SpanId),
             (PARENT_SPAN_ID, Bytes(id)) => span.parent = valid_id(id.try_into().ok()),
             (KIND, Varint(number)) => span.kind = kind_by_number(number),
-            (END_TIME, Fixed64(nanos)) => end_nanos = nanos,
             (ATTRIBUTE, Bytes(pair)) => read_protobuf_attribute(pair, &mut span.conventions),
             (FLAGS, Fixed32(flags)) => span.flags = flags,
             _ => {}
         }
     }
-    end_nanos
 }
 
 fn read_protobuf_attribute<'a>(pair: &'a [u8], conventions: &mut Conventions<'a>) {
@@ -125,9 +125,8 @@ fn read_protobuf_attribute<'a>(pair: &'a [u8], conventions: &mut Conventions<'a>
     }
 }
 
-/// Fills `span` from a `Span` object, and returns its end time.
-fn read_json<'a>(object: &'a [u8], span: &mut SpanFacts<'a>) -> u64 {
-    let mut end_nanos = 0;
+/// Fills `span` from a `Span` object.
+fn read_json<'a>(object: &'a [u8], span: &mut SpanFacts<'a>) {
     json::Reader::new(object).members(|reader, key| {
         match key {
             b"spanId" | b"span_id" => {
@@ -135,9 +134,6 @@ fn read_json<'a>(object: &'a [u8], span: &mut SpanFacts<'a>) -> u64 {
             }
             b"parentSpanId" | b"parent_span_id" => span.parent = valid_id(reader.value()?.hex()),
             b"kind" => span.kind = json_kind(reader.value()?),
-            b"endTimeUnixNano" | b"end_time_unix_nano" => {
-                end_nanos = reader.value()?.integer().unwrap_or(0);
-            }
             b"attributes" if reader.peek()? == b'[' => {
                 reader.array(|reader| read_json_attribute(reader, &mut span.conventions))?;
             }
@@ -146,7 +142,6 @@ fn read_json<'a>(object: &'a [u8], span: &mut SpanFacts<'a>) -> u64 {
         }
         Some(())
     });
-    end_nanos
 }
 
 fn json_kind(value: json::Value<'_>) -> SpanKind {

@@ -1,26 +1,28 @@
 //! Indexes blocks of any source, and copies spans out of them, within a memory budget.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use etg_core::planner::{IndexRequest, Stop};
-use etg_core::{Block, ErrorSpans, Format, Interval, Item, MalformedLine, Rules};
+use etg_core::{Block, ErrorSpans, Format, Interval, MalformedLine, OpenRecord, Rules, Secret};
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
 use crate::byte_cache::ByteCache;
 use crate::cached_block::{CachedBlock, Copy};
-use crate::indexer::{Indexer, Tools};
-use crate::item_cache::ItemCache;
+use crate::indexer::{GIANT_BYTES_MIN, Indexer, Tools};
+use crate::open_records::OpenRecords;
 use crate::source::{Change, Source, SourceError, open_one};
 
 /// Once it has one block, [`BlockReader::index`] starts on no other after this long. A slow server, or
 /// a long backlog of one stream, then delays nothing else.
 const INDEX_TIME_MAX: Duration = Duration::from_millis(100);
-/// An item of over this size counts as a giant.
-const GIANT_ITEM_BYTES_MIN: usize = 2 << 20;
+/// Records are opened in groups of up to this size, each of which takes one reader.
+const GROUP_BYTES_MAX: usize = 4 << 20;
 
 /// The right to read from the source, and the scratch memory that comes with it.
 type Turn<'a> = (MutexGuard<'a, Vec<u8>>, SemaphorePermit<'a>);
@@ -30,10 +32,10 @@ type Turn<'a> = (MutexGuard<'a, Vec<u8>>, SemaphorePermit<'a>);
 pub struct ReaderLimits {
     /// How many requests may be reading from the source at once. Each takes a few megabytes.
     pub readers: usize,
-    /// How many of the newest bytes of a remote source are kept.
+    /// How many of the newest bytes of a remote source are kept. With 0, none are.
     pub cached_bytes: usize,
-    /// The memory for the items that were last pulled from a remote source, if they may be pulled again.
-    pub item_bytes: usize,
+    /// The memory for the OTLP records that were last pulled from.
+    pub open_bytes: usize,
 }
 
 /// A block that was just indexed.
@@ -53,8 +55,10 @@ pub struct NewBlock {
 pub struct BlockReader {
     source: Box<dyn Source>,
     format: Format,
+    secret: Secret,
     cache: Option<ByteCache>,
-    pulled: Option<ItemCache>,
+    open_records: std::sync::Mutex<OpenRecords>,
+    group_bytes: usize,
     /// One permit for each of the `scratches`.
     readers: Semaphore,
     scratches: Vec<Mutex<Vec<u8>>>,
@@ -62,12 +66,14 @@ pub struct BlockReader {
 }
 
 impl BlockReader {
-    /// A reader of `source`, whose streams are in `format`.
-    pub fn new(source: Box<dyn Source>, format: Format, limits: ReaderLimits) -> Self {
+    /// A reader of `source`, whose streams are in `format`, for the store that has this `secret`.
+    pub fn new(source: Box<dyn Source>, format: Format, secret: Secret, limits: ReaderLimits) -> Self {
+        let has_cache = source.is_remote() && limits.cached_bytes > 0;
         Self {
-            cache: source.is_remote().then(|| ByteCache::new(limits.cached_bytes)),
-            pulled: (source.is_remote() && limits.item_bytes > 0)
-                .then(|| ItemCache::new(limits.item_bytes)),
+            cache: has_cache.then(|| ByteCache::new(limits.cached_bytes)),
+            open_records: OpenRecords::new(limits.open_bytes).into(),
+            group_bytes: GROUP_BYTES_MAX.min(limits.open_bytes / 2),
+            secret,
             source,
             format,
             readers: Semaphore::new(limits.readers),
@@ -93,13 +99,15 @@ impl BlockReader {
         (scratch.expect("there is one for each permit"), permit)
     }
 
-    fn tools<'a>(&'a self, rules: &'a Rules, scratch: &'a mut Vec<u8>) -> Tools<'a> {
+    fn tools<'a>(&'a self, rules: Option<&'a Rules>, scratch: &'a mut Vec<u8>) -> Tools<'a> {
         Tools {
             format: self.format,
+            secret: self.secret,
             rules,
+            open_records: &self.open_records,
             scratch,
             giant_lock: &self.giant_lock,
-            is_remote: self.cache.is_some(),
+            is_remote: self.source.is_remote(),
             cache: self.cache.as_ref(),
         }
     }
@@ -118,7 +126,7 @@ impl BlockReader {
         let bytes_max = |request: &IndexRequest| request.bytes_max.min(bytes_limit).max(1);
         let intervals: Vec<Interval> = requests.iter().map(|request| request.interval).collect();
         let mut turn = self.turn().await;
-        let mut tools = self.tools(rules, &mut turn.0);
+        let mut tools = self.tools(Some(rules), &mut turn.0);
         let mut readers =
             self.source.open(&intervals, requests.iter().map(bytes_max).max().unwrap_or(1));
         let (mut next, mut deadline) = (readers.next().await, None);
@@ -153,95 +161,129 @@ impl BlockReader {
     }
 
     /// Indexes a block that some collector has indexed before, and checks that it has not changed.
-    /// Its bytes are cached only if `keeps_bytes`, so that old blocks do not push out new ones.
     pub async fn index_again(
         &self,
         block: Block,
-        keeps_bytes: bool,
     ) -> Result<CachedBlock, SourceError> {
-        let (mut turn, interval, rules) = (self.turn().await, [block.interval()], Rules::new(&[]));
+        let (mut turn, interval) = (self.turn().await, [block.interval()]);
         let reader = open_one(&*self.source, &interval, block.counts.bytes as usize).await;
         let (mut reader, mut tools) =
-            (reader.map_err(shrunk_if_short)?, self.tools(&rules, &mut turn.0));
-        tools.cache.take_if(|_| !keeps_bytes);
+            (reader.map_err(shrunk_if_short)?, self.tools(None, &mut turn.0));
         let mut cached =
             Indexer::new(&mut tools, &mut *reader, interval[0]).index_again(block).await?;
         cached.index.finish();
         Ok(cached)
     }
 
-    /// Appends `items` of `block` to `out`, with their framing. Returns whether that took a fetch.
-    pub async fn copy_items(
-        &self,
-        block: &CachedBlock,
-        items: &[Item<'_>],
-        out: &mut Vec<u8>,
-    ) -> Result<bool, SourceError> {
-        // A giant item stays in memory while its bytes are fetched, so it waits for its turn before it
-        // takes that memory. Otherwise every pull that is waiting for a turn could hold one.
-        let has_giant = items.iter().any(|item| item.framed_bytes() > GIANT_ITEM_BYTES_MIN);
-        let turn = if has_giant && self.cache.is_some() { Some(self.turn().await) } else { None };
-        // First the items are laid out with blanks, which are then filled in the order of the block.
-        let (mut copies, start) = (Vec::with_capacity(items.len()), out.len());
-        out.reserve(items.iter().map(Item::framed_bytes).sum());
-        let mut uncached = Vec::new();
-        for item in items {
-            if let Some(pulled) = &self.pulled {
-                let at = out.len();
-                out.resize(at + item.framed_bytes(), 0);
-                if pulled.read(&block.block, item, &mut out[at..]) {
-                    continue;
-                }
-                uncached.push((item, at..out.len()));
-                out.truncate(at);
-            }
-            item.write(out, |from: Range<u32>, out| {
-                let to = out.len();
-                out.resize(to + from.len(), 0);
-                copies.push(Copy { from, to });
-            });
-        }
-        copies.retain(|copy| !copy.from.is_empty());
-        if let Some(cache) = &self.cache {
-            copies.retain(|copy| !block.copy_cached(copy, cache, out));
-        }
-        copies.sort_unstable_by_key(|copy| copy.from.start);
-        if !copies.is_empty() {
-            self.copy_from_source(block, &copies, turn, out).await.map_err(shrunk_if_short)?;
-        }
-        let mut rest = &out[start..];
-        let is_unchanged = |item: &Item| {
-            rest.split_off(..item.framed_bytes()).is_some_and(|it| item.recognises(it))
-        };
-        if !items.iter().all(is_unchanged) {
-            return Err(Change::Replaced.into());
-        }
-        if let Some(pulled) = &self.pulled {
-            uncached.into_iter().for_each(|(item, at)| pulled.insert(&block.block, item, &out[at]));
-        }
-        Ok(self.cache.is_some() && !copies.is_empty())
+    /// The format of the streams.
+    pub fn format(&self) -> Format {
+        self.format
     }
 
-    async fn copy_from_source(
+    /// Appends these `lines` of `block`, which are in order, to `out`, each with its newline. Returns
+    /// whether that took a fetch.
+    pub async fn copy_lines(
         &self,
         block: &CachedBlock,
-        copies: &[Copy],
-        turn: Option<Turn<'_>>,
+        lines: &[u32],
+        out: &mut Vec<u8>,
+    ) -> Result<bool, SourceError> {
+        let mut end = out.len();
+        let mut copies = Vec::from_iter(lines.iter().map(|&line| {
+            let (from, to) = (block.index.bytes_of(line), end);
+            end += from.len() + usize::from(block.index.lacks_newline(line));
+            Copy { from, to }
+        }));
+        let starts = Vec::from_iter(copies.iter().map(|copy| copy.to));
+        out.resize(end, b'\n');
+        let has_fetched = self.copy(block, &mut copies, out).await?;
+        let is_unchanged = |(&line, start)| block.index.recognises(line, &out[start..]);
+        match lines.iter().zip(starts).all(is_unchanged) {
+            true => Ok(has_fetched),
+            false => Err(Change::Replaced.into()),
+        }
+    }
+
+    /// Makes `copies`, which are in the order of the block. Returns whether that took a fetch.
+    async fn copy(
+        &self,
+        block: &CachedBlock,
+        copies: &mut Vec<Copy>,
         out: &mut [u8],
-    ) -> Result<(), SourceError> {
-        let Some(cache) = &self.cache else {
-            let interval = [block.block.interval()];
-            let mut reader = open_one(&*self.source, &interval, 0).await?;
-            return block.copy_local(copies, &mut *reader, out).await;
+    ) -> Result<bool, SourceError> {
+        copies.retain(|it| !self.cache.as_ref().is_some_and(|cache| block.copy_cached(it, cache, out)));
+        if copies.is_empty() {
+            return Ok(false);
+        }
+        let copy = async {
+            if !self.source.is_remote() {
+                let interval = [block.block.interval()];
+                return block.copy_local(copies, &mut *open_one(&*self.source, &interval, 0).await?, out).await;
+            }
+            let (_turn, (from, wanted_bytes)) = (self.turn().await, block.fetch_for(copies));
+            let interval = [Interval { from, ..block.block.interval() }];
+            let mut reader = open_one(&*self.source, &interval, wanted_bytes).await?;
+            let no_cache = ByteCache::new(0);
+            block.copy_remote(copies, &mut *reader, self.cache.as_ref().unwrap_or(&no_cache), out).await
         };
-        let _turn = match turn {
-            Some(turn) => turn,
-            None => self.turn().await,
+        copy.await.map_err(shrunk_if_short).map(|()| self.source.is_remote())
+    }
+
+    /// Opens the first few of these OTLP records of `block`, which are in order, and at least one. Also
+    /// returns whether any had to be read.
+    pub async fn open_records(
+        &self,
+        block: &CachedBlock,
+        lines: &[u32],
+    ) -> Result<(Vec<Arc<OpenRecord>>, bool), SourceError> {
+        let held = |&line: &u32| self.open_records.lock().unwrap().get(&block.block, line);
+        let _one_at_a_time = match held(&lines[0]) {
+            Some(_) => None,
+            None => Some(block.opening.lock().await),
         };
-        let (from, wanted_bytes) = block.fetch_for(copies);
+        let (is_held, mut bytes) = (held(&lines[0]).is_some(), 0);
+        let in_group = |line: &&u32| {
+            let has_room = bytes == 0 || bytes + block.index.bytes_of(**line).len() <= self.group_bytes;
+            bytes += block.index.bytes_of(**line).len();
+            has_room && held(line).is_some() == is_held
+        };
+        let group = &lines[..lines.iter().take_while(in_group).count()];
+        match is_held {
+            true => Ok((group.iter().filter_map(held).collect(), false)),
+            false => Ok((self.read_records(block, group).await.map_err(shrunk_if_short)?, true)),
+        }
+    }
+
+    async fn read_records(
+        &self,
+        block: &CachedBlock,
+        lines: &[u32],
+    ) -> Result<Vec<Arc<OpenRecord>>, SourceError> {
+        let ranges = Vec::from_iter(lines.iter().map(|&line| block.index.bytes_of(line)));
+        let (start, end) = (ranges[0].start, ranges[ranges.len() - 1].end);
+        let (from, mut next) = block.restart_before(start);
         let interval = [Interval { from, ..block.block.interval() }];
-        let mut reader = open_one(&*self.source, &interval, wanted_bytes).await?;
-        block.copy_remote(copies, &mut *reader, cache, out).await
+        // A turn is always taken before the lock on giants, or two readers could wait for each other.
+        let _turn = self.turn().await;
+        let is_giant = ranges[0].len() > GIANT_BYTES_MIN;
+        let _giant = OptionFuture::from(is_giant.then(|| self.giant_lock.lock())).await;
+        let (mut reader, mut records) = (None, Vec::new());
+        for (&line, range) in lines.iter().zip(ranges) {
+            let mut bytes = self.open_records.lock().unwrap().make_room(range.len());
+            let copy = Copy { from: range.clone(), to: 0 };
+            if !self.cache.as_ref().is_some_and(|it| block.copy_cached(&copy, it, &mut bytes)) {
+                let reader = match &mut reader {
+                    Some(reader) => reader,
+                    None => reader.insert(open_one(&*self.source, &interval, (end - next) as usize).await?),
+                };
+                block.read_record((&mut **reader, next), range.start..end, &mut bytes).await?;
+                next = range.end;
+            }
+            let record = Arc::new(OpenRecord::new(self.format, bytes).ok_or(Change::Replaced)?);
+            self.open_records.lock().unwrap().insert(&block.block, line, record.clone());
+            records.push(record);
+        }
+        Ok(records)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use etg_core::{Block, BlockIndex, Counts, Cursor};
+use etg_core::{Block, BlockIndex, Cursor};
 
 use crate::byte_cache::ByteCache;
 use crate::source::{Change, Filled, More, Reader, SourceError};
@@ -26,6 +26,8 @@ pub struct CachedBlock {
     pub index: BlockIndex,
     /// In a remote source, the whole block in order. Otherwise none.
     pub(crate) chunks: Vec<Chunk>,
+    /// Held while records of it are opened, so that pulls which want the same ones wait for one reading.
+    pub(crate) opening: tokio::sync::Mutex<()>,
 }
 
 /// Some whole lines or records of a block: the unit that is cached, and fetched again.
@@ -33,8 +35,6 @@ pub struct CachedBlock {
 pub(crate) struct Chunk {
     /// Counted from the block's start.
     pub bytes: Range<u32>,
-    /// The number in the block of its first line or record.
-    pub first_line: u32,
     /// Where the source has it.
     pub cursor: Cursor,
     /// Where it was last put in the [`ByteCache`].
@@ -64,42 +64,50 @@ impl Copy {
 }
 
 impl CachedBlock {
-    /// The memory that it holds.
-    pub fn heap_bytes(&self) -> usize {
-        self.index.heap_bytes() + size_of_val(&self.chunks[..])
+    pub(crate) fn new(block: Block, index: BlockIndex, mut chunks: Vec<Chunk>) -> Self {
+        chunks.shrink_to_fit();
+        Self { block, index, chunks, opening: Default::default() }
     }
 
-    /// Divides the block into at most `count_max` consecutive pieces, and returns the lines of each.
-    ///
-    /// A piece is a [`Block`] in its own right, so a collector that has no index of this block can read
-    /// just the piece with a wanted span. Pieces are made of whole chunks. A block of a local source
-    /// has none, and is its own only piece.
-    pub fn pieces(&self, count_max: usize) -> Vec<(Range<u32>, Block)> {
-        let Block { stream, end, counts, .. } = self.block;
-        if self.chunks.len() <= 1 {
-            return vec![(0..counts.positions as u32, self.block)];
-        }
-        let firsts = self.chunks.iter().step_by(self.chunks.len().div_ceil(count_max));
-        let starts = firsts.map(|chunk| (chunk.cursor, chunk.first_line, chunk.bytes.start));
-        let ends =
-            starts.clone().skip(1).chain([(end, counts.positions as u32, counts.bytes as u32)]);
-        let piece =
-            |((start, first_line, first_byte), (end, end_line, end_byte)): (_, (_, _, u32))| {
-                let lines: Range<u32> = first_line..end_line;
-                let counts = Counts {
-                    positions: lines.len() as u64,
-                    bytes: u64::from(end_byte - first_byte),
-                    spans: self.index.fingerprints(&lines).count() as u64,
-                    ..Counts::default()
-                };
-                let digest = self.index.piece_digest(&lines);
-                (lines, Block { stream, start, end, counts, digest })
-            };
-        starts.zip(ends).map(piece).collect()
+    /// The memory that it holds.
+    pub fn heap_bytes(&self) -> usize {
+        self.index.bytes() + size_of_val(&self.chunks[..])
     }
 
     fn chunk_of(&self, copy: &Copy) -> usize {
         self.chunks.partition_point(|chunk| chunk.bytes.end <= copy.from.start)
+    }
+
+    /// The nearest place before byte `at` of the block from which the source can be read, and its number.
+    pub(crate) fn restart_before(&self, at: u32) -> (Cursor, u32) {
+        match self.chunks.get(self.chunks.partition_point(|chunk| chunk.bytes.end <= at)) {
+            Some(chunk) => (chunk.cursor, chunk.bytes.start),
+            None => (self.block.start, 0),
+        }
+    }
+
+    /// Fills `record` with the block's bytes from `at` on. `reader` stands at byte `next`, which is not
+    /// after `at`. The caller means to go on up to byte `until`.
+    pub(crate) async fn read_record(
+        &self,
+        (reader, mut next): (&mut dyn Reader, u32),
+        Range { start: at, end: until }: Range<u32>,
+        record: &mut [u8],
+    ) -> Result<(), SourceError> {
+        let (cursor, start) = self.restart_before(at);
+        if self.chunks.is_empty() {
+            reader.seek(cursor, at.into());
+            next = at;
+        } else if start > next {
+            reader.seek(cursor, 0);
+            next = start;
+        }
+        while next < at {
+            let unwanted = record.len().min((at - next) as usize);
+            read_exact(reader, &mut record[..unwanted], (until - next) as usize).await?;
+            next += unwanted as u32;
+        }
+        read_exact(reader, record, (until - at) as usize).await.map(drop)
     }
 
     /// Makes `copy` out of `cache`, and returns whether the bytes were still there.

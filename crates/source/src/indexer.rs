@@ -1,16 +1,18 @@
 //! From a reader's bytes to a block's index.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use etg_core::line::LINE_BYTES_MAX;
 use etg_core::otlp::RECORD_BYTES_MAX;
 use etg_core::planner::Stop;
-use etg_core::{Block, BlockIndex, Cursor, Format, Interval, RECORD_INDEX_BYTES_MAX, Rules};
+use etg_core::{Block, BlockIndex, Counts, Cursor, Format, Framing, Interval, RECORD_INDEX_BYTES_MAX, Rules, Secret};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::byte_cache::ByteCache;
 use crate::cached_block::{CachedBlock, Chunk, check_has_more};
-use crate::source::{Change, Filled, More, Reader, SourceError};
+use crate::open_records::OpenRecords;
+use crate::source::{Change, Filled, IndexedRecord, More, Reader, SourceError};
 
 /// A block ends once its index has this size, so that short lines cannot make an index huge.
 const INDEX_BYTES_MAX: usize = 1 << 20;
@@ -23,16 +25,25 @@ const CACHE_LINE_BYTES: usize = 64;
 /// The most that indexing lines holds at once: the longest line, and a step.
 const SCRATCH_BYTES: usize = LINE_BYTES_MAX + STEP_BYTES + CACHE_LINE_BYTES;
 /// A record that needs more scratch memory than this counts as a giant.
-const GIANT_BYTES_MIN: usize = 4 << 20;
+pub const GIANT_BYTES_MIN: usize = 4 << 20;
+
+/// Records whose index the source has stored are not read, so a block may have this many times more of them.
+const UNREAD_BYTES_FACTOR: usize = 8;
+
+static NO_RULES: LazyLock<Rules> = LazyLock::new(|| Rules::new(&[]));
 
 /// What is needed to index a block, besides a reader.
 pub struct Tools<'a> {
     pub format: Format,
-    pub rules: &'a Rules,
+    pub secret: Secret,
+    /// `None` if errors are of no interest.
+    pub rules: Option<&'a Rules>,
     /// Holds the bytes that are being indexed. It is reused, as fresh memory is slow to touch.
     pub scratch: &'a mut Vec<u8>,
     /// Held while a giant record is in memory, because a budget has room for only one.
     pub giant_lock: &'a Mutex<()>,
+    /// These must give way to a giant record, if one of them is one too.
+    pub open_records: &'a std::sync::Mutex<OpenRecords>,
     /// Whether the block is to be divided into chunks that can be fetched again.
     pub is_remote: bool,
     /// Where those chunks are to be kept, if at all.
@@ -48,8 +59,8 @@ pub struct Indexer<'a, 'b> {
     chunks: Vec<Chunk>,
     /// Where the next chunk starts.
     cursor: Cursor,
-    /// The number of the next chunk's first line or record.
-    line: u32,
+    /// The size of the records whose index came from the source.
+    unread_bytes: usize,
     /// What the scratch memory holds that is not indexed yet: the beginning of a line or record.
     rest: Range<usize>,
     giant: Option<MutexGuard<'b, ()>>,
@@ -58,7 +69,7 @@ pub struct Indexer<'a, 'b> {
 impl<'a, 'b> Indexer<'a, 'b> {
     /// `reader` must stand at the start of `interval`.
     pub fn new(tools: &'a mut Tools<'b>, reader: &'a mut dyn Reader, interval: Interval) -> Self {
-        let index = BlockIndex::new(tools.format, interval.from.framing);
+        let index = BlockIndex::new(tools.format, tools.secret, interval.from.framing);
         Self {
             tools,
             reader,
@@ -66,7 +77,7 @@ impl<'a, 'b> Indexer<'a, 'b> {
             index,
             chunks: Vec::new(),
             cursor: interval.from,
-            line: 0,
+            unread_bytes: 0,
             rest: 0..0,
             giant: None,
         }
@@ -79,9 +90,10 @@ impl<'a, 'b> Indexer<'a, 'b> {
         error_bytes_max: usize,
     ) -> Result<(CachedBlock, Stop), SourceError> {
         let stop = loop {
-            let wanted_bytes = bytes_max.saturating_sub(self.read_bytes());
+            let wanted_bytes = bytes_max.saturating_sub(self.read_bytes() - self.unread_bytes);
             let more = self.step(STEP_BYTES.min(bytes_max), wanted_bytes).await?;
             let (bytes, errors) = (self.index.counts().bytes as usize, self.index.error_bytes());
+            let bytes = bytes - self.unread_bytes + self.unread_bytes / UNREAD_BYTES_FACTOR;
             let index_bytes = self.index.bytes();
             let is_full = bytes >= bytes_max
                 || index_bytes >= INDEX_BYTES_MAX
@@ -105,10 +117,10 @@ impl<'a, 'b> Indexer<'a, 'b> {
             stream: self.interval.stream,
             start: self.interval.from,
             end: Cursor { framing: self.index.framing(), ..self.reader.cursor(self.rest.len())? },
-            counts: self.index.counts(),
+            counts: Counts { stored_bytes: self.reader.stored_bytes(), ..self.index.counts() },
             digest: self.index.digest(),
         };
-        Ok((CachedBlock { block, index: self.index, chunks: self.chunks }, stop))
+        Ok((CachedBlock::new(block, self.index, self.chunks), stop))
     }
 
     /// Indexes `block` again, and checks that this gives what it gave the first time.
@@ -129,12 +141,10 @@ impl<'a, 'b> Indexer<'a, 'b> {
             self.end_stream()?;
         }
         let (found, expected) = (self.index.counts(), block.counts);
-        let has_digest = block.digest == self.index.digest()
-            || block.digest == self.index.piece_digest(&(0..u32::MAX));
-        if (found.positions, found.bytes) != (expected.positions, expected.bytes) || !has_digest {
+        if (found.positions, found.bytes, self.index.digest()) != (expected.positions, expected.bytes, block.digest) {
             return Err(Change::Replaced.into());
         }
-        Ok(CachedBlock { block, index: self.index, chunks: self.chunks })
+        Ok(CachedBlock::new(block, self.index, self.chunks))
     }
 
     fn read_bytes(&self) -> usize {
@@ -143,17 +153,25 @@ impl<'a, 'b> Indexer<'a, 'b> {
 
     /// Reads up to `step_bytes`, and indexes the lines or records that are whole by then.
     async fn step(&mut self, step_bytes: usize, wanted_bytes: usize) -> Result<More, SourceError> {
+        let is_between_records = self.rest.is_empty() && self.index.framing() == Framing::LineStart;
+        if is_between_records
+            && let Some(IndexedRecord { index, bytes, more }) = self.reader.take_index(self.tools.rules).await?
+        {
+            self.index.push_indexed(&index, bytes);
+            self.unread_bytes += bytes;
+            return self.add_chunk(bytes, ByteCache::NOWHERE).map(|()| more);
+        }
         self.make_room(step_bytes).await;
         let buffer = &mut self.tools.scratch[self.rest.end..][..step_bytes];
         let Filled { bytes, more } = self.reader.read(buffer, wanted_bytes).await?;
         self.rest.end += bytes;
-        let fed_bytes = self.index.feed(&self.tools.scratch[self.rest.clone()], self.tools.rules);
+        let fed_bytes = self.index.feed(&self.tools.scratch[self.rest.clone()], self.tools.rules.unwrap_or(&NO_RULES));
         self.consume(fed_bytes)?;
         Ok(more)
     }
 
     fn end_stream(&mut self) -> Result<(), SourceError> {
-        self.index.end_stream(&self.tools.scratch[self.rest.clone()], self.tools.rules);
+        self.index.end_stream(&self.tools.scratch[self.rest.clone()], self.tools.rules.unwrap_or(&NO_RULES));
         self.consume(self.rest.len())
     }
 
@@ -162,18 +180,18 @@ impl<'a, 'b> Indexer<'a, 'b> {
         let consumed = self.rest.start..self.rest.start + bytes;
         self.rest.start = consumed.end;
         if self.tools.is_remote && bytes > 0 {
-            let (end, chunk) = (self.index.counts().bytes as u32, &self.tools.scratch[consumed]);
-            let address = self.tools.cache.map_or(ByteCache::NOWHERE, |cache| cache.push(chunk));
-            let next =
-                Cursor { framing: self.index.framing(), ..self.reader.cursor(self.rest.len())? };
-            let cursor = std::mem::replace(&mut self.cursor, next);
-            self.chunks.push(Chunk {
-                bytes: end - bytes as u32..end,
-                first_line: std::mem::replace(&mut self.line, self.index.counts().positions as u32),
-                cursor,
-                address: address.into(),
-            });
+            let chunk = &self.tools.scratch[consumed];
+            self.add_chunk(bytes, self.tools.cache.map_or(ByteCache::NOWHERE, |it| it.push(chunk)))?;
         }
+        Ok(())
+    }
+
+    /// Makes a chunk of the last so many `bytes` that were indexed.
+    fn add_chunk(&mut self, bytes: usize, address: u64) -> Result<(), SourceError> {
+        let end = self.index.counts().bytes as u32;
+        let next = Cursor { framing: self.index.framing(), ..self.reader.cursor(self.rest.len())? };
+        let cursor = std::mem::replace(&mut self.cursor, next);
+        self.chunks.push(Chunk { bytes: end - bytes as u32..end, cursor, address: address.into() });
         Ok(())
     }
 
@@ -189,6 +207,7 @@ impl<'a, 'b> Indexer<'a, 'b> {
         let needed_bytes = self.rest.end + step_bytes;
         if needed_bytes > GIANT_BYTES_MIN && self.giant.is_none() {
             self.giant = Some(self.tools.giant_lock.lock().await);
+            self.tools.open_records.lock().unwrap().shrink();
         }
         if scratch.len() < needed_bytes {
             // It is moved only once, as each move leaves used pages with the allocator.

@@ -13,7 +13,7 @@ mod byte_cache;
 mod cached_block;
 mod files;
 mod indexer;
-mod item_cache;
+mod open_records;
 mod source;
 
 pub use block_reader::{BlockReader, NewBlock, ReaderLimits};
@@ -21,6 +21,6 @@ pub use cached_block::CachedBlock;
 pub use etg_core::planner::Stop;
 pub use files::{Files, TAIL_CHECKSUM_BYTES};
 pub use source::{
-    Change, Ending, Ends, Filled, More, Reader, Readers, Source, SourceError, check_cursor,
+    Change, Ending, Ends, Filled, IndexedRecord, More, Reader, Readers, Source, SourceError, check_cursor,
     open_one,
 };

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use async_trait::async_trait;
-use etg_core::{Cursor, Interval, Offset, ReceiverReport, StreamEnd, StreamId};
+use etg_core::{RecordIndex, Rules, Cursor, Interval, Offset, ReceiverReport, StreamEnd, StreamId};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
@@ -90,6 +90,18 @@ pub trait Reader: Send {
     async fn read(&mut self, buffer: &mut [u8], wanted_bytes: usize)
     -> Result<Filled, SourceError>;
 
+    /// Moves past the record at the cursor without reading it, if the source has stored its index. That must
+    /// have been made under these `rules`, unless the caller has no use for errors and gives none. It is
+    /// called only between two records.
+    async fn take_index(&mut self, _rules: Option<&Rules>) -> Result<Option<IndexedRecord>, SourceError> {
+        Ok(None)
+    }
+
+    /// In a log of requests, the room that all the segments take whose end it has moved past.
+    fn stored_bytes(&self) -> u64 {
+        0
+    }
+
     /// The cursor that lies `unused_bytes` before the next byte to be read. Those bytes are an
     /// incomplete line or record. Its [`Cursor::framing`] is left for the caller to set.
     ///
@@ -108,6 +120,17 @@ pub struct Filled {
     /// How many bytes it filled. That may be none, as when all that was fetched had been aborted.
     pub bytes: usize,
     /// What follows them.
+    pub more: More,
+}
+
+/// What [`Reader::take_index`] has moved past.
+#[derive(Debug)]
+pub struct IndexedRecord {
+    /// The record's index, made with the store's secret.
+    pub index: RecordIndex,
+    /// The record's size, with its framing.
+    pub bytes: usize,
+    /// What follows it.
     pub more: More,
 }
 

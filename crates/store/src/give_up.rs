@@ -2,19 +2,24 @@
 //!
 //! A placeholder takes the part's name. It is a part like any other, so the leader counts its window as
 //! finished, and no assembler can write the part afterwards. It keeps whichever of two things is
-//! intact: the traces with their late records, and the list of held traces with their snapshots. Its
-//! header records the [`Loss`], of which readers warn as they pass.
+//! intact: the traces with their late records, and the records for the table of traces. Its header has the
+//! [`Loss`], of which readers warn as they pass.
 //!
-//! No trace is output twice for this. The errors of the lost traces stay in the plans, so later windows
-//! take those traces to be output already, and make late records of any further spans.
+//! No trace is output twice for this. Where the records are lost, it is unknown which traces the part has
+//! released. So the placeholder says that it has released all that it could have, and their further spans make
+//! late records.
 
-use etg_core::{CarriedSummary, OutputCounts, PartSummary, Shard, WindowId};
+use etg_core::table::{IndexKind, Record};
+use etg_core::{OutputCounts, PartSummary, Shard, WindowId};
 use object_store::ObjectStoreExt;
 
 use crate::envelope::{Content, Envelope};
-use crate::part::{CARRIED, Header, Loss, get_page, page_name};
+use crate::part::{Header, Loss, PageHeader, RECORDS, get_page, page_name};
 use crate::store::part_name;
-use crate::{CarriedPages, Section, Store, StoreError, StoredPlan};
+use crate::{Manifest, Section, Store, StoreError, StoredPlan};
+
+/// The size of a page of the records that a placeholder makes up.
+const PAGE_BYTES: usize = 1 << 20;
 
 /// What is to take the place of a part.
 #[derive(Debug)]
@@ -26,12 +31,15 @@ pub struct Placeholder {
     window: WindowId,
     shard: Shard,
     object: Envelope,
+    /// The records that stand in for lost ones.
+    pages: Vec<Envelope>,
 }
 
 impl Store {
     /// Finds out what is left of a part. This changes nothing.
     pub async fn placeholder_for(
         &self,
+        manifest: &Manifest,
         plan: &StoredPlan,
         shard: Shard,
     ) -> Result<Placeholder, StoreError> {
@@ -45,36 +53,64 @@ impl Store {
         let is_this_part = |it: &Header| (it.plan, it.shard) == (empty.plan, empty.shard);
         let found = Envelope::unchecked_header(&bytes).filter(is_this_part);
         let (has_header, mut header) = (found.is_some(), found.unwrap_or(empty));
-        let [late, traces, snapshots, carried] = &header.pages;
+        let [late, traces, snapshots, records] = &header.pages;
 
         let mut content = Envelope::open(bytes).filter(|_| has_header).and_then(|it| it.content());
         if !self.has_pages(window, shard, &[&late[..], traces].concat()).await? {
             content = None;
         }
         let has_snapshots = self.has_pages(window, shard, snapshots).await?;
-        let held = intact(self.summarise_list(window, shard, carried).await)?;
-        let held = held.filter(|held| has_header && summary.is_none_or(|it| it.carried == *held));
-
+        let has_records = has_header && self.has_pages(window, shard, records).await?;
         let mut loss = header.loss;
         if content.is_none() {
             loss.traces = summary.is_none_or(|it| it.output != OutputCounts::default());
             header = Header { counts: OutputCounts::default(), doubts: Vec::new(), ..header };
             header.pages[..Section::Arriving as usize].fill(Vec::new());
         }
-        if held.is_none() {
-            loss.held_traces = plan.may_carry()
-                && summary.is_none_or(|it| it.carried.held > 0)
-                && self.first_unfinished().await? <= window.next();
-            header.pages[CARRIED].clear();
+        let mut pages = Vec::new();
+        if let Some(table) = plan.table.as_ref().filter(|_| !has_records) {
+            let is_saved = self.table(table.sharding, shard.index()).newest().await?.below > window;
+            loss.held_traces = !is_saved && summary.and_then(|it| it.table).is_none_or(|it| it.held > 0);
+            pages = self.release_all(manifest, plan, shard).await?;
+            (header.pages[RECORDS], header.table) = (pages.iter().map(Envelope::checksum).collect(), None);
         }
-        if held.is_none() || !has_snapshots {
+        if !has_records || !has_snapshots {
             header.pages[Section::Arriving as usize].clear();
         }
-        let header =
-            Header { carried: held.unwrap_or_default(), is_placeholder: true, loss, ..header };
+        let header = Header { is_placeholder: true, loss, ..header };
         let mut own_page = Content::default();
         own_page.push(&content.unwrap_or_default());
-        Ok(Placeholder { loss, summary, window, shard, object: Envelope::new(&header, own_page) })
+        Ok(Placeholder { loss, summary, window, shard, object: Envelope::new(&header, own_page), pages })
+    }
+
+    /// Pages of records that release every trace of `shard` which the window of `plan` could have released.
+    async fn release_all(&self, manifest: &Manifest, plan: &StoredPlan, shard: Shard) -> Result<Vec<Envelope>, StoreError> {
+        let first = plan.table.as_ref().map_or(plan.window, |table| table.pending_from);
+        let mut ids = std::collections::BTreeSet::new();
+        for window in (first.0..=plan.window.0).map(WindowId) {
+            for entry in self.existing_plan(window).await?.into_blocks()? {
+                if entry.positions().end <= plan.streams[entry.indexed.block.stream.index()].owned.end {
+                    let errors = entry.indexed.errors.iter().map(|error| error.trace_id());
+                    ids.extend(errors.filter(|id| id.key(manifest.secret()).shard(plan.shards) == shard.index()));
+                }
+            }
+        }
+        let mut pages = Vec::<Vec<u8>>::new();
+        for id in ids {
+            let mut element = Vec::new();
+            IndexKind::encode(&Record::released(id, plan.window, false, &[]), &mut element);
+            if pages.last().is_none_or(|page| page.len() >= PAGE_BYTES) {
+                pages.push(Vec::new());
+            }
+            let page = pages.last_mut().expect("there is one");
+            crate::records::encode(IndexKind::Records, id.key(manifest.secret()), &element, page);
+        }
+        let seal = |page: Vec<u8>| {
+            let mut content = Content::default();
+            content.push(&page);
+            Envelope::new(&PageHeader::default(), content)
+        };
+        Ok(pages.into_iter().map(seal).collect())
     }
 
     /// Puts `placeholder` in the place of its part. Returns false, and changes nothing, if the part
@@ -84,7 +120,10 @@ impl Store {
         plan: &StoredPlan,
         placeholder: Placeholder,
     ) -> Result<bool, StoreError> {
-        let Placeholder { window, shard, object, .. } = placeholder;
+        let Placeholder { window, shard, object, pages, .. } = placeholder;
+        for page in &pages {
+            self.create(&page_name(window, shard, page.checksum()), page).await?;
+        }
         let name = part_name(window, shard);
         if self.create(&name, &object).await? {
             return Ok(true);
@@ -94,19 +133,6 @@ impl Store {
         }
         self.replace(&name, &object).await?;
         self.make_durable(&name).await.map(|()| true)
-    }
-
-    /// Whether the lists of held traces that the window of `plan` takes over can be read.
-    pub async fn has_lists_for(&self, plan: &StoredPlan) -> Result<bool, StoreError> {
-        let read_all = async {
-            for shard in (0..plan.carried_parts).filter_map(|it| Shard::new(it, plan.carried_parts))
-            {
-                let mut pages = CarriedPages::open(self, plan, shard).await?;
-                while pages.next().await?.is_some() {}
-            }
-            Ok(())
-        };
-        Ok(intact(read_all.await)?.is_some())
     }
 
     async fn has_pages(
@@ -122,20 +148,6 @@ impl Store {
             }
         }
         Ok(true)
-    }
-
-    async fn summarise_list(
-        &self,
-        window: WindowId,
-        shard: Shard,
-        checksums: &[u64],
-    ) -> Result<CarriedSummary, StoreError> {
-        let mut pages = CarriedPages::of_pages(self, window, shard, checksums.to_vec());
-        let mut summary = CarriedSummary::default();
-        while let Some(traces) = pages.next().await? {
-            summary = traces.iter().fold(summary, |sum, it| sum.and(CarriedSummary::of(it.state)));
-        }
-        Ok(summary)
     }
 }
 

@@ -9,14 +9,14 @@
 //! | `settings/N` | Revision N of the [`Settings`](etg_core::Settings), as `etg reconfigure` has requested it |
 //! | `gaps/N` | A [`Gap`](etg_core::Gap) in the streams that an operator has accepted |
 //! | `low-watermarks/N` | The Nth [`LowWatermark`]: where the output starts, once retention has deleted some |
-//! | `merged-indexes/N-DIGEST` | A collector's index of some blocks that plans up to N list. It is only a cache |
+//! | `tables/W-S/...` | The [`TableCheckpoint`]s and [`SortedFile`]s of one shard of the table of traces. They can be made again |
 //! | `log/...` | The log of requests (crate `etg-log`), if the store has one and it is not kept elsewhere |
 //! | `exports/NAME/...` | An exporter's [`CheckpointLog`] |
 //! | `cluster-info`, `halt` | The cluster info and the reason for a halt. These are replaced, and no output depends on them |
 //! | `readers/NAME` | The [`ReaderReport`] of an exporter or an index. It is replaced too, and is only for `etg status` |
 //! | `end` | Says that the streams have ended and every part is there |
 //!
-//! Each object is a zstd file with a checksum. There are two readers, and both return the output in
+//! Each object but a sorted file is a zstd file with a checksum. There are two readers, and both return the output in
 //! the same fixed order: [`Output`] reads a page at a time, and [`Traces`] reads a trace at a time,
 //! starting from any [`Checkpoint`].
 
@@ -29,11 +29,9 @@ mod error;
 mod folder;
 mod gaps;
 mod give_up;
-mod held;
 mod location;
 mod low_watermark;
 mod manifest;
-mod merged_indexes;
 mod names;
 mod output;
 mod part;
@@ -41,10 +39,12 @@ mod part_summaries;
 mod part_writer;
 mod prefetch;
 mod readers;
+mod records;
 mod retention;
 mod settings_log;
 mod store;
 mod sweep;
+mod tables;
 mod traces;
 
 pub use checkpoint_log::CheckpointLog;
@@ -56,8 +56,10 @@ pub use location::Location;
 pub use low_watermark::LowWatermark;
 pub use manifest::{LogOrigin, Manifest, TopicOrigin};
 pub use output::{Next, Output};
-pub use part::{CarriedPages, Loss, Page, PartStatus, Section, Sections};
+pub use part::{Loss, Page, PartStatus, Section, Sections};
 pub use part_writer::PartWriter;
 pub use readers::{ReaderHealth, ReaderKind, ReaderReport};
+pub use records::{RecordPage, RecordPages};
+pub use tables::{KeyRange, SortedFile, TableCheckpoint, TableFolder};
 pub use store::{Store, StoredPlan};
 pub use traces::{Checkpoint, NextTrace, TracePiece, Traces};

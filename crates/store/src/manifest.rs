@@ -1,6 +1,6 @@
 //! What a store is made with, and keeps for life.
 
-use etg_core::{Format, Offset, Rules, Settings, StreamId};
+use etg_core::{Secret, Format, Offset, Rules, Settings, StreamId};
 use serde::{Deserialize, Serialize};
 
 /// Which streams a store belongs to, and the settings with which it began.
@@ -58,12 +58,20 @@ impl LogOrigin {
 
 impl Manifest {
     /// The version that this program reads and writes.
-    pub const VERSION: u32 = 3;
+    pub const VERSION: u32 = 4;
 
     /// The manifest of a new store for files of lines.
     pub fn new(id: u64, streams: Vec<String>, settings: Settings) -> Self {
         let (version, input) = (Self::VERSION, Format::Lines);
         Self { version, id, input, streams, topic: None, log: None, settings }
+    }
+
+    /// What keys the hash of trace IDs. Receivers know only the log, so with one it follows from the log's ID.
+    pub fn secret(&self) -> Secret {
+        match self.settings.bounds.reach.millis {
+            Some(_) => Secret::of_id(self.log.map_or(self.id, |log| log.id)),
+            None => Secret::NONE,
+        }
     }
 
     /// Whether every offset of a stream is the start of a record, so that reading can begin anywhere.

@@ -3,7 +3,7 @@
 //! A part has up to three sections of spans, in this order: late records, traces, and snapshots of
 //! traces that are still arriving. Each is a sequence of framed items with an empty item after each
 //! trace. For span lines, that is exactly what `etg cat --format lines` prints. A fourth section
-//! lists the traces that are handed on to the next window.
+//! has the records for the table of traces.
 //!
 //! Sections are split into pages at item boundaries. The last page of traces is in the part's own
 //! object. Every other page is a separate object, which the part's header lists and which is written
@@ -12,8 +12,10 @@
 use std::io::{Read, Seek, SeekFrom, Write};
 
 use etg_core::{
-    CarriedSummary, CarriedTrace, Doubts, OutputCounts, PartSummary, Plan, Shard, TraceId, WindowId,
+    Doubts, OutputCounts, PartSummary, Shard, TraceId, WindowId,
 };
+use etg_core::table::TableSummary;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange};
 use serde::{Deserialize, Serialize};
@@ -26,6 +28,8 @@ use crate::{Store, StoreError, StoredPlan};
 
 /// A reader keeps up to this many bytes of a part's pages in memory, and more in a temporary file.
 const SPOOL_BYTES: usize = 4 << 20;
+/// So many pages of a part are fetched at once.
+const PAGES_AT_ONCE: usize = 4;
 /// How much of the end of a part is fetched first. It covers the header of a part of 3,000 pages.
 const TAIL_BYTES: u64 = 64 << 10;
 
@@ -46,7 +50,7 @@ pub(crate) struct Header {
     /// The checksum of the plan that the part was made from.
     pub plan: u64,
     pub shard: u32,
-    /// For each [`Section`], and then for the carried traces: the checksums of its separate pages.
+    /// For each [`Section`], and then for the records: the checksums of its separate pages.
     pub pages: [Vec<u64>; 4],
     /// The doubts about every trace of the part.
     #[serde(default, skip_serializing_if = "Doubts::is_empty")]
@@ -55,8 +59,8 @@ pub(crate) struct Header {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubts: Vec<(u128, Doubts)>,
     pub counts: OutputCounts,
-    #[serde(default, skip_serializing_if = "CarriedSummary::is_empty")]
-    pub carried: CarriedSummary,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub table: Option<TableSummary>,
     /// A hash of the uncompressed content of all pages.
     pub digest: u64,
     /// The size of the separate pages, each in whole blocks of a disk.
@@ -103,8 +107,8 @@ impl std::fmt::Display for Loss {
     }
 }
 
-/// The place of the carried traces in [`Header::pages`].
-pub(crate) const CARRIED: usize = 3;
+/// The place of the records in [`Header::pages`].
+pub(crate) const RECORDS: usize = 3;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PageHeader {
@@ -116,9 +120,9 @@ pub(crate) struct PageHeader {
 impl Header {
     /// `bytes` is the size of the part's own object.
     pub fn part_summary(&self, window: WindowId, bytes: u64) -> PartSummary {
-        let Self { shard, digest, counts: output, carried, pages_bytes, gaps, .. } = *self;
+        let Self { shard, digest, counts: output, table, pages_bytes, gaps, .. } = *self;
         let bytes = crate::envelope::in_blocks(bytes).saturating_add(pages_bytes);
-        PartSummary { window, shard, digest, bytes, output, carried, gaps }
+        PartSummary { window, shard, digest, bytes, output, table, gaps }
     }
 }
 
@@ -186,10 +190,10 @@ impl PartReader {
         };
         let (mut spool, mut pages) = (SpooledTempFile::new(SPOOL_BYTES), Vec::new());
         for &section in sections.list() {
-            for &checksum in &header.pages[section as usize] {
-                let name = page_name(plan.window, shard, checksum);
-                let (page, start) =
-                    (get_page(store, &name, checksum).await?, spool.stream_position()?);
+            let fetch = |checksum| async move { get_page(store, &page_name(plan.window, shard, checksum), checksum).await };
+            let mut fetched = stream::iter(header.pages[section as usize].clone()).map(fetch).buffered(PAGES_AT_ONCE);
+            while let Some(page) = fetched.try_next().await? {
+                let start = spool.stream_position()?;
                 spool.write_all(&page.bytes())?;
                 pages.push((section, Some((start, spool.stream_position()?))));
             }
@@ -211,7 +215,7 @@ impl PartReader {
         }))
     }
 
-    /// As [`Self::open`], but it verifies every page, those of the carried traces included.
+    /// As [`Self::open`], but it verifies every page, those of the records included.
     async fn open_and_check(
         store: &Store,
         plan: &StoredPlan,
@@ -219,7 +223,7 @@ impl PartReader {
     ) -> Result<Option<Self>, StoreError> {
         let part = Self::open(store, plan, shard, Sections::WithArriving).await?;
         let header = part.as_ref().and_then(|part| part.own_object.header::<Header>());
-        for &checksum in &header.unwrap_or_default().pages[CARRIED] {
+        for &checksum in &header.unwrap_or_default().pages[RECORDS] {
             get_page(store, &page_name(plan.window, shard, checksum), checksum).await?;
         }
         Ok(part)
@@ -286,67 +290,6 @@ impl Sections {
     }
 }
 
-/// The traces that one part hands on to the next window, a page at a time.
-#[derive(Debug)]
-pub struct CarriedPages<'a> {
-    store: &'a Store,
-    unread: std::vec::IntoIter<(Path, u64)>,
-}
-
-impl<'a> CarriedPages<'a> {
-    /// Opens one of the parts of the window before that of `plan`. It must be there, and must be the
-    /// one that the plan has recorded, or its placeholder.
-    pub async fn open(store: &'a Store, plan: &Plan, shard: Shard) -> Result<Self, StoreError> {
-        let window = WindowId(plan.window.0.saturating_sub(1));
-        let is_that_part = |it: &&PartSummary| (it.window, it.shard) == (window, shard.index());
-        let recorded = plan.part_summaries.iter().find(is_that_part);
-        let is_recorded = |header: &Header| {
-            header.is_placeholder || recorded.is_none_or(|it| it.digest == header.digest)
-        };
-        let checksums = if recorded.is_some_and(|it| it.carried.is_empty()) {
-            Vec::new()
-        } else {
-            let name = part_name(window, shard);
-            let header = store.get_as(&name, |part| part.header().filter(is_recorded)).await?;
-            let [.., carried] = header.ok_or_else(|| StoreError::damaged(&name, "missing"))?.pages;
-            carried
-        };
-        Ok(Self::of_pages(store, window, shard, checksums))
-    }
-
-    /// Opens any part, unless it is not written yet.
-    pub(crate) async fn of_part(
-        store: &'a Store,
-        window: WindowId,
-        shard: Shard,
-    ) -> Result<Option<Self>, StoreError> {
-        let header = store.get_as(&part_name(window, shard), |part| part.header()).await?;
-        Ok(header.map(|Header { pages: [.., carried], .. }| {
-            Self::of_pages(store, window, shard, carried)
-        }))
-    }
-
-    pub(crate) fn of_pages(
-        store: &'a Store,
-        window: WindowId,
-        shard: Shard,
-        checksums: Vec<u64>,
-    ) -> Self {
-        let pages = checksums.into_iter().map(|sum| (page_name(window, shard, sum), sum));
-        Self { store, unread: Vec::from_iter(pages).into_iter() }
-    }
-
-    /// The traces of the next page.
-    pub async fn next(&mut self) -> Result<Option<Vec<CarriedTrace>>, StoreError> {
-        let Some((name, checksum)) = self.unread.next() else { return Ok(None) };
-        let content = get_page(self.store, &name, checksum).await?.content();
-        let decode = |content: Vec<u8>| {
-            content.chunks(CarriedTrace::BYTES).map(CarriedTrace::from_bytes).collect()
-        };
-        content.and_then(decode).ok_or_else(|| StoreError::damaged(&name, "damaged")).map(Some)
-    }
-}
-
 pub(crate) async fn get_page(
     store: &Store,
     name: &Path,
@@ -374,17 +317,26 @@ impl Store {
         window: WindowId,
         shard: Shard,
     ) -> Result<PartStatus, StoreError> {
+        Ok(match self.part_header(window, shard).await? {
+            Some((Some(header), size)) => PartStatus::Written(header.part_summary(window, size)),
+            Some((None, _)) => PartStatus::Damaged,
+            None => PartStatus::Absent,
+        })
+    }
+
+    /// If the part exists: its header unless that is damaged, and the size of its own object.
+    pub(crate) async fn part_header(&self, window: WindowId, shard: Shard) -> Result<Option<(Option<Header>, u64)>, StoreError> {
         let name = part_name(window, shard);
-        let Some(size) = self.size(&name).await? else { return Ok(PartStatus::Absent) };
+        let Some(size) = self.size(&name).await? else { return Ok(None) };
         self.make_durable(&name).await?;
         for start in [size.saturating_sub(TAIL_BYTES), 0].into_iter().filter(|_| size > 0) {
             let tail = GetOptions { range: Some(GetRange::Offset(start)), ..GetOptions::default() };
             let tail = self.objects.get_opts(&name, tail).await?.bytes().await?;
-            if let Some(header) = Envelope::unchecked_header::<Header>(&tail) {
-                return Ok(PartStatus::Written(header.part_summary(window, size)));
+            if let Some(header) = Envelope::unchecked_header(&tail) {
+                return Ok(Some((Some(header), size)));
             }
         }
-        Ok(PartStatus::Damaged)
+        Ok(Some((None, size)))
     }
 
     /// Whether a part is there, with all its pages, and undamaged.

@@ -1,14 +1,15 @@
 //! Writes a part, in the format that [`crate::part`] describes.
 
 use etg_core::{
-    CarriedSummary, CarriedTrace, Doubts, Format, PartSummary, Shard, TraceId, WindowId,
+    Doubts, Format, PartSummary, Shard, TraceId, TraceKey, WindowId,
 };
+use etg_core::table::{IndexKind, TableSummary};
 use futures::future::try_join_all;
 use tokio::task::JoinHandle;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::envelope::{CONTENT_BYTES_MAX, Content, Envelope};
-use crate::part::{CARRIED, Header, PageHeader, page_name};
+use crate::part::{Header, PageHeader, RECORDS, page_name};
 use crate::store::part_name;
 use crate::{PartStatus, Section, Store, StoreError, StoredPlan};
 
@@ -33,6 +34,8 @@ pub struct PartWriter<'a> {
     section: Section,
     /// The current trace, if there are doubts about it.
     doubted: Option<(u128, Doubts)>,
+    /// Pages that are compressed, and wait to be stored together with others.
+    sealed: Vec<(usize, Envelope)>,
     /// See [`Self::write_in_background`].
     is_in_background: bool,
     /// The pages that are being compressed and stored meanwhile.
@@ -83,6 +86,7 @@ impl<'a> PartWriter<'a> {
             page_bytes: page_bytes.min(CONTENT_BYTES_MAX / 2),
             section: Section::Traces,
             doubted: None,
+            sealed: Vec::new(),
             is_in_background: false,
             background: None,
         }
@@ -145,7 +149,7 @@ impl<'a> PartWriter<'a> {
         self.format.frame(&[], |bytes| buffer.push(bytes, self.is_in_background));
         let doubts = self.doubted.take().unwrap_or_default().1;
         if !doubts.is_empty() {
-            buffer.digest.update(&[doubts.0]);
+            buffer.digest.update(&doubts.0.to_le_bytes());
         }
         match self.section {
             Section::Late => self.header.counts.late_records += 1,
@@ -154,12 +158,18 @@ impl<'a> PartWriter<'a> {
         }
     }
 
-    /// Hands a trace on to the next window. Call [`Self::flush_pages`] when this returns true.
+    /// Adds an element for one of the table's indexes. Call [`Self::flush_pages`] when this returns true.
     #[must_use]
-    pub fn push_carried(&mut self, trace: CarriedTrace) -> bool {
-        self.buffers[CARRIED].push(&trace.to_bytes(), self.is_in_background);
-        self.header.carried = self.header.carried.and(CarriedSummary::of(trace.state));
-        self.is_full_after(CarriedTrace::BYTES)
+    pub fn push_record(&mut self, kind: IndexKind, key: TraceKey, element: &[u8]) -> bool {
+        let mut encoded = Vec::with_capacity(element.len() + 16);
+        crate::records::encode(kind, key, element, &mut encoded);
+        self.buffers[RECORDS].push(&encoded, self.is_in_background);
+        self.is_full_after(encoded.len())
+    }
+
+    /// Records what the window has left in its table.
+    pub fn set_table_summary(&mut self, summary: TableSummary) {
+        self.header.table = Some(summary);
     }
 
     fn is_full_after(&mut self, bytes: usize) -> bool {
@@ -172,7 +182,8 @@ impl<'a> PartWriter<'a> {
         xxh3_64(self.buffers.each_ref().map(|it| it.digest.digest().to_le_bytes()).as_flattened())
     }
 
-    /// Writes what is buffered to the store, as a page of each section, which frees its memory.
+    /// Makes a page of each section of what is buffered, which frees most of its memory. Pages are stored
+    /// several at once, as a bucket takes long whatever their size.
     pub async fn flush_pages(&mut self) -> Result<(), StoreError> {
         self.await_background().await?;
         let take = |(section, buffer): (usize, &mut SectionBuffer)| {
@@ -194,9 +205,17 @@ impl<'a> PartWriter<'a> {
                 create_pages(&store, window, shard, compressed.await.expect(NO_PANIC)).await
             }));
         } else {
-            let pages = create_pages(self.store, window, shard, compress()).await?;
-            self.list(pages);
+            self.sealed.append(&mut compress());
+            if self.sealed.iter().map(|(_, page)| page.bytes().len()).sum::<usize>() > self.page_bytes / 2 {
+                self.store_sealed().await?;
+            }
         }
+        Ok(())
+    }
+
+    async fn store_sealed(&mut self) -> Result<(), StoreError> {
+        let pages = create_pages(self.store, self.window, self.shard, std::mem::take(&mut self.sealed)).await?;
+        self.list(pages);
         Ok(())
     }
 
@@ -212,6 +231,9 @@ impl<'a> PartWriter<'a> {
     }
 
     async fn await_background(&mut self) -> Result<(), StoreError> {
+        if self.is_in_background {
+            self.store_sealed().await?;
+        }
         if let Some(task) = self.background.take() {
             self.list(task.await.expect(NO_PANIC)?);
         }
@@ -222,7 +244,9 @@ impl<'a> PartWriter<'a> {
     fn list(&mut self, pages: Vec<StoredPage>) {
         for StoredPage { section, checksum, bytes } in pages {
             self.header.pages[section].push(checksum);
-            self.header.pages_bytes += crate::envelope::in_blocks(bytes);
+            // The table keeps a copy of the records in its sorted files for as long as the part is kept.
+            let copies = if section == RECORDS { bytes } else { 0 };
+            self.header.pages_bytes += crate::envelope::in_blocks(bytes) + copies;
         }
     }
 
@@ -233,6 +257,7 @@ impl<'a> PartWriter<'a> {
         let (content, doubts) = (traces.content.take(), std::mem::take(&mut traces.doubts));
         self.flush_pages().await?;
         self.await_background().await?;
+        self.store_sealed().await?;
         let header = Header { digest: self.digest(), doubts, ..self.header };
         let part = Envelope::new(&header, content.unwrap_or_default());
         if !self.store.create(&part_name(self.window, self.shard), &part).await?

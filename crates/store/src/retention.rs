@@ -74,13 +74,16 @@ impl Store {
     ///
     /// This call deletes nothing. [`Self::sweep`] does that afterwards.
     pub async fn raise_low_watermark(&self, plan: &StoredPlan) -> Result<LowWatermark, StoreError> {
-        let mut window = plan.finished_below.min(plan.window);
-        let mut oldest = self.existing_plan(window).await?;
-        if oldest.carried_parts > 0 {
-            // That window may be unfinished, and then needs the list of held traces before it.
-            window = WindowId(window.0 - 1);
-            oldest = self.existing_plan(window).await?;
+        // A takeover reads the records of the parts that no checkpoint has yet.
+        let newest = self.latest_plan().await?;
+        let saved_below = newest.as_ref().and_then(|it| it.table.as_ref()).and_then(|table| {
+ let has_unsaved = table.finished.saved_below < table.follows || newest.as_ref().is_some_and(|it| it.shards > 0);
+ has_unsaved.then_some(table.finished.saved_below) });
+        let window = plan.finished_below.min(plan.window).min(saved_below.unwrap_or(plan.window));
+        if window <= self.low_watermark().await?.window {
+            return self.low_watermark().await;
         }
+        let oldest = self.existing_plan(window).await?;
         // No later window needs an earlier plan than this one does.
         let plans_from = oldest.first_plan_needed;
         let wanted = LowWatermark { window, plans_from };

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bytes::Bytes;
 use etg_core::{BlockEntry, Gap, PartSummary, Plan, Position, Shard, WindowId};
 use futures::TryStreamExt;
 use object_store::local::LocalFileSystem;
@@ -178,7 +179,7 @@ impl Store {
             None if has_windows => return Err(StoreError::damaged(&MANIFEST.into(), "missing")),
             None => {}
         }
-        self.put_if_absent(&MANIFEST.into(), &Envelope::of_json(manifest)).await?;
+        self.put_if_absent(&MANIFEST.into(), Envelope::of_json(manifest).bytes()).await?;
         self.manifest().await?.ok_or_else(|| StoreError::damaged(&MANIFEST.into(), "missing"))
     }
 
@@ -334,9 +335,14 @@ impl Store {
     /// Creates an object if absent, and returns whether this call created it. In either case the
     /// object exists durably afterwards.
     pub(crate) async fn create(&self, name: &Path, object: &Envelope) -> Result<bool, StoreError> {
+        self.create_bytes(name, object.bytes()).await
+    }
+
+    /// The same for an object that has no [`Envelope`].
+    pub(crate) async fn create_bytes(&self, name: &Path, bytes: Bytes) -> Result<bool, StoreError> {
         self.check_present()?;
-        self.check_room(name, object).await?;
-        let is_ours = self.put_if_absent(name, object).await?;
+        self.check_room(name, bytes.len()).await?;
+        let is_ours = self.put_if_absent(name, bytes).await?;
         match &self.folder {
             Some(folder) if is_ours => folder.make_path_durable(name).await?,
             _ => self.make_durable(name).await?,
@@ -346,8 +352,8 @@ impl Store {
     }
 
     /// Keeps the last of a disk for the low watermark, without which retention could free nothing.
-    async fn check_room(&self, name: &Path, object: &Envelope) -> Result<(), StoreError> {
-        let needed_bytes = object.bytes().len() as u64 + Disk::LAST_BYTES;
+    async fn check_room(&self, name: &Path, bytes: usize) -> Result<(), StoreError> {
+        let needed_bytes = bytes as u64 + Disk::LAST_BYTES;
         let is_short = |disk: Disk| disk.free_bytes < needed_bytes;
         if !name.as_ref().starts_with(LOW_WATERMARKS) && self.disk().await?.is_some_and(is_short) {
             return Err(StoreError::Unavailable(
@@ -380,8 +386,8 @@ impl Store {
         Ok(listing.objects.into_iter().map(|object| object.location).collect())
     }
 
-    async fn put_if_absent(&self, name: &Path, object: &Envelope) -> Result<bool, StoreError> {
-        match self.objects.put_opts(name, object.bytes().into(), PutMode::Create.into()).await {
+    async fn put_if_absent(&self, name: &Path, bytes: Bytes) -> Result<bool, StoreError> {
+        match self.objects.put_opts(name, bytes.into(), PutMode::Create.into()).await {
             Ok(_) => Ok(true),
             // S3's 409 Conflict is reported this way too, and means only that another write was in
             // progress. That write may yet fail.

@@ -1,17 +1,25 @@
 //! The assembler: from a plan to one of its parts.
 //!
-//! `part` applies the window rule to span lines. For OTLP, `otlp_part` chooses the traces to look at,
-//! and `examine` decides which of them are over. `pull` gets the spans from the collectors, and `sorter`
-//! puts them in order. Each works in bounded memory, so a part can be of any size, whatever IDs producers choose.
-//! `search` tells `pull` which of the old blocks in a long lookback are worth asking about.
+//! With a reach in time, that is a step of the `table` of traces. With a reach in lines, `window_rule` makes each
+//! part by itself, and `pull` tells the collectors what it wants. Both get their spans through `fetch`, and put what
+//! is too large for memory in order with the `sorter`. All of it works in bounded memory, so a part can be of any
+//! size, whatever IDs producers choose.
 
-mod arrivals;
-mod examine;
+mod fetch;
 mod node;
-mod otlp_part;
-mod part;
 mod pull;
-mod search;
 mod sorter;
+mod table;
+mod window_rule;
 
 pub use self::node::Assembler;
+
+/// The planner and the probes share the thread, so long loops let them in every few milliseconds.
+async fn yield_now_and_then(steps: &mut usize) {
+    const STEPS_BETWEEN_YIELDS: usize = 4096;
+    *steps += 1;
+    if *steps >= STEPS_BETWEEN_YIELDS {
+        *steps = 0;
+        tokio::task::yield_now().await;
+    }
+}

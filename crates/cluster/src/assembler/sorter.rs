@@ -13,7 +13,6 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use std::ops::Range;
 
 use etg_core::{Evidence, Position, StreamId, TraceId};
-use etg_hold::SpanId;
 use tokio::task::JoinHandle;
 
 use crate::protocol::CallError;
@@ -32,12 +31,6 @@ const INLINE_BYTES_MAX: usize = 4 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Record {
     Evidence,
-    /// The item is a [`CarriedTrace`](etg_core::CarriedTrace) from the window before.
-    Carried,
-    /// A consumer span, perhaps of another trace, links to one of this trace's spans.
-    Link,
-    /// A span of this trace cannot be decoded.
-    UndecodableSpan,
     Span,
 }
 
@@ -66,38 +59,19 @@ impl SortKey {
         Self { record: Record::Evidence, ..key }
     }
 
-    /// The evidence of an error span, with the place of that span.
-    pub fn of_error(id: TraceId, evidence: Evidence, stream: StreamId, position: Position) -> Self {
-        Self { stream: stream.0, position: position.0, ..Self::of_evidence(id, evidence) }
+    /// Orders the spans of a single trace. Those of one record are in the order of `order`, and not of their pushing.
+    pub fn within_trace(start_time: u64, stream: StreamId, position: Position, order: u64) -> Self {
+        Self { id: [start_time, stream.0.into()], digits: 0, record: Record::Span, value: position.0, stream: 0, position: order }
     }
 
-    pub fn of_carried(id: TraceId) -> Self {
-        Self { record: Record::Carried, ..Self::of_span(id, 0, StreamId(0), Position(0)) }
-    }
-
-    pub fn of_undecodable_span(id: TraceId) -> Self {
-        Self { record: Record::UndecodableSpan, ..Self::of_carried(id) }
-    }
-
-    /// A link to `span` of trace `id`, from a consumer span at that place.
-    pub fn of_link(id: TraceId, span: SpanId, stream: StreamId, position: Position) -> Self {
-        let key = Self::of_span(id, u64::from_be_bytes(span.0), stream, position);
-        Self { record: Record::Link, ..key }
-    }
-
-    /// What [`Self::of_link`] was given.
-    pub fn linked_span(&self) -> SpanId {
-        SpanId(self.value.to_be_bytes())
+    /// The start time that [`Self::within_trace`] was given.
+    pub fn start_time_within_trace(&self) -> u64 {
+        self.id[0]
     }
 
     /// What [`Self::of_span`] was given.
     pub fn start_time(&self) -> u64 {
         self.value
-    }
-
-    /// Where the span lies that the key stands for.
-    pub fn place(&self) -> (StreamId, Position) {
-        (StreamId(self.stream), Position(self.position))
     }
 
     pub fn trace_id(&self) -> TraceId {
@@ -111,7 +85,7 @@ impl SortKey {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("cannot sort a large part in the temporary folder (TMPDIR): {0}")]
+#[error("cannot put what does not fit its memory in the temporary folder (TMPDIR): {0}")]
 pub struct SpillError(#[from] io::Error);
 
 impl From<SpillError> for CallError {
@@ -172,16 +146,32 @@ impl Sorter {
         Self { bytes_max, batch: Batch::default(), runs: Vec::new(), runs_added: 0, writing: None }
     }
 
+    #[inline]
     pub async fn push(&mut self, key: SortKey, item: &[u8]) -> Result<(), SpillError> {
-        if item.len() > BATCHED_BYTES_MAX {
+        self.push_with(key, |write| write(item)).await
+    }
+
+    /// The same for an item that `pieces` passes on piece by piece, each time that it is called.
+    #[inline]
+    pub async fn push_with(
+        &mut self,
+        key: SortKey,
+        pieces: impl Fn(&mut dyn FnMut(&[u8])) + Send,
+    ) -> Result<(), SpillError> {
+        let mut bytes = 0;
+        pieces(&mut |piece| bytes += piece.len());
+        if bytes > BATCHED_BYTES_MAX {
             self.spill().await?;
-            return self.add_run(Sorted::One(Some((key, item))).into_run()?).await;
+            let mut run = new_run()?;
+            let mut written = write_head(&mut run, key, bytes);
+            pieces(&mut |piece| written = std::mem::replace(&mut written, Ok(())).and_then(|()| run.write_all(piece)));
+            return self.add_run(written.and_then(|()| end_run(run))?).await;
         }
         let is_halved = self.has_two_batches() && self.has_spilled();
         let bytes_max = if is_halved { self.bytes_max / 2 } else { self.bytes_max };
         let Batch { items, spans } = &mut self.batch;
         let start = items.len() as u32;
-        items.extend_from_slice(item);
+        pieces(&mut |piece| items.extend_from_slice(piece));
         spans.push((key, start..items.len() as u32));
         // Each list has its own limit, as neither gives its memory back.
         if items.len() > bytes_max / 4 * 3 || size_of_val(&spans[..]) > bytes_max / 3 {
@@ -295,7 +285,6 @@ async fn off_thread_if_large<T: Send + 'static>(
 
 /// Spans on their way out, in order.
 pub enum Sorted<'a> {
-    One(Option<(SortKey, &'a [u8])>),
     Batch { batch: &'a Batch, next: usize },
     Runs { runs: Vec<BufReader<File>>, heads: BinaryHeap<Reverse<Head>>, item: Vec<u8> },
 }
@@ -318,7 +307,6 @@ impl<'a> Sorted<'a> {
 
     pub fn next(&mut self) -> Result<Option<(SortKey, &[u8])>, SpillError> {
         match self {
-            Self::One(span) => Ok(span.take()),
             Self::Batch { batch, next } => {
                 let Some((key, at)) = batch.spans.get(*next) else { return Ok(None) };
                 if *next % FETCHED_SPANS == 0 {
@@ -350,19 +338,28 @@ impl<'a> Sorted<'a> {
     }
 
     fn into_run(mut self) -> Result<File, SpillError> {
-        let mut run = BufWriter::with_capacity(RUN_BUFFER_BYTES, tempfile::tempfile()?);
-        while let Some((SortKey { id, digits, record, value, stream, position }, item)) =
-            self.next()?
-        {
-            let small = u64::from(stream) << 32 | u64::from(digits) << 8 | record as u64;
-            let head = [id[0], id[1], small, value, position, item.len() as u64];
-            run.write_all(head.map(u64::to_le_bytes).as_flattened())?;
+        let mut run = new_run()?;
+        while let Some((key, item)) = self.next()? {
+            write_head(&mut run, key, item.len())?;
             run.write_all(item)?;
         }
-        let mut file = run.into_inner().map_err(io::IntoInnerError::into_error)?;
-        file.rewind()?;
-        Ok(file)
+        Ok(end_run(run)?)
     }
+}
+
+fn new_run() -> io::Result<BufWriter<File>> {
+    Ok(BufWriter::with_capacity(RUN_BUFFER_BYTES, tempfile::tempfile()?))
+}
+
+fn end_run(run: BufWriter<File>) -> io::Result<File> {
+    let mut file = run.into_inner().map_err(io::IntoInnerError::into_error)?;
+    file.rewind().map(|()| file)
+}
+
+fn write_head(run: &mut BufWriter<File>, key: SortKey, item_bytes: usize) -> io::Result<()> {
+    let SortKey { id, digits, record, value, stream, position } = key;
+    let small = u64::from(stream) << 32 | u64::from(digits) << 8 | record as u64;
+    run.write_all([id[0], id[1], small, value, position, item_bytes as u64].map(u64::to_le_bytes).as_flattened())
 }
 
 fn read_head(run: &mut BufReader<File>, number: usize) -> io::Result<Option<Reverse<Head>>> {
@@ -372,9 +369,7 @@ fn read_head(run: &mut BufReader<File>, number: usize) -> io::Result<Option<Reve
     let mut head = [[0; 8]; 6];
     run.read_exact(head.as_flattened_mut())?;
     let [high, low, small, value, position, length] = head.map(u64::from_le_bytes);
-    let records =
-        [Record::Evidence, Record::Carried, Record::Link, Record::UndecodableSpan, Record::Span];
-    let record = records[usize::from(small as u8)];
+    let record = [Record::Evidence, Record::Span][usize::from(small as u8)];
     let (digits, stream) = ((small >> 8) as u8, (small >> 32) as u32);
     let key = SortKey { id: [high, low], digits, record, value, stream, position };
     Ok(Some(Reverse((key, number, length as usize))))

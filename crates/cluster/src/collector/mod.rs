@@ -3,7 +3,6 @@
 //! It is only a cache. It keeps nothing on disk, and can answer for any block by reading it again.
 
 mod cache;
-mod merging;
 mod node;
 mod reply;
 

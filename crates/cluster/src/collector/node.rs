@@ -12,25 +12,22 @@ use std::time::Duration;
 use async_trait::async_trait;
 use etg_core::planner::{Capacity, IndexOutcome};
 use etg_core::{
-    Counts, DecodeError, Filter, Format, IndexedBlock, NodeIncarnation, Rules, Shard, StreamId,
-    WindowId,
+    Counts, DecodeError, Entry, Filter, IndexedBlock, NodeIncarnation, Rules, Shard, StreamId, WindowId,
 };
 use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError};
-use etg_store::Store;
+use etg_store::Manifest;
 use futures::FutureExt;
-use futures::future::join;
 use tokio::time::{Instant, sleep};
 
 use super::cache::Cache;
-use super::merging::{Merge, MergedList, SavedIndexes};
 use super::reply::Reply;
 use crate::limits::CollectorLimits;
 use crate::protocol::{
-    Answer, BlockListId, Call, CallError, Health, Index, ListSpans, ListedBlock, Node, Place, Pull,
-    Search, Slice,
+    Answer, Call, CallError, Entries, Health, Index, ListEntries, ListSpans, Node, Place, Pull, Slice,
 };
-use crate::segment::LIST_BLOCKS_MAX;
 
+/// A span that ended longer ago than this is taken to come from a replay or a wrong clock, and not to be late.
+const DAY_MILLIS: u64 = 24 * 3_600_000;
 /// A call that makes the collector read again is answered in part after this long. If the collector is
 /// only standing in, the caller can then spread the rest over others.
 const REREAD_TIME_MAX: Duration = Duration::from_millis(50);
@@ -43,16 +40,13 @@ const PLANS_UNTIL_LISTED: u64 = 2;
 /// A cache of some blocks of the streams. Losing it costs only the time to read them again.
 pub struct Collector {
     reader: BlockReader,
-    incarnation: u64,
     limits: CollectorLimits,
     cache: Mutex<Cache>,
-    /// Held while a block is read again. Several parts may want the same block, and then wait for
-    /// one reading instead of making one each.
-    rereading: tokio::sync::Mutex<()>,
-    /// Held while a merged index is made or loaded, as there is memory for only one of those at a
-    /// time. It keeps a merge that has had to stop, for the next call to go on with.
-    merging: tokio::sync::Mutex<Option<Merge>>,
-    saved: SavedIndexes,
+    /// When it started, on the wall clock in milliseconds and on the monotonic one.
+    started: (u64, Instant),
+    /// One of these is held while a block is read again. Several parts may want the same block, and then wait
+    /// for one reading instead of making one each.
+    rereading: Vec<tokio::sync::Mutex<()>>,
     /// All that it has indexed, and the memory that this took, for estimating its capacity.
     indexed: Mutex<(Counts, u64)>,
     /// It reads nothing more, and only answers from its cache.
@@ -62,35 +56,20 @@ pub struct Collector {
 }
 
 impl Collector {
-    /// A collector that has read nothing yet. `incarnation` should be greater than that of any earlier
-    /// run of this collector, as the time of its start is.
-    pub fn new(
-        source: Box<dyn Source>,
-        format: Format,
-        limits: CollectorLimits,
-        incarnation: u64,
-    ) -> Self {
-        let reader = BlockReader::new(source, format, limits.reading);
-        let (rereading, merging, indexed, is_leaving, blocks_served) = Default::default();
-        let cache = Mutex::new(Cache::new(limits.index_bytes));
-        let saved = SavedIndexes::new(None);
+    /// A collector for the store of `manifest` that has read nothing yet. `started_millis` is the present time
+    /// on the wall clock. It should be greater than that of any earlier run of this collector.
+    pub fn new(source: Box<dyn Source>, manifest: &Manifest, limits: CollectorLimits, started_millis: u64) -> Self {
+        let (indexed, is_leaving, blocks_served) = Default::default();
         Self {
-            reader,
-            incarnation,
+            reader: BlockReader::new(source, manifest.input, manifest.secret(), limits.reading),
             limits,
-            cache,
-            rereading,
-            merging,
-            saved,
+            cache: Mutex::new(Cache::new(limits.index_bytes)),
+            started: (started_millis, Instant::now()),
+            rereading: (0..limits.reading.readers).map(|_| Default::default()).collect(),
             indexed,
             is_leaving,
             blocks_served,
         }
-    }
-
-    /// Makes it save its merged indexes in `store`, and look there for those of other collectors.
-    pub fn saving_indexes_in(self, store: Store) -> Self {
-        Self { saved: SavedIndexes::new(Some(store)), ..self }
     }
 
     /// Leaves new blocks to others, and returns once its own are no longer asked about. No one then
@@ -115,8 +94,8 @@ impl Collector {
 
     /// A ping that is slow is made a second time, as a bucket is slow at one request in a hundred.
     async fn ping(&self, limit: Duration) -> Result<Answer, CallError> {
-        let ping = || join(self.reader.source().ping(), self.saved.ping());
-        let (source, ()) = tokio::select! {
+        let ping = || self.reader.source().ping();
+        let source = tokio::select! {
             biased;
             first = ping() => first,
             second = sleep(limit / 3).then(|()| ping()) => second,
@@ -173,8 +152,10 @@ impl Collector {
     fn keep(&self, block: NewBlock, listed_in: WindowId) -> IndexOutcome {
         let NewBlock { cached, stop, errors, malformed } = block;
         // Only the planner knows this collector's place in its list.
-        let indexed_by = NodeIncarnation { node: 0, incarnation: self.incarnation };
-        let indexed = IndexedBlock { block: cached.block, errors, malformed, indexed_by };
+        let indexed_by = NodeIncarnation { node: 0, incarnation: self.started.0 };
+        let indexed_at_millis = self.started.0 + self.started.1.elapsed().as_millis() as u64;
+        let ended_millis = Some(cached.index.latest_end(indexed_at_millis)).filter(|it| it + DAY_MILLIS > indexed_at_millis);
+        let indexed = IndexedBlock { block: cached.block, errors, malformed, indexed_by, indexed_at_millis, ended_millis: ended_millis.unwrap_or(0) };
         if cached.block.counts.positions > 0 {
             let (totals, index_bytes) = &mut *self.indexed.lock().unwrap();
             *totals += cached.block.counts;
@@ -219,15 +200,15 @@ impl Collector {
                 }
                 // Probes, and calls for blocks that are held, go first.
                 tokio::task::yield_now().await;
-                let _one_at_a_time = self.rereading.lock().await;
+                let _one_at_a_time = self.rereading[slice.block.digest as usize % self.rereading.len()].lock().await;
                 if let Some(cached) = held() {
                     return Ok(Some(cached));
                 }
                 self.cache.lock().unwrap().forget_before(WindowId(0));
-                let cached = self.reader.index_again(slice.block, !slice.is_lookback).await;
+                let cached = self.reader.index_again(slice.block).await;
                 let cached =
                     Arc::new(cached.map_err(|error| CallError::Source(slice.block.stream, error))?);
-                self.cache.lock().unwrap().insert(slice.listed_in, cached.clone());
+                self.cache.lock().unwrap().insert_again(slice.listed_in, cached.clone());
                 cached
             }
         };
@@ -235,72 +216,29 @@ impl Collector {
         Ok(Some(cached))
     }
 
-    async fn search(&self, search: Search) -> Result<Answer, CallError> {
-        let (wanted, started) = (Filter::list(&search.filter, u32::BITS)?, Instant::now());
-        let (mut found, mut searched) = (Vec::new(), 0);
-        for &id in &search.lists {
-            let held = self.cache.lock().unwrap().merged(id);
-            let merged = match held {
-                Some(merged) => Some(merged),
-                None if searched == 0 && !search.first_list.is_empty() => {
-                    self.merge(id, &search.first_list).await?
-                }
-                None => self.load(id).await,
+    async fn list_entries(&self, list: ListEntries) -> Result<Answer, CallError> {
+        let (started, mut answer) = (Instant::now(), Entries::default());
+        let mut room = list.bytes_max.min(self.limits.reply_bytes).div_ceil(Entry::BYTES).max(1);
+        for (number, (slice, old_millis)) in list.blocks.iter().enumerate() {
+            let cached = match self.block(slice, number == 0, started).await {
+                Ok(Some(cached)) => cached,
+                Err(error) if number == 0 => return Err(error),
+                Ok(None) | Err(_) => break,
             };
-            let Some(merged) = merged else { break };
-            found.extend(merged.find(&wanted, |block| self.cache.lock().unwrap().has(block)));
-            searched += 1;
-            if found.len() >= LIST_BLOCKS_MAX || started.elapsed() > REREAD_TIME_MAX {
+            let first = if number == 0 { list.first_entry } else { 0 };
+            let mut entries = cached.index.entries(&cached.block, first, (list.shard, list.shards), *old_millis);
+            let mut encoded = [Vec::new(), Vec::new()];
+            for (_, entry, is_old) in entries.by_ref().take(room) {
+                encoded[usize::from(is_old)].extend(entry.to_bytes());
+                room -= 1;
+            }
+            answer.blocks.push(encoded.map(Into::into));
+            answer.resume = entries.next().map(|(number, ..)| number);
+            if room == 0 {
                 break;
             }
         }
-        Ok(Answer::Found(found, searched))
-    }
-
-    /// The merged index of a list, if some collector has saved it.
-    async fn load(&self, id: BlockListId) -> Option<Arc<MergedList>> {
-        let _one_at_a_time = self.merging.lock().await;
-        if let Some(merged) = self.cache.lock().unwrap().merged(id) {
-            return Some(merged);
-        }
-        let merged = self.saved.load(id).await?;
-        self.cache.lock().unwrap().insert_merged(merged.clone());
-        Some(merged)
-    }
-
-    /// Works on the merged index of `blocks`, and returns it if it is then complete.
-    ///
-    /// A merge that has had to stop is finished first, even if it is of another list. Otherwise two
-    /// assemblers could make the collector drop each other's work for ever.
-    async fn merge(
-        &self,
-        id: BlockListId,
-        blocks: &[ListedBlock],
-    ) -> Result<Option<Arc<MergedList>>, CallError> {
-        let mut unfinished = self.merging.lock().await;
-        if let Some(merged) = self.cache.lock().unwrap().merged(id) {
-            return Ok(Some(merged));
-        }
-        let merge = match &mut *unfinished {
-            Some(merge) => merge,
-            None => unfinished.insert(Merge::new(id, blocks)?),
-        };
-        let (started, mut is_first) = (Instant::now(), true);
-        while let Some(ListedBlock { block, listed_in, .. }) = merge.next_block() {
-            let slice = Slice { block, lines: 0..0, listed_in, is_lookback: true };
-            match self.block(&slice, std::mem::take(&mut is_first), started).await {
-                Ok(Some(cached)) => merge.add(&cached),
-                Ok(None) => return Ok(None),
-                Err(error) => {
-                    *unfinished = None;
-                    return Err(error);
-                }
-            }
-        }
-        let (merged, content) = unfinished.take().expect("it was just completed").finish();
-        self.cache.lock().unwrap().insert_merged(merged.clone());
-        self.saved.save(merged.id, &content).await;
-        Ok(Some(merged).filter(|merged| merged.id == id))
+        Ok(Answer::Entries(answer))
     }
 
     async fn list_spans(&self, list: ListSpans) -> Result<Answer, CallError> {
@@ -360,12 +298,12 @@ impl Node for Collector {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
         match call {
             Call::Probe { .. } => {
-                Ok(Answer::Health(Health { incarnation: self.incarnation, ..Health::default() }))
+                Ok(Answer::Health(Health { incarnation: self.started.0, ..Health::default() }))
             }
             Call::Ping(limit) => self.ping(limit).await,
             Call::Ends(streams) => self.ends(&streams).await,
             Call::Index(index) => self.index(index).await,
-            Call::Search(search) => self.search(search).await,
+            Call::ListEntries(list) => self.list_entries(list).await,
             Call::ListSpans(list) => self.list_spans(list).await,
             Call::Pull(pull) => self.pull(pull).await,
             Call::Assemble { .. } | Call::Report { .. } => {

@@ -1,14 +1,14 @@
 //! Fills the reply to a pull with as many spans as it has room for.
 //!
-//! One record may hold more wanted spans than fit a reply, and one span may be larger than a reply.
-//! So the wanted items of each line or record count as one run of bytes, and a pull can resume at any
-//! byte of such a run. An item is split only if it is the first in its reply and still does not fit.
+//! A reply is made of pieces: lines, or the [`Frame`]s of OTLP records. One record may hold more than fits a
+//! reply, and so may one piece. So the pieces of each line or record count as one run of bytes, and a pull can
+//! resume at any byte of such a run. A piece is split only if it is the first in its reply and still does not fit.
 
-use std::cell::OnceCell;
+use std::ops::Range;
 
-use etg_core::Filter;
 use etg_core::line::LINE_BYTES_MAX;
-use etg_source::{BlockReader, CachedBlock, SourceError};
+use etg_core::{EntryKind, Filter, Format, Frame};
+use etg_source::{BlockReader, CachedBlock, Change, SourceError};
 
 use crate::protocol::{Place, Pull, Spans};
 
@@ -16,18 +16,22 @@ use crate::protocol::{Place, Pull, Spans};
 pub struct Reply<'a> {
     pull: &'a Pull,
     filter: Filter,
-    /// It takes no further item that would bring it over this size.
+    /// It takes no further piece that would bring it over this size.
     bytes_max: usize,
-    items: Vec<u8>,
+    pieces: Vec<u8>,
+    /// The size of `pieces`, once all that was admitted is in it.
+    bytes: usize,
     places: Vec<Place>,
+    /// The line or record of the last piece that was looked at, and the length of its run so far.
+    run: (Option<Place>, u64),
     pub resume: Option<(Place, u64)>,
 }
 
 impl<'a> Reply<'a> {
     /// An empty reply to `pull`, from a collector that would rather not send over `bytes_max`.
     pub fn new(pull: &'a Pull, filter: Filter, bytes_max: usize) -> Self {
-        let bytes_max = bytes_max.min(pull.bytes_max);
-        Self { pull, filter, bytes_max, items: Vec::new(), places: Vec::new(), resume: None }
+        let (pieces, bytes, places, run, resume) = Default::default();
+        Self { pull, filter, bytes_max: bytes_max.min(pull.bytes_max), pieces, bytes, places, run, resume }
     }
 
     /// Adds the wanted spans of slice number `slice`, or sets [`Self::resume`] where it runs out of
@@ -38,48 +42,119 @@ impl<'a> Reply<'a> {
         cached: &CachedBlock,
         reader: &BlockReader,
     ) -> Result<bool, SourceError> {
-        let (lines, index, layout) =
-            (&self.pull.slices[slice].lines, &cached.index, OnceCell::new());
-        let (mut items, mut places, mut resume) = (Vec::new(), Vec::new(), None);
-        let (mut bytes, mut run) = (self.items.len(), (lines.start, 0));
-        for (line, span) in index.find(lines, &self.filter) {
-            // The layout may have to be decompressed, so it is not touched unless a span is wanted.
-            let item = index.item(layout.get_or_init(|| index.layout()), span);
-            let (place, item_bytes) = (Place { slice: slice as u32, line }, item.framed_bytes());
-            let before = if run.0 == line { run.1 } else { 0 };
-            run = (line, before + item_bytes as u64);
-            let received = if (slice, line) == (0, lines.start) { self.pull.skip_bytes } else { 0 };
-            if received >= run.1 {
-                continue;
-            }
-            if bytes > 0 && bytes + item_bytes > self.bytes_max {
-                resume = Some((place, before));
+        let (bytes, places) = (self.bytes, self.places.len());
+        let found = cached.index.find(&self.pull.slices[slice].lines, &self.filter);
+        // More than this cannot fit, however short the lines. A record's entries are needed all together.
+        let found = Vec::from_iter(found.take(if reader.format() == Format::Lines { self.bytes_max + 1 } else { usize::MAX }));
+        let added = match reader.format() {
+            Format::Lines => self.add_lines(slice as u32, &found, cached, reader).await,
+            _ => self.add_records(slice as u32, &found, cached, reader).await,
+        };
+        added.inspect_err(|_| {
+            self.pieces.truncate(bytes);
+            self.places.truncate(places);
+            (self.bytes, self.resume) = (bytes, None);
+        })
+    }
+
+    /// Which bytes of the next piece, which has so many and lies at `place`, go into the reply. If the reply
+    /// ends before the piece does, this sets [`Self::resume`].
+    #[inline]
+    fn admit(&mut self, place: Place, bytes: usize) -> Range<usize> {
+        let before = if self.run.0 == Some(place) { self.run.1 } else { 0 };
+        self.run = (Some(place), before + bytes as u64);
+        let is_first = place == Place { slice: 0, line: self.pull.slices[0].lines.start };
+        let received = if is_first { self.pull.skip_bytes.saturating_sub(before) } else { 0 };
+        if received >= bytes as u64 {
+            return 0..0;
+        } else if self.bytes > 0 && self.bytes + bytes > self.bytes_max {
+            self.resume = Some((place, before));
+            return 0..0;
+        }
+        let fragment_bytes_max = self.bytes_max.max(LINE_BYTES_MAX).min(self.pull.bytes_max.max(1));
+        let admitted = received as usize..bytes.min(received as usize + fragment_bytes_max);
+        self.bytes += admitted.len();
+        self.places.extend((admitted.end == bytes).then_some(place));
+        if admitted.len() < bytes {
+            self.resume = Some((place, before + admitted.end as u64));
+        }
+        admitted
+    }
+
+    async fn add_lines(
+        &mut self,
+        slice: u32,
+        found: &[(u32, usize)],
+        cached: &CachedBlock,
+        reader: &BlockReader,
+    ) -> Result<bool, SourceError> {
+        let (index, mut lines, mut fragment) = (&cached.index, Vec::new(), None);
+        for &(line, _) in found {
+            let bytes = index.bytes_of(line).len() + usize::from(index.lacks_newline(line));
+            let admitted = self.admit(Place { slice, line }, bytes);
+            lines.extend((!admitted.is_empty()).then_some(line));
+            fragment = Some(admitted).filter(|it| (1..bytes).contains(&it.len()));
+            if self.resume.is_some() {
                 break;
             }
-            let fragment_bytes_max =
-                self.bytes_max.max(LINE_BYTES_MAX).min(self.pull.bytes_max.max(1));
-            if received > before || item_bytes > fragment_bytes_max {
-                let (mut whole, start) = (Vec::new(), received.saturating_sub(before) as usize);
-                let end = item_bytes.min(start + fragment_bytes_max);
-                reader.copy_items(cached, &[item], &mut whole).await?;
-                self.items = whole[start..end].to_vec();
-                self.places.extend((end == item_bytes).then_some(place));
-                self.resume = Some((place, before + end as u64));
-                return Ok(true);
-            }
-            bytes += item_bytes;
-            items.push(item);
-            places.push(place);
         }
-        let bytes_before = self.items.len();
-        let has_fetched = reader.copy_items(cached, &items, &mut self.items).await;
-        let has_fetched = has_fetched.inspect_err(|_| self.items.truncate(bytes_before))?;
-        self.places.extend(places);
-        self.resume = resume;
+        let has_fetched = reader.copy_lines(cached, &lines, &mut self.pieces).await?;
+        if let Some(fragment) = fragment {
+            self.pieces = self.pieces[fragment].to_vec();
+        }
         Ok(has_fetched)
     }
 
+    async fn add_records(
+        &mut self,
+        slice: u32,
+        found: &[(u32, usize)],
+        cached: &CachedBlock,
+        reader: &BlockReader,
+    ) -> Result<bool, SourceError> {
+        let entry = |number: usize| cached.index.entry(&cached.block, number);
+        let has_span = |found: &&[(u32, usize)]| found.iter().any(|it| entry(it.1).hash.kind() == EntryKind::Span);
+        let by_record = || found.chunk_by(|a, b| a.0 == b.0);
+        let to_open = Vec::from_iter(by_record().filter(has_span).map(|found| found[0].0));
+        let (mut to_open, mut opened, mut has_fetched) = (&to_open[..], Vec::new().into_iter(), false);
+        for found in by_record() {
+            let place = Place { slice, line: found[0].0 };
+            if !has_span(&found) {
+                found.iter().all(|it| self.add_frame(place, Frame::Entry(entry(it.1), &[])));
+            } else {
+                if opened.len() == 0 {
+                    let (records, is_fetched) = reader.open_records(cached, to_open).await?;
+                    (to_open, has_fetched) = (&to_open[records.len()..], has_fetched | is_fetched);
+                    opened = records.into_iter();
+                }
+                let record = opened.next().expect("at least one was opened");
+                let first = cached.index.entries_in(&(place.line..place.line + 1)).start;
+                for frame in record.frames(found.iter().map(|&(_, number)| (number - first, entry(number)))) {
+                    if !self.add_frame(place, frame.ok_or(Change::Replaced)?.frame()) {
+                        break;
+                    }
+                }
+            }
+            if self.resume.is_some() {
+                break;
+            }
+        }
+        Ok(has_fetched)
+    }
+
+    /// Returns whether the reply can take more.
+    #[inline]
+    fn add_frame(&mut self, place: Place, frame: Frame) -> bool {
+        let (admitted, mut at) = (self.admit(place, frame.encoded_bytes()), 0);
+        frame.encode(|bytes| {
+            let within = |offset: usize| offset.saturating_sub(at).min(bytes.len());
+            self.pieces.extend_from_slice(&bytes[within(admitted.start)..within(admitted.end)]);
+            at += bytes.len();
+        });
+        self.resume.is_none()
+    }
+
     pub fn finish(self) -> Spans {
-        Spans { items: self.items.into(), places: self.places, resume: self.resume }
+        Spans { pieces: self.pieces.into(), places: self.places, resume: self.resume }
     }
 }

@@ -44,6 +44,7 @@ impl Driver<'_> {
 
         let mut tasks = FuturesUnordered::new();
         tasks.push(self.watch_settings().boxed());
+        tasks.push(self.watch_expiry().boxed());
         loop {
             let now = Instant::now().into_std();
             while let Some(action) = self.with_planner(|planner| planner.poll_action(now)) {
@@ -110,8 +111,8 @@ impl Driver<'_> {
         }
         let Some((latest, _)) = latest else { return Ok(planner) };
         let mut blocks = plans.blocks(&latest);
-        while let Some((window, entries)) = blocks.next().await? {
-            planner.replay(window, &entries);
+        while let Some(listing) = blocks.next().await? {
+            planner.replay(listing.plan.window, &listing.blocks);
             on_progress();
         }
         let unfinished = (latest.finished_below.0..latest.window.0).map(WindowId);
@@ -128,11 +129,11 @@ impl Driver<'_> {
         Ok(planner)
     }
 
-    /// The plan of the newest window that `latest` knows to be finished, if that may have handed traces on.
+    /// The plan of the newest window that `latest` knows to be finished, if the store has a table of traces.
     /// Without that plan the window could not be repaired anyway, so its loss stops nothing.
     async fn last_finished(&self, latest: &Plan) -> Result<Option<Arc<Plan>>, StoreError> {
-        let holds_traces = latest.settings.reach_and_hold().is_some();
-        let Some(window) = latest.finished_below.0.checked_sub(1).filter(|_| holds_traces) else {
+        let has_table = latest.table.is_some();
+        let Some(window) = latest.finished_below.0.checked_sub(1).filter(|_| has_table) else {
             return Ok(None);
         };
         match self.assembler.store.plan(WindowId(window)).await {

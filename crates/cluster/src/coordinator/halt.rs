@@ -49,6 +49,7 @@ impl From<CallError> for StepError {
     fn from(error: CallError) -> Self {
         match error {
             CallError::StreamChanged(how) => Self::Fatal(Halt::StreamChanged(how)),
+            CallError::Damaged(reason) => Self::Retryable(Failure { cause: Cause::Store, reason }),
             CallError::Blocked(failure) => Self::Retryable(failure),
             _ => Self::Retryable(Failure { cause: Cause::Assemblers, reason: error.to_string() }),
         }

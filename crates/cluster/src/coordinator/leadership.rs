@@ -25,7 +25,7 @@ use tracing::{info, warn};
 
 use super::driver::{Driver, Outcome};
 use super::halt::{Halt, retry};
-use super::retention::{Retainer, Retention, delete_merged_indexes};
+use super::retention::{Retainer, Retention};
 use super::wait_log::WaitLog;
 use crate::assembler::Assembler;
 use crate::dispatch::Peers;
@@ -238,7 +238,6 @@ impl Coordinator {
             () = self.await_rival() => Ok(Outcome::Overtaken),
             () = self.await_newer_plan() => Ok(Outcome::Overtaken),
             never = self.retainer.run(&self.assembler.store) => match never {},
-            never = delete_merged_indexes(&self.assembler) => match never {},
             never = WaitLog::default().run(&self.assembler) => match never {},
         };
         // A leader that has fallen behind another may find its windows deleted, or the records that they

@@ -8,17 +8,20 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use etg_core::planner::Event;
 use etg_core::{Plan, WindowId};
 use etg_store::{Disk, LowWatermark, Store, StoreError, StoredPlan};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use crate::assembler::Assembler;
+use super::driver::{Driver, Performed};
 use crate::throttle::Throttle;
 
-/// How often the merged indexes that are no longer needed are deleted.
-const MERGED_INDEXES_INTERVAL: Duration = Duration::from_secs(30);
+/// How often the leader looks which records of the table of traces have expired, unless retention looks more often.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+/// A trace is remembered for this long, if it is kept for so long.
+const REMEMBERED_MILLIS: u64 = 24 * 3_600_000;
 /// The low watermark moves in steps of this share of a limit, as every low watermark is kept for good.
 const STEP_DIVISOR: u32 = 32;
 
@@ -159,23 +162,29 @@ impl Retainer {
     }
 }
 
-/// Deletes the merged indexes that the lookback has passed, for ever. They are larger than the output
-/// and of no further use, so this does not depend on any [`Retention`].
-pub async fn delete_merged_indexes(assembler: &Assembler) -> Infallible {
-    let mut deleted_before = WindowId(0);
-    loop {
-        sleep(MERGED_INDEXES_INTERVAL).await;
-        let first_plan_needed = assembler.leadership.lock().unwrap().as_ref().and_then(|planner| {
-            let plan = planner.as_ref()?.oldest_plan()?;
-            // Indexes may be left from a lookback that was turned off.
-            let may_have_any = plan.settings.bounds.lookback.is_some() || !plan.revision.is_first();
-            may_have_any.then_some(plan.first_plan_needed)
-        });
-        if let Some(first) = first_plan_needed.filter(|&first| first > deleted_before) {
-            match assembler.store.delete_merged_indexes_before(first).await {
-                Ok(()) => deleted_before = first,
-                Err(error) => warn!("cannot delete old merged indexes from the store: {error}"),
+impl Driver<'_> {
+    /// Tells the planner which records need no longer count. Never returns.
+    pub async fn watch_expiry(&self) -> Performed {
+        if self.assembler.manifest.settings.bounds.reach.millis.is_none() {
+            return std::future::pending().await;
+        }
+        let Retainer { retention, .. } = self.retainer;
+        loop {
+            sleep(if self.retainer.is_off() { EXPIRY_INTERVAL } else { retention.interval.min(EXPIRY_INTERVAL) }).await;
+            // Nothing is lost if records count for longer, and an outage is reported by the tasks that it delays.
+            if let Ok(window) = self.oldest_remembered().await {
+                self.handle(Event::Expired(window));
             }
+        }
+    }
+
+    async fn oldest_remembered(&self) -> Result<WindowId, StoreError> {
+        let store = &self.assembler.store;
+        let low_watermark = store.low_watermark().await?.window;
+        let newest = self.with_planner(|it| it.oldest_plan().map(|plan| (plan.window, plan.time)));
+        match newest.filter(|&(window, time)| window > low_watermark && time.0 > REMEMBERED_MILLIS) {
+            Some((window, time)) => last(store, low_watermark, window, |it| time.since(it.time) > REMEMBERED_MILLIS).await,
+            None => Ok(low_watermark),
         }
     }
 }

@@ -115,10 +115,11 @@ impl Driver<'_> {
 
     async fn have_assembled(&self, plan: &Plan, shard: Shard) -> Result<PartSummary, StepError> {
         let (window, count) = (plan.window, self.assemblers.count());
-        let turn = window.0.wrapping_mul(plan.shards.into()).wrapping_add(shard.index().into());
-        let first = (turn % count as u64) as usize;
+        // A shard of a table stays with one assembler. Other parts are given to each in turn.
+        let turn = if plan.table.is_some() { 0 } else { window.0.wrapping_mul(plan.shards.into()) };
+        let first = (turn.wrapping_add(shard.index().into()) % count as u64) as usize;
         // Among many assemblers the leader is asked last, as a part would slow its planning.
-        let is_spared = |&node: &usize| node == self.id && count >= 8;
+        let is_spared = |&node: &usize| node == self.id && count >= 8 && plan.table.is_none();
         let order = (first..count).chain(0..first);
         let order = order.clone().filter(|node| !is_spared(node)).chain(order.filter(is_spared));
         let on_status = |status: CallStatus| {
@@ -139,9 +140,8 @@ impl Driver<'_> {
         let Assembler { store, manifest, watchdog, .. } = self.assembler;
         // Best effort, and before the end is recorded, at which the nodes stop.
         _ = watchdog.during(self.retainer.enforce(store)).await;
-        let was_reconfigured = self.with_planner(|planner| planner.revision() > 0);
-        if manifest.settings.bounds.lookback.is_some() || was_reconfigured {
-            _ = watchdog.during(store.delete_merged_indexes_before(last.next())).await;
+        if manifest.settings.bounds.reach.millis.is_some() {
+            _ = watchdog.during(store.delete_tables_before(last.next())).await;
         }
         self.with_store(Task::CreatePlan, || store.end(last, &part_summaries)).await?;
         Ok(Some(Outcome::AllDone))

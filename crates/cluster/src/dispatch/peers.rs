@@ -459,7 +459,7 @@ fn most_telling(errors: Vec<CallError>) -> CallError {
         _ if error.is_change() => 4,
         // The caller can act on this one, whatever has kept the other nodes from answering.
         CallError::Source(_, SourceError::BeyondEnd) => 3,
-        CallError::Source(..) | CallError::Blocked(_) => 2,
+        CallError::Source(..) | CallError::Blocked(_) | CallError::Damaged(_) => 2,
         CallError::Declined(_) | CallError::TimedOut => 1,
         _ => 0,
     };

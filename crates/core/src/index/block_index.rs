@@ -1,49 +1,73 @@
 //! The index of one block, and the questions that it answers.
 
-use std::borrow::Cow;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use super::layout::{CompressedLayout, Layout};
+use super::entry::{Entry, EntryHash};
+use super::record_index::RecordIndex;
 use crate::{
-    Counts, ErrorSpan, ErrorSpans, Filter, Fingerprint, Format, Framing, Malformed, MalformedLine,
-    TraceId,
+    Block, Counts, ErrorSpan, ErrorSpans, Filter, Fingerprint, Format, Framing, Malformed,
+    MalformedLine, Secret, TraceId, TraceKey,
 };
 
 /// Malformed lines beyond this many in a block are counted, but not kept for a report.
 const MALFORMED_KEPT_MAX: usize = 32;
-/// A larger layout stays as it is, because decompressing it would take too much memory.
-const COMPRESSED_LAYOUT_BYTES_MAX: usize = 4 << 20;
 
 /// The index of one block, built by feeding it the block's bytes in pieces of any size.
 ///
-/// Lines and records are numbered from the block's start, and so are bytes.
-#[derive(Debug, Default, PartialEq, Eq)]
+/// Lines, records and entries are numbered from the block's start, and so are bytes.
+#[derive(Debug, PartialEq, Eq)]
 pub struct BlockIndex {
     pub(super) format: Format,
+    pub(super) secret: Secret,
     /// How the next byte that is fed is to be read.
     pub(super) framing: Framing,
     pub(super) counts: Counts,
     pub(super) digest: u64,
     /// The block ends the stream with a line that has no newline.
     pub(super) lacks_last_newline: bool,
-    /// One for each line, or for each span of the records and each other trace that it links to.
+    /// The high half of each entry's key.
     pub(super) fingerprints: Vec<Fingerprint>,
-    /// For each span that links to other traces, its fingerprints: its own, and then theirs.
-    pub(super) linking_spans: Vec<Range<u32>>,
-    /// For each line, the byte after its newline. For each record, the number of fingerprints up to its end.
+    /// The low halves. Without a secret they are of no use, and are left out.
+    low_halves: Vec<u32>,
+    /// Each entry's hash. That of a line follows from its place, and is left out.
+    pub(super) hashes: Vec<EntryHash>,
+    /// For each line or record, the byte after it.
     pub(super) line_ends: Vec<u32>,
-    /// Where the spans of records lie. Empty for lines, and while it is compressed.
-    pub(super) layout: Layout,
-    compressed_layout: Option<Box<CompressedLayout>>,
+    /// One for each record. Empty for lines.
+    pub(super) records: Vec<RecordSummary>,
     /// The packed [`ErrorSpans`], until they are taken.
-    pub(super) errors: Vec<u8>,
-    pub(super) malformed: Vec<MalformedLine>,
+    errors: Vec<u8>,
+    malformed: Vec<MalformedLine>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct RecordSummary {
+    /// The number of entries up to the record's end.
+    pub entries_end: u32,
+    /// As in [`RecordIndex`].
+    pub ended: Option<RangeInclusive<u64>>,
 }
 
 impl BlockIndex {
     /// The index of an empty block whose first byte is to be read according to `framing`.
-    pub fn new(format: Format, framing: Framing) -> Self {
-        Self { format, framing, ..Self::default() }
+    pub fn new(format: Format, secret: Secret, framing: Framing) -> Self {
+        let (counts, digest, lacks_last_newline, errors, malformed) = Default::default();
+        let (fingerprints, low_halves, hashes, line_ends, records) = Default::default();
+        Self {
+            format,
+            secret,
+            framing,
+            counts,
+            digest,
+            lacks_last_newline,
+            fingerprints,
+            low_halves,
+            hashes,
+            line_ends,
+            records,
+            errors,
+            malformed,
+        }
     }
 
     /// What was indexed so far.
@@ -56,18 +80,9 @@ impl BlockIndex {
         }
     }
 
-    /// The [`Block::digest`](crate::Block::digest) of what was indexed so far.
+    /// The [`Block::digest`] of what was indexed so far.
     pub fn digest(&self) -> u64 {
         self.digest
-    }
-
-    /// A hash of the fingerprints in `lines`. Unlike [`Self::digest`], it can be had for any range
-    /// afterwards, so it serves as the digest of a block that is a piece of this one.
-    pub fn piece_digest(&self, lines: &Range<u32>) -> u64 {
-        let mix = |digest: u64, it: Fingerprint| {
-            (digest ^ u64::from(it.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
-        };
-        self.fingerprints(lines).fold(0, mix)
     }
 
     /// How the bytes after the indexed ones are to be read.
@@ -78,9 +93,10 @@ impl BlockIndex {
     /// The memory that the index needs, error spans aside. It depends only on the block's bytes.
     pub fn bytes(&self) -> usize {
         size_of_val(&self.fingerprints[..])
-            + size_of_val(&self.linking_spans[..])
+            + size_of_val(&self.low_halves[..])
+            + size_of_val(&self.hashes[..])
             + size_of_val(&self.line_ends[..])
-            + self.layout.bytes()
+            + size_of_val(&self.records[..])
     }
 
     /// The size of the list that [`Self::finish`] will return.
@@ -88,88 +104,124 @@ impl BlockIndex {
         self.errors.len()
     }
 
-    /// The memory that a finished index holds. [`Self::finish`] has left it no spare capacity.
-    pub fn heap_bytes(&self) -> usize {
-        self.bytes() + self.compressed_layout.as_ref().map_or(0, |layout| layout.heap_bytes())
-    }
-
-    /// Ends indexing. Returns the block's error spans and its first few malformed lines, which the
-    /// index itself has no further use for.
+    /// Ends indexing, and gives back all spare memory. Returns the block's error spans and its first few
+    /// malformed lines, which the index itself has no further use for.
     pub fn finish(&mut self) -> (ErrorSpans, Vec<MalformedLine>) {
         self.fingerprints.shrink_to_fit();
-        self.linking_spans.shrink_to_fit();
+        self.low_halves.shrink_to_fit();
+        self.hashes.shrink_to_fit();
         self.line_ends.shrink_to_fit();
-        self.layout.shrink_to_fit();
+        self.records.shrink_to_fit();
         let errors = ErrorSpans::from_packed(std::mem::take(&mut self.errors));
         (errors, std::mem::take(&mut self.malformed))
     }
 
-    /// Whether [`Self::compress`] would save memory.
-    pub fn can_compress(&self) -> bool {
-        (1..=COMPRESSED_LAYOUT_BYTES_MAX).contains(&self.layout.bytes())
+    /// The latest end of any of its spans that is no later than `millis`, or else 0. A span from a host
+    /// whose clock is ahead says nothing about the others, and so counts only up to `millis`.
+    pub fn latest_end(&self, millis: u64) -> u64 {
+        let ends = self.records.iter().filter_map(|it| it.ended.as_ref());
+        ends.filter(|it| *it.start() <= millis).map(|it| millis.min(*it.end())).max().unwrap_or(0)
     }
 
-    /// Makes a finished index smaller, and from now on slower to give spans.
-    pub fn compress(&mut self) {
-        if self.can_compress() {
-            self.compressed_layout = Some(Box::new(std::mem::take(&mut self.layout).compress()));
-        }
-    }
-
-    /// For [`Self::item`].
-    pub fn layout(&self) -> Cow<'_, Layout> {
-        match &self.compressed_layout {
-            Some(compressed) => Cow::Owned(compressed.decompress()),
-            None => Cow::Borrowed(&self.layout),
-        }
-    }
-
-    /// The fingerprints of the spans in `lines`, and of the traces that they link to.
+    /// The fingerprints of the entries in `lines`.
     pub fn fingerprints(&self, lines: &Range<u32>) -> impl Iterator<Item = Fingerprint> {
-        let all = self.fingerprints[self.spans_in(lines)].iter().copied();
+        let all = self.fingerprints[self.entries_in(lines)].iter().copied();
         all.filter(|&fingerprint| fingerprint != Fingerprint::NONE)
     }
 
-    /// The spans in `lines` whose trace passes `filter`, or that link to a trace that does. Each
-    /// comes once and in order, as its line or record and its number for [`Self::item`].
+    /// The entries from number `first` on that belong to shard number `shard` of `shards`. Each comes with
+    /// its number, and with whether its record has a span that ended before `old_millis`.
+    pub fn entries<'a>(
+        &'a self,
+        block: &'a Block,
+        first: usize,
+        (shard, shards): (u32, u32),
+        old_millis: u64,
+    ) -> impl Iterator<Item = (usize, Entry, bool)> {
+        let halves = self.low_halves.iter().enumerate().skip(first);
+        let numbers = halves.filter(move |&(_, &low)| TraceKey(low.into()).shard(shards) == shard);
+        let mut records = &self.records[..];
+        let entries = numbers.map(move |(number, _)| {
+            while records.first().is_some_and(|it| it.entries_end as usize <= number) {
+                records = &records[1..];
+            }
+            let ended = records.first().and_then(|it| it.ended.as_ref());
+            (number, self.entry(block, number), ended.is_some_and(|it| *it.start() < old_millis))
+        });
+        entries.filter(|(_, entry, _)| entry.key != TraceKey::NONE)
+    }
+
+    /// Entry number `number`. Without a secret, only the fingerprint of its key is known.
+    #[inline]
+    pub fn entry(&self, block: &Block, number: usize) -> Entry {
+        let low = self.low_halves.get(number).copied().unwrap_or(0);
+        let key = TraceKey(u64::from(self.fingerprints[number].0) << 32 | u64::from(low));
+        let hash = self.hashes.get(number).copied();
+        Entry { key, hash: hash.unwrap_or_else(|| EntryHash::of_line(block, number as u32)) }
+    }
+
+    /// The entries in `lines` whose trace passes `filter`, in order. Each comes as its line or record, and
+    /// its number in the block.
     pub fn find<'a>(
         &'a self,
         lines: &Range<u32>,
         filter: &'a Filter,
-    ) -> impl Iterator<Item = (u32, u32)> + use<'a> {
-        let spans = self.spans_in(lines);
-        let found = filter.find(&self.fingerprints[spans.clone()]).map(move |at| spans.start + at);
-        let found = found.filter(|&entry| self.fingerprints[entry] != Fingerprint::NONE);
-        let mut previous = None;
-        let found = found.map(|entry| self.span_of(entry));
-        found.filter(move |&span| previous.replace(span) != Some(span)).map(|span| {
+    ) -> impl Iterator<Item = (u32, usize)> + use<'a> {
+        let entries = self.entries_in(lines);
+        let found = filter.find(&self.fingerprints[entries.clone()]).map(move |at| entries.start + at);
+        found.filter(|&entry| self.fingerprints[entry] != Fingerprint::NONE).map(|entry| {
             let line = match self.format {
-                Format::Lines => span,
-                _ => self.line_ends.partition_point(|&end| end as usize <= span),
+                Format::Lines => entry,
+                _ => self.records.partition_point(|it| it.entries_end as usize <= entry),
             };
-            (line as u32, span as u32)
+            (line as u32, entry)
         })
     }
 
-    /// The span that a fingerprint belongs to, as its own or as that of one of its links.
-    fn span_of(&self, entry: usize) -> usize {
-        let next = self.linking_spans.partition_point(|entries| entries.end as usize <= entry);
-        self.linking_spans.get(next).map_or(entry, |entries| entry.min(entries.start as usize))
+    /// Where a line or record lies in the block, with its framing.
+    #[inline]
+    pub fn bytes_of(&self, line: u32) -> Range<u32> {
+        let start = line.checked_sub(1).map_or(0, |previous| self.line_ends[previous as usize]);
+        start..self.line_ends[line as usize]
     }
 
-    /// The entry of `line_ends` before that of `line`.
-    pub(super) fn line_start(&self, line: usize) -> u32 {
-        line.checked_sub(1).map_or(0, |previous| self.line_ends[previous])
+    /// Whether `line` is the last of a stream, and has no newline there.
+    #[inline]
+    pub fn lacks_newline(&self, line: u32) -> bool {
+        self.lacks_last_newline && line as usize + 1 == self.line_ends.len()
     }
 
-    /// Which of the fingerprints belong to `lines`.
-    fn spans_in(&self, lines: &Range<u32>) -> Range<usize> {
+    /// Whether `text`, which was read again, can still be line number `line`.
+    pub fn recognises(&self, line: u32, text: &[u8]) -> bool {
+        let id = &text[..memchr::memchr(b'|', text).unwrap_or(0)];
+        TraceKey::of(id, self.secret).fingerprint() == self.fingerprints[line as usize]
+    }
+
+    /// Which of the entries belong to `lines`.
+    pub fn entries_in(&self, lines: &Range<u32>) -> Range<usize> {
         let end = self.line_ends.len().min(lines.end as usize);
         let start = end.min(lines.start as usize);
+        let before = |line: usize| line.checked_sub(1).map_or(0, |it| self.records[it].entries_end);
         match self.format {
             Format::Lines => start..end,
-            _ => self.line_start(start) as usize..self.line_start(end) as usize,
+            _ => before(start) as usize..before(end) as usize,
         }
+    }
+
+    #[inline(always)]
+    pub(super) fn push_key(&mut self, key: TraceKey) {
+        self.fingerprints.push(key.fingerprint());
+        if self.secret != Secret::NONE {
+            self.low_halves.push(key.0 as u32);
+        }
+    }
+
+    pub(super) fn reserve_exact(&mut self, record: &RecordIndex) {
+        let entries = record.entries.len();
+        self.fingerprints.reserve_exact(entries);
+        self.low_halves.reserve_exact(if self.secret == Secret::NONE { 0 } else { entries });
+        self.hashes.reserve_exact(entries);
+        self.errors.reserve_exact(record.errors.len() * ErrorSpan::BYTES_MAX);
     }
 
     /// Records an error span in the line or record that is being indexed.

@@ -4,7 +4,7 @@ use fearless_simd::{Level, Simd, dispatch};
 
 use super::block_index::BlockIndex;
 use crate::line::{LINE_BYTES_MAX, Span};
-use crate::{Fingerprint, Framing, Malformed, Rules, TraceId, skim};
+use crate::{Framing, Malformed, Rules, TraceId, TraceKey, skim};
 
 impl BlockIndex {
     /// As [`Self::feed`].
@@ -33,7 +33,7 @@ impl BlockIndex {
                 is_plain = false;
             }
             match skim::plain_trace_id(simd, &bytes[start..], end - start) {
-                Some(id) if is_plain => self.push(Fingerprint::of(id), end + 1 - start),
+                Some(id) if is_plain => self.push(TraceKey::of(id, self.secret), end + 1 - start),
                 _ => self.push_line(&bytes[start..end], end + 1 - start, rules),
             }
             start = end + 1;
@@ -47,30 +47,30 @@ impl BlockIndex {
             _ if line.is_empty() => Err(None),
             _ => Span::parse(line).map_err(Some),
         };
-        let fingerprint = match span {
+        let key = match span {
             Ok(span) => {
                 if rules.is_error(span.tags) {
                     self.record_error(
                         TraceId::parse(span.trace_id).expect("the line was validated"),
                     );
                 }
-                Fingerprint::of(span.trace_id)
+                TraceKey::of(span.trace_id, self.secret)
             }
             Err(defect) => {
                 defect.inspect(|&defect| self.record_malformed(defect));
-                Fingerprint::NONE
+                TraceKey::NONE
             }
         };
-        self.push(fingerprint, stream_bytes);
+        self.push(key, stream_bytes);
     }
 
     #[inline(always)]
-    fn push(&mut self, fingerprint: Fingerprint, stream_bytes: usize) {
+    fn push(&mut self, key: TraceKey, stream_bytes: usize) {
         self.counts.positions += 1;
         self.counts.bytes += stream_bytes as u64;
-        self.digest = (self.digest.rotate_left(7) ^ u64::from(fingerprint.0))
+        self.digest = (self.digest.rotate_left(7) ^ key.0 >> 32)
             .wrapping_add(self.counts.bytes << 32);
-        self.fingerprints.push(fingerprint);
+        self.push_key(key);
         self.line_ends.push(self.counts.bytes as u32);
     }
 }

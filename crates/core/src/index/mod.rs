@@ -1,32 +1,26 @@
-//! What a collector remembers of a block: a fingerprint and a byte offset for each span.
+//! What a collector remembers of a block, so that it can find a trace's spans without keeping them.
 //!
-//! That is eight bytes for a line. A block of OTLP records takes twelve bytes for each span, and 24
-//! for each resource and scope, until its layout is compressed. The spans' bytes are not kept.
-//!
-//! A span with links has a further entry for each other trace that it links to, so that a search
-//! for a trace also finds the consumers of its messages. Such an entry is a fingerprint with an
-//! empty byte range, directly after the span's own entry. It is not counted as a span. A search
-//! that hits it returns the span's own entry instead, and returns that only once, however many of
-//! its links match: otherwise a span with a thousand links could be sent a thousand times.
-//!
-//! A span that cannot be decoded has an entry too, if its trace ID can be read. It is not counted as a
-//! span either. Whoever pulls it learns that this trace, and no other, lacks a span.
+//! The index of a block is a list of [`Entry`]. A line has one, and so has each span of an OTLP record.
+//! Two more kinds of entry tell an assembler all that it needs to know without pulling anything: a link
+//! from a consumer to a message, and a span that cannot be decoded.
 //!
 //! `block_index` is the index and the questions that it answers. `lines` and `records` each fill it
-//! from their kind of stream, and `item` copies a span out of the block's bytes. `merged` is
-//! the much smaller index that serves a long lookback.
+//! from their kind of stream. A [`RecordIndex`] is the share of one record, which a receiver can make in
+//! advance. An [`OpenRecord`] cuts the wanted spans out of a record, as [`Frame`]s.
 
 mod block_index;
+mod entry;
 mod feed;
-mod item;
-mod layout;
+mod frame;
 mod lines;
-mod merged;
+mod open_record;
+mod record_index;
 mod records;
 mod size_check;
 
 pub use self::block_index::BlockIndex;
-pub use self::item::Item;
-pub use self::layout::Layout;
-pub use self::merged::{MergedIndex, MergedIndexBuilder, PackedIndex};
+pub use self::entry::{Entry, EntryHash, EntryKind};
+pub use self::frame::{Contexts, Frame};
+pub use self::open_record::{OpenRecord, PendingFrame};
+pub use self::record_index::RecordIndex;
 pub use self::size_check::{RECORD_INDEX_BYTES_MAX, SpanCounts};

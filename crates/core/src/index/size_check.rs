@@ -1,14 +1,12 @@
 //! The limits on one OTLP record, which receivers and collectors apply alike.
 //!
-//! A large record gets a first walk, which counts what its index will hold. With that the index is
-//! allocated once and no larger than it must be. Growing it step by step left the allocator with as
-//! much waste again, which broke the smallest budget.
+//! A large record gets a first walk, which counts what its index and its layout would hold. So one that
+//! must be refused takes no memory, and the index of any other is allocated once.
 //!
 //! A record of any size can expand too much, so its [`Expansion`] is also measured while it is indexed.
 
 use std::ops::Range;
 
-use super::block_index::BlockIndex;
 use crate::otlp::{self, BadSpan, EXPANDED_BYTES_MAX, Facts, Level, Visitor};
 use crate::{ErrorSpan, Fingerprint, Format, Malformed, Rules};
 
@@ -18,8 +16,8 @@ pub const RECORD_INDEX_BYTES_MAX: usize = 16 << 20;
 /// So is a record with more spans and links, because the list of its error spans, or that of its
 /// fingerprints, might not fit a message between nodes.
 const RECORD_ENTRIES_MAX: usize = 300_000;
-/// No byte of a record takes eight of the index, so a shorter record need not be counted.
-const COUNTED_BYTES_MIN: usize = RECORD_INDEX_BYTES_MAX / 8;
+/// An entry takes at least two bytes of its record, so a shorter record need not be counted.
+const COUNTED_BYTES_MIN: usize = 2 * RECORD_ENTRIES_MAX;
 
 /// Measures the size of a record's spans as items, in which each has its own copy of the other fields
 /// of the messages around it. That is what pulling, sorting and storing the record can cost.
@@ -64,8 +62,6 @@ struct Sizes<'a> {
     record: &'a [u8],
     spans: usize,
     invalid_spans: usize,
-    /// Those of the invalid spans that are indexed, because their trace ID can be read.
-    undecodable_spans: usize,
     /// The spans with links, and all their links. The index holds no more than these.
     linking_spans: usize,
     links: usize,
@@ -81,7 +77,6 @@ impl Visitor for Sizes<'_> {
     fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, BadSpan>) {
         self.spans += usize::from(facts.is_ok());
         self.invalid_spans += usize::from(facts.is_err());
-        self.undecodable_spans += usize::from(facts.is_err_and(|bad| bad.trace_id.is_some()));
         self.expansion.span(bytes.clone(), facts);
         self.errors += usize::from(facts.is_ok_and(|facts| facts.is_error));
         if facts.is_ok_and(|facts| facts.has_links) {
@@ -127,7 +122,7 @@ impl<'a> Sizes<'a> {
     }
 
     fn entries(&self) -> usize {
-        self.spans + self.undecodable_spans + self.links
+        self.spans + self.invalid_spans + self.links
     }
 }
 
@@ -151,23 +146,15 @@ impl SpanCounts {
     }
 }
 
-impl BlockIndex {
-    /// Allocates all that indexing `record` takes, unless it must be refused.
-    pub(super) fn reserve_for(&mut self, record: &[u8], rules: &Rules) -> Result<(), Malformed> {
-        if record.len() < COUNTED_BYTES_MIN {
-            return Ok(());
-        }
-        let sizes = Sizes::of(self.format, record, Some(rules))?;
-        let (entries, Sizes { linking_spans, errors, messages, fields, .. }) =
-            (sizes.entries(), sizes);
-        self.fingerprints.reserve_exact(entries);
-        self.linking_spans.reserve_exact(linking_spans);
-        self.errors.reserve_exact(errors * ErrorSpan::BYTES_MAX);
-        self.layout.spans.reserve_exact(entries);
-        for (number, level) in self.layout.levels.iter_mut().enumerate() {
-            level.messages.reserve_exact(messages[number]);
-            level.fields.reserve_exact(fields[number]);
-        }
-        Ok(())
+/// At most how many entries and how many errors the index of `record` has, if that is worth knowing in
+/// advance. Fails if the record must be refused.
+pub(super) fn count_if_large(
+    format: Format,
+    record: &[u8],
+    rules: &Rules,
+) -> Result<(usize, usize), Malformed> {
+    if record.len() < COUNTED_BYTES_MIN {
+        return Ok((0, 0));
     }
+    Sizes::of(format, record, Some(rules)).map(|sizes| (sizes.entries(), sizes.errors))
 }

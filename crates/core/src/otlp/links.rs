@@ -1,12 +1,15 @@
 //! Reads the links of a span, in either encoding.
 
-use super::json::Reader;
+use super::json::{self, Reader};
 use super::protobuf::{Fields, Value};
+use super::walk_protobuf::{SPAN_ATTRIBUTE, SPAN_KIND, key_and_value};
+use crate::rules::Attribute;
 use crate::{Format, TraceId};
 
 pub(super) const SPAN_LINK: u32 = 13;
 const LINK_TRACE_ID: u32 = 1;
 const LINK_SPAN_ID: u32 = 2;
+const SPAN_KIND_CONSUMER: u64 = 5;
 
 /// Calls `visit` with the trace ID and the span ID of each link of `span`, which is a `Span`
 /// message. Links that lack either ID are left out.
@@ -53,4 +56,55 @@ fn in_json(span: &[u8], mut visit: impl FnMut(TraceId, [u8; 8])) {
         }),
         _ => reader.skip(),
     });
+}
+
+/// Whether an attribute with this `key` and `text` says that its span receives or processes messages.
+pub fn takes_messages(key: &[u8], text: &[u8]) -> bool {
+    matches!(key, b"messaging.operation.type" | b"messaging.operation")
+        && [&b"receive"[..], b"process", b"deliver"].iter().any(|it| text.eq_ignore_ascii_case(it))
+}
+
+/// Whether `span` receives or processes messages. Only the links of such a span show that a message was
+/// consumed: a batch's `send` span links to its messages too.
+pub fn is_consumer(format: Format, span: &[u8]) -> bool {
+    let (mut has_kind, mut has_attribute) = (false, false);
+    if format == Format::OtlpProto {
+        for field in Fields(span).intact() {
+            match field {
+                (SPAN_KIND, Value::Varint(kind)) => has_kind = kind == SPAN_KIND_CONSUMER,
+                (SPAN_ATTRIBUTE, Value::Bytes(pair)) => {
+                    if let Some((key, Attribute::Text(text))) = key_and_value(pair) {
+                        has_attribute |= takes_messages(key, text);
+                    }
+                }
+                _ => {}
+            }
+        }
+        return has_kind || has_attribute;
+    }
+    Reader::new(span).members(|reader, key| match key {
+        b"kind" => reader.value().map(|kind| {
+            has_kind = kind.integer() == Some(SPAN_KIND_CONSUMER)
+                || matches!(kind, json::Value::Text(it) if *it.unescaped() == *b"SPAN_KIND_CONSUMER");
+        }),
+        b"attributes" if reader.peek()? == b'[' => {
+            reader.array(|reader| json_takes_messages(reader).map(|it| has_attribute |= it))
+        }
+        _ => reader.skip(),
+    });
+    has_kind || has_attribute
+}
+
+fn json_takes_messages(reader: &mut Reader<'_>) -> Option<bool> {
+    let [mut key, mut text] = [json::Value::Null; 2];
+    reader.members(|reader, name| match name {
+        b"key" => reader.value().map(|value| key = value),
+        b"value" => reader.members(|reader, choice| match choice {
+            b"stringValue" | b"string_value" => reader.value().map(|value| text = value),
+            _ => reader.skip(),
+        }),
+        _ => reader.skip(),
+    })?;
+    let [json::Value::Text(key), json::Value::Text(text)] = [key, text] else { return Some(false) };
+    Some(takes_messages(&key.unescaped(), &text.unescaped()))
 }

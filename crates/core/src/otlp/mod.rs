@@ -16,11 +16,11 @@ mod walk_protobuf;
 
 use std::ops::Range;
 
-pub use self::links::for_each_link;
+pub use self::links::{for_each_link, is_consumer, takes_messages};
 pub(crate) use self::visitor::{BadSpan, Visitor};
 pub use self::visitor::{Facts, Level};
 pub use crate::format::{EXPANDED_BYTES_MAX, OTLP_RECORD_BYTES_MAX as RECORD_BYTES_MAX};
-use crate::{Format, Rules, TraceId};
+use crate::{Format, Rules};
 
 /// Walks one record. If this returns `None`, the record is malformed, and the visitor must discard
 /// everything that it was given for it.
@@ -59,12 +59,42 @@ impl<'a> Item<'a> {
     }
 }
 
-/// The trace of an item whose span cannot be decoded, although its trace ID can be read.
-///
-/// Such a span is indexed and pulled like any other of its trace. It is never an error and is never
-/// output: it only tells the assembler that the trace lacks a span.
-pub fn trace_of_undecodable(format: Format, item: &[u8]) -> Option<TraceId> {
-    ItemParts::of(format, item, None)?.span?.1.err()?.trace_id
+impl Facts {
+    /// Decodes `span`, which is a `Span` message.
+    pub fn of(format: Format, span: &[u8], rules: Option<&Rules>) -> Option<Self> {
+        match format {
+            Format::OtlpProto => walk_protobuf::span(span, rules).ok(),
+            Format::OtlpJson => walk_json::span(&mut json::Reader::new(span), rules)?.ok(),
+            Format::Lines => None,
+        }
+    }
+}
+
+/// Passes the item of `span` to `write`, in pieces and without framing. `context` is as in [`Item`]. A
+/// line has none, and is its own item.
+#[inline]
+pub fn write_item(format: Format, context: [&[u8]; 3], span: &[u8], mut write: impl FnMut(&[u8])) {
+    match format {
+        Format::Lines => write(span),
+        Format::OtlpProto => {
+            let scope = context[2].len() + protobuf::field_bytes(span.len());
+            let resource = context[1].len() + protobuf::field_bytes(scope);
+            let children = [resource, scope, span.len()];
+            for ((level, fields), child) in Level::ALL.into_iter().zip(context).zip(children) {
+                write(fields);
+                protobuf::write_header(level.children_number(), child, &mut write);
+            }
+            write(span);
+        }
+        Format::OtlpJson => {
+            for (level, members) in Level::ALL.into_iter().zip(context) {
+                let comma = if members.is_empty() { &b""[..] } else { b"," };
+                [b"{", members, comma, level.children_opening()].into_iter().for_each(&mut write);
+            }
+            write(span);
+            write(b"]}]}]}");
+        }
+    }
 }
 
 #[derive(Default)]

@@ -131,14 +131,20 @@ fn after_group(mut fields: Fields<'_>) -> Option<&[u8]> {
 }
 
 /// Appends the tag and length of a length-delimited field. `number` must be below 16.
-pub fn put_header(number: u32, mut length: usize, out: &mut Vec<u8>) {
+pub fn put_header(number: u32, length: usize, out: &mut Vec<u8>) {
+    write_header(number, length, |header| out.extend_from_slice(header));
+}
+
+/// As [`put_header`], but passes the bytes to `write`.
+#[inline]
+pub fn write_header(number: u32, mut length: usize, write: impl FnOnce(&[u8])) {
     assert!(number < 16, "the tag must fit a byte");
-    out.push((number << 3 | LENGTH_DELIMITED) as u8);
+    let (mut header, mut last) = ([(number << 3 | LENGTH_DELIMITED) as u8; 11], 1);
     while length >= 0x80 {
-        out.push(length as u8 | 0x80);
-        length >>= 7;
+        (header[last], last, length) = (length as u8 | 0x80, last + 1, length >> 7);
     }
-    out.push(length as u8);
+    header[last] = length as u8;
+    write(&header[..=last]);
 }
 
 /// The encoded size of a length-delimited field of `length` bytes, including its header.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{Malformed, TraceId};
+use crate::TraceId;
 
 pub(super) const STATUS_CODE_ERROR: i32 = 2;
 
@@ -61,6 +61,8 @@ pub struct Facts {
     pub trace_id: TraceId,
     /// Zero if the span has none.
     pub start_nanos: u64,
+    /// Zero if the span has none.
+    pub end_nanos: u64,
     /// Whether the span is an error: by its status, or by an attribute if the walk was given rules.
     pub is_error: bool,
     /// Whether it has links, which [`for_each_link`](super::for_each_link) reads.
@@ -74,14 +76,11 @@ pub(crate) struct BadSpan {
     pub trace_id: Option<TraceId>,
 }
 
-impl BadSpan {
-    pub fn defect(self) -> Malformed {
-        if self.trace_id.is_some() { Malformed::Span } else { Malformed::SpanTraceId }
-    }
-}
-
 /// Receives what a walk finds, in the record's order. Ranges are offsets from the record's start.
 pub(crate) trait Visitor {
+    /// If false, a walk may save the time of decoding spans, and report each as bad.
+    const NEEDS_FACTS: bool = true;
+
     /// A span's own bytes.
     fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, BadSpan>);
     /// A run of consecutive fields in the open message of `level`, other than its children.

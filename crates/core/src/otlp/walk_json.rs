@@ -61,13 +61,14 @@ fn holds_children(level: Level, key: &[u8]) -> bool {
     )
 }
 
-fn span(reader: &mut Reader<'_>, rules: Option<&Rules>) -> Option<Result<Facts, BadSpan>> {
-    let (mut id, mut start, mut code) = (Value::Null, Value::Null, Value::Null);
+pub(super) fn span(reader: &mut Reader<'_>, rules: Option<&Rules>) -> Option<Result<Facts, BadSpan>> {
+    let [mut id, mut start, mut end, mut code] = [Value::Null; 4];
     let (mut is_error, mut has_links) = (false, false);
     reader.members(|reader, key| {
         match (key, rules) {
             (b"traceId" | b"trace_id", _) => id = reader.value()?,
             (b"startTimeUnixNano" | b"start_time_unix_nano", _) => start = reader.value()?,
+            (b"endTimeUnixNano" | b"end_time_unix_nano", _) => end = reader.value()?,
             (b"attributes", Some(rules)) if reader.peek()? == b'[' => {
                 reader.array(|reader| matches(reader, rules).map(|matches| is_error |= matches))?;
             }
@@ -85,10 +86,11 @@ fn span(reader: &mut Reader<'_>, rules: Option<&Rules>) -> Option<Result<Facts, 
     })?;
     is_error |= code.integer() == Some(STATUS_CODE_ERROR)
         || matches!(code, Value::Text(name) if *name.unescaped() == *b"STATUS_CODE_ERROR");
-    let start_nanos = start.integer().unwrap_or(0);
+    let [start_nanos, end_nanos] = [start, end].map(|time| time.integer().unwrap_or(0));
     let facts = id.hex().and_then(TraceId::of_otlp).map(|trace_id| Facts {
         trace_id,
         start_nanos,
+        end_nanos,
         is_error,
         has_links,
     });

@@ -13,10 +13,10 @@ use crate::rules::Attribute;
 use crate::{Rules, TraceId};
 
 const SPAN_TRACE_ID: u32 = 1;
-const SPAN_KIND: u32 = 6;
+pub(super) const SPAN_KIND: u32 = 6;
 const SPAN_START_TIME: u32 = 7;
 const SPAN_END_TIME: u32 = 8;
-const SPAN_ATTRIBUTE: u32 = 9;
+pub(super) const SPAN_ATTRIBUTE: u32 = 9;
 const SPAN_STATUS: u32 = 15;
 const STATUS_CODE: u32 = 3;
 const KEY: u32 = 1;
@@ -26,12 +26,12 @@ pub fn walk(record: &[u8], rules: Option<&Rules>, visitor: &mut impl Visitor) ->
     message(record, Level::Request, 0..record.len(), rules, visitor)
 }
 
-fn message(
+fn message<V: Visitor>(
     record: &[u8],
     level: Level,
     bytes: Range<usize>,
     rules: Option<&Rules>,
-    visitor: &mut impl Visitor,
+    visitor: &mut V,
 ) -> Option<()> {
     let mut fields = Fields(&record[bytes.clone()]);
     let mut others = bytes.start..bytes.start;
@@ -46,7 +46,8 @@ fn message(
                 others = end..end;
                 match level.inner() {
                     Some(inner) => message(record, inner, end - child.len()..end, rules, visitor)?,
-                    None => visitor.span(end - child.len()..end, span(child, rules)),
+                    None if V::NEEDS_FACTS => visitor.span(end - child.len()..end, span(child, rules)),
+ None => visitor.span(end - child.len()..end, Err(BadSpan { trace_id: None })),
                 }
             }
             _ => others.end = end,
@@ -60,7 +61,7 @@ fn message(
 }
 
 #[inline(always)]
-fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, BadSpan> {
+pub(super) fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, BadSpan> {
     let is_match = |pair| rules.is_some_and(|rules| may_match(pair, rules) && matches(pair, rules));
     let mut fields = Fields(bytes);
 
@@ -71,7 +72,7 @@ fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, BadSpan> {
     }
     fields.varint_if(SPAN_KIND);
     let mut start_nanos = fields.fixed64_if(SPAN_START_TIME).unwrap_or(0);
-    fields.fixed64_if(SPAN_END_TIME);
+    let mut end_nanos = fields.fixed64_if(SPAN_END_TIME).unwrap_or(0);
     let (mut code, mut is_error, mut has_links) = (0, false, false);
     while let Some(pair) = fields.bytes_if(SPAN_ATTRIBUTE) {
         is_error |= is_match(pair);
@@ -84,6 +85,7 @@ fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, BadSpan> {
             (SPAN_ATTRIBUTE, Value::Bytes(pair)) => is_error |= is_match(pair),
             (SPAN_TRACE_ID, Value::Bytes(bytes)) => id = bytes,
             (SPAN_START_TIME, Value::Fixed64(nanos)) => start_nanos = nanos,
+            (SPAN_END_TIME, Value::Fixed64(nanos)) => end_nanos = nanos,
             (SPAN_LINK, _) => has_links = true,
             (SPAN_STATUS, Value::Bytes(status)) => match status_code(status, code) {
                 Some(last) => code = last,
@@ -95,7 +97,7 @@ fn span(bytes: &[u8], rules: Option<&Rules>) -> Result<Facts, BadSpan> {
     is_error |= code == STATUS_CODE_ERROR;
     match trace_id(id) {
         Some(trace_id) if !has_bad_status => {
-            Ok(Facts { trace_id, start_nanos, is_error, has_links })
+            Ok(Facts { trace_id, start_nanos, end_nanos, is_error, has_links })
         }
         trace_id => Err(BadSpan { trace_id }),
     }
@@ -131,7 +133,7 @@ fn matches(pair: &[u8], rules: &Rules) -> bool {
     key_and_value(pair).is_some_and(|(key, value)| rules.is_error_attribute(key, value))
 }
 
-fn key_and_value(pair: &[u8]) -> Option<(&[u8], Attribute<'_>)> {
+pub(super) fn key_and_value(pair: &[u8]) -> Option<(&[u8], Attribute<'_>)> {
     let (mut key, mut value) = (&pair[..0], None);
     let mut fields = Fields(pair);
     while !fields.0.is_empty() {

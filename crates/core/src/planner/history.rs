@@ -25,7 +25,9 @@ pub struct Summary {
     /// The real time after which it entered, if this planner saw that.
     pub entered_after: Option<Instant>,
     /// The first plan that lists any of it.
-    listed_in: WindowId,
+    pub listed_in: WindowId,
+    /// The greatest [`ended_millis`](crate::IndexedBlock::ended_millis) in the stream so far.
+    ended_millis: u64,
     /// How many blocks it stands for.
     blocks: usize,
 }
@@ -46,7 +48,7 @@ impl Summary {
     fn absorb(&mut self, next: &Self) {
         (self.positions.end, self.offsets.end) = (next.positions.end, next.offsets.end);
         (self.totals.end, self.entered.end) = (next.totals.end, next.entered.end);
-        self.blocks += next.blocks;
+        (self.blocks, self.ended_millis) = (self.blocks + next.blocks, next.ended_millis);
         match (self.errors.is_empty(), next.errors.is_empty()) {
             (_, true) => {}
             (true, false) => self.errors = next.errors.clone(),
@@ -115,6 +117,7 @@ impl History {
             entered: entry.entered.clone(),
             entered_after,
             listed_in,
+            ended_millis: entry.indexed.ended_millis.max(self.summaries.back().map_or(0, |it| it.ended_millis)),
             blocks: 1,
         });
         if self.summaries.len() >= summaries_max.max(2 * UNMERGED) {
@@ -157,22 +160,27 @@ impl History {
         self.summaries.get(self.place_of(position))
     }
 
-    /// The position after the last summary whose times pass `is_old`, or 0 if none does. The test
-    /// must be true of the older summaries and false of the newer ones.
-    pub fn end_of_old(&self, is_old: impl Fn(&Range<LogicalTime>) -> bool) -> Position {
-        let old = self.summaries.partition_point(|summary| is_old(&summary.entered));
-        old.checked_sub(1).map_or(Position(0), |last| self.summaries[last].positions.end)
+    /// The last summary that passes `is_old`. The test must be true of the older summaries and false of the
+    /// newer ones.
+    fn last_old(&self, is_old: impl Fn(&Summary) -> bool) -> Option<&Summary> {
+        self.summaries.get(self.summaries.partition_point(is_old).checked_sub(1)?)
     }
 
-    /// Where the source must be read from to get at `position`, and the first plan that lists a block
-    /// from there on, if any does.
-    pub fn restart_point(&self, position: Position) -> (RestartPoint, Option<WindowId>) {
+    /// The position after that summary, or 0 if there is none.
+    pub fn end_of_old(&self, is_old: impl Fn(&Summary) -> bool) -> Position {
+        self.last_old(is_old).map_or(Position(0), |last| last.positions.end)
+    }
+
+    /// When the newest span ended of those that had entered before `time`, or 0 if that is unknown.
+    pub fn ended_before(&self, time: LogicalTime) -> u64 {
+        self.last_old(|it| it.entered.end < time).map_or(0, |last| last.ended_millis)
+    }
+
+    /// Where the source must be read from to get at `position`.
+    pub fn restart_point(&self, position: Position) -> RestartPoint {
         match self.at(position) {
-            Some(Summary { positions, offsets, listed_in, .. }) => (
-                RestartPoint { position: positions.start, offset: offsets.start },
-                Some(*listed_in),
-            ),
-            None => (RestartPoint { position: self.end(), offset: self.cursor.offset }, None),
+            Some(it) => RestartPoint { position: it.positions.start, offset: it.offsets.start },
+            None => RestartPoint { position: self.end(), offset: self.cursor.offset },
         }
     }
 
@@ -189,6 +197,8 @@ impl History {
 
     /// About how many spans and bytes lie at `positions`, and at most how many error spans.
     pub fn estimate(&self, positions: &Positions) -> Counts {
+        let oldest = self.summaries.front().map_or(Position(0), |it| it.positions.start);
+        let positions = &(positions.start.max(oldest)..positions.end);
         let last = self.at(positions.end.back(1)).filter(|_| !positions.is_empty());
         let Some((first, last)) = self.at(positions.start).zip(last) else {
             return Counts::default();
@@ -208,6 +218,7 @@ impl History {
             spans: between(|counts| counts.spans),
             errors: after.errors.saturating_sub(before.errors),
             malformed: 0,
+            stored_bytes: between(|counts| counts.stored_bytes),
         }
     }
 }

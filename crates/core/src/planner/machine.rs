@@ -34,6 +34,7 @@ impl Planner {
             Event::PlanCreated { bytes } => self.on_plan_created(now, bytes),
             Event::WindowFinished(window, parts) => self.on_finished(window, parts),
             Event::Settings { revision, settings } => self.on_settings(now, revision, settings),
+            Event::Expired(window) => self.expired_below = self.expired_below.max(window),
             Event::Delayed(task, failure) => {
                 if task == Task::QueryEnds && failure.cause == Cause::Source {
                     self.cuts.on_slow_source(now);

@@ -114,6 +114,9 @@ pub enum Event {
         /// What it requests.
         settings: Settings,
     },
+    /// The records of earlier windows than this need no longer count: retention has deleted their traces, or
+    /// they are over a day old.
+    Expired(WindowId),
     /// A task is still under way, and this is what it is waiting for.
     Delayed(Task, Failure),
 }

@@ -14,7 +14,8 @@
 //! 4. **Assemble.** Assemblers write the window's parts.
 //!
 //! `state` holds what the planner knows. `cutting`, `indexing` and `planning` each advance it by their
-//! steps, and `machine` passes time and events to them. `reconfiguring` changes the settings.
+//! steps, and `machine` passes time and events to them. `reconfiguring` changes the settings, and `table`
+//! keeps what the table of traces needs.
 //!
 //! A planner holds nothing that it could not get back from the plans and the streams, so it may be
 //! dropped at any point. Several may run at once: the store accepts one plan for each window, and a
@@ -37,6 +38,7 @@ mod progress;
 mod receivers;
 mod reconfiguring;
 mod state;
+mod table;
 mod windows;
 
 pub use self::messages::{

@@ -7,19 +7,12 @@ use super::history::History;
 use super::messages::{Action, Task};
 use super::state::{OpenWindow, Planner, Unplanned};
 use super::windows::{Windows, ranges};
-use crate::{CarriedSummary, Counts, PartSummary, Plan, Position, StreamPlan, WindowId};
+use crate::{Counts, LogicalTime, PartSummary, Plan, Position, Positions, StreamPlan, WindowId};
 
 /// A guess at how many spans are output for each error span. Only speed depends on it.
 const SPANS_PER_ERROR: u64 = 5;
-/// A window gets a shard for about this many traces that are handed on to it.
-const CARRIED_PER_SHARD: u64 = 100_000;
 /// A window has at most this many shards for each assembler.
 const SHARDS_PER_ASSEMBLER: u64 = 8;
-/// A guess at the work that one held trace causes in each window, on average, in bytes of output.
-/// The trace is searched for in every window and pulled again in a few. Only speed depends on it.
-const BYTES_PER_HELD_TRACE: u64 = 600;
-/// Where traces can be held, an idle assembler gets a shard that is this many times smaller than usual.
-const SMALL_SHARD_DIVISOR: u64 = 8;
 
 impl Planner {
     /// Takes on a window that the last planner had not seen finished. Windows must come in order.
@@ -37,34 +30,27 @@ impl Planner {
         self.open_windows.front().map(|open| &*open.plan).or(self.stored.as_deref())
     }
 
-    fn windows(&self) -> Windows<'_> {
-        let (bounds, held_from) = (self.setup.settings.bounds, self.carried.reads_from);
-        Windows { streams: &self.histories, cuts: &self.cuts, bounds, held_from }
+    pub(super) fn windows(&self) -> Windows<'_> {
+        Windows { streams: &self.histories, cuts: &self.cuts, reach: self.setup.settings.bounds.reach }
     }
 
     pub(super) fn poll_plan(&mut self, now: Instant) -> Option<Action> {
-        let is_blocked = self.storing.is_some()
-            || self.open_windows.len() >= self.setup.pace.unfinished_max
-            || self.open_windows.back().is_some_and(|open| open.plan.may_carry());
+        let is_blocked = self.storing.is_some() || self.open_windows.len() >= self.setup.pace.unfinished_max;
         if is_blocked || self.stored.as_ref().is_some_and(|plan| plan.is_last()) {
             return None;
         }
         self.retire_old_settings();
         let has_ended = self.histories.iter().all(|history| history.cursor.has_ended());
         let is_old = now >= self.planned_at + self.setup.pace.plan_interval;
-        let windows = self.windows();
-        let mut end = windows.watermark();
-        let mut is_due = has_ended || self.is_window_due(&end, now);
+        let end = self.windows().watermark();
+        let is_due = has_ended || self.is_window_due(&end, now);
         if !(is_due || is_old || self.is_plan_full()) {
             return None;
         }
-        let is_growing = !has_ended && windows.should_grow(&end, self.capacity.searchable_spans);
-        if is_growing {
-            (end, is_due) = (windows.start(), false);
-        }
-        let is_postponed = !has_ended && self.should_postpone(&end, is_due, is_growing);
-        is_due &= !is_postponed;
-        let plan = self.plan(&end, is_old && !is_due, is_postponed, now);
+        let plan = match self.setup.settings.bounds.reach.lines {
+            Some(reach) => self.plan_by_lines(reach, &end, is_old && !is_due, now),
+            None => self.plan_by_time(end, has_ended, now),
+        };
         if !(is_due || self.is_plan_full() || is_old && self.has_news(&plan)) {
             return None;
         }
@@ -72,7 +58,11 @@ impl Planner {
             (history.owned_until, history.read) = (stream.owned.end, stream.read.clone());
         }
         let reach_millis = plan.settings.bounds.reach.millis.unwrap_or(0);
-        self.cuts.outages.forget_before(plan.reads_from, reach_millis);
+        let remembers_from = plan.table.as_ref().map_or(plan.reads_from, |it| it.remembers_from);
+        self.cuts.outages.forget_before(remembers_from, reach_millis);
+        if plan.shards > 0 {
+            self.parts_planned_at = plan.time;
+        }
         (self.stored_bytes, self.output, self.planned_at) = (plan.stored_bytes, plan.output, now);
         self.finished_parts.clear();
         let Unplanned { entries, error_bytes, .. } = std::mem::take(&mut self.unplanned);
@@ -84,60 +74,22 @@ impl Planner {
 
     /// Whether the watermark, now at `end`, has advanced enough to close a window at once.
     fn is_window_due(&self, end: &[Position], now: Instant) -> bool {
-        let windows = self.windows();
-        let is_due_by_time =
-            |history: &History| windows.watermark_by_time(history) > Some(history.owned_until);
-        let is_due_by_lines = |reach: u64| {
-            let lines =
-                self.histories.iter().zip(end).map(|(history, &end)| end - history.owned_until);
-            let lines = lines.max().unwrap_or(0);
-            // The blocks of one cut come in one by one, and should make one window.
-            let is_cut_indexed = self.requests_under_way == 0
-                || now >= self.planned_at + 2 * self.setup.pace.cut_interval;
-            // A window much shorter than the reach would mostly read what other windows own.
-            lines >= self.window_lines(reach) || is_cut_indexed && lines >= (reach / 2).max(1)
+        let lines = self.histories.iter().zip(end).map(|(history, &end)| end - history.owned_until);
+        let lines = lines.max().unwrap_or(0);
+        let Some(reach) = self.setup.settings.bounds.reach.lines else {
+            // A link from another trace can release a held trace at once. On busy streams this adds no
+            // window, as the watermark advances whenever a cut has been indexed.
+            let may_settle_held_trace = self.unplanned.has_moved && self.requests_under_way == 0 && self.table.held != 0;
+            return lines > 0 || self.is_held_trace_due() || may_settle_held_trace;
         };
-        // A link from another trace can release a held trace at once. On busy streams this adds no
-        // window, as the watermark advances whenever a cut has been indexed.
-        let may_settle_held_trace =
-            self.unplanned.has_moved && self.requests_under_way == 0 && self.carried.held != 0;
-        self.histories.iter().any(is_due_by_time)
-            || self.is_held_trace_due()
-            || may_settle_held_trace
-            || windows.bounds.reach.lines.is_some_and(is_due_by_lines)
+        // The blocks of one cut come in one by one, and should make one window.
+        let is_cut_indexed = self.requests_under_way == 0 || now >= self.planned_at + 2 * self.setup.pace.cut_interval;
+        // A window much shorter than the reach would mostly read what other windows own.
+        lines >= self.window_lines(reach) || is_cut_indexed && lines >= (reach / 2).max(1)
     }
 
-    /// Whether a plan whose owned range ends at `end` should only list the new blocks.
-    ///
-    /// Where traces are held, even a window that owns nothing has work in proportion to all that it
-    /// reads: one late span, or one trace that falls due, makes it search all of that. While a backlog
-    /// is indexed, plans are made merely to get its error spans out of memory, and their number grows
-    /// with the backlog too. The total would be quadratic. So such windows leave their work to a later
-    /// one, which does it once.
-    ///
-    /// The delay has a bound. It takes some position that is indexed but not owned, the watermark
-    /// passes that within a reach, and a window that owns anything is never postponed.
-    fn should_postpone(&self, end: &[Position], is_due: bool, is_growing: bool) -> bool {
-        let (windows, indexed) =
-            (self.windows(), Vec::from_iter(self.histories.iter().map(History::end)));
-        if self.setup.settings.reach_and_hold().is_none()
-            || end != windows.start()
-            || end == indexed
-        {
-            return false;
-        }
-        let is_still_indexing = self.is_plan_full() || !is_due && self.requests_under_way > 0;
-        let would_read_again = is_growing
-            || windows.estimate(end, &indexed).spans > self.capacity.searchable_spans / 2;
-        is_still_indexing || would_read_again
-    }
-
-    fn is_held_trace_due(&self) -> bool {
-        self.carried.next_due.is_some_and(|due| due <= self.cuts.indexed_until.logical)
-    }
-
-    /// Whether `plan` is worth storing although no window is due. Even one that owns nothing finds
-    /// late spans, saves the next planner work and waiting, and releases old records for deletion.
+    /// Whether `plan` is worth storing although no window is due. Even one that owns nothing
+    /// saves the next planner work and waiting, and releases old records for deletion.
     fn has_news(&self, plan: &Plan) -> bool {
         let has_changed = |(history, stream): (&History, &StreamPlan)| {
             history.owned_until != stream.owned.end || history.read != stream.read
@@ -147,7 +99,7 @@ impl Planner {
         });
         self.unplanned.has_moved
             || has_other_settings
-            || self.is_held_trace_due()
+            || plan.shards > 0
             || !plan.early.is_empty()
             || self.histories.iter().zip(&plan.streams).any(has_changed)
             || self.has_news_of_time(plan)
@@ -160,7 +112,7 @@ impl Planner {
         let Some(last) = &self.stored else {
             return !plan.receivers.is_empty() || !plan.pending_cuts.is_empty();
         };
-        let is_waiting = self.carried.held > 0
+        let is_waiting = self.table.needs.is_some()
             || plan.streams.iter().any(|stream| stream.owned.end.0 < stream.totals.positions)
             || plan.outages.over_at(reach) > Some(last.indexed_until);
         is_waiting && last.indexed_until < plan.indexed_until
@@ -168,68 +120,82 @@ impl Planner {
             || !plan.receivers.is_like(&last.receivers)
     }
 
-    /// The plan of the next window, if its owned range ends at `end`.
-    fn plan(
-        &self,
-        end: &[Position],
-        is_watermark_slow: bool,
-        is_postponed: bool,
-        now: Instant,
-    ) -> Plan {
-        let (windows, window) = (self.windows(), self.next_window());
-        let start = windows.start();
-        let read_start = windows.read_start(&start);
-        let read_end = match is_postponed {
-            true => self.histories.iter().map(|history| history.read.end).collect(),
-            false => windows.read_end(end),
-        };
-        let (streams, first_plan_needed) = self.stream_plans(&start, end, &read_start, &read_end);
+    /// The plan of the next window for the window rule, if its owned range ends at `end`.
+    fn plan_by_lines(&self, reach: u64, end: &[Position], is_watermark_slow: bool, now: Instant) -> Plan {
+        let (windows, start) = (self.windows(), self.windows().start());
+        let [read_start, read_end] = windows.read_by_lines(reach, &start, end);
+        let mut plan = self.plan(end, &read_start, &read_end, now);
+        let read_start = Vec::from_iter(plan.streams.iter().map(|it| it.read.start));
+        let read_end = Vec::from_iter(plan.streams.iter().map(|it| it.read.end));
+
         let early_start = self.stored.as_ref().map_or(Position(0), |last| last.early.end);
-        let outputs_early = is_watermark_slow
-            && windows.bounds.lines_alone().is_some()
-            && windows.bounds.lookback.is_none()
-            && windows.estimate(end, &read_end).errors > 0;
+        let outputs_early = is_watermark_slow && windows.estimate(end, &read_end).errors > 0;
         let early_end = windows.watermark_by_lines().filter(|_| outputs_early);
-        let early_read_end = self.stored.as_deref().map_or(Position(0), early_read_end_after);
-        let early = early_start..early_end.unwrap_or_default().max(early_start);
-        let wanted = windows.estimate(&start, if early.is_empty() { end } else { &read_end });
-        let may_have_late_spans = windows.bounds.lookback.is_some()
-            && self.histories.iter().zip(&read_end).any(|(history, &end)| history.read.end < end)
-            && windows.estimate(&read_start, &start).errors > 0;
-        let handed_on = self.stored.as_ref().filter(|_| !self.carried.is_empty());
-        let carried_parts = handed_on.map_or(0, |last| last.shards);
-        let carried_shards = self.carried.traces.div_ceil(CARRIED_PER_SHARD).min(self.shards_max());
-        let errors_max = windows.estimate(&read_start, &read_end).errors;
-        let carried_shards = carried_shards.min(errors_max.max(1)) as u32;
-        let held_traces = if is_postponed { 0 } else { self.carried.held.min(errors_max) };
-        let shards = self.shards_for(wanted, held_traces);
-        let reads_from = windows.earliest_entry(&read_start);
-        // A new planner knows less about its first blocks than the last one did about those before them,
-        // so a later block can have an earlier bound on its time. The later of two bounds holds too.
-        let own_start = Windows { held_from: None, ..windows }.read_start(&start);
-        let looks_back_from = windows.earliest_entry(&own_start).max(reads_from);
-        let reach = self.setup.settings.bounds.reach;
+        plan.early = early_start..early_end.unwrap_or_default().max(early_start);
+        plan.early_read_end = self.stored.as_deref().map_or(Position(0), early_read_end_after);
+        plan.shards = self.shards_for(windows.estimate(&start, if plan.early.is_empty() { end } else { &read_end }));
+        plan.errors_max = windows.estimate(&read_start, &read_end).errors;
+        plan.reads_from = windows.earliest_entry(&read_start);
+        plan.first_plan_needed = self.first_plan_for(&read_start);
+        plan
+    }
+
+    /// The plan of the next window for the table of traces, if the blocks up to `ripe_end` are ripe.
+    fn plan_by_time(&self, ripe_end: Vec<Position>, has_ended: bool, now: Instant) -> Plan {
+        let windows = self.windows();
+        let end = windows.piece(ripe_end, self.setup.pace.window_spans_max, self.next_window());
+        let has_parts = !self.unplanned.entries.is_empty() || end != windows.start() || self.has_work_for_tables(has_ended);
+        let (mut table, reads_from) = self.table_plan(&windows, has_parts);
+        let indexed = Vec::from_iter(self.histories.iter().map(History::end));
+        let plan = self.plan(&end, &windows.entered_before(reads_from), &indexed, now);
+        let first_plan_needed = self.first_plan_for(&windows.entered_before(table.remembers_from));
+        // The plan of a summary that stands for several blocks may be one that is no longer needed.
+        table.unowned_from = table.unowned_from.max(self.first_plan_for(&windows.start()));
+        let first_plan_needed = first_plan_needed.min(table.pending_from).min(table.unowned_from);
+        table.records_from = table.records_from.max(self.expired_below.min(first_plan_needed));
+        let shards = if has_parts { table.sharding.count } else { 0 };
+        Plan { first_plan_needed, shards, reads_from, table: Some(table), ..plan }
+    }
+
+    /// The oldest plan that lists a block from `positions` on, or the next if there is none.
+    fn first_plan_for(&self, positions: &[Position]) -> WindowId {
+        let first = self.windows().first_plan_listing(positions).unwrap_or(self.next_window());
+        // Merged summaries may start earlier than what a plan has already released for deletion.
+        first.max(self.stored.as_ref().map(|last| last.first_plan_needed).unwrap_or_default())
+    }
+
+    /// All of the next plan that does not depend on how its traces are chosen. It has no parts.
+    fn plan(&self, end: &[Position], read_start: &[Position], read_end: &[Position], now: Instant) -> Plan {
+        let window = self.next_window();
+        let last_streams = self.stored.as_ref().map_or(&[][..], |last| &last.streams);
+        let stream_plan = |(stream, (history, wanted)): (usize, (&History, Positions))| {
+            let owned = history.owned_until..end[stream];
+            let read = wanted.start.clamp(history.read.start, owned.start)..wanted.end.clamp(history.read.end, history.end());
+            let released = last_streams.get(stream).map(|last| last.needed_from).unwrap_or_default();
+            let needed_from = history.restart_point(read.start).max(released);
+            StreamPlan { owned, read, needed_from, indexed: history.cursor, totals: history.totals }
+        };
+        let streams = self.histories.iter().zip(ranges(read_start, read_end)).enumerate();
+        let has_reach_in_time = self.setup.settings.bounds.reach.millis.is_some();
         let part_bytes = self.finished_parts.iter().map(|part| part.bytes);
         Plan {
             window,
             settings: self.setup.settings.clone(),
             revision: self.revision.clone(),
-            streams,
-            early,
-            early_read_end,
-            first_plan_needed,
-            shards: shards.max(may_have_late_spans.into()).max(carried_shards),
+            streams: streams.map(stream_plan).collect(),
+            early: Default::default(),
+            early_read_end: Position(0),
+            first_plan_needed: window,
+            shards: 0,
             shard_key: self.setup.shard_key,
-            errors_max,
-            carried_parts,
-            is_postponed,
+            errors_max: 0,
+            table: None,
             time: self.cuts.time_at(now),
             indexed_until: self.cuts.indexed_until.logical,
-            reads_from,
-            looks_back_from,
+            reads_from: LogicalTime(0),
             outages: self.cuts.outages.clone(),
             receivers: self.cuts.receivers.saved(),
-            pending_cuts: reach.millis.map(|_| self.cuts.saved()).unwrap_or_default(),
+            pending_cuts: if has_reach_in_time { self.cuts.saved() } else { Vec::new() },
             finished_below: self.open_windows.front().map_or(window, |open| open.plan.window),
             part_summaries: self.finished_parts.clone(),
             stored_bytes: part_bytes.fold(self.stored_bytes, u64::saturating_add),
@@ -237,65 +203,16 @@ impl Planner {
         }
     }
 
-    /// The next window's ranges in each stream, and the oldest plan that lists a block in them.
-    fn stream_plans(
-        &self,
-        start: &[Position],
-        end: &[Position],
-        read_start: &[Position],
-        read_end: &[Position],
-    ) -> (Vec<StreamPlan>, WindowId) {
-        let window = self.next_window();
-        let mut first_plan_needed = window;
-        let streams =
-            self.histories.iter().zip(ranges(start, end).zip(ranges(read_start, read_end)));
-        let streams = streams.map(|(history, (owned, read))| {
-            let (needed_from, listed_in) = history.restart_point(read.start);
-            first_plan_needed = first_plan_needed.min(listed_in.unwrap_or(window));
-            let (new_from, indexed, totals) = (history.read.end, history.cursor, history.totals);
-            StreamPlan { owned, read, new_from, needed_from, indexed, totals }
-        });
-        let mut streams: Vec<_> = streams.collect();
-        // Merged summaries may start earlier than what a plan has already released for deletion.
-        if let Some(last) = &self.stored {
-            first_plan_needed = first_plan_needed.max(last.first_plan_needed);
-            for (stream, last) in streams.iter_mut().zip(&last.streams) {
-                stream.needed_from = stream.needed_from.max(last.needed_from);
-            }
-        }
-        (streams, first_plan_needed)
-    }
-
     /// How many shards to make of the traces whose error spans lie in a range with these counts.
     /// Every shard calls every collector, so there are no more than speed calls for. Memory has no
     /// say, as an assembler can write a part of any size.
-    ///
-    /// Windows that may hold traces are assembled one after another, so other windows cannot keep
-    /// the remaining assemblers busy. Such a window is split sooner, up to one shard for each
-    /// assembler, and its work includes the `held_traces` that are handed on to it. There is never
-    /// more than one shard for each error span or held trace.
-    fn shards_for(&self, range: Counts, held_traces: u64) -> u32 {
-        let can_hold = self.setup.settings.reach_and_hold().is_some();
+    fn shards_for(&self, range: Counts) -> u32 {
         let output_spans = range.spans.min(range.errors.saturating_mul(SPANS_PER_ERROR));
-        // Most traces that can be held are pulled twice: when their error is owned, and when over.
-        let pulls = if can_hold { 2 } else { 1 };
-        let output_bytes =
-            (range.bytes / range.spans.max(1)).saturating_mul(output_spans.saturating_mul(pulls));
+        let output_bytes = (range.bytes / range.spans.max(1)).saturating_mul(output_spans);
         // Where collectors must read the range again, they would do so once for each shard.
         let is_cached = range.spans <= self.capacity.pullable_spans;
-        let shards_max = if is_cached { self.shards_max() } else { 1 };
-        let mut shards = output_bytes.div_ceil(self.setup.pace.shard_bytes);
-        if can_hold {
-            let held_bytes = held_traces.saturating_mul(BYTES_PER_HELD_TRACE);
-            let small_shard_bytes = self.setup.pace.shard_bytes.div_ceil(SMALL_SHARD_DIVISOR);
-            let small_shards = output_bytes.saturating_add(held_bytes) / small_shard_bytes;
-            shards = shards.max(small_shards.min(self.setup.assemblers as u64));
-        }
-        shards.clamp(1, shards_max).min(range.errors.max(held_traces)) as u32
-    }
-
-    fn shards_max(&self) -> u64 {
-        SHARDS_PER_ASSEMBLER * self.setup.assemblers as u64
+        let shards_max = if is_cached { SHARDS_PER_ASSEMBLER * self.setup.assemblers as u64 } else { 1 };
+        output_bytes.div_ceil(self.setup.pace.shard_bytes).clamp(1, shards_max).min(range.errors) as u32
     }
 
     pub(super) fn on_plan_created(&mut self, now: Instant, bytes: u64) {
@@ -321,10 +238,12 @@ impl Planner {
             self.open_windows.pop_front_if(|it| it.parts.is_some())
         {
             let parts = parts.unwrap_or_default();
-            self.carried = carried_by(&plan, &parts);
+            self.on_tables_stepped(&plan, &parts);
             self.finished_parts.extend(parts);
             for (history, stream) in self.histories.iter_mut().zip(&plan.streams) {
-                history.forget_before(stream.read.start);
+                let remembered = plan.table.as_ref().map(|it| it.remembers_from);
+                let remembered = remembered.map(|from| history.end_of_old(|it| it.entered.end < from));
+                history.forget_before(remembered.unwrap_or(stream.read.start).min(stream.read.start));
             }
             if plan.is_last() {
                 let part_summaries = self.finished_parts.clone();
@@ -343,16 +262,3 @@ fn early_read_end_after(plan: &Plan) -> Position {
     }
 }
 
-/// What the `parts` of a finished window hand on. A part that was found damaged has no summary, and
-/// is taken to hold a trace that is due, so that the next window asks for its list once it is repaired.
-fn carried_by(plan: &Plan, parts: &[PartSummary]) -> CarriedSummary {
-    let unknown = CarriedSummary {
-        traces: 1,
-        held: 0,
-        next_due: Some(plan.indexed_until),
-        reads_from: Some(plan.reads_from),
-    };
-    let lacks_part = plan.may_carry() && parts.len() < plan.shards as usize;
-    let start = if lacks_part { unknown } else { CarriedSummary::default() };
-    parts.iter().fold(start, |sum, part| sum.and(part.carried))
-}

@@ -25,6 +25,8 @@ pub struct Progress {
     pub windows_open: u64,
     /// How many traces are held because they do not seem to be over.
     pub held: u64,
+    /// How far back the log of requests reaches, if it is too small for the lookback.
+    pub shortened_lookback: Option<Duration>,
     /// What all finished windows have output.
     pub output: OutputCounts,
     /// The receivers that have a report in the log of requests.
@@ -55,8 +57,8 @@ pub struct StreamProgress {
     pub output_position: Position,
     /// About the offset of `output_position`.
     pub output_offset: Offset,
-    /// According to the stored plans, nothing before this offset will be read again. Where traces are held,
-    /// that includes a repair of the newest finished window, as the next cannot be made without its list.
+    /// According to the stored plans, nothing before this offset will be read again. With a reach in time,
+    /// that includes a repair of the newest finished window, as a takeover would need its records.
     pub needed_offset: Offset,
 }
 
@@ -77,7 +79,8 @@ impl Planner {
             streams,
             waits: self.waits.values().cloned().collect(),
             windows: self.stored_windows().0,
-            held: self.carried.held,
+            held: self.table.held,
+            shortened_lookback: self.stored.as_ref().and_then(|it| it.table.as_ref()?.kept_millis).map(Duration::from_millis),
             windows_open: self.open_windows.len() as u64,
             output: self.output.plus(&self.finished_parts),
             receivers: self.cuts.receivers.progress(),
@@ -94,7 +97,7 @@ impl Planner {
         let is_finished = self.open_windows.is_empty();
         let output_position = oldest
             .map_or(Position(0), |it| if is_finished { it.owned.end } else { it.owned.start });
-        let repairable = self.last_finished.as_ref().filter(|plan| plan.may_carry());
+        let repairable = self.last_finished.as_ref().filter(|plan| plan.table.is_some() && plan.shards > 0);
         let needed = repairable.map_or(oldest, |plan| plan.streams.get(index));
         let start_offset = self.setup.start_offsets.get(index).copied().unwrap_or(0);
         StreamProgress {

@@ -1,15 +1,13 @@
 //! Adopting new settings between two windows. [`Revision`] has the invariants.
 //!
 //! The planner keeps two sets of settings: those that were requested, and those in force, which the
-//! plans record. The latter are nowhere smaller than the former, and shrink towards them as the traces
-//! that began before the change are finished with.
+//! plans record. They differ only for a while after a reach in lines was shortened.
 
 use std::time::Instant;
 
 use super::history::History;
 use super::state::Planner;
-use super::windows::Windows;
-use crate::{Bounds, Distance, Hold, LogicalTime, Outages, Revision, Rule, Settings};
+use crate::{LogicalTime, Revision, Rule, Settings};
 
 impl Planner {
     /// The number of the newest revision of the settings that it knows.
@@ -35,6 +33,11 @@ impl Planner {
             let grows_from = old_millis.filter(|_| old_millis < requested.bounds.behind().millis);
             let kept_from =
                 grows_from.and_then(|millis| time.0.checked_sub(millis).map(LogicalTime));
+            let old_reach = old.bounds.reach.millis.filter(|&it| Some(it) > requested.bounds.reach.millis);
+            let covered = self.stored.as_ref().and_then(|it| it.table.as_ref()).map(|it| it.owed_from.since(it.looks_back_from));
+            let covered = covered.filter(|_| requested.bounds.behind().millis < old_millis);
+            let mut settings = requested.clone();
+            settings.bounds.reach.lines = settings.bounds.reach.lines.max(old.bounds.reach.lines);
             self.revision = Revision {
                 number,
                 first_window: self.next_window(),
@@ -43,8 +46,10 @@ impl Planner {
                 removed_rules,
                 kept_from: kept_from.max(self.revision.kept_from),
                 kept_millis: grows_from.into_iter().chain(self.revision.kept_millis).min(),
+                shortened_reach: self.revision.shorten_reach(time, old_reach),
+                shortened_lookback: covered.map(|it| (time, it)).or(self.revision.shortened_lookback),
             };
-            self.setup.settings = widened(&requested, old);
+            self.setup.settings = settings;
         }
         self.requested = requested;
     }
@@ -54,62 +59,26 @@ impl Planner {
         if self.revision.is_first() {
             return;
         }
-        if self.revision.position.is_none() && self.cuts.indexed_until.logical > self.revision.time
-        {
+        if self.revision.position.is_none() && self.cuts.indexed_until.logical > self.revision.time {
             self.revision.position = self.histories.iter().map(History::end).max();
         }
         if self.stored.as_ref().is_some_and(|plan| plan.reads_from > self.revision.time) {
             self.revision.removed_rules.clear();
         }
-        if self.setup.settings == self.requested {
-            return;
-        }
-        let mut old = self.setup.settings.clone();
-        let windows = Windows {
-            streams: &self.histories,
-            cuts: &self.cuts,
-            bounds: old.bounds,
-            held_from: None,
-        };
-        let has_passed =
-            |distance| windows.is_past(self.revision.time, self.revision.position, distance);
-        if has_passed(old.bounds.reach) || self.can_leave_reach_to_lookback() {
-            old.bounds.reach = self.requested.bounds.reach;
-        }
-        old.bounds.lookback.take_if(|&mut lookback| has_passed(lookback));
-        if let Some(hold) = &mut old.hold
-            && has_passed(Distance::millis(hold.millis))
+        let (windows, reach) = (self.windows(), self.setup.settings.bounds.reach.lines);
+        if let Some((changed_at, reach)) = self.revision.position.zip(reach)
+            && changed_at + reach <= windows.lowest_unowned(&windows.start())
         {
-            hold.millis = 0;
+            self.setup.settings.bounds = self.requested.bounds;
         }
-        self.setup.settings = widened(&self.requested, &old);
-    }
-
-    /// A reach says both how long a window waits and how far back it reads. The waiting is over for
-    /// all old traces one reach after the change, but their errors are owned up to a reach later still.
-    /// If the lookback makes those windows read far enough back, the reach need not be kept for that.
-    fn can_leave_reach_to_lookback(&self) -> bool {
-        let Bounds { reach, lookback } = self.setup.settings.bounds;
-        let Distance { lines: None, millis: Some(millis) } = reach else { return false };
-        lookback.is_some_and(|lookback| lookback.lines.is_none() && lookback.millis >= reach.millis)
-            // After an outage, the reach is also the time that producers have for their retries.
-            && self.cuts.outages == Outages::default()
-            && self.cuts.indexed_until.logical > self.revision.time.plus(millis)
     }
 }
 
-/// `requested`, but with the reach, the lookback and the hold of `old` where those are larger.
-fn widened(requested: &Settings, old: &Settings) -> Settings {
-    let lookbacks = [requested, old].into_iter().filter_map(|it| it.bounds.lookback);
-    let bounds = Bounds {
-        reach: requested.bounds.reach.max(old.bounds.reach),
-        lookback: lookbacks.reduce(Distance::max),
-    };
-    let old_millis = old.hold.as_ref().map_or(0, |hold| hold.millis);
-    let hold = match requested.hold.clone() {
-        Some(hold) => Some(Hold { millis: hold.millis.max(old_millis), ..hold }),
-        // For as long as there are late records, windows tell each other of traces that are too large.
-        None => old.hold.clone().filter(|_| bounds.lookback.is_some()),
-    };
-    Settings { bounds, hold, ..requested.clone() }
+impl Revision {
+    /// The [`Self::shortened_reach`] after a change at `time`, which has shortened the reach from `old` if that is given.
+    fn shorten_reach(&self, time: LogicalTime, old: Option<u64>) -> Option<(LogicalTime, u64)> {
+        let Some(old) = old else { return self.shortened_reach };
+        let unexpired = self.shortened_reach.filter(|&(at, millis)| time < at.plus(millis));
+        Some((time, unexpired.map_or(old, |(_, millis)| millis.max(old))))
+    }
 }

@@ -9,8 +9,9 @@ use super::history::History;
 use super::intervals::Intervals;
 use super::messages::{Action, Capacity, Task, Wait};
 use super::pace::Pace;
+use crate::table::TableSummary;
 use crate::{
-    BlockEntry, CarriedSummary, Counts, Cursor, Offset, OutputCounts, PartSummary, Plan, Revision,
+    BlockEntry, LogicalTime, Counts, Cursor, Offset, OutputCounts, PartSummary, Plan, Revision,
     Settings, StreamEnd, StreamId, StreamPlan, WindowId,
 };
 
@@ -91,8 +92,12 @@ pub struct Planner {
     pub(super) last_finished: Option<Arc<Plan>>,
     /// The parts of the windows that have finished since the last plan.
     pub(super) finished_parts: Vec<PartSummary>,
-    /// What the newest finished window hands on to the next.
-    pub(super) carried: CarriedSummary,
+    /// What the newest finished window has left in the table of traces.
+    pub(super) table: TableSummary,
+    /// When the newest window with parts was planned.
+    pub(super) parts_planned_at: LogicalTime,
+    /// See [`Event::Expired`](super::Event::Expired).
+    pub(super) expired_below: WindowId,
     /// The size and the output of all that earlier plans have accounted for.
     pub(super) stored_bytes: u64,
     pub(super) output: OutputCounts,
@@ -124,7 +129,9 @@ impl Planner {
             planned_at: now,
             open_windows: VecDeque::new(),
             finished_parts: Vec::new(),
-            carried: CarriedSummary::default(),
+            table: stored.as_ref().and_then(|it| it.table.as_ref()).map(|it| it.finished).unwrap_or_default(),
+parts_planned_at: stored.as_ref().map(|it| it.time).unwrap_or_default(),
+expired_below: WindowId(0),
             stored_bytes: stored_bytes.saturating_add(bytes.unwrap_or(0)),
             output,
             ready: VecDeque::new(),
@@ -203,13 +210,15 @@ impl Planner {
     /// Whether enough was indexed for a plan. Indexing pauses until that plan is on its way.
     pub(super) fn is_plan_full(&self) -> bool {
         let Unplanned { entries, spans, error_bytes, .. } = &self.unplanned;
-        // Windows that may hold traces are assembled one after another, and each goes through all
-        // that is held. With small collectors, they would otherwise be dozens a second.
-        let spans_min = match self.setup.settings.reach_and_hold() {
-            Some(_) => self.setup.pace.window_spans_max / 32,
-            None => 0,
+        // The table of traces fetches the entries of each plan's blocks, which collectors should still have.
+        let spans_max = match self.setup.settings.bounds.reach.millis {
+            Some(_) => {
+                let most = self.setup.pace.window_spans_max;
+                (self.capacity.searchable_spans / 8).clamp(most.div_ceil(32), most)
+            }
+            None => self.window_spans(),
         };
-        *spans >= self.window_spans().max(spans_min)
+        *spans >= spans_max
             || *error_bytes >= self.setup.pace.error_bytes_max / 4
             || entries.len() >= PLAN_BLOCKS_MAX
     }

@@ -308,6 +308,12 @@ impl Receivers {
         }
     }
 
+    /// The size of the log at which the first receiver would refuse requests.
+    pub fn log_limit_bytes(&self) -> Option<u64> {
+        let reporting = self.known.values().filter(|it| !it.is_silent(self.now));
+        reporting.filter_map(|it| Some(it.report?.log_limit_bytes)).filter(|&it| it > 0).min()
+    }
+
     fn is_log_full(&self) -> bool {
         let mut reporting = self.known.values().filter(|it| !it.is_silent(self.now));
         reporting.any(|it| it.state() == Some(ReceiverState::LogFull))

@@ -1,0 +1,298 @@
+//! The sorted files of one shard, and lookups in them.
+//!
+//! What a window adds becomes a *local* file, in an arena. `saving` merges those into *stored* files, which a
+//! checkpoint lists. The stored files answer for the windows before the checkpoint's, and the local ones for the rest.
+
+use std::collections::VecDeque;
+use std::ops::{ControlFlow, Range};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+
+use bytes::Bytes;
+use etg_core::table::{FileIndex, IndexKind, SortedFileWriter, page_records};
+use etg_core::{LogicalTime, Plan, TraceKey, WindowId};
+use etg_store::{KeyRange, SortedFile, TableCheckpoint, TableFolder};
+use futures::{StreamExt, TryStreamExt, stream};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::arena::{Arena, Extent};
+use crate::assembler::Assembler;
+use crate::assembler::sorter::SpillError;
+use crate::protocol::CallError;
+
+/// One read of a lookup has no more pages than this, of which so many in a row may be unwanted.
+const READ_PAGES_MAX: usize = 32;
+const GAP_PAGES_MAX: usize = 8;
+const READ_BYTES: usize = 256 << 10;
+const READS_AT_ONCE_MAX: usize = 64;
+
+/// A sorted file, wherever it is.
+pub struct File {
+    pub about: SortedFile,
+    pub place: Place,
+    /// Its index, if there was memory to keep that.
+    pub index: OnceLock<Arc<FileIndex>>,
+}
+
+pub enum Place {
+    /// At this start in the arena.
+    Local(u64),
+    /// In the shard's own folder.
+    Stored,
+    /// In the folder of a shard of the sharding before. Its values count only for the windows before this one.
+    Inherited(TableFolder, WindowId),
+}
+
+pub struct Indexes {
+    pub folder: TableFolder,
+    pub state: Mutex<State>,
+    /// The memory for the indexes of files, and how much of it they take.
+    index_bytes_max: AtomicUsize,
+    index_bytes: AtomicUsize,
+    /// The number of the checkpoint that was in use when a stored file was found damaged or missing.
+    pub damaged_in: OnceLock<u64>,
+}
+
+pub struct State {
+    /// The newest checkpoint that is known. A table that could not use it has taken its files out.
+    pub checkpoint: TableCheckpoint,
+    /// The stored files answer for the windows before this one.
+    pub stored_below: WindowId,
+    pub files: Vec<Arc<File>>,
+    /// See [`TableCheckpoint::unknown_before`].
+    pub unknown_before: LogicalTime,
+    arena: Arena,
+    /// All local files, oldest first. A lookup may still be reading one that has been saved.
+    local: VecDeque<(u64, Weak<File>)>,
+}
+
+/// Elements that are on their way into a local file.
+#[derive(Default)]
+pub struct Additions {
+    elements: Vec<(TraceKey, Range<u32>)>,
+    encoded: Vec<u8>,
+}
+
+impl Additions {
+    #[inline]
+    pub fn push(&mut self, key: TraceKey, encode: impl FnOnce(&mut Vec<u8>)) -> &[u8] {
+        let start = self.encoded.len();
+        encode(&mut self.encoded);
+        self.elements.push((key, start as u32..self.encoded.len() as u32));
+        &self.encoded[start..]
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.elements[..]) + self.encoded.len()
+    }
+
+    /// The elements by key. Those of one key stay in their order.
+    pub fn sorted(&mut self) -> impl Iterator<Item = (TraceKey, &[u8])> {
+        self.elements.sort_by_key(|it| it.0);
+        self.elements.iter().map(|(key, at)| (*key, &self.encoded[at.start as usize..at.end as usize]))
+    }
+
+    /// Empties it into a sorted file, unless it is empty.
+    pub fn take_file(&mut self, kind: IndexKind, windows: Range<WindowId>) -> Option<(SortedFile, Vec<u8>, FileIndex)> {
+        let mut writer = Some(SortedFileWriter::default()).filter(|_| !self.elements.is_empty())?;
+        self.sorted().for_each(|(key, element)| writer.value_of(key).extend_from_slice(element));
+        self.elements.clear();
+        self.encoded.clear();
+        let (bytes, index) = writer.finish();
+        let checksum = xxh3_64(&bytes[index.pages_bytes() as usize..]);
+        let at = index.pages_bytes()..bytes.len() as u32;
+        Some((SortedFile { kind, written_for: 0, checksum, index: at, windows, keys: KeyRange::default(), level: 0 }, bytes, index))
+    }
+}
+
+impl Indexes {
+    /// The indexes in `folder`, whose `checkpoint` answers for the windows before `stored_below`.
+    pub fn new(folder: TableFolder, checkpoint: TableCheckpoint, stored_below: WindowId, memory_bytes: usize) -> Self {
+        let files = checkpoint.files.iter().map(|about| File::new(about.clone(), Place::Stored)).collect();
+        let (unknown_before, arena, local) = (checkpoint.unknown_before, Arena::new(memory_bytes), VecDeque::new());
+        let state = Mutex::new(State { checkpoint, stored_below, files, unknown_before, arena, local });
+        let (index_bytes_max, index_bytes, damaged_in) = Default::default();
+        Self { folder, state, index_bytes_max, index_bytes, damaged_in }
+    }
+
+    /// Sets the memory for the indexes of files, and for local files.
+    pub fn set_memory(&self, index_bytes: usize, local_bytes: usize) {
+        let State { files, arena, local, .. } = &mut *self.state.lock().unwrap();
+        while local.pop_front_if(|(_, file)| file.strong_count() == 0).is_some() {}
+        arena.forget_before(local.front().map_or(arena.end(), |it| it.0));
+        arena.set_memory(local_bytes);
+        let mut kept_bytes = 0;
+        for file in files.iter_mut().rev() {
+            let bytes = file.index.get().map_or(0, |index| index.heap_bytes());
+            match Arc::get_mut(file).filter(|_| kept_bytes + bytes > index_bytes) {
+                Some(file) => drop(file.index.take()),
+                None => kept_bytes += bytes,
+            }
+        }
+        self.index_bytes_max.store(index_bytes, Relaxed);
+        self.index_bytes.store(kept_bytes, Relaxed);
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.index_bytes.load(Relaxed) + self.state.lock().unwrap().arena.bytes()
+    }
+
+    /// The [`saved_below`](etg_core::table::TableSummary::saved_below) and `saved_until` after the window of `plan`.
+    pub fn saved(&self, plan: &Plan) -> (WindowId, LogicalTime) {
+        let State { checkpoint, files, .. } = &*self.state.lock().unwrap();
+        let is_settled = checkpoint.below > WindowId(0) || super::table_of(plan).earlier_sharding.is_none();
+        match is_settled && files.iter().all(|file| matches!(file.place, Place::Stored)) {
+            true => (plan.window.next(), plan.indexed_until),
+            false => (checkpoint.below, checkpoint.saved_until),
+        }
+    }
+
+    /// Makes a local file of `additions`, which are all of `window`.
+    pub fn add(&self, kind: IndexKind, window: WindowId, additions: &mut Additions) -> Result<(), SpillError> {
+        let Some((about, bytes, index)) = additions.take_file(kind, window..window.next()) else { return Ok(()) };
+        let State { files, arena, local, .. } = &mut *self.state.lock().unwrap();
+        let start = arena.append(&bytes)?.start;
+        let file = File::new(about, Place::Local(start));
+        self.keep_index(&file, Arc::new(index));
+        local.push_back((start, Arc::downgrade(&file)));
+        files.push(file);
+        Ok(())
+    }
+
+    pub fn keep_index(&self, file: &File, index: Arc<FileIndex>) {
+        let bytes = index.heap_bytes();
+        if self.index_bytes.load(Relaxed) + bytes <= self.index_bytes_max.load(Relaxed) && file.index.set(index).is_ok() {
+            self.index_bytes.fetch_add(bytes, Relaxed);
+        }
+    }
+
+    /// The files of `kind` that answer for some of `windows`, each with the windows that it answers for.
+    fn files_for(&self, kind: IndexKind, windows: &Range<WindowId>) -> Vec<(Arc<File>, Range<WindowId>)> {
+        let state = self.state.lock().unwrap();
+        let files = state.files.iter().filter(|file| file.about.kind == kind).map(|file| {
+            let below = match file.place {
+                Place::Local(_) => windows.end,
+                Place::Stored => state.stored_below,
+                Place::Inherited(_, below) => below,
+            };
+            let held = &file.about.windows;
+            (file.clone(), windows.start.max(held.start)..windows.end.min(held.end).min(below))
+        });
+        files.filter(|(_, windows)| !windows.is_empty()).collect()
+    }
+
+    /// Whether [`Self::find`] could find anything.
+    pub fn has_any(&self, kind: IndexKind, windows: &Range<WindowId>) -> bool {
+        !self.files_for(kind, windows).is_empty()
+    }
+
+    /// Gives `take` the values that the index `kind` has for `keys`, which are sorted and distinct, in any order.
+    /// Each comes with the part of `windows` for which its elements count. It ends early if `take` breaks.
+    pub async fn find(
+        &self,
+        assembler: &Assembler,
+        (kind, windows): (IndexKind, Range<WindowId>),
+        keys: &[TraceKey],
+        mut take: impl FnMut(TraceKey, &[u8], &Range<WindowId>) -> ControlFlow<()> + Send,
+    ) -> Result<ControlFlow<()>, CallError> {
+        let at_once = (assembler.limits.replies_bytes / READ_BYTES).clamp(2, READS_AT_ONCE_MAX);
+        let lookups = self.files_for(kind, &windows).into_iter().filter_map(|(file, windows)| {
+            let (first, last) = file.about.keys.ends();
+            let keys = &keys[keys.partition_point(|&it| it < first)..keys.partition_point(|&it| it <= last)];
+            (!keys.is_empty()).then_some(Lookup { file, windows, keys })
+        });
+        let reads = stream::iter(Vec::from_iter(lookups)).map(|lookup| self.plan_reads(assembler, lookup)).buffer_unordered(at_once);
+        let reads = reads.map_ok(|reads| stream::iter(reads).map(Ok)).try_flatten();
+        let mut reads = reads.map_ok(|read| self.perform(assembler, read)).try_buffer_unordered(at_once).boxed();
+        while let Some((Read { file, windows, index, wanted }, bytes)) = reads.try_next().await? {
+            for in_page in wanted.chunk_by(|a, b| a.0 == b.0) {
+                let page = index.page(in_page[0].0, wanted[0].0, &bytes).ok_or_else(|| self.damaged(&file))?;
+                let mut keys = in_page.iter().map(|it| it.1).peekable();
+                for (key, value) in page_records(page) {
+                    while keys.next_if(|&it| it < key).is_some() {}
+                    match keys.peek() {
+                        Some(&next) if next == key && take(key, value, &windows).is_break() => return Ok(ControlFlow::Break(())),
+                        Some(_) => {}
+                        None => break,
+                    }
+                }
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    async fn plan_reads(&self, assembler: &Assembler, lookup: Lookup<'_>) -> Result<Vec<Read>, CallError> {
+        let Lookup { file, windows, keys } = lookup;
+        let index = assembler.watchdog.during(self.index_of(&file)).await?;
+        let mut reads = Vec::<Read>::new();
+        for (page, key) in index.find(keys) {
+            let is_near = |it: &&mut Read| page < it.wanted[0].0 + READ_PAGES_MAX && page <= it.wanted[it.wanted.len() - 1].0 + GAP_PAGES_MAX;
+            match reads.last_mut().filter(is_near) {
+                Some(read) => read.wanted.push((page, key)),
+                None => reads.push(Read { file: file.clone(), windows: windows.clone(), index: index.clone(), wanted: vec![(page, key)] }),
+            }
+        }
+        Ok(reads)
+    }
+
+    async fn perform(&self, assembler: &Assembler, read: Read) -> Result<(Read, Bytes), CallError> {
+        let pages = read.wanted[0].0..read.wanted[read.wanted.len() - 1].0 + 1;
+        let bytes = assembler.watchdog.during(self.read(&read.file, read.index.bytes_of(&pages))).await?;
+        Ok((read, bytes))
+    }
+
+    pub async fn index_of(&self, file: &File) -> Result<Arc<FileIndex>, CallError> {
+        if let Some(index) = file.index.get() {
+            return Ok(index.clone());
+        }
+        let bytes = self.read(file, file.about.index.clone()).await?;
+        let index = Some(bytes).filter(|it| xxh3_64(it) == file.about.checksum).and_then(|it| FileIndex::decode(&it));
+        let index = Arc::new(index.ok_or_else(|| self.damaged(file))?);
+        self.keep_index(file, index.clone());
+        Ok(index)
+    }
+
+    pub async fn read(&self, file: &File, bytes: Range<u32>) -> Result<Bytes, CallError> {
+        let folder = match &file.place {
+            Place::Local(start) => {
+                let (extent, mut read) = (Extent { start: start + u64::from(bytes.start), bytes: bytes.len() as u32 }, Vec::new());
+                self.state.lock().unwrap().arena.read(extent, &mut read).map_err(SpillError::from)?;
+                return Ok(read.into());
+            }
+            Place::Stored => &self.folder,
+            Place::Inherited(folder, _) => folder,
+        };
+        folder.read(&file.about, bytes).await.map_err(|error| match error.into() {
+            CallError::Damaged(_) => self.damaged(file),
+            error => error,
+        })
+    }
+
+    /// Notes that the next table must do without the checkpoint, unless there is a newer one by then.
+    pub fn damaged(&self, file: &File) -> CallError {
+        _ = self.damaged_in.set(self.state.lock().unwrap().checkpoint.number);
+        CallError::Declined(format!("it is rebuilding its table, as {}", self.folder.damaged(&file.about)))
+    }
+}
+
+impl File {
+    pub fn new(about: SortedFile, place: Place) -> Arc<Self> {
+        Arc::new(Self { about, place, index: OnceLock::new() })
+    }
+}
+
+/// The keys that one file is to be searched for.
+struct Lookup<'a> {
+    file: Arc<File>,
+    windows: Range<WindowId>,
+    keys: &'a [TraceKey],
+}
+
+/// Some neighbouring pages of a file, and the keys that they may have.
+struct Read {
+    file: Arc<File>,
+    windows: Range<WindowId>,
+    index: Arc<FileIndex>,
+    wanted: Vec<(usize, TraceKey)>,
+}

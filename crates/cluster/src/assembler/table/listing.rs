@@ -1,0 +1,249 @@
+//! The first phase of a step: taking in the errors and the entries of the blocks that a plan lists.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use etg_core::table::{BlockId, IndexKind, Needs, Origin, Past, Posting, Record, Row, State};
+use etg_core::{BlockEntry, Entry, LogicalTime, Plan, TraceId, TraceKey, WindowId};
+use tokio::sync::Mutex;
+
+use super::indexes::Additions;
+use super::rows::Kept;
+use super::search::without_errors;
+use super::{Listed, Table, table_of};
+use crate::assembler::fetch::{Fetcher, Job, MALFORMED, Target, call_length};
+use crate::assembler::sorter::SpillError;
+use crate::plan_log::Listing;
+use crate::protocol::{Answer, Call, CallError, Entries, ListEntries};
+
+/// A record is old if one of its spans ended this long before it was indexed, or half the lookback if that is
+/// less. Its traces are then looked up among all records, and not only among those of the lookback.
+const OLD_MILLIS: u64 = 30_000;
+
+/// An error span of a trace that had no row.
+struct NewError<'a> {
+    key: TraceKey,
+    id: TraceId,
+    block: BlockId,
+    entered: &'a Range<LogicalTime>,
+    listed_by: &'a Plan,
+}
+
+/// What the jobs that fetch entries share.
+struct Intake<'t, 'a> {
+    table: &'t mut Table<'a>,
+    window: WindowId,
+    postings: Option<Additions>,
+}
+
+/// The blocks of `listing` with their IDs.
+pub fn blocks_of(listing: &Listing) -> impl Iterator<Item = (BlockId, &BlockEntry)> {
+    listing.blocks.iter().enumerate().map(|(place, entry)| (BlockId::new(listing.plan.window, place), entry))
+}
+
+impl<'a> Table<'a> {
+    pub(super) fn add_blocks(&mut self, listing: &Listing) {
+        for (block, entry) in blocks_of(listing).filter(|it| !self.gaps.has_lost(&it.1.indexed.block)) {
+            Arc::make_mut(&mut self.unowned).insert(block, entry.entered.clone());
+            self.listed.insert(block, Listed { entry: without_errors(entry), keys: Vec::new() });
+        }
+    }
+
+    /// Returns the blocks that the window of `plan` owns, which then no longer count as unowned.
+    pub(super) fn pass_owned(&mut self, plan: &Plan) -> Vec<BlockId> {
+        let is_owned = |it: &BlockEntry| it.first < plan.streams[it.indexed.block.stream.index()].owned.end;
+        let owned = Vec::from_iter(self.listed.iter().filter(|it| is_owned(&it.1.entry)).map(|it| *it.0));
+        owned.iter().for_each(|block| _ = Arc::make_mut(&mut self.unowned).remove(block));
+        owned
+    }
+
+    /// Makes rows for the errors of `listings`, in the window of `plan`. If they are of earlier plans, the table is
+    /// being rebuilt, and errors of traces that are released have had their effect already.
+    pub(super) async fn add_errors(&mut self, plan: &Plan, listings: &[Arc<Listing>]) -> Result<(), CallError> {
+        let mut new = Vec::new();
+        for listing in listings {
+            for (block, entry) in blocks_of(listing).filter(|it| it.1.indexed.block.counts.errors > 0) {
+                if self.gaps.has_lost(&entry.indexed.block) {
+                    continue;
+                }
+                for id in entry.indexed.errors.iter().map(|error| error.trace_id()) {
+                    let key = id.key(self.secret);
+                    if key.shard(self.sharding.count) != self.shard.index() {
+                        continue;
+                    }
+                    let error = NewError { key, id, block, entered: &entry.entered, listed_by: &listing.plan };
+                    if !self.add_to_row(&error)? {
+                        new.push(error);
+                    }
+                    if new.len() >= self.batch_length() {
+                        self.make_rows(plan, std::mem::take(&mut new)).await?;
+                    }
+                }
+            }
+        }
+        self.make_rows(plan, new).await
+    }
+
+    /// Returns false if the error's trace has no row.
+    fn add_to_row(&mut self, error: &NewError) -> Result<bool, SpillError> {
+        let first_error = |row: &Row| row.as_pending().map(|it| it.first_error);
+        let change = self.rows.with(error.key, error.id, |Kept { row, .. }| {
+            let before = first_error(row);
+            row.add_error(error.block, error.entered);
+            before.zip(first_error(row)).filter(|(before, after)| before != after)
+        })?;
+        if let Some((before, after)) = change.flatten() {
+            self.uncount_first_error(before);
+            *self.first_errors.entry(after).or_default() += 1;
+        }
+        Ok(change.is_some())
+    }
+
+    pub(super) fn uncount_first_error(&mut self, first_error: (LogicalTime, BlockId)) {
+        let rows = self.first_errors.get_mut(&first_error).expect("each row is counted");
+        *rows -= 1;
+        if *rows == 0 {
+            self.first_errors.remove(&first_error);
+        }
+    }
+
+    async fn make_rows(&mut self, plan: &Plan, errors: Vec<NewError<'_>>) -> Result<(), CallError> {
+        let mut pasts = self.pasts(errors.iter().map(|it| it.key).collect(), table_of(plan).records_from..plan.window).await?;
+        for error in errors {
+            let (key, id, listed_by) = (error.key, error.id, error.listed_by);
+            match pasts.get_mut(&(key, id)) {
+                _ if self.add_to_row(&error)? => {}
+                Some(past) if past.failed_in.is_some() && listed_by.window == plan.window => {
+                    let mut kept = Kept::new(Row::failed_again(id, std::mem::take(past), plan));
+                    kept.touch(plan.window, &mut self.touched);
+                    self.rows.insert(key, kept).map_err(SpillError::from)?;
+                }
+                Some(Past { failed_in: Some(_), .. }) => {}
+                past => {
+                    let mut row = Row::pending(id, error.block, error.entered);
+                    if let State::Pending(pending) = &mut row.state {
+                        pending.shown = past.and_then(|it| it.shown).filter(|it| it.0 >= pending.since);
+                        *self.first_errors.entry(pending.first_error).or_default() += 1;
+                    }
+                    let table = table_of(listed_by);
+                    let origin = Origin { needs: Needs::of(listed_by.window, table), forgotten_until_millis: table.forgotten_until_millis };
+                    self.origins.entry(listed_by.window).or_insert((origin, 0)).1 += 1;
+                    if size_of::<TraceId>() * self.unsearched.len() < self.assembler.limits.set_bytes {
+                        self.unsearched.push_back(id);
+                    }
+                    self.rows.insert(key, Kept::new(row)).map_err(SpillError::from)?;
+                }
+            }
+        }
+        self.sort_touched().await
+    }
+
+    /// What the records of `windows` say about the traces with these `keys`.
+    pub(super) async fn pasts(
+        &mut self,
+        mut keys: Vec<TraceKey>,
+        windows: Range<WindowId>,
+    ) -> Result<BTreeMap<(TraceKey, TraceId), Past>, CallError> {
+        keys.sort();
+        keys.dedup();
+        let mut pasts = BTreeMap::<_, Past>::new();
+        let take = |key, value: &[u8], windows: &Range<WindowId>| {
+            for record in IndexKind::decode::<Record>(value) {
+                pasts.entry((key, record.id())).or_default().add(record, windows);
+            }
+            ControlFlow::Continue(())
+        };
+        _ = self.indexes.find(self.assembler, (IndexKind::Records, windows), &keys, take).await?;
+        Ok(pasts)
+    }
+
+    /// Fetches the shard's entries in those blocks of `self.listed` that `plan` lists.
+    pub(super) async fn add_entries(&mut self, plan: &Plan, has_postings: bool) -> Result<(), CallError> {
+        let (assembler, collectors) = (self.assembler, self.assembler.collectors());
+        let (fetcher, shard) = (assembler.fetcher(&collectors), (self.shard.index(), self.sharding.count));
+        let listed_in = plan.window;
+        let old_millis = OLD_MILLIS.min(plan.settings.bounds.behind().millis.unwrap_or(0) / 2);
+        let blocks = self.listed.range(BlockId::new(listed_in, 0)..BlockId::new(listed_in.next(), 0));
+        let targets = blocks.map(|(&block, Listed { entry, .. })| {
+            Target::new(entry, listed_in, (block, entry.indexed.indexed_at_millis.saturating_sub(old_millis)))
+        });
+        let jobs = fetcher.jobs(targets, 1);
+        let intake = Mutex::new(Intake { table: self, window: plan.window, postings: has_postings.then(Additions::default) });
+        fetcher.run_all(jobs, |job| fetch_entries(&fetcher, job, shard, &intake)).await?;
+        if let Some(mut postings) = intake.into_inner().postings {
+            self.indexes.add(IndexKind::Postings, listed_in, &mut postings)?;
+        }
+        Ok(())
+    }
+}
+
+async fn fetch_entries(
+    fetcher: &Fetcher<'_>,
+    mut job: Job<(BlockId, u64)>,
+    (shard, shards): (u32, u32),
+    intake: &Mutex<Intake<'_, '_>>,
+) -> Result<VecDeque<Target<(BlockId, u64)>>, CallError> {
+    let mut first_entry = 0;
+    loop {
+        let count = call_length(&job.targets);
+        let blocks = job.targets.iter().take(count).map(|it| (it.slice.clone(), it.about.1)).collect();
+        let list = ListEntries { blocks, first_entry, shard, shards, bytes_max: job.reply_bytes };
+        let (node, Answer::Entries(Entries { blocks, resume })) = fetcher.ask(&job.targets[0], Call::ListEntries(list)).await? else {
+            return Err(MALFORMED.into());
+        };
+        if !(1..=count).contains(&blocks.len()) || blocks.len() == 1 && resume.is_some_and(|it| it <= first_entry) {
+            return Err(MALFORMED.into());
+        }
+        let mut intake = intake.lock().await;
+        for (target, [fresh, old]) in job.targets.iter().zip(&blocks) {
+            intake.take(target.about.0, fresh, false)?;
+            intake.take(target.about.0, old, true)?;
+        }
+        intake.table.sort_touched().await?;
+        job.targets.drain(..blocks.len() - usize::from(resume.is_some()));
+        first_entry = resume.unwrap_or(0);
+        if job.targets.is_empty() || first_entry == 0 && Some(node) != job.node {
+            return Ok(job.targets);
+        }
+    }
+}
+
+impl Intake<'_, '_> {
+    fn take(&mut self, block: BlockId, entries: &[u8], is_old: bool) -> Result<(), SpillError> {
+        let Table { rows, unowned, touched, next, .. } = self.table;
+        let mut keys = Vec::with_capacity(entries.len() / Entry::BYTES);
+        for Entry { key, hash } in entries.as_chunks().0.iter().map(|&it| Entry::from_bytes(it)) {
+            keys.push(key);
+            if rows.may_have(key) {
+                rows.with_key(key, |rows| {
+                    for kept in rows {
+                        let Some(pending) = kept.row.as_pending().filter(|it| it.since <= block.window()) else { continue };
+                        let is_held = !unowned.contains_key(&pending.first_error.1);
+                        kept.row.add_ahead(block, hash);
+                        if is_held && block.window() >= *next {
+                            kept.touch(self.window, touched);
+                        }
+                    }
+                })?;
+            }
+        }
+        keys.sort_unstable();
+        let mut distinct = Vec::with_capacity(size_of_val(&keys[..]));
+        for same in keys.chunk_by(|a, b| a == b) {
+            distinct.extend(same[0].0.to_le_bytes());
+            if let Some(postings) = &mut self.postings {
+                postings.push(same[0], |value| Posting { block, entries: same.len() as u32 }.encode(value));
+            }
+        }
+        let Table { listed, spans, indexes, assembler, unowned, next, .. } = self.table;
+        // A table that is being rebuilt needs only the postings of blocks that were owned earlier.
+        if !distinct.is_empty() && (unowned.contains_key(&block) || block.window() >= *next) {
+            listed.get_mut(&block).expect("it was asked about").keys.push((spans.arena.append(&distinct)?, is_old));
+        }
+        match self.postings.as_mut().filter(|it| it.bytes() > assembler.limits.set_bytes) {
+            Some(postings) => indexes.add(IndexKind::Postings, block.window(), postings),
+            None => Ok(()),
+        }
+    }
+}

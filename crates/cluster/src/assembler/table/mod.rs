@@ -1,0 +1,167 @@
+//! An assembler's copy of the [table of traces](etg_core::table), for the shards that it is given.
+//!
+//! ```text
+//!  plan --> listing --> pulling --> deciding --> part --> published --> checkpoint
+//!           errors      owned       release,
+//!           entries     spans       hold, late
+//! ```
+//!
+//! A [`Table`] takes one step for each window, in the three phases above. `search` finds the older spans of new
+//! rows on the way. The `worker` of a shard overlaps each step with the publishing of the part before it, and
+//! with the `saving` of checkpoints. `recovery` rebuilds a table, for a takeover or after any failure.
+//!
+//! All that a table holds is bounded. `rows` overflow into a temporary database, `spans` into the temporary
+//! files of an `arena`, and the `indexes` are in the store but for the last few seconds.
+
+mod arena;
+mod deciding;
+mod examining;
+mod indexes;
+mod listing;
+mod pulling;
+mod recovery;
+mod rows;
+mod saving;
+mod search;
+mod spans;
+mod worker;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use etg_core::table::{BlockId, Origin, Sharding, TablePlan, TableSummary, Window};
+use etg_core::{
+    BlockEntry, Doubt, Doubts, Gaps, LogicalTime, Plan, Secret, Shard, StreamId, TraceId, WindowId,
+};
+use etg_store::{PartWriter, StoredPlan};
+
+use self::arena::Extent;
+use self::indexes::Indexes;
+use self::rows::Rows;
+use self::spans::Spans;
+pub use self::worker::Tables;
+use super::Assembler;
+use super::sorter::{SortKey, Sorter};
+use crate::protocol::CallError;
+
+/// About the memory that one row, key or posting takes in a batch, with what is looked up for it.
+const BATCHED_ROW_BYTES: usize = 256;
+
+/// One shard's table, as it stands before some window.
+pub struct Table<'a> {
+    assembler: &'a Assembler,
+    sharding: Sharding,
+    shard: Shard,
+    secret: Secret,
+    /// The gaps that it was built under.
+    gaps: Gaps,
+    /// It has taken in all windows before this one.
+    next: WindowId,
+    /// The first windows whose postings and whose records its stored files lacked when it was opened.
+    unsaved_from: (WindowId, WindowId),
+    rows: Rows,
+    spans: Spans,
+    indexes: Arc<Indexes>,
+    /// The blocks that are listed and not pulled yet.
+    listed: BTreeMap<BlockId, Listed>,
+    /// When those of them entered that the current window does not own.
+    unowned: Arc<BTreeMap<BlockId, Range<LogicalTime>>>,
+    /// The plans that list the first error of some pending row, and of how many.
+    origins: BTreeMap<WindowId, (Origin, u64)>,
+    /// The same by [`Pending::first_error`](etg_core::table::Pending). Holds run out in this order.
+    first_errors: BTreeMap<(LogicalTime, BlockId), u64>,
+    /// Rows whose lookback is yet to be searched. Any that do not fit are searched when they are needed.
+    unsearched: VecDeque<TraceId>,
+    /// The time of the plan in whose window all of those were last searched.
+    searched_at: LogicalTime,
+    /// The rows that the current window has touched, on their way into `sorter`.
+    touched: Vec<TraceId>,
+    sorter: Sorter,
+}
+
+/// A block that waits to be owned.
+struct Listed {
+    /// Without its errors.
+    entry: BlockEntry,
+    /// Sorted lists of the keys that the shard has in it, each with whether they are of old records.
+    keys: Vec<(Extent, bool)>,
+}
+
+/// The share of `plan` for the table.
+fn table_of(plan: &Plan) -> &TablePlan {
+    plan.table.as_ref().expect("only a store with a reach in time has tables")
+}
+
+fn window_of<'a>(plan: &'a Plan, unowned: &'a BTreeMap<BlockId, Range<LogicalTime>>) -> Window<'a> {
+    Window { plan, table: table_of(plan), unowned, has_ended: plan.has_ended(), is_last: plan.is_last() }
+}
+
+impl<'a> Table<'a> {
+    /// Takes in the next window that has parts, and returns the shard's part of it. After an error the table
+    /// must be dropped.
+    pub async fn step(&mut self, stored: StoredPlan) -> Result<PartWriter<'a>, CallError> {
+        let mut part = self.assembler.new_part(&stored, self.shard, &self.gaps);
+        let listing = self.assembler.plans.remember(stored)?;
+        let plan = &*listing.plan;
+        part.set_part_doubts(Doubts::default().with(Doubt::NearGap, self.is_near_gap(plan)));
+        self.divide_memory();
+        self.spans.begin_window(plan.window);
+
+        self.add_blocks(&listing);
+        let owned = self.pass_owned(plan);
+        self.add_errors(plan, std::slice::from_ref(&listing)).await?;
+        self.add_entries(plan, true).await?;
+        self.pull_owned(plan, &owned).await?;
+        self.decide_touched(plan, &owned, &mut part).await?;
+
+        self.next = plan.window.next();
+        let first_listed = self.listed.keys().next().map(|block| block.window());
+        let oldest = self.origins.keys().copied().take(1).chain(first_listed).min();
+        self.spans.forget_before(oldest.unwrap_or(self.next));
+        part.set_table_summary(self.summary(plan));
+        Ok(part)
+    }
+
+    /// Whether anything was lost of what a trace that the window of `plan` releases may have had.
+    fn is_near_gap(&self, plan: &Plan) -> bool {
+        let mut streams = (0..).map(StreamId).zip(&plan.streams);
+        self.gaps.are_near(plan)
+            || streams.any(|(stream, it)| {
+                !it.read.is_empty() && self.gaps.overlap(stream, &(it.needed_from.offset..it.indexed.end().offset))
+            })
+    }
+
+    /// The tables of one assembler share its memory equally. In each, spans get what rows and filters leave.
+    fn divide_memory(&mut self) {
+        let bytes = self.assembler.limits.table_bytes / self.assembler.tables.count().max(1);
+        self.rows.set_memory(bytes / 2);
+        self.indexes.set_memory(bytes / 3, bytes / 10);
+        self.spans.set_memory(bytes.saturating_sub(self.rows.bytes() + self.indexes.bytes() + bytes / 16));
+    }
+
+    /// How many rows, keys or postings are handled at once.
+    fn batch_length(&self) -> usize {
+        (self.assembler.limits.set_bytes / BATCHED_ROW_BYTES).max(1)
+    }
+
+    /// Moves the rows that were touched into the sorter, which bounds their memory.
+    async fn sort_touched(&mut self) -> Result<(), CallError> {
+        for id in self.touched.drain(..) {
+            self.sorter.push(SortKey::of_evidence(id, Default::default()), &[]).await?;
+        }
+        Ok(())
+    }
+
+    fn summary(&self, plan: &Plan) -> TableSummary {
+        let held = || self.first_errors.iter().filter(|((_, block), _)| !self.unowned.contains_key(block));
+        let (saved_below, saved_until) = self.indexes.saved(plan);
+        TableSummary {
+            held: held().map(|(_, rows)| rows).sum(),
+            next_due: held().next().map(|(&(time, _), _)| window_of(plan, &self.unowned).hold_limit(time)),
+            needs: self.origins.values().map(|(origin, _)| origin.needs).reduce(|a, b| a.and(b)),
+            saved_below,
+            saved_until,
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The second phase of a step: pulling the wanted spans of the blocks that the window owns. The other phases
+//! pull through here too.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use etg_core::table::{BlockId, IndexKind, Row, State};
+use etg_core::{
+    BlockEntry, DecodeError, Entry, EntryHash, EntryKind, Filter, Format, LogicalTime, Plan, TraceKey,
+};
+use tokio::sync::Mutex;
+
+use super::rows::Kept;
+use super::spans::Span;
+use super::{Table, table_of};
+use crate::assembler::fetch::{Fetcher, Job, Reply, Sink, Target, call_length};
+use crate::assembler::sorter::SpillError;
+use crate::protocol::CallError;
+
+/// Every reply is asked for with the filter, so one call takes no further block once it has this many keys.
+const CALL_KEYS_MAX: usize = 8 << 10;
+/// A collector is given up to so many calls at once, as it has as many readers.
+const CALLS_AT_ONCE_MAX: usize = 4;
+
+/// The traces whose entries are to be pulled from some blocks.
+#[derive(Default)]
+pub struct Wanted {
+    blocks: BTreeMap<BlockId, Target<Want>>,
+    keys: usize,
+}
+
+pub struct Want {
+    block: BlockId,
+    entered: Range<LogicalTime>,
+    keys: Vec<TraceKey>,
+}
+
+impl Wanted {
+    #[inline]
+    pub fn add(&mut self, block: BlockId, entry: &BlockEntry, keys: impl IntoIterator<Item = TraceKey>) {
+        let want = || Want { block, entered: entry.entered.clone(), keys: Vec::new() };
+        let wanted = &mut self.blocks.entry(block).or_insert_with(|| Target::new(entry, block.window(), want())).about.keys;
+        self.keys -= wanted.len();
+        wanted.extend(keys);
+        self.keys += wanted.len();
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.keys * size_of::<TraceKey>() + self.blocks.len() * size_of::<Target<Want>>()
+    }
+}
+
+struct TableSink<'t, 'a> {
+    table: &'t mut Table<'a>,
+    format: Format,
+}
+
+impl<'a> Table<'a> {
+    pub(super) async fn pull_owned(&mut self, plan: &Plan, owned: &[BlockId]) -> Result<(), CallError> {
+        // Every released trace that is wanted gets its row first, or it would matter in what order blocks come.
+        if plan.settings.bounds.lookback.is_some() {
+            self.make_late_rows(plan, owned, false).await?;
+            self.make_late_rows(plan, owned, true).await?;
+        }
+        let mut wanted = Wanted::default();
+        for &block in owned {
+            let listed = self.listed.remove(&block).expect("it was listed");
+            for &(extent, _) in &listed.keys {
+                let mut keys = self.read_keys(extent)?;
+                keys.retain(|&key| self.rows.may_have(key));
+                let mut is_wanted = Vec::with_capacity(keys.len());
+                for &key in &keys {
+                    let touch = |kept: &mut Kept| kept.row.wants(block).then(|| kept.touch(plan.window, &mut self.touched));
+                    is_wanted.push(self.rows.with_key(key, |rows| rows.iter_mut().filter_map(touch).count() > 0).map_err(SpillError::from)?);
+                }
+                if is_wanted.contains(&true) {
+                    wanted.add(block, &listed.entry, keys.into_iter().zip(is_wanted).filter(|it| it.1).map(|it| it.0));
+                }
+                self.sort_touched().await?;
+            }
+            if wanted.bytes() > self.assembler.limits.set_bytes {
+                self.pull(std::mem::take(&mut wanted)).await?;
+            }
+        }
+        self.pull(wanted).await
+    }
+
+    fn read_keys(&self, extent: super::Extent) -> Result<Vec<TraceKey>, SpillError> {
+        let mut bytes = Vec::new();
+        self.spans.arena.read(extent, &mut bytes)?;
+        Ok(bytes.as_chunks().0.iter().map(|&key| TraceKey(u64::from_le_bytes(key))).collect())
+    }
+
+    /// Makes a row for each released trace that has late entries in the `owned` blocks: in old records if `is_old`,
+    /// and otherwise in the rest. There only those traces are looked for that have failed within the lookback.
+    async fn make_late_rows(&mut self, plan: &Plan, owned: &[BlockId], is_old: bool) -> Result<(), CallError> {
+        let all = table_of(plan).records_from..plan.window;
+        let windows = if is_old { all.clone() } else { plan.first_plan_needed..plan.window };
+        if !self.indexes.has_any(IndexKind::Records, &windows) {
+            return Ok(());
+        }
+        let lists = owned.iter().flat_map(|block| self.listed[block].keys.iter().map(move |list| (*block, *list)));
+        let mut lists = VecDeque::from_iter(lists.filter(|(_, list)| list.1 == is_old).map(|(block, list)| (block, list.0)));
+        while !lists.is_empty() {
+            // For each list, its block and its keys.
+            let (mut batch, mut keys) = (Vec::new(), Vec::new());
+            while size_of_val(&keys[..]) <= self.assembler.limits.set_bytes / 3
+                && let Some((block, extent)) = lists.pop_front()
+            {
+                batch.push((block, self.read_keys(extent)?));
+                keys.extend_from_slice(&batch[batch.len() - 1].1);
+            }
+            let mut pasts = self.pasts(keys, windows.clone()).await?;
+            pasts.retain(|_, past| past.failed_in.is_some());
+            let unreleased = Vec::from_iter(pasts.iter().filter(|it| !is_old && it.1.release.is_none()).map(|it| it.0.0));
+            pasts.extend(self.pasts(unreleased, all.clone()).await?);
+            for ((key, id), past) in pasts {
+                let row = Row::released(id, past, is_old);
+                if !batch.iter().rev().any(|(block, keys)| row.wants(*block) && keys.binary_search(&key).is_ok()) {
+                    continue;
+                }
+                let note_age = |kept: &mut Kept| match &mut kept.row.state {
+                    State::Released(released) => released.may_be_old |= is_old,
+                    State::Pending(_) => {}
+                };
+                if self.rows.with(key, id, note_age).map_err(SpillError::from)?.is_none() {
+                    self.rows.insert(key, Kept::new(row)).map_err(SpillError::from)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Pulls what is `wanted` into the rows. What comes from blocks that are not owned yet is kept apart.
+    pub(super) async fn pull(&mut self, wanted: Wanted) -> Result<(), CallError> {
+        let (assembler, collectors) = (self.assembler, self.assembler.collectors());
+        let targets = wanted.blocks.into_values().map(|mut target| {
+            target.about.keys.sort();
+            target
+        });
+        let (fetcher, mut sink) = (assembler.fetcher(&collectors), TableSink { table: self, format: assembler.manifest.input });
+        let (jobs, sink) = (fetcher.jobs(targets, CALLS_AT_ONCE_MAX), Mutex::new(&mut sink));
+        fetcher.run_all(jobs, |job| run(&fetcher, job, &sink)).await
+    }
+}
+
+async fn run(
+    fetcher: &Fetcher<'_>,
+    mut job: Job<Want>,
+    sink: &Mutex<&mut TableSink<'_, '_>>,
+) -> Result<VecDeque<Target<Want>>, CallError> {
+    while !job.targets.is_empty() {
+        let sums = job.targets.iter().scan(0, |sum, it| Some(std::mem::replace(sum, *sum + it.about.keys.len())));
+        let count = sums.take(call_length(&job.targets)).take_while(|&before| before < CALL_KEYS_MAX).count();
+        let keys = job.targets.iter().take(count).flat_map(|target| &target.about.keys);
+        let filter = Filter::encode(u32::BITS, keys.map(|key| key.fingerprint()));
+        if !fetcher.pull(&mut job, count, filter.into(), sink).await? {
+            break;
+        }
+    }
+    Ok(job.targets)
+}
+
+impl Sink<Want> for TableSink<'_, '_> {
+    async fn make_room_for(&mut self, _: usize) -> Result<(), CallError> {
+        Ok(())
+    }
+
+    async fn take(&mut self, mut reply: Reply<'_, Want>) -> Result<(), CallError> {
+        let Table { rows, spans, unowned, secret, .. } = &mut *self.table;
+        let (mut context, mut last) = (None, None);
+        while let Some(pulled) = reply.next()? {
+            let (Want { block, entered, keys }, source) = (&pulled.target.about, &pulled.target.slice.block);
+            let Entry { key, hash } = match pulled.entry {
+                Some(entry) => entry,
+                None => {
+                    let (id, _) = self.format.sort_key(pulled.span).ok_or(DecodeError("span"))?;
+                    Entry { key: id.key(*secret), hash: EntryHash::of_line(source, pulled.line) }
+                }
+            };
+            context.take_if(|_| pulled.has_new_context);
+            // The filter of a call is for all its blocks, and has only fingerprints.
+            if last != Some((*block, key)) && keys.binary_search(&key).is_err() {
+                continue;
+            }
+            last = Some((*block, key));
+            let place = (source.stream, pulled.target.first + pulled.line.into());
+            let (span, is_ahead) = (Span { hash, place, context: pulled.context, bytes: pulled.span }, unowned.contains_key(block));
+            let add = |Kept { row, spans: owned, spans_ahead, .. }: &mut Kept| {
+                match is_ahead {
+                    true => row.add_ahead(*block, hash),
+                    false => row.pulled.add(*block, entered, hash, span.item_bytes()),
+                }
+                if hash.kind() != EntryKind::Span {
+                    return Ok(());
+                }
+                let context = *context.get_or_insert_with(|| spans.intern(span.context));
+                spans.push(if is_ahead { spans_ahead } else { owned }, span, context)
+            };
+            let added = rows.with_key(key, |rows| rows.iter_mut().filter(|it| it.row.wants(*block)).try_for_each(add));
+            added.and_then(|added| added).map_err(SpillError::from)?;
+        }
+        Ok(())
+    }
+}

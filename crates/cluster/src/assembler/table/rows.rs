@@ -1,0 +1,231 @@
+//! The rows of a table, by key. Those that do not fit its memory are in a temporary database.
+
+use std::hash::{BuildHasherDefault, Hasher};
+use std::io;
+
+use etg_core::table::Row;
+use etg_core::{FingerprintSet, TraceId, TraceKey, WindowId};
+use rusqlite::{Connection, OptionalExtension};
+use serde::{Deserialize, Serialize};
+
+use super::arena::Extent;
+
+/// What the map and the allocator take for each key.
+const OVERHEAD_BYTES: usize = 96;
+/// The filter of the overflow takes this share of the memory.
+const FILTER_DIVISOR: usize = 8;
+
+/// A map whose keys are hashes already. Its order depends on nothing but its history.
+#[allow(clippy::disallowed_types, reason = "this hasher has no random state")]
+pub type KeyMap<V> = std::collections::HashMap<u64, V, BuildHasherDefault<KeyHasher>>;
+
+#[derive(Default)]
+pub struct KeyHasher(u64);
+
+impl Hasher for KeyHasher {
+    fn write(&mut self, _: &[u8]) {
+        unreachable!("keys are u64");
+    }
+
+    #[inline]
+    fn write_u64(&mut self, key: u64) {
+        // The lowest bits of a span's hash are its kind.
+        self.0 = key ^ key >> 32;
+    }
+
+    #[inline]
+    fn finish(&self) -> u64 {
+        self.0
+    }
+}
+
+/// A row, and where its spans are.
+#[derive(Serialize, Deserialize)]
+pub struct Kept {
+    pub row: Row,
+    /// The chain of its spans from owned blocks.
+    pub spans: Extent,
+    /// The chain of those that the current window has pulled ahead.
+    pub spans_ahead: Extent,
+    /// The last window that has touched it, or is to examine it.
+    pub touched_in: Option<WindowId>,
+}
+
+impl Kept {
+    pub fn new(row: Row) -> Self {
+        Self { row, spans: Extent::default(), spans_ahead: Extent::default(), touched_in: None }
+    }
+
+    /// Adds it to `touched`, unless `window` has done so already.
+    #[inline]
+    pub fn touch(&mut self, window: WindowId, touched: &mut Vec<TraceId>) {
+        if self.touched_in.replace(window) != Some(window) {
+            touched.push(self.row.id);
+        }
+    }
+}
+
+/// The rows with one key. There is more than one only if two IDs have the same hash.
+struct Slot {
+    rows: Vec<Kept>,
+    /// The number of the last use.
+    used_at: u64,
+}
+
+impl Slot {
+    fn bytes(&self) -> usize {
+        OVERHEAD_BYTES + self.rows.iter().map(|it| size_of::<Kept>() + it.row.heap_bytes()).sum::<usize>()
+    }
+}
+
+#[derive(Default)]
+pub struct Rows {
+    slots: KeyMap<Slot>,
+    bytes: usize,
+    bytes_max: usize,
+    uses: u64,
+    overflow: Option<Overflow>,
+}
+
+struct Overflow {
+    database: Connection,
+    count: u64,
+    /// Has every key in the database, so that the spans of healthy traces cost no query.
+    filter: FingerprintSet,
+    /// How many keys the filter has had, and how much memory it has.
+    filtered: (u64, usize),
+}
+
+impl Rows {
+    pub fn set_memory(&mut self, bytes: usize) {
+        self.bytes_max = bytes;
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.overflow.as_ref().map_or(0, |it| it.filtered.1)
+    }
+
+    /// False only if no row has `key`.
+    #[inline]
+    pub fn may_have(&self, key: TraceKey) -> bool {
+        self.slots.contains_key(&key.0) || self.overflow.as_ref().is_some_and(|it| it.filter.may_contain(key.fingerprint()))
+    }
+
+    /// Lets `change` see, change, add and remove the rows that have `key`.
+    #[inline]
+    pub fn with_key<T>(&mut self, key: TraceKey, change: impl FnOnce(&mut Vec<Kept>) -> T) -> io::Result<T> {
+        let slot = match self.slots.entry(key.0) {
+            std::collections::hash_map::Entry::Occupied(slot) => {
+                self.bytes -= slot.get().bytes();
+                slot.into_mut()
+            }
+            std::collections::hash_map::Entry::Vacant(place) => {
+                let rows = self.overflow.as_mut().map(|it| it.take(key)).transpose().map_err(io::Error::other)?;
+                self.overflow.take_if(|it| it.count == 0);
+                place.insert(Slot { rows: rows.unwrap_or_default(), used_at: 0 })
+            }
+        };
+        let result = change(&mut slot.rows);
+        self.uses += 1;
+        slot.used_at = self.uses;
+        if slot.rows.is_empty() {
+            self.slots.remove(&key.0);
+            return Ok(result);
+        }
+        self.bytes += slot.bytes();
+        if self.bytes() > self.bytes_max && self.slots.len() > 1 {
+            self.evict().map_err(io::Error::other)?;
+        }
+        Ok(result)
+    }
+
+    /// The same for the row of `id`, if there is one.
+    #[inline]
+    pub fn with<T>(&mut self, key: TraceKey, id: TraceId, change: impl FnOnce(&mut Kept) -> T) -> io::Result<Option<T>> {
+        if !self.may_have(key) {
+            return Ok(None);
+        }
+        self.with_key(key, |rows| rows.iter_mut().find(|it| it.row.id == id).map(change))
+    }
+
+    pub fn insert(&mut self, key: TraceKey, kept: Kept) -> io::Result<()> {
+        self.with_key(key, |rows| {
+            rows.reserve_exact(1);
+            rows.push(kept);
+        })
+    }
+
+    pub fn remove(&mut self, key: TraceKey, id: TraceId) -> io::Result<Option<Kept>> {
+        self.with_key(key, |rows| Some(rows.remove(rows.iter().position(|it| it.row.id == id)?)))
+    }
+
+    /// Moves the least recently used rows into the database, until an eighth of the memory is free.
+    #[cold]
+    fn evict(&mut self) -> rusqlite::Result<()> {
+        let mut by_use = Vec::from_iter(self.slots.iter().map(|(&key, slot)| (slot.used_at, key)));
+        by_use.sort_unstable();
+        by_use.pop();
+        let overflow = match &mut self.overflow {
+            Some(overflow) => overflow,
+            None => self.overflow.insert(Overflow::new(self.bytes_max / FILTER_DIVISOR)?),
+        };
+        for (_, key) in by_use {
+            let slot = self.slots.remove(&key).expect("it was just listed");
+            self.bytes -= slot.bytes();
+            overflow.put(TraceKey(key), &slot.rows)?;
+            if self.bytes + overflow.filtered.1 <= self.bytes_max / 8 * 7 {
+                break;
+            }
+        }
+        overflow.refresh_filter()
+    }
+}
+
+impl Overflow {
+    fn new(filter_bytes: usize) -> rusqlite::Result<Self> {
+        // An empty name makes a private file, which is deleted when it is closed. Nothing in it need survive, so
+        // its one transaction is never committed.
+        let database = Connection::open("")?;
+        database.execute_batch(
+            "PRAGMA journal_mode = OFF; PRAGMA cache_size = -1024;
+             CREATE TABLE rows (key INTEGER PRIMARY KEY, rows BLOB); BEGIN",
+        )?;
+        Ok(Self { database, count: 0, filter: FingerprintSet::new(u32::MAX.into(), filter_bytes), filtered: (0, filter_bytes) })
+    }
+
+    fn put(&mut self, key: TraceKey, rows: &[Kept]) -> rusqlite::Result<()> {
+        let encoded = postcard::to_stdvec(rows).expect("rows are plain data");
+        self.database.prepare_cached("INSERT INTO rows VALUES (?, ?)")?.execute((key.0 as i64, encoded))?;
+        self.filter.insert(key.fingerprint());
+        (self.count, self.filtered.0) = (self.count + 1, self.filtered.0 + 1);
+        Ok(())
+    }
+
+    fn take(&mut self, key: TraceKey) -> rusqlite::Result<Vec<Kept>> {
+        if !self.filter.may_contain(key.fingerprint()) {
+            return Ok(Vec::new());
+        }
+        let decode = |found: &rusqlite::Row| {
+            Ok(postcard::from_bytes(found.get_ref(0)?.as_blob()?).expect("we encoded it"))
+        };
+        let mut select = self.database.prepare_cached("SELECT rows FROM rows WHERE key = ?")?;
+        let Some(rows) = select.query_row([key.0 as i64], decode).optional()? else { return Ok(Vec::new()) };
+        self.database.prepare_cached("DELETE FROM rows WHERE key = ?")?.execute([key.0 as i64])?;
+        self.count -= 1;
+        Ok(rows)
+    }
+
+    /// A filter cannot forget, so it is made anew once it is crowded, and mostly with keys that have left.
+    fn refresh_filter(&mut self) -> rusqlite::Result<()> {
+        let (filtered, filter_bytes) = self.filtered;
+        if filtered > 2 * self.count && filtered > filter_bytes as u64 / 2 {
+            self.filter.clear();
+            for key in self.database.prepare("SELECT key FROM rows")?.query_map([], |it| it.get::<_, i64>(0))? {
+                self.filter.insert(TraceKey(key? as u64).fingerprint());
+            }
+            self.filtered.0 = self.count;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,178 @@
+//! The spans that a table has pulled.
+//!
+//! They lie in an arena in the order in which they came. The spans of one row form a chain of chunks, each of
+//! which names the one before it, so a row needs only the place of its newest chunk:
+//!
+//! ```text
+//! chunk:  start and size of the chunk before: u64, u32 | spans
+//! span:   hash: u64 | position: u64 | stream: u32 | size: u32 | three contexts: u32 | inline contexts | the span
+//! ```
+//!
+//! A resource or a scope is kept once, in a pool. If the pool is full, each span has its own copy inline.
+
+use std::collections::VecDeque;
+use std::io;
+
+use etg_core::{EntryHash, Position, StreamId, WindowId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::arena::{Arena, Extent};
+use super::rows::KeyMap;
+
+const CHUNK_HEADER_BYTES: usize = 12;
+const SPAN_HEADER_BYTES: usize = 36;
+/// A chunk takes no further span beyond this size, as it is read whole.
+const CHUNK_BYTES_MAX: u32 = 64 << 10;
+/// Marks a context that is inline. The other bits are its size. Any other value is a place in the pool.
+const INLINE: u32 = 1 << 31;
+/// The pool's share of the memory, and what each of its contexts takes besides its bytes.
+const POOL_DIVISOR: usize = 4;
+const POOLED_OVERHEAD_BYTES: usize = 80;
+/// The pool is searched for unused contexts once in so many windows.
+const POOL_SWEEP_WINDOWS: u64 = 8;
+
+/// A span that was kept.
+#[derive(Clone, Copy)]
+pub struct Span<'a> {
+    pub hash: EntryHash,
+    pub place: (StreamId, Position),
+    pub context: [&'a [u8]; 3],
+    pub bytes: &'a [u8],
+}
+
+impl Span<'_> {
+    /// Its size with its context.
+    pub fn item_bytes(&self) -> usize {
+        self.bytes.len() + self.context.iter().map(|it| it.len()).sum::<usize>()
+    }
+}
+
+/// How [`Spans::push`] is to refer to a span's context.
+#[derive(Clone, Copy)]
+pub struct ContextIds([u32; 3]);
+
+pub struct Spans {
+    pub arena: Arena,
+    /// Where the arena ended when each window began.
+    window_starts: VecDeque<(WindowId, u64)>,
+    /// Each with the last window that has used it.
+    pool: Vec<Option<(Box<[u8]>, WindowId)>>,
+    places: KeyMap<u32>,
+    free_places: Vec<u32>,
+    pool_bytes: usize,
+    pool_bytes_max: usize,
+    window: WindowId,
+    swept_in: WindowId,
+}
+
+impl Spans {
+    pub fn new(memory_bytes: usize) -> Self {
+        let (window_starts, pool, places, free_places, pool_bytes, window, swept_in) = Default::default();
+        let (arena, pool_bytes_max) = (Arena::new(memory_bytes), memory_bytes / POOL_DIVISOR);
+        Self { arena, window_starts, pool, places, free_places, pool_bytes, pool_bytes_max, window, swept_in }
+    }
+
+    pub fn set_memory(&mut self, bytes: usize) {
+        self.pool_bytes_max = bytes / POOL_DIVISOR;
+        self.arena.set_memory(bytes.saturating_sub(self.pool_bytes));
+    }
+
+    pub fn begin_window(&mut self, window: WindowId) {
+        self.window = window;
+        self.window_starts.push_back((window, self.arena.end()));
+    }
+
+    /// Forgets all that was added before `window` began.
+    pub fn forget_before(&mut self, window: WindowId) {
+        let passed = self.window_starts.partition_point(|&(began, _)| began < window);
+        if passed == 0 {
+            // What a rebuilt table began with is of earlier windows than the first that it knows.
+            return;
+        }
+        self.window_starts.drain(..passed);
+        self.arena.forget_before(self.window_starts.front().map_or(self.arena.end(), |it| it.1));
+        if self.window.0 >= self.swept_in.0 + POOL_SWEEP_WINDOWS {
+            self.swept_in = self.window;
+            for (place, pooled) in (0..).zip(&mut self.pool) {
+                if let Some((context, _)) = pooled.take_if(|(_, used_in)| *used_in < window) {
+                    self.places.remove(&xxh3_64(&context));
+                    self.free_places.push(place);
+                    self.pool_bytes -= context.len() + POOLED_OVERHEAD_BYTES;
+                }
+            }
+        }
+    }
+
+    /// Puts `context` into the pool, as far as there is room. The result serves for the current window.
+    pub fn intern(&mut self, context: [&[u8]; 3]) -> ContextIds {
+        ContextIds(context.map(|fields| self.place_of(fields).unwrap_or(INLINE | fields.len() as u32)))
+    }
+
+    fn place_of(&mut self, fields: &[u8]) -> Option<u32> {
+        let hash = (!fields.is_empty()).then(|| xxh3_64(fields))?;
+        if let Some(&place) = self.places.get(&hash) {
+            let (pooled, used_in) = self.pool[place as usize].as_mut()?;
+            *used_in = self.window;
+            return (**pooled == *fields).then_some(place);
+        }
+        let pool_bytes = self.pool_bytes + fields.len() + POOLED_OVERHEAD_BYTES;
+        self.pool_bytes = Some(pool_bytes).filter(|&it| it <= self.pool_bytes_max)?;
+        let place = self.free_places.pop().unwrap_or(self.pool.len() as u32);
+        self.pool.resize(self.pool.len().max(place as usize + 1), None);
+        self.pool[place as usize] = Some((fields.into(), self.window));
+        self.places.insert(hash, place);
+        Some(place)
+    }
+
+    /// Adds `span` to the chain whose newest chunk is `chain`.
+    #[inline]
+    pub fn push(&mut self, chain: &mut Extent, span: Span, ContextIds(ids): ContextIds) -> io::Result<()> {
+        let mut header = [0; CHUNK_HEADER_BYTES + SPAN_HEADER_BYTES];
+        let (longs, shorts) = header[CHUNK_HEADER_BYTES..].split_at_mut(16);
+        longs.copy_from_slice([span.hash.0, span.place.1.0].map(u64::to_le_bytes).as_flattened());
+        let words = [span.place.0.0, span.bytes.len() as u32, ids[0], ids[1], ids[2]];
+        shorts.copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
+        if (1..CHUNK_BYTES_MAX).contains(&chain.bytes) && chain.end() == self.arena.end() {
+            self.arena.append(&header[CHUNK_HEADER_BYTES..])?;
+        } else {
+            header[..8].copy_from_slice(&chain.start.to_le_bytes());
+            header[8..CHUNK_HEADER_BYTES].copy_from_slice(&chain.bytes.to_le_bytes());
+            *chain = self.arena.append(&header)?;
+        }
+        for (fields, _) in span.context.into_iter().zip(ids).filter(|(_, id)| id & INLINE != 0) {
+            self.arena.append(fields)?;
+        }
+        chain.bytes = (self.arena.append(span.bytes)?.end() - chain.start) as u32;
+        Ok(())
+    }
+
+    /// Appends the newest chunk of `chain` to `out`, and takes it off the chain. Returns where in `out` its spans
+    /// start, and where the first of them lies in the arena. That gives the order in which spans were pushed.
+    pub fn pop_chunk(&self, chain: &mut Extent, out: &mut Vec<u8>) -> io::Result<Option<(usize, u64)>> {
+        if chain.bytes == 0 {
+            return Ok(None);
+        }
+        let (at, start) = (out.len(), chain.start);
+        self.arena.read(*chain, out)?;
+        *chain = Extent { start: u64::from_le_bytes(word(&out[at..])), bytes: u32::from_le_bytes(word(&out[at + 8..])) };
+        Ok(Some((at + CHUNK_HEADER_BYTES, start + CHUNK_HEADER_BYTES as u64)))
+    }
+
+    /// The span at the start of `bytes`, and its size there.
+    #[inline]
+    pub fn parse<'a>(&'a self, bytes: &'a [u8]) -> (Span<'a>, usize) {
+        let [hash, position] = [0, 8].map(|at| u64::from_le_bytes(word(&bytes[at..])));
+        let [stream, length, ids @ ..] = [16, 20, 24, 28, 32].map(|at| u32::from_le_bytes(word(&bytes[at..])));
+        let mut rest = &bytes[SPAN_HEADER_BYTES..];
+        let context = ids.map(|id| match id & INLINE {
+            0 => &self.pool[id as usize].as_ref().expect("it is kept while any row has it").0[..],
+            _ => rest.split_off(..(id & !INLINE) as usize).expect("it was pushed"),
+        });
+        let (place, span) = ((StreamId(stream), Position(position)), &rest[..length as usize]);
+        (Span { hash: EntryHash(hash), place, context, bytes: span }, bytes.len() - rest.len() + span.len())
+    }
+}
+
+fn word<const BYTES: usize>(bytes: &[u8]) -> [u8; BYTES] {
+    *bytes.first_chunk().expect("it was pushed")
+}

@@ -1,0 +1,270 @@
+//! Runs the table of each shard that this assembler is asked about.
+//!
+//! A call for a part only joins the shard's queue. The work is done here, so a call that is dropped, as all are
+//! when the leader changes, costs no table. For each shard three things go on at once:
+//!
+//! ```text
+//! step for window 9  -->  publish the part of window 8  -->  save a checkpoint up to window 7
+//! ```
+//!
+//! Parts are published in order. If one fails, or turns out to differ from the one that another assembler has
+//! published, the table is dropped with all that came after, and the next call builds it again.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use etg_core::table::Sharding;
+use etg_core::{Gaps, PartSummary, Plan, Shard, WindowId};
+use etg_store::{PartStatus, PartWriter, StoredPlan};
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tracing::warn;
+
+use super::indexes::Indexes;
+use super::saving::Saver;
+use super::{Table, table_of};
+use crate::assembler::Assembler;
+use crate::protocol::CallError;
+use crate::throttle::Throttle;
+
+/// A table is dropped once its shard has gone to others for so many windows.
+const IDLE_WINDOWS_MAX: u64 = 8;
+
+type Reply = oneshot::Sender<PartSummary>;
+
+struct Request {
+    plan: StoredPlan,
+    gaps: Gaps,
+    reply: Reply,
+}
+
+/// The shards that an assembler works on.
+#[derive(Default)]
+pub struct Tables {
+    queues: Mutex<BTreeMap<(Sharding, u32), Queue>>,
+    /// Workers that have a queue, and are yet to be run.
+    unstarted: Mutex<Vec<(Worker, mpsc::UnboundedReceiver<Request>)>>,
+    has_unstarted: Notify,
+}
+
+struct Queue {
+    requests: mpsc::UnboundedSender<Request>,
+    /// The newest window that was asked for.
+    window: WindowId,
+    /// Why the shard's table was last dropped.
+    failure: Arc<Mutex<Option<CallError>>>,
+}
+
+struct Worker {
+    shard: Shard,
+    failure: Arc<Mutex<Option<CallError>>>,
+}
+
+/// What the publisher is to do next, and who waits for it.
+enum Publish<'a> {
+    Part { part: Box<PartWriter<'a>>, published: Published, reply: Option<Reply> },
+    /// Answer from the store, as the table has passed this window.
+    Existing(WindowId, Reply),
+}
+
+/// A table's indexes, and the newest plan whose part it has published.
+#[derive(Clone)]
+struct Published(Arc<Indexes>, Arc<Plan>);
+
+impl Tables {
+    pub fn count(&self) -> usize {
+        self.queues.lock().unwrap().len()
+    }
+
+    /// Has the part of `shard` written, and all before it.
+    pub async fn request(&self, plan: StoredPlan, shard: Shard, gaps: Gaps) -> Result<PartSummary, CallError> {
+        let (reply, answer) = oneshot::channel();
+        let failure = {
+            let mut queues = self.queues.lock().unwrap();
+            let (table, window) = (table_of(&plan), plan.window);
+            let queue = queues.entry((table.sharding, shard.index())).or_insert_with(|| {
+                let ((requests, queued), failure) = (mpsc::unbounded_channel(), Arc::<Mutex<_>>::default());
+                self.unstarted.lock().unwrap().push((Worker { shard, failure: failure.clone() }, queued));
+                self.has_unstarted.notify_one();
+                Queue { requests, window, failure }
+            });
+            let (follows, failure) = (table.follows, queue.failure.clone());
+            queue.window = queue.window.max(window);
+            _ = queue.requests.send(Request { plan, gaps, reply });
+            queues.retain(|_, queue| queue.window.0 + IDLE_WINDOWS_MAX >= follows.0);
+            failure
+        };
+        let dropped = || CallError::Declined("it has dropped its table".into());
+        answer.await.map_err(|_| failure.lock().unwrap().clone().unwrap_or_else(dropped))
+    }
+}
+
+impl Assembler {
+    /// Does the work on the tables of traces. It must be running for as long as this assembler takes calls.
+    pub async fn run_tables(&self) -> Infallible {
+        let mut workers = FuturesUnordered::new();
+        loop {
+            let unstarted = std::mem::take(&mut *self.tables.unstarted.lock().unwrap());
+            workers.extend(unstarted.into_iter().map(|(worker, requests)| worker.run(self, requests)));
+            tokio::select! {
+                biased;
+                () = self.tables.has_unstarted.notified() => {}
+                Some(()) = workers.next() => {}
+            }
+        }
+    }
+}
+
+impl Worker {
+    async fn run(self, assembler: &Assembler, mut requests: mpsc::UnboundedReceiver<Request>) {
+        let damaged_in = Mutex::default();
+        loop {
+            let ((to_publish, queued), published) = (mpsc::channel(1), (Mutex::default(), Notify::new()));
+            let work = async {
+                let steps = self.step_all(assembler, &mut requests, to_publish, &damaged_in);
+                futures::try_join!(steps, self.publish_all(assembler, queued, &published)).map(drop)
+            };
+            let failure = tokio::select! {
+                biased;
+                result = work => match result {
+                    Ok(()) => return,
+                    Err(error) => error,
+                },
+                error = self.save_all(assembler, &published, &damaged_in) => error,
+            };
+            *self.failure.lock().unwrap() = Some(failure);
+        }
+    }
+
+    async fn step_all<'a>(
+        &self,
+        assembler: &'a Assembler,
+        requests: &mut mpsc::UnboundedReceiver<Request>,
+        to_publish: mpsc::Sender<Publish<'a>>,
+        damaged_in: &Mutex<Option<u64>>,
+    ) -> Result<(), CallError> {
+        let mut table = None::<Table>;
+        while let Some(Request { plan, gaps, reply }) = requests.recv().await {
+            if reply.is_closed() {
+                continue;
+            }
+            let (window, mut reply) = (plan.window, Some(reply));
+            table.take_if(|table| table.gaps != gaps);
+            for plan in self.unwritten(assembler, plan, &mut table).await? {
+                let _permit = assembler.parts.acquire().await;
+                let (is_new, newest) = (table.is_none(), plan.shared());
+                let table = match &mut table {
+                    Some(table) => table,
+                    None => {
+                        let damaged_in = *damaged_in.lock().unwrap();
+                        table.insert(Table::open(assembler, &plan, self.shard, gaps.clone(), damaged_in).await?)
+                    }
+                };
+                let step = async {
+                    if is_new {
+                        table.rebuild(&newest).await?;
+                    }
+                    table.step(plan).await
+                };
+                let part = step.await.inspect_err(|_| note_damage(&table.indexes, damaged_in))?;
+                drop(_permit);
+                let reply = reply.take_if(|_| newest.window == window);
+                _ = to_publish.send(Publish::Part { part: Box::new(part), published: Published(table.indexes.clone(), newest), reply }).await;
+            }
+            if let Some(reply) = reply {
+                _ = to_publish.send(Publish::Existing(window, reply)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// The plans, up to `plan`, whose parts of the shard are yet to be made. `table` is dropped unless the first of
+    /// them is the next that it needs.
+    async fn unwritten(&self, assembler: &Assembler, plan: StoredPlan, table: &mut Option<Table<'_>>) -> Result<Vec<StoredPlan>, CallError> {
+        let (Assembler { store, watchdog, .. }, next) = (assembler, table.as_ref().map(|it| it.next));
+        if next > Some(plan.window) {
+            return Ok(Vec::new());
+        }
+        let oldest = plan.finished_below.max(table_of(&plan).sharding.since).max(next.unwrap_or_default());
+        let mut plans = vec![plan];
+        while table_of(&plans[0]).follows > oldest {
+            let before = WindowId(table_of(&plans[0]).follows.0 - 1);
+            plans.insert(0, watchdog.during(store.existing_plan(before)).await?);
+        }
+        table.take_if(|table| table.next < table_of(&plans[0]).follows);
+        if table.is_none() {
+            let exist = try_join_all(plans.iter().map(|plan| store.has_part(plan.window, self.shard)));
+            plans.drain(..watchdog.during(exist).await?.into_iter().take_while(|&it| it).count());
+        }
+        Ok(plans)
+    }
+
+    async fn publish_all(
+        &self,
+        assembler: &Assembler,
+        mut queued: mpsc::Receiver<Publish<'_>>,
+        (newest, has_changed): &(Mutex<Option<Published>>, Notify),
+    ) -> Result<(), CallError> {
+        let Assembler { store, watchdog, .. } = assembler;
+        while let Some(next) = queued.recv().await {
+            match next {
+                Publish::Part { part, published, reply } => {
+                    let digest = part.digest();
+                    let summary = watchdog.during(part.finish()).await?;
+                    reply.map(|reply| reply.send(summary));
+                    if summary.digest != digest {
+                        return Err(CallError::Declined("its part differs from the one that was published".into()));
+                    }
+                    *newest.lock().unwrap() = Some(published);
+                    has_changed.notify_one();
+                }
+                Publish::Existing(window, reply) => match watchdog.during(store.part_status(window, self.shard)).await? {
+                    PartStatus::Written(summary) => _ = reply.send(summary),
+                    _ => return Err(CallError::Declined(format!("the part of window {window} is gone, or is damaged"))),
+                },
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves checkpoints as parts are published. It returns only if the table's files turn out to be damaged.
+    async fn save_all(
+        &self,
+        assembler: &Assembler,
+        (newest, has_changed): &(Mutex<Option<Published>>, Notify),
+        damaged_in: &Mutex<Option<u64>>,
+    ) -> CallError {
+        let (mut earlier, mut has_swept, warnings) = (None::<Arc<Plan>>, false, Throttle::new(1, Duration::from_secs(60)));
+        loop {
+            has_changed.notified().await;
+            let Some(Published(indexes, plan)) = newest.lock().unwrap().take() else { continue };
+            let saver = Saver { assembler, indexes: &indexes, shard: self.shard, plan: &plan, earlier: earlier.get_or_insert(plan.clone()) };
+            if !saver.is_due() {
+                continue;
+            }
+            match saver.save().await {
+                Ok(()) => earlier = Some(plan.clone()),
+                Err(error) if indexes.damaged_in.get().is_some() => {
+                    note_damage(&indexes, damaged_in);
+                    return error;
+                }
+                Err(error) if warnings.allows() => warn!("cannot save the table of shard {}, so a takeover would take longer: {error}", self.shard.index()),
+                Err(_) => {}
+            }
+            let table = table_of(&plan);
+            if !has_swept && self.shard.index() == 0 && table.earlier_sharding.is_none() {
+                has_swept = assembler.store.delete_tables_before(table.sharding.since).await.is_ok();
+            }
+        }
+    }
+}
+
+fn note_damage(indexes: &Indexes, damaged_in: &Mutex<Option<u64>>) {
+    if let Some(&number) = indexes.damaged_in.get() {
+        *damaged_in.lock().unwrap() = Some(number);
+    }
+}

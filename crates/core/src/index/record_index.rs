@@ -1,0 +1,187 @@
+//! The index of one OTLP record.
+
+use std::ops::{Range, RangeInclusive};
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::entry::{Entry, EntryHash, EntryKind};
+use super::size_check::{self, Expansion, SpanCounts};
+use crate::otlp::{self, BadSpan, Facts, Level, Visitor};
+use crate::{Format, Malformed, Rules, Secret, TraceId, TraceKey};
+
+/// All that a [`BlockIndex`](crate::BlockIndex) takes from one record. It depends only on the record, the
+/// error rules and the secret, so a receiver can make it in the walk that validates a request.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RecordIndex {
+    /// One for each `Span` message in the record's order, valid or not, and then one for each link.
+    pub(super) entries: Vec<Entry>,
+    /// The trace of each error span.
+    pub(super) errors: Vec<TraceId>,
+    /// When the first and the last of its spans ended, in milliseconds on their hosts' clocks.
+    pub(super) ended: Option<RangeInclusive<u64>>,
+}
+
+impl RecordIndex {
+    /// Indexes all of `record`, or says why it must be skipped.
+    pub fn of(
+        format: Format,
+        record: &[u8],
+        rules: &Rules,
+        secret: Secret,
+    ) -> Result<Self, Malformed> {
+        if record.len() > otlp::RECORD_BYTES_MAX {
+            return Err(Malformed::RecordTooLong);
+        } else if record.is_empty() {
+            return Ok(Self::default());
+        }
+        let (entries, errors) = size_check::count_if_large(format, record, rules)?;
+        let mut indexer = Indexer {
+            format,
+            record,
+            secret,
+            spans: Vec::with_capacity(entries.max(record.len() / 512)),
+            links: Vec::new(),
+            errors: Vec::with_capacity(errors),
+            ended_nanos: (u64::MAX, 0),
+            open: Default::default(),
+            expansion: Expansion::default(),
+        };
+        otlp::walk(format, record, Some(rules), &mut indexer).ok_or(Malformed::Record)?;
+        indexer.expansion.check()?;
+        let Indexer { spans: mut entries, mut links, errors, ended_nanos: (first, last), .. } = indexer;
+        links.sort_unstable();
+        links.dedup();
+        entries.extend(links);
+        let ended = (first <= last).then_some(first / 1_000_000..=last / 1_000_000);
+        Ok(Self { entries, errors, ended })
+    }
+
+    /// How many of the record's spans are kept, and how many are skipped.
+    pub fn counts(&self) -> SpanCounts {
+        SpanCounts { valid: self.spans(), invalid: self.defects().count() }
+    }
+
+    pub(super) fn spans(&self) -> usize {
+        self.entries.iter().filter(|entry| entry.hash.kind() == EntryKind::Span).count()
+    }
+
+    pub(super) fn defects(&self) -> impl Iterator<Item = Malformed> {
+        let bad = self.entries.iter().filter(|entry| entry.hash.kind() == EntryKind::Undecodable);
+        bad.map(|it| if it.key == TraceKey::NONE { Malformed::SpanTraceId } else { Malformed::Span })
+    }
+
+    /// Appends its encoding to `out`.
+    ///
+    /// ```text
+    /// first end: u64 | last end: u64 | errors: u32 | the errors' trace IDs | the entries
+    /// ```
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let (first, last) = self.ended.clone().map_or((1, 0), RangeInclusive::into_inner);
+        out.reserve(20 + 16 * self.errors.len() + Entry::BYTES * self.entries.len());
+        out.extend([first, last].map(u64::to_le_bytes).as_flattened());
+        out.extend((self.errors.len() as u32).to_le_bytes());
+        self.errors.iter().for_each(|id| out.extend(id.to_otlp()));
+        self.entries.iter().for_each(|entry| out.extend(entry.to_bytes()));
+    }
+
+    /// The inverse of [`Self::encode`], for exactly one index.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (first, rest) = bytes.split_first_chunk()?;
+        let (last, rest) = rest.split_first_chunk()?;
+        let (errors, rest) = rest.split_first_chunk()?;
+        let (errors, entries) = rest.split_at_checked(16 * u32::from_le_bytes(*errors) as usize)?;
+        let (entries, []) = entries.as_chunks() else { return None };
+        let ended = u64::from_le_bytes(*first)..=u64::from_le_bytes(*last);
+        Some(Self {
+            entries: entries.iter().map(|&entry| Entry::from_bytes(entry)).collect(),
+            errors: errors.as_chunks().0.iter().map(|&id| TraceId::of_otlp(id)).collect::<Option<_>>()?,
+            ended: Some(ended).filter(|ended| !ended.is_empty()),
+        })
+    }
+}
+
+/// The hash of the other fields of a message of `level`, as [`otlp::Item::context`] has them.
+pub(super) fn context_hash(level: Level, fields: &[u8]) -> u64 {
+    xxh3_64_with_seed(fields, level as u64)
+}
+
+/// What stands between two runs of fields when they are joined.
+pub(super) fn separator(format: Format) -> &'static [u8] {
+    if format == Format::OtlpJson { b"," } else { b"" }
+}
+
+struct Indexer<'a> {
+    format: Format,
+    record: &'a [u8],
+    secret: Secret,
+    spans: Vec<Entry>,
+    links: Vec<Entry>,
+    errors: Vec<TraceId>,
+    ended_nanos: (u64, u64),
+    open: [OpenMessage<'a>; 3],
+    expansion: Expansion,
+}
+
+#[derive(Default)]
+struct OpenMessage<'a> {
+    first_span: usize,
+    /// Its other fields so far. They are copied only if spans lie between them.
+    fields: std::borrow::Cow<'a, [u8]>,
+}
+
+impl Indexer<'_> {
+    #[cold]
+    fn push_links(&mut self, span: &[u8]) {
+        if otlp::is_consumer(self.format, span) {
+            otlp::for_each_link(self.format, span, |trace, span| {
+                self.links.push(Entry { key: trace.key(self.secret), hash: EntryHash::of_link(span) });
+            });
+        }
+    }
+}
+
+impl Visitor for Indexer<'_> {
+    #[inline(always)]
+    fn span(&mut self, bytes: Range<usize>, facts: Result<Facts, BadSpan>) {
+        self.expansion.span(bytes.clone(), facts);
+        let span = &self.record[bytes];
+        let Facts { trace_id, end_nanos, is_error, has_links, .. } = match facts {
+            Ok(facts) => facts,
+            Err(BadSpan { trace_id }) => {
+                let key = trace_id.map_or(TraceKey::NONE, |id| id.key(self.secret));
+                return self.spans.push(Entry { key, hash: EntryHash::UNDECODABLE });
+            }
+        };
+        self.spans.push(Entry { key: trace_id.key(self.secret), hash: EntryHash::of_span(span) });
+        self.errors.extend(is_error.then_some(trace_id));
+        if end_nanos != 0 {
+            let (first, last) = self.ended_nanos;
+            self.ended_nanos = (first.min(end_nanos), last.max(end_nanos));
+        }
+        if has_links {
+            self.push_links(span);
+        }
+    }
+
+    #[inline(always)]
+    fn fields(&mut self, level: Level, bytes: Range<usize>) {
+        self.expansion.fields(level, bytes.clone());
+        let (fields, more) = (&mut self.open[level as usize].fields, &self.record[bytes]);
+        if fields.is_empty() {
+            *fields = more.into();
+        } else {
+            fields.to_mut().extend(separator(self.format).iter().chain(more));
+        }
+    }
+
+    #[inline(always)]
+    fn close(&mut self, level: Level) {
+        self.expansion.close(level);
+        let next = OpenMessage { first_span: self.spans.len(), fields: Default::default() };
+        let OpenMessage { first_span, fields } = std::mem::replace(&mut self.open[level as usize], next);
+        if !fields.is_empty() {
+            let context = context_hash(level, &fields);
+            self.spans[first_span..].iter_mut().for_each(|span| span.hash = span.hash.within(context));
+        }
+    }
+}

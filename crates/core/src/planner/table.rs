@@ -1,0 +1,143 @@
+//! What the planner does for the [table of traces](crate::table): it keeps what the rows need, and gives up
+//! the lookback when the log of requests has no room for it.
+
+use super::state::Planner;
+use super::windows::Windows;
+use crate::table::{Needs, Sharding, TablePlan, TableSummary};
+use crate::{LogicalTime, PartSummary, Plan, Position};
+
+/// The share of its limit that the log is kept within, in percent. The rest takes what comes between a plan
+/// and the trimming that follows from it.
+const LOG_PERCENT_MAX: u64 = 70;
+/// On quiet streams, a window is made after this long just so that the tables save what they have.
+const SAVE_AFTER_MILLIS: u64 = 5_000;
+
+impl Planner {
+    fn last_table_plan(&self) -> Option<&TablePlan> {
+        self.stored.as_ref()?.table.as_ref()
+    }
+
+    /// Whether some hold has run out since the last plan, as far as the finished windows show.
+    pub(super) fn is_held_trace_due(&self) -> bool {
+        let indexed_until = self.cuts.indexed_until.logical;
+        self.table.next_due.is_some_and(|due| due <= indexed_until)
+            && self.stored.as_ref().is_none_or(|last| last.indexed_until < indexed_until || last.shards == 0)
+    }
+
+    /// What all rows need, including those that unfinished windows may have made.
+    fn needs(&self) -> Option<Needs> {
+        let unfinished = self.open_windows.iter().map(|open| &open.plan).filter(|plan| plan.shards > 0);
+        let unfinished = unfinished.filter_map(|plan| Some(Needs::of(plan.window, plan.table.as_ref()?)));
+        unfinished.chain(self.table.needs).reduce(Needs::and)
+    }
+
+    /// Whether the next window needs parts although it lists and owns nothing.
+    pub(super) fn has_work_for_tables(&self, has_ended: bool) -> bool {
+        let follows = self.follows();
+        let is_unsaved = self.table.saved_below < follows
+            && self.open_windows.is_empty()
+            && self.cuts.indexed_until.logical >= self.parts_planned_at.plus(SAVE_AFTER_MILLIS);
+        let is_reconfigured = !self.revision.is_first() && self.revision.first_window == self.next_window();
+        self.is_held_trace_due() || (has_ended || is_reconfigured) && self.needs().is_some() || is_unsaved
+    }
+
+    fn follows(&self) -> crate::WindowId {
+        match self.stored.as_deref() {
+            Some(Plan { shards: 0, table: Some(table), .. }) => table.follows,
+            _ => self.next_window(),
+        }
+    }
+
+    /// The next window's share for the table, and the time before which it reads nothing. The caller sets
+    /// [`TablePlan::records_from`].
+    pub(super) fn table_plan(&self, windows: &Windows, has_parts: bool) -> (TablePlan, LogicalTime) {
+        let (window, start) = (self.next_window(), windows.start());
+        let last = self.last_table_plan().cloned().unwrap_or_default();
+        let lookback = self.setup.settings.bounds.behind().millis.unwrap_or(0);
+        let owed_from = windows.earliest_due(&start);
+        let searched = self.revision.searched_millis(owed_from).max(lookback);
+        let looks_back_from = owed_from.minus(searched).max(last.looks_back_from);
+        let own = Needs { window, owed_from, looks_back_from };
+        let needs = self.needs().map_or(own, |needs| needs.and(own));
+
+        let wanted_from = needs.owed_from.minus(lookback).max(needs.looks_back_from);
+        let affordable_from = self.affordable_from(windows, wanted_from);
+        // A dropped block is known only by its postings, so those must be safe first.
+        let is_saved = self.table.saved_below >= self.follows();
+        let saved_until = if is_saved { self.cuts.indexed_until.logical } else { self.table.saved_until };
+        let droppable_until = needs.owed_from.min(saved_until).max(needs.looks_back_from);
+        let reads_from = affordable_from.unwrap_or(wanted_from).min(droppable_until);
+
+        let (sharding, earlier_sharding) = self.sharding(&last, has_parts);
+        let forgotten = self.histories.iter().map(|it| it.ended_before(looks_back_from));
+        let table = TablePlan {
+            sharding,
+            earlier_sharding,
+            follows: self.follows(),
+            pending_from: needs.window,
+            unowned_from: windows.first_plan_listing(&start).unwrap_or(window),
+            records_from: last.records_from,
+            owed_from,
+            looks_back_from,
+            remembers_from: needs.looks_back_from,
+            forgotten_until_millis: forgotten.fold(last.forgotten_until_millis, Ord::max),
+            kept_millis: affordable_from.map(|from| self.cuts.indexed_until.logical.since(from)),
+            finished: self.table,
+        };
+        (table, reads_from.max(self.stored.as_ref().map(|it| it.reads_from).unwrap_or_default()))
+    }
+
+    /// The earliest time from which the log of requests has room for all that has entered, if that is later
+    /// than `wanted_from`.
+    fn affordable_from(&self, windows: &Windows, wanted_from: LogicalTime) -> Option<LogicalTime> {
+        let bytes_max = self.cuts.receivers.log_limit_bytes()? / 100 * LOG_PERCENT_MAX;
+        let end = Vec::from_iter(self.histories.iter().map(|history| history.end()));
+        let fits = |from: u64| {
+            let start: Vec<Position> = windows.entered_before(LogicalTime(from));
+            windows.estimate(&start, &end).stored_bytes <= bytes_max
+        };
+        let (mut too_early, mut late_enough) = (wanted_from.0, self.cuts.indexed_until.logical.0);
+        if fits(too_early) {
+            return None;
+        }
+        while too_early + 1 < late_enough {
+            let middle = u64::midpoint(too_early, late_enough);
+            *(if fits(middle) { &mut late_enough } else { &mut too_early }) = middle;
+        }
+        Some(LogicalTime(late_enough))
+    }
+
+    /// There is a shard for each assembler. That changes only once the shards before have all been saved.
+    fn sharding(&self, last: &TablePlan, has_parts: bool) -> (Sharding, Option<Sharding>) {
+        let wanted = Sharding { since: self.next_window(), count: self.setup.assemblers as u32 };
+        let is_saved = self.table.saved_below > last.sharding.since;
+        match last.sharding.count {
+            0 => (wanted, None),
+            count if count != wanted.count && has_parts && (is_saved || last.earlier_sharding.is_none()) => {
+                (wanted, Some(last.sharding))
+            }
+            _ => (last.sharding, last.earlier_sharding.filter(|_| !is_saved)),
+        }
+    }
+
+    /// Takes in the `parts` of a finished window.
+    ///
+    /// A part that was found damaged or was given up has no summary. All that was needed before then stays so,
+    /// and some trace is taken to be due, so that the next window finds out.
+    pub(super) fn on_tables_stepped(&mut self, plan: &Plan, parts: &[PartSummary]) {
+        let Some(table) = plan.table.as_ref().filter(|_| plan.shards > 0) else { return };
+        let summaries = Vec::from_iter(parts.iter().filter_map(|part| part.table));
+        let own = Needs::of(plan.window, table);
+        let unknown = (summaries.len() < plan.shards as usize).then(|| TableSummary {
+            held: 0,
+            next_due: Some(plan.indexed_until),
+            needs: Some(self.table.needs.map_or(own, |needs| needs.and(own))),
+            ..self.table
+        });
+        let all = summaries.into_iter().chain(unknown).reduce(TableSummary::and).unwrap_or_default();
+        // A table that was rebuilt may know less about what is saved than the one before it did.
+        let saved_below = all.saved_below.max(self.table.saved_below);
+        let saved_until = all.saved_until.max(self.table.saved_until);
+        self.table = TableSummary { saved_below, saved_until, ..all };
+    }
+}

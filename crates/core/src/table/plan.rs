@@ -1,0 +1,102 @@
+//! What plans tell the table of traces, and what its parts tell the planner.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LogicalTime, WindowId};
+
+/// The share of a [`Plan`](crate::Plan) that only the table of traces needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TablePlan {
+    /// How the traces are divided. A window has a part for each shard, or none if nothing happens in it.
+    pub sharding: Sharding,
+    /// How they were divided before, until every new shard has saved a checkpoint.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_sharding: Option<Sharding>,
+    /// The window after the last one that has parts.
+    pub follows: WindowId,
+    /// No earlier plan lists the first error of a trace that is not released yet.
+    pub pending_from: WindowId,
+    /// No earlier plan lists a block that this window or a later one owns.
+    pub unowned_from: WindowId,
+    /// The records of earlier windows than this no longer count.
+    pub records_from: WindowId,
+    /// No span that this window or a later one owns was due to enter before this time.
+    pub owed_from: LogicalTime,
+    /// The lookback of a trace whose first error this plan lists starts at this time.
+    pub looks_back_from: LogicalTime,
+    /// No trace that is not released yet has a lookback that starts before this time.
+    pub remembers_from: LogicalTime,
+    /// When the newest span ended that entered before `looks_back_from`, in milliseconds on its host's clock.
+    /// A trace that began before that may have had spans which can no longer be found.
+    pub forgotten_until_millis: u64,
+    /// Set while the log of requests is too small for the lookback: how far back it reaches.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_millis: Option<u64>,
+    /// What the newest finished window had left in the table.
+    pub finished: TableSummary,
+}
+
+/// A division of all traces into shards, by their keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sharding {
+    /// The first window that is divided in this way.
+    pub since: WindowId,
+    /// How many shards there are.
+    pub count: u32,
+}
+
+/// The state of one shard's table after a window, or of all of them. Nothing in it changes what that window
+/// has output, so it is no part of a digest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableSummary {
+    /// How many traces are held: their first error entered over a reach ago, and they are not released.
+    pub held: u64,
+    /// When the first of their holds runs out.
+    pub next_due: Option<LogicalTime>,
+    /// What its rows still need, if it has any.
+    pub needs: Option<Needs>,
+    /// The postings and records of all earlier windows than this are in a checkpoint.
+    pub saved_below: WindowId,
+    /// So are the postings of all that entered before this time.
+    pub saved_until: LogicalTime,
+}
+
+/// How far back some rows reach. Each field is the least of that field in the plans that made them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Needs {
+    /// The plan's window.
+    pub window: WindowId,
+    /// Its [`TablePlan::owed_from`].
+    pub owed_from: LogicalTime,
+    /// Its [`TablePlan::looks_back_from`].
+    pub looks_back_from: LogicalTime,
+}
+
+impl Needs {
+    /// What the rows need that the plan of `window` makes.
+    pub fn of(window: WindowId, plan: &TablePlan) -> Self {
+        Self { window, owed_from: plan.owed_from, looks_back_from: plan.looks_back_from }
+    }
+
+    /// What the rows of both need.
+    pub fn and(self, more: Self) -> Self {
+        Self {
+            window: self.window.min(more.window),
+            owed_from: self.owed_from.min(more.owed_from),
+            looks_back_from: self.looks_back_from.min(more.looks_back_from),
+        }
+    }
+}
+
+impl TableSummary {
+    /// The summary of both shards together.
+    pub fn and(self, more: Self) -> Self {
+        Self {
+            held: self.held.saturating_add(more.held),
+            next_due: self.next_due.into_iter().chain(more.next_due).min(),
+            needs: self.needs.into_iter().chain(more.needs).reduce(Needs::and),
+            saved_below: self.saved_below.min(more.saved_below),
+            saved_until: self.saved_until.min(more.saved_until),
+        }
+    }
+}
