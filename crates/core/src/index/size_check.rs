@@ -20,16 +20,30 @@ pub const RECORD_INDEX_BYTES_MAX: usize = 16 << 20;
 const RECORD_ENTRIES_MAX: usize = 300_000;
 /// No byte of a record takes eight of the index, so a shorter record need not be counted.
 const COUNTED_BYTES_MIN: usize = RECORD_INDEX_BYTES_MAX / 8;
+/// An encoder writes the other fields of a message in two runs at most: before its children, and after.
+const USUAL_RUNS_MAX: u64 = 2;
+/// Each further run counts as this much besides its own size, because it is copied by itself. Millions of
+/// runs of two bytes would otherwise keep a collector busy for many seconds.
+const UNUSUAL_RUN_BYTES: u64 = 1 << 10;
 
 /// Measures the size of a record's spans as items, in which each has its own copy of the other fields
 /// of the messages around it. That is what pulling, sorting and storing the record can cost.
 ///
-/// Spans that are skipped count too. So the size depends on nothing but the lengths of messages.
+/// Spans that are skipped count too. So the size depends on nothing but the outline of the record.
 #[derive(Default)]
 pub(super) struct Expansion {
     bytes: u64,
-    /// For the open message of each level, its spans and the size of its other fields so far.
-    open: [(u64, u64); 3],
+    /// One for each level.
+    open: [OpenMessage; 3],
+}
+
+/// What the walk has found so far in a message that has not ended yet.
+#[derive(Default)]
+struct OpenMessage {
+    spans: u64,
+    /// The size of its other fields, and the number of runs in which they lie.
+    field_bytes: u64,
+    field_runs: u64,
 }
 
 impl Expansion {
@@ -43,18 +57,21 @@ impl Visitor for Expansion {
     #[inline(always)]
     fn span(&mut self, bytes: Range<usize>, _: Result<Facts, BadSpan>) {
         self.bytes += bytes.len() as u64;
-        self.open.iter_mut().for_each(|(spans, _)| *spans += 1);
+        self.open.iter_mut().for_each(|message| message.spans += 1);
     }
 
     #[inline(always)]
     fn fields(&mut self, level: Level, bytes: Range<usize>) {
-        self.open[level as usize].1 += bytes.len() as u64;
+        let message = &mut self.open[level as usize];
+        message.field_bytes += bytes.len() as u64;
+        message.field_runs += 1;
     }
 
     #[inline(always)]
     fn close(&mut self, level: Level) {
-        let (spans, field_bytes) = std::mem::take(&mut self.open[level as usize]);
-        self.bytes += spans * field_bytes;
+        let message = std::mem::take(&mut self.open[level as usize]);
+        let unusual_runs = message.field_runs.saturating_sub(USUAL_RUNS_MAX);
+        self.bytes += message.spans * (message.field_bytes + unusual_runs * UNUSUAL_RUN_BYTES);
     }
 }
 

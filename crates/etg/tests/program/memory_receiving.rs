@@ -53,7 +53,6 @@ fn the_costliest_requests_fit(budget_bytes: u64) {
         world.await_status("every trace", |status| status["counts"]["traces"] == traces);
     }
     let peaks = Vec::from_iter(nodes.iter().map(|it| (&it.role, it.peak_memory_bytes().unwrap())));
-    println!("{peaks:?}");
     assert!(peaks.iter().all(|&(_, bytes)| bytes <= budget_bytes), "{peaks:?}");
 }
 

@@ -63,7 +63,8 @@ fn outcome_of(status: StatusCode, headers: &HeaderMap, answer: &[u8]) -> Outcome
         headers.get(CONTENT_TYPE).is_some_and(|it| it.as_bytes().starts_with(b"text/html"));
     let message = tonic_types::Status::decode(answer).map(|status| status.message);
     let message = message.unwrap_or_else(|_| String::from_utf8_lossy(answer).into_owned());
-    let reason = format!("{status}: {message:.300}");
+    let reason =
+        if message.is_empty() { status.to_string() } else { format!("{status}: {message:.300}") };
     match status.as_u16() {
         200..300 if is_page && !answer.is_empty() => {
             Outcome::Refused("with a web page, not OTLP".into())

@@ -91,7 +91,7 @@ pub fn readable(record: &[u8]) -> Option<Cow<'_, str>> {
 
 /// An item keeps the white space within a run of other members, and spans are copies only if their
 /// items are the same bytes. So the other members are returned with that white space.
-pub fn split(message: &[u8], depth: usize) -> Option<(Vec<&[u8]>, Vec<u8>)> {
+pub fn split(message: &[u8], depth: usize) -> Option<super::Pieces<'_>> {
     let offset = |part: &RawValue| part.get().as_ptr().addr() - message.as_ptr().addr();
     let holds_children = |key| is_one_of(key, CHILDREN[depth]);
     let (mut children, mut others) = (Vec::new(), Vec::new());
@@ -101,8 +101,7 @@ pub fn split(message: &[u8], depth: usize) -> Option<(Vec<&[u8]>, Vec<u8>)> {
         if holds_children(key) {
             children.extend(elements(value)?.into_iter().map(|child| child.get().as_bytes()));
         } else {
-            others.extend(&message[offset(key)..offset(value) + value.get().len()]);
-            others.push(b',');
+            others.push([&message[offset(key)..offset(value) + value.get().len()], b","].concat());
         }
     }
     Some((children, others))

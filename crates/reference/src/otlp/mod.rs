@@ -10,9 +10,13 @@ use crate::line::{Digest, TraceId, digest};
 
 /// A record is malformed if its spans are larger than this, each with the fields around it.
 const EXPANDED_BYTES_MAX: usize = 128 * 1024 * 1024;
+/// For that limit, each run of a message's fields after the second counts as this much more.
+const UNUSUAL_RUN_BYTES: usize = 1024;
 
-/// How a request, a resource or a scope is decoded: into its children, and all its other bytes.
-type Split = for<'a> fn(&'a [u8], usize) -> Option<(Vec<&'a [u8]>, Vec<u8>)>;
+/// How a request, a resource or a scope is decoded: into its children, and the runs of other bytes
+/// between them.
+type Split = for<'a> fn(&'a [u8], usize) -> Option<Pieces<'a>>;
+type Pieces<'a> = (Vec<&'a [u8]>, Vec<Vec<u8>>);
 
 pub fn protobuf(record: &[u8], rules: Option<&Rules>, visit: impl FnMut(Entry<'_>)) {
     visit_all(spans(record, protobuf::split), protobuf::span, rules, visit);
@@ -28,9 +32,10 @@ fn spans(record: &[u8], split: Split) -> Option<Vec<(&[u8], Digest)>> {
     let mut messages = vec![(record, Digest::default(), 0)];
     for depth in 0..3 {
         for (message, outer, outer_bytes) in std::mem::take(&mut messages) {
-            let (children, others) = split(message, depth)?;
+            let (children, runs) = split(message, depth)?;
+            let (others, unusual_runs) = (runs.concat(), runs.len().saturating_sub(2));
             let context = digest(&[&outer[..], &others].concat());
-            let context_bytes = outer_bytes + others.len();
+            let context_bytes = outer_bytes + others.len() + unusual_runs * UNUSUAL_RUN_BYTES;
             messages.extend(children.into_iter().map(|child| (child, context, context_bytes)));
         }
     }

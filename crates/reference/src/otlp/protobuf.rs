@@ -73,13 +73,14 @@ fn merged<'a>(outer: &[Field<'a>], number: u64) -> Option<Vec<Field<'a>>> {
     })
 }
 
-pub fn split(message: &[u8], depth: usize) -> Option<(Vec<&[u8]>, Vec<u8>)> {
+pub fn split(message: &[u8], depth: usize) -> Option<super::Pieces<'_>> {
     let (mut children, mut others) = (Vec::new(), Vec::new());
-    for field in fields(message)? {
-        if field.kind.1 == BYTES && CHILDREN[depth].contains(&field.kind.0) {
-            children.push(field.payload);
+    let is_child = |field: &Field| field.kind.1 == BYTES && CHILDREN[depth].contains(&field.kind.0);
+    for run in fields(message)?.chunk_by(|a, b| !is_child(a) && !is_child(b)) {
+        if is_child(&run[0]) {
+            children.push(run[0].payload);
         } else {
-            others.extend(field.whole);
+            others.push(run.iter().flat_map(|field| field.whole).copied().collect());
         }
     }
     Some((children, others))

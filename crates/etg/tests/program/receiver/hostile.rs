@@ -41,6 +41,22 @@ fn a_request_that_expands_too_much_is_refused_and_the_largest_usual_batches_are_
 }
 
 #[test]
+fn a_resource_that_is_scattered_into_countless_fields_is_refused() {
+    let world = World::new(0);
+    let receiver = Receiver::start(&world, "");
+    let scattered = |count: usize| {
+        let spans =
+            request(Vec::from_iter((1..=30).map(failure))).resource_spans[0].encode_to_vec();
+        // An empty scope and an unknown field take turns, so that each field is copied by itself.
+        let (resource, mut body) = ([[0x12, 0, 0x20, 1].repeat(count), spans].concat(), Vec::new());
+        prost::encoding::bytes::encode(1, &resource, &mut body);
+        gzip(&body)
+    };
+    assert_eq!(receiver.post(PROTOBUF, "gzip", scattered(1_900_000)).status(), 413);
+    assert_eq!(receiver.post(PROTOBUF, "gzip", scattered(1000)).status(), 200);
+}
+
+#[test]
 fn a_span_with_an_invalid_json_value_is_reported_and_marks_its_trace() {
     let world = World::new(0);
     let receiver = Receiver::start(&world, "");
