@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use etg_core::{Doubt, Doubts};
@@ -89,6 +90,14 @@ impl<'a> History<'a> {
 
     pub fn first_error(&self) -> Option<Duration> {
         self.errors().first().map(|&(at, _)| at)
+    }
+
+    /// From the first arrival of anything that concerns the trace, to the last such arrival or output.
+    pub fn life(&self) -> RangeInclusive<Duration> {
+        let arrivals = self.spans.iter().flat_map(|span| &span.arrivals).map(|it| it.at);
+        let others = self.links.iter().map(|&(_, at)| at).chain(self.undecodable.iter().copied());
+        let times = arrivals.chain(others).chain(self.traces.iter().map(|it| it.read_at));
+        times.clone().min().unwrap_or_default()..=times.max().unwrap_or_default()
     }
 
     /// When the last of the spans of `entry` first entered.
