@@ -74,7 +74,7 @@ was doing other work too. Every answer was right.
 - [Checks of holding and receiving](checks-of-holding-and-receiving.md): two more from outside, which found seven faults.
 - [A security review](security-review.md): what was attacked, what gave way, and what held.
 - [The lab](lab.md): benchmarks and checkers are a program of their own, on one harness.
-- [The stalls of the first engine](stalls.md): a black-box test for each, and how it failed.
+- [Stalls](stalls.md): a black-box test for each stall of the first engine, and the causes and cures of four in the second.
 - [The size of the engine](engine-size.md): what was simplified after the rewrite, and what was not worth it.
-- [Changed fault tests](changed-tests.md): an independent reading of each test that was changed after it had failed.
+- [Changed fault tests](changed-tests.md): an independent reading of each test that was changed after it had failed, and their restoration.
 - [Bugs](bugs.md): each one, and what found it.

@@ -10,6 +10,9 @@ code. It also read the records of the outside check. Nothing was built or run, s
 **Result.** The reading found no change that hides a lost, repeated or silently partial trace. Three changes hide real weaknesses, and the
 guarantees now state each of them. Several others leave less tested than before, and one promise was narrowed.
 
+That reading was too lenient. A later audit ran the old tests, and found that two of them had been hiding waits of 52 s and 122 s.
+[The restoration](#the-restoration) says what holds now. The sections before it describe commit 0c2a7d1.
+
 ## Changes that hide a real weakness
 
 - **After a fault, a wait counts from the end of a transaction that opened within the reach** (134a5cf, after seed 3,000,004,121). The
@@ -83,3 +86,74 @@ ways, and corrected both:
   But if a window is planned on time and only its part is delayed, the trace lacks what entered after that plan.
 - An outage of a stream lengthens a hold only if the leader sees it, through a collector, for 1.2 s (`OUTAGE_MIN`). One that falls wholly within
   a time when no collector answers is not recorded. The simulation's checkers excuse this too.
+
+## The restoration
+
+Every eased test was put back at full strength, unless it was wrong. One that fails is in [known-failures.txt](../known-failures.txt). Someone who
+had written none of this then compared each test, checker, generator and guarantee at d3c93a9 with 0c2a7d1, the merges' conflicts included.
+
+### Tests that were eased before 0c2a7d1
+
+| Change | Verdict on the old test | What was done | Result |
+|---|---|---|---|
+| b9ae06b, thin traffic after a backlog | Right | Restored, and a script added | Known failure |
+| fa8202b, 8 spans a record | Right | Restored | Known failure, as a frozen seed |
+| b50e7ac, fewer tiny plan caches and larger replies | Right | Restored. Large plans are read 8 at a time | A burst of 30 s passes. One of 290 s is a known failure |
+| 134a5cf, one more reach after a fault | Right | Restored. Plans keep the pending cuts | Passes, with three frozen seeds |
+| 134a5cf, a drain of 10 s | Wrong to have no limit | The limit is the real default of 25 s | Passes |
+| 9cc9aa2, snapshots may lose old spans | Right | Restored, and a script added | Known failure. Seed 5000000450 shows it too |
+| 06848f1, three times the index | Right | Restored. [Only backlogs grow](stalls.md#small-collectors-under-steady-traffic) | Passes |
+| 06848f1, 3.5 passes | Right | Restored to 3. A second test keeps 3.5 meanwhile | Known failure |
+| 06848f1 and 3bbc183, `kafka-failing-restart` | Right | 100,000 spans/s and 20 s again, with a new check of fetches | Misses, see below |
+| 4c9e69f, `kafka-16` and `kafka-512` | Right | 2M spans/s again, with a new check of the p99 | Both miss, see below |
+| 1876f67, the least of all settings, and any fault excuses a mark | No test got weaker, but it checked too little | Settings and faults count only near the trace's own time. Runs without a limit on waits keep the old rule | Passes |
+| 9d659d9, merged indexes are exempt | The exemption was too wide | Overwriting one now fails | Passes |
+| d55441b and 4d44d16, a stand-in's reading | 1.01 passes was wrong | Both later limits apply: 1.5 passes and 600 KiB | Passes |
+| 56ec7f7, a reach from the first span | Wrong, as found above | Nothing | |
+| 696d03f, the trace counts as its own snapshot | Wrong, as found above | Nothing | |
+| 051c3e4, marks need a cause | Wrong, as found above | An undecodable span now excuses only its own trace's mark | Passes |
+| e5c79d7, 2 s for a read from a broker in backoff | Wrong: the first failed read asks other brokers for a new leader, which took 6 to 16 ms. Restored as it was, it failed five runs of five | The first read must fail within 1 s, and the next at its first poll | Passes |
+| 1b4e072, the log names a sufficient reach | The feature was given up | Nothing. Late spans are counted exactly | |
+| bb21e98, eight scripts reworked | Right | Each old script is back beside its successor. A leaving assembler keeps its part | Pass |
+| c3ebaa8 and cdf2cc6, one script deleted and two replaced | Right | Restored | Pass |
+| c5a9d51, any output within 10 s | Wrong, as an empty page counted as output | All of the output must be read within 10 s | Passes |
+| 2f016c9 and 29dbd24, tests of the cache and of a deposed broker deleted | Right | Restored | The second passes. The first was not run in this check |
+| e2b4d84, `--silent-peer` in `sdk-*` | Wrong: waiting for a span that never comes is documented | Nothing | |
+| Dropped: a plan of other streams, and two tests of replies | Right | Restored in `refusals.rs` and `scripted/windows.rs` | The scripts pass. The first was not run in this check |
+| Dropped: turns that are shared, and a slow collector that is avoided | Those mechanisms are gone | Nothing | |
+| Dropped: three tests of `arrears.rs` | That structure is gone | Nothing. No test has a constant lag | |
+
+The first version of the new checker for 1876f67 failed seed 5000002800, and was itself wrong. It dated a trace from its first arrival, but a span of 7 s
+had begun under the earlier lookback, so the mark was true. A trace now begins when its first span starts. The other 2,499 seeds from 5000000500 had passed.
+
+**The guarantees** had been narrowed to fit the program. They state the whole promise again for a large backlog, small collectors, short outages, a lost
+leader, snapshots, copies and every acknowledged span. What falls short is under [Known failures](../docs/guarantees.md#known-failures). One of those has no test
+in the list. An outage of 1.15 s made a span late in a trial script, as only one of 1.2 s or more is recorded. The seeds with a reach in time draw none under 2 s.
+
+### Tests that changed after 0c2a7d1
+
+| Change | Verdict |
+|---|---|
+| An idle query for the log's ends makes two listings, and made one | The count is still exact. The second reads the [receivers' reports](receiver-outages.md), and is a real new cost. The listing of a slot that has been idle for seconds is not counted |
+| `seeds.rs` passes over a failing seed whose scenario is frozen | As strict, since the frozen test names the checkers that may object. It applies to 6000000002 and 6000000051 among the new kinds |
+| The log's own simulation moved into the simulator | Stricter. It has the same 24 seeds, workload and faults of the bucket, with real receivers and all checkers. In each seed the log filled, and drained before the faults ended. Compression is now drawn for each sender, and not for each request |
+| `a_store_is_kept_near_its_size` counts disk blocks | The bounds are the same, in the unit that is now promised |
+| `undecodable_span` replaces `near_skipped_record` | As strict for the new promise, and it also forbids a mark on any other trace. The promise is deliberately smaller: a record that names no trace is counted, and marks none |
+| `etg verify` on a trimmed log must exit with 4 | Stricter than any failure |
+| A simulated call that runs out of time is `TimedOut` | It follows the real client |
+| All checkers are heard, parts from before a gap are made again, and a low watermark is judged when it rises | Stricter |
+| Conflicts in merges | The stricter side was kept, such as 0.25 s and not 0.5 s for a collector that is cut off |
+| The guarantees lost "No acknowledged span is lost" when all processes are killed | Restored |
+
+### The benchmarks at their full rates
+
+`etg-lab bench SCENARIO` at d3c93a9, on an otherwise idle machine of 32 cores that also ran the broker and the generator. Every answer was right.
+
+| Scenario | Seed | Spans/s | Feed behind | Wait: p50, p99, max | Times fetched | Missed |
+|---|---|---|---|---|---|---|
+| `kafka-16` | 245633423 | 1.06M | 24.4 s | 5.76, 7.34, 7.79 s | 1.11 | p99 of 6 s |
+| `kafka-512` | 621715921 | 1.88M | 0.6 s | 5.46, 6.51, 7.55 s | 1.04 | p99 of 6 s |
+| `kafka-failing-restart` | 953174192 | 0.10M | 0.02 s | 5.52, 14.20, 14.63 s | 3.93 | 3 fetches |
+
+`kafka-16` was the first run on its machine, and its feed offered only half the rate, so 2M spans/s on 16 partitions remains unshown. One earlier run of each
+scenario had failed too. Their figures and reasons were not captured, which is why they were run again.

@@ -71,7 +71,8 @@ depend little on that load, but the times do.
 `kafka-16` and `kafka-512` first ran at the sale's 2M spans a second. With 512 partitions the feed fell 12 s behind, and
 the answer was judged wrong. A feed that is behind writes up to 16,384 spans to one partition after another, so a
 trace's spans enter the topic far apart. Confined to two cores, one such round took 39 s, and `etg cat` reported that
-producers had broken the reach by as much. Both scenarios now run at 500,000 spans a second. A run that prints "THE FEED
+producers had broken the reach by as much. Both scenarios were then lowered to 500,000 spans a second, and have
+[since been restored](changed-tests.md#the-benchmarks-at-their-full-rates). A run that prints "THE FEED
 FELL BEHIND" has not offered the load that it names.
 
 ## The tests that changed with the engine
@@ -101,7 +102,7 @@ These changes were found to be as strict as before, or stricter:
 - The Kafka tests that moved, the merged harness, and the tests with renamed flags or files assert what they did. The test of
   a replaced store in `query::index` is unchanged: the program was fixed.
 
-These are weaker, and remain so:
+These were left weaker at the time. [Changed fault tests](changed-tests.md#the-restoration) says what became of them and of the next table.
 
 - Two tests in `time.rs` and the checker `named_reach_covers` checked the reach that the log suggested. That feature was
   [given up](cut-index-plan.md), with the count of traces that began too early. Late records are still counted exactly.
@@ -125,3 +126,38 @@ These old tests have no direct successor:
 | `a_collector_that_is_slow_but_never_late_is_avoided` | Such a collector is no longer avoided. A script keeps the limit of 3 s |
 | `stand_ins_do_not_overtake_each_other_after_a_real_outage` | An outage may no longer change the leader at all |
 | `the_last_window_does_not_wait_behind_an_abandoned_look`, `a_block_leaves_room_for_the_next_turn` | Their mechanisms are gone |
+
+## Four stalls of the second engine
+
+An audit of the tests and a check on nine machines found these at 0c2a7d1. The figures are of their single runs with real processes.
+
+### A leader that wakes up alone
+
+A leader was paused for longer than the lookback. Its successor released the records and died, together with one of two collectors. The
+old leader woke up and asked for those records, and all output stopped in three runs of three. Fresh seeds had found it.
+
+"Deleted" counts as retryable while as many collectors are unreachable as report it, so that one faulty collector cannot halt the cluster.
+The leader therefore never got to write the plan whose refusal would have told it that it was overtaken. Now a leader with any failing step
+looks for a newer plan once a second, which also covers a deleted list of held traces. With that change, two runs of two recovered. The
+tests are the frozen seed `leader_wakes_up_alone`, a script, and `a_leader_that_wakes_up_alone_goes_on` with real processes.
+
+### Small collectors under steady traffic
+
+With no fault, waits reached 52 s on two collectors of 64MiB at 40,000 spans/s, and 48 s on one of 96 MB at 100,000 spans/s. A script had
+shown this, and had been given three times the memory. The planner let a window grow, as for a backlog, whenever steady traffic was over
+twice what the index holds. That saves reading, but the delay comes back with every window. Now only a window that owns most of what it reads
+grows. The first run then waited 6.5 s, for half as much CPU again in the collectors, and the script passes with its old memory.
+
+### A slow broker
+
+With a broker that takes 2.5 to 3 s a request, a call to a collector exceeded its 10 s. That counted as "unreachable", so healthy collectors
+became suspects and others read their share again. A longer limit would only move the threshold. Instead, a collector that itself ends a call
+has shown that it is alive, so the call fails with `CallError::TimedOut`, which blames nobody. Three frozen seeds guard this.
+
+### A collector that is cut off from its source
+
+One machine that had lost the bucket delayed all traces by up to 17 s, and the status never named it. Its collectors answered probes while
+their calls hung, which looks just like a source that is slow for all. Hedging sooner would make a slow broker's load worse. So when calls to a
+collector are slow, it and up to three others each make one cheap request to the source and the store. It is cut off if its request hangs
+while another's succeeds both before and after. `cluster/src/dispatch/lost_source.rs` has the rule. A script demands that this costs at most 0.25 s
+more than a dead collector, and another that a source which is slow or away for all makes no suspect.

@@ -92,11 +92,16 @@ impl<'a> History<'a> {
         self.errors().first().map(|&(at, _)| at)
     }
 
-    /// From the first arrival of anything that concerns the trace, to the last such arrival or output.
+    /// From the start of the trace's first span, to the last arrival or output that concerns it.
     pub fn life(&self) -> RangeInclusive<Duration> {
         let arrivals = self.spans.iter().flat_map(|span| &span.arrivals).map(|it| it.at);
+        let starts = self
+            .spans
+            .iter()
+            .filter_map(|span| Some(span.entered()?.saturating_sub(span.duration)));
         let others = self.links.iter().map(|&(_, at)| at).chain(self.undecodable.iter().copied());
-        let times = arrivals.chain(others).chain(self.traces.iter().map(|it| it.read_at));
+        let times =
+            arrivals.chain(starts).chain(others).chain(self.traces.iter().map(|it| it.read_at));
         times.clone().min().unwrap_or_default()..=times.max().unwrap_or_default()
     }
 
