@@ -112,12 +112,12 @@ had written none of this then compared each test, checker, generator and guarant
 | 56ec7f7, a reach from the first span | Wrong, as found above | Nothing | |
 | 696d03f, the trace counts as its own snapshot | Wrong, as found above | Nothing | |
 | 051c3e4, marks need a cause | Wrong, as found above | An undecodable span now excuses only its own trace's mark | Passes |
-| e5c79d7, 2 s for a read from a broker in backoff | Wrong: the first failed read asks other brokers for a new leader, which took 6 to 16 ms. Restored as it was, it failed five runs of five | The first read must fail within 1 s, and the next at its first poll | Passes |
+| e5c79d7, 2 s for a read from a broker in backoff | Wrong: the first failed read asks other brokers for a new leader, which took 6 to 16 ms, and every read yields once. Restored as it was, it failed five runs of five | The first read must fail within 1 s, and the next within two polls, with no I/O or timer between them | Passes |
 | 1b4e072, the log names a sufficient reach | The feature was given up | Nothing. Late spans are counted exactly | |
 | bb21e98, eight scripts reworked | Right | Each old script is back beside its successor. A leaving assembler keeps its part | Pass |
 | c3ebaa8 and cdf2cc6, one script deleted and two replaced | Right | Restored | Pass |
 | c5a9d51, any output within 10 s | Wrong, as an empty page counted as output | All of the output must be read within 10 s | Passes |
-| 2f016c9 and 29dbd24, tests of the cache and of a deposed broker deleted | Right | Restored | The second passes. The first was not run in this check |
+| 2f016c9 and 29dbd24, tests of the cache and of a deposed broker deleted | Right | Restored | Pass |
 | e2b4d84, `--silent-peer` in `sdk-*` | Wrong: waiting for a span that never comes is documented | Nothing | |
 | Dropped: a plan of other streams, and two tests of replies | Right | Restored in `refusals.rs` and `scripted/windows.rs` | The scripts pass. The first was not run in this check |
 | Dropped: turns that are shared, and a slow collector that is avoided | Those mechanisms are gone | Nothing | |

@@ -43,7 +43,9 @@ async fn a_paused_broker_holds_up_only_its_own_partitions() {
     // The first failure rightly makes the reader ask the other brokers whether the partition has moved.
     let first = tokio::time::timeout(Duration::from_secs(1), index(&reader, intervals[0])).await;
     assert!(first.is_ok_and(|block| block.is_err()), "the paused broker was asked again");
-    let in_backoff = index(&reader, intervals[0]).now_or_never();
+    // Merging the brokers' streams yields once. The runtime gets no turn between these two polls.
+    let mut second = Box::pin(index(&reader, intervals[0]));
+    let in_backoff = (0..2).find_map(|_| second.as_mut().now_or_never());
     assert!(in_backoff.is_some_and(|block| block.is_err()), "it fails without waiting");
 
     signal(Signal::CONT).unwrap();
