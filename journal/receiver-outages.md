@@ -45,6 +45,22 @@ instead. The real cure is a lookback that shortens under pressure, and until the
 A restart that takes less than 5 s marks nothing. Only wall clocks can measure that across a restart of everything, so they are used here, and for nothing
 but the mark.
 
+## A receiver that stays away
+
+**Problem.** The outage of 20 s assumes that every sender tries the receiver within 10 s. A script with a sender that was quiet for a minute showed a trace
+that came out at 86.9 s, partial and unmarked. Its other span timed out at the dead receiver, and was acknowledged elsewhere at 90 s.
+
+| Option | Against |
+|---|---|
+| State it as a limit | The sender did all that the guarantees ask of it |
+| Let the absent receiver confirm time 10 s late | That adds to the outage, so waits would pass 35 s |
+| Record short outages all along | The status would say that output is held up, although it flows |
+| **An absence, in which each span may be one timeout late** | Traces wait 16.4 s instead of 6.4 s, and all are marked |
+
+Only the last was built. A wait ends at the later of the outage and the absence, so the longest is unchanged. The absence ends when the receiver reports again,
+when one with its ID starts, or when its report is deleted after 10 minutes. A unit test had demanded that later traces neither wait for a lost receiver nor
+are marked. It could not hold together with the script, and now demands that from the time of the replacement.
+
 ## Refusing within 2 s
 
 A limit of 2 s on each write was the obvious way, and is wrong twice. A large segment on a slow link would fail for ever, and one slow request to a bucket,
@@ -70,7 +86,8 @@ records up to 64 of the cuts that have waited for over a second. Ordinary plans 
 
 ## What is still out of reach
 
-- A sender that stays with a failed receiver for more than 20 s while others are ready.
+- A sender that tries a failed receiver again although others are ready.
+- A quiet sender that first runs into a lost machine after 10 minutes, or over 10 s after a receiver with the same ID has started at another address.
 - A sender that backs off for longer than 16 s after a total outage. Its trace is marked and its span is a late record.
 - A client whose connection has never delivered a request begins no outage when it is refused for lack of memory. Otherwise a stranger's stalled uploads
   could delay and mark every trace.

@@ -18,7 +18,7 @@ plant ended-stream-holds-the-lookback a_stream_that_has_ended \
     'stream.has_more()' 'true'
 plant lookback-replaces-the-reach does_not_shorten_a_reach \
     'near[n].min(far[n])' 'far[n]'
-plant no-lookback a_span_within_the_lookback \
+plant no-lookback 'a_span_within_the_lookback all_nodes_are_paused' \
     'self.back_from(start, lookback.unwrap_or(reach))' 'self.back_from(start, reach)'
 plant look-back-from-latest-entry time::spans_that_are \
     'first.entered.start' 'first.entered.end'
@@ -54,7 +54,7 @@ plant lost-end-stays-in-cuts is_taken_back \
 file=core/src/time.rs
 plant outage-extends-no-wait a_span_that_is_retried \
     'begun.map(|outage| outage.end).fold(entered, Ord::max)' 'entered'
-plant every-outage-restarts-the-wait keep_recurring \
+plant every-outage-restarts-the-wait 'keep_recurring a_receiver_that_flaps' \
     'it.start < entered.plus(reach_millis)' 'true'
 plant retry-looks-back-no-further 'an_error_that_is_retried use_up_the_lookback' \
     'outage.start.min(entered)' 'entered'
@@ -105,7 +105,7 @@ plant error-allowance-never-grows more_error_spans_than \
 
 file=core/src/window_rule.rs
 plant earlier-error-is-ignored errors_in_two_windows \
-    '!self.contains(Self::EARLIER_ERROR)' 'true'
+    '!self.is_late()' 'true'
 plant early-traces-are-output-again a_stalled_stream \
     '!self.contains(Self::BEGAN_EARLIER | Self::ERROR_SEEN_EARLIER)' 'true'
 
@@ -124,7 +124,7 @@ plant stale-leader-is-a-change does_not_know_of_a_commit \
     'SourceError::Unavailable("its server does not have all of it yet".into())' 'Change::Replaced.into()'
 
 file=cluster/src/coordinator/leadership.rs
-plant standby-follows-a-stuck-leader 'has_lost_the_store cut_off_from_most_collectors' \
+plant standby-follows-a-stuck-leader 'has_lost_the_store cut_off_from_most_collectors the_leader_is_cut_off' \
     'self.assemblers.probe(leader).await.filter(Health::is_fit)' 'self.assemblers.probe(leader).await'
 plant stuck-standby-is-waited-for the_last_healthy_assembler \
     'Some((other, self.assemblers.probe(other).await?))' 'Some((other, Health { is_stuck: false, ..self.assemblers.probe(other).await? }))'
@@ -143,7 +143,7 @@ plant standby-ignores-new-plans yields_to_its_plans \
 plant lagging-leader-halts has_fallen_behind \
     'self.latest_window().await? > known' 'false'
 plant newer-plan-goes-unnoticed 'wakes_up_alone a_list_that_retention_has_deleted' \
-    'latest.window >= planner.next_window()' 'false'
+    'latest >= planner.next_window()' 'false'
 plant silent-leader-is-probed-again waited_for_only_once \
     'self.assemblers.suspect(leader, "it is silent, stuck or leaving")' '()'
 plant leaving-is-not-announced hands_over_at_once \
@@ -152,7 +152,7 @@ plant leaving-drops-its-parts finishes_its_part \
     'self.assembler.finish_parts().await' '()'
 
 file=cluster/src/dispatch/peers.rs
-plant never-hedge a_call_to_a_silent_collector \
+plant never-hedge 'a_call_to_a_silent_collector a_collector_is_cut_from an_assembler_loses_power' \
     'self.should_hedge(&attempts, call)' 'false'
 plant silent-node-is-no-suspect a_call_to_a_silent_collector \
     'self.suspect(silent.node, "it is silent or stuck")' '()'
@@ -323,7 +323,7 @@ plant last-window-holds-traces the_end_of_the_streams_releases \
     'plan.settings.reach_and_hold().is_none() || plan.is_last()' 'plan.settings.reach_and_hold().is_none()'
 plant copies-count-as-arrivals copies_neither_prolong \
     'kept.entered.min(entered)' 'kept.entered.max(entered)'
-plant copies-are-late copies_neither_prolong \
+plant copies-are-late 'copies_neither_prolong a_receivers_replies_are_lost' \
     'kept.is_new && is_new' 'kept.is_new || is_new'
 plant reach-runs-from-first-span each_further_span_restarts \
     'self.spans.iter().filter_map(|span| span.entered).max()' 'None'
@@ -414,7 +414,7 @@ plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed' \
 file=core/src/planner/progress.rs
 plant trimming-prevents-a-repair goes_on_trimming \
     'plan.may_carry()' 'false'
-plant trimming-ignores-the-lookback keeps_its_segments \
+plant trimming-ignores-the-lookback 'keeps_its_segments all_collectors_or_all_assemblers' \
     'it.needed_from.offset' 'it.indexed.offset'
 
 file=cluster/src/plan_log.rs
@@ -423,41 +423,51 @@ plant cached-plans-are-read-again is_read_once \
     '{ let store = self.store.clone(); tokio::spawn(async move { store.plan(window).await }); Ok((window, entries.clone())) }'
 
 file=log/src/health.rs
-plant cut-off-receiver-refuses-late X \
+plant cut-off-receiver-refuses-late 'a_receiver_gets_no_replies the_bucket_is_killed' \
     'notes.without_success >= UNREACHABLE_AFTER' 'false'
 
 file=log/src/appender.rs
-plant refusing-receiver-is-ready X \
+plant refusing-receiver-is-ready a_receiver_gets_no_replies \
     'Some("the log of requests cannot be written")' 'None'
-plant receiver-stays-unready X \
+plant receiver-stays-unready 'a_receiver_gets_no_replies the_bucket_is_killed' \
     'outcome.is_err()' 'false'
 
 file=core/src/planner/clock.rs
-plant clock-runs-through-a-pause X \
+plant clock-runs-through-a-pause everything_is_paused \
     'self.origin.0.plus(elapsed.as_millis() as u64).min(self.limit)' 'self.origin.0.plus(elapsed.as_millis() as u64)'
 
 file=core/src/planner/receivers/mod.rs
-plant receivers-are-not-awaited X \
+plant receivers-are-not-awaited the_last_moment_of_a_reach \
     'accepting.map(|it| it.confirmed).fold(times.requested, Ord::min)' 'times.requested'
-plant failed-receiver-is-no-outage X \
+plant failed-receiver-is-no-outage before_its_senders_notice \
     'outages.record(since..end)' '()'
-plant silent-receiver-is-awaited-for-ever X \
+plant silent-receiver-is-awaited-for-ever 'a_receiver_is_cut_from a_receiver_is_killed a_receiver_is_paused_for_longer
+    a_receiver_loses_power machine_is_destroyed was_replaced_returns just_after_a_receiver
+    all_receivers_lose_power all_nodes_lose_power a_folder_loses_power' \
     'now.since(self.heard_at) >= ReceiverReport::SILENCE_MILLIS_MAX' 'false'
-plant reported-fault-is-ignored X \
+plant reported-fault-is-ignored reports_refusals \
     'has_new_fault || is_refusing' 'false'
 plant later-refusals-mark-nothing reports_refusals \
     'has_refused && lasted_millis >= LOSS_MILLIS_MIN' 'false'
-plant drain-is-a-fault X \
+plant drain-is-a-fault drain_one_by_one \
     'self.health = ReceiverHealth::Stopped' 'self.fail(outages)'
-plant clock-runs-without-receivers X \
+plant clock-runs-without-receivers 'all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
     'self.is_none_accepting().then_some(limit)' 'None'
-plant planner-forgets-receivers X \
+plant planner-forgets-receivers an_old_fault_of_a_receiver \
     'saved.processes.iter().map(receiver).collect()' 'BTreeMap::new()'
+plant absence-marks-nothing 'a_quiet_sender_drops no_unmarked_fragment' \
+    'so_far == LOSS_MILLIS_MIN' 'false'
 
 file=cluster/src/assembler/examine.rs
-plant dropped-spans-mark-nothing X \
+plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry' \
     'plan.outages.may_have_lost(began..plan.indexed_until)' 'false'
 
 file=core/src/time.rs
-plant every-trace-may-have-lost-spans X \
+plant no-fault-extends-a-wait less_than_a_senders_timeout \
+    'after_outages.max(retried.unwrap_or_default())' 'entered'
+plant absence-extends-no-wait a_quiet_sender_meets \
+    'retried.unwrap_or_default()' 'entered'
+plant absence-looks-back-no-further a_quiet_senders_timeout \
+    'it.start.max(first_tried)' 'entered'
+plant every-trace-may-have-lost-spans prompt_and_unmarked \
     'self.losses.iter().any(|loss| loss.start < times.end && times.start < loss.end)' 'true'

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::StreamEnd;
 
+/// OTLP senders wait this long for an answer by default.
+pub(crate) const SENDER_TIMEOUT_MILLIS: u64 = 10_000;
+
 /// A reading of the store's clock, in milliseconds.
 ///
 /// The clock starts at 0 and is handed from planner to planner in the plans. It stands still while
@@ -52,31 +55,46 @@ pub struct Cut {
 /// Only an outage that begins within a span's original reach extends the wait for it. So outages
 /// that keep recurring slow output down, but cannot stop it. Outages may overlap, and that of a
 /// receiver is recorded when it begins, with an end in the future.
+///
+/// A receiver's outage ends although the receiver may stay away. A sender that had nothing to send in the
+/// meantime still finds that out only by a timeout. So during such an *absence*, each span may be
+/// one timeout late: traces wait that much longer, and look back that much further.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outages {
     /// In the order of their starts.
     outages: Vec<Range<LogicalTime>>,
     /// The times during which senders may have given up on spans, in order and disjoint. They delay nothing.
     losses: Vec<Range<LogicalTime>>,
+    /// In order and disjoint. Each ends when the last request to the absent receiver has timed out.
+    absences: Vec<Range<LogicalTime>>,
 }
 
 impl Outages {
-    /// Beyond this many outages or losses, two are treated as one.
+    /// Beyond this many outages, losses or absences, two are treated as one.
     const COUNT_MAX: usize = 64;
 
     pub(crate) fn record(&mut self, outage: Range<LogicalTime>) {
         Self::insert(&mut self.outages, outage);
     }
 
-    pub(crate) fn record_loss(&mut self, mut loss: Range<LogicalTime>) {
-        self.losses.retain(|other| {
-            let is_apart = other.end < loss.start || loss.end < other.start;
+    pub(crate) fn record_loss(&mut self, loss: Range<LogicalTime>) {
+        Self::unite(&mut self.losses, loss);
+    }
+
+    pub(crate) fn record_absence(&mut self, absence: Range<LogicalTime>) {
+        Self::unite(&mut self.absences, absence);
+    }
+
+    /// Inserts `range` into a list of disjoint ranges, as one with all that it touches.
+    fn unite(list: &mut Vec<Range<LogicalTime>>, mut range: Range<LogicalTime>) {
+        list.retain(|other| {
+            let is_apart = other.end < range.start || range.end < other.start;
             if !is_apart {
-                loss = loss.start.min(other.start)..loss.end.max(other.end);
+                range = range.start.min(other.start)..range.end.max(other.end);
             }
             is_apart
         });
-        Self::insert(&mut self.losses, loss);
+        Self::insert(list, range);
     }
 
     /// Where a list overflows, the two neighbours in its older half are merged that make the shortest
@@ -94,7 +112,7 @@ impl Outages {
 
     /// Forgets what has no bearing on what entered at `time` or later.
     pub(crate) fn forget_before(&mut self, time: LogicalTime, reach_millis: u64) {
-        for list in [&mut self.outages, &mut self.losses] {
+        for list in [&mut self.outages, &mut self.losses, &mut self.absences] {
             list.retain(|range| time <= range.end.plus(reach_millis));
         }
     }
@@ -118,7 +136,10 @@ impl Outages {
     /// The time by which all spans of a trace have entered, if one of them had by `entered`.
     pub fn deadline(&self, entered: LogicalTime, reach_millis: u64) -> LogicalTime {
         let begun = self.outages.iter().take_while(|it| it.start < entered.plus(reach_millis));
-        begun.map(|outage| outage.end).fold(entered, Ord::max).plus(reach_millis)
+        let after_outages = begun.map(|outage| outage.end).fold(entered, Ord::max);
+        let absence = self.absences.iter().rfind(|it| it.start < entered.plus(reach_millis));
+        let retried = absence.map(|it| it.end.min(entered.plus(SENDER_TIMEOUT_MILLIS)));
+        after_outages.max(retried.unwrap_or_default()).plus(reach_millis)
     }
 
     /// The earliest that a span can have been ready to be written, if it entered after `entered`.
@@ -128,7 +149,10 @@ impl Outages {
         reach_millis: u64,
     ) -> LogicalTime {
         let first = self.outages.iter().find(|outage| entered <= outage.end.plus(reach_millis));
-        first.map_or(entered, |outage| outage.start.min(entered))
+        let before_outages = first.map_or(entered, |outage| outage.start.min(entered));
+        let absence = self.absences.iter().find(|it| entered <= it.end.plus(reach_millis));
+        let first_tried = LogicalTime(entered.0.saturating_sub(SENDER_TIMEOUT_MILLIS));
+        absence.map_or(before_outages, |it| it.start.max(first_tried).min(before_outages))
     }
 
     /// Whether senders may have given up on a span that they meant to deliver during `times`.

@@ -2,7 +2,7 @@
 
 use crate::checkers::check;
 use crate::frozen;
-use crate::generate::draw;
+use crate::generate::{Weather, draw};
 use crate::record::Record;
 use crate::runtime::run;
 use crate::scenario::Scenario;
@@ -11,9 +11,14 @@ use crate::scenario::Scenario;
 pub fn check_seed(seed: u64) -> Result<(Scenario, Record), String> {
     let scenario = draw(seed);
     let record = run(&scenario);
-    check(&scenario, &record).map(|()| (scenario, record)).map_err(|violation| {
-        format!("seed {seed} breaks {violation}\n  repeat: cargo run -p etg-sim -- --seed {seed}")
-    })
+    check(&scenario, &record).map_err(|violation| {
+        let (weather, latency) = (Weather::of(seed), scenario.layout.store_latency);
+        format!(
+            "seed {seed} ({weather:?}, {latency:?} to the bucket) breaks {violation}\n  \
+             repeat: cargo run -p etg-sim -- --seed {seed}"
+        )
+    })?;
+    Ok((scenario, record))
 }
 
 /// Runs and checks the frozen scenario `name`. A failure says how to repeat it.

@@ -75,7 +75,7 @@ pub fn verdict(progress: &Progress) -> Option<Verdict> {
         "Traces wait another {} for senders to retry",
         seconds(progress.outage_left.as_secs_f64())
     );
-    // After its outage, an absent receiver keeps no trace from anybody. It then only gets a warning.
+    // After its outage, an absent receiver adds only 10 s to each wait. It then only gets a warning.
     let failing = receivers.iter().filter(|it| is_in_outage || it.state != ReceiverState::Absent);
     if let Some(problem) = problems(failing) {
         let effect = if is_in_outage { &wait } else { "Senders may be dropping spans" };

@@ -77,7 +77,7 @@ fn after_a_takeover() -> Limits {
 
 fn settings_and_load(rng: &mut Rng, kind: Kind, weather: Weather) -> (Bounds, Duration, Load) {
     if kind == Kind::Defaults {
-        // A sender's request then has 100 to 500 spans.
+        // A sender's request then has about 125 to 250 spans.
         let (seconds, failing_percent) = (rng.u64(320..400), pick(rng, &[1, 5, 20]));
         let during = START_MILLIS..START_MILLIS + 1_000 * seconds;
         let load = Load { during, traces: 30 * seconds, failing_percent, export_interval: 5_000 };

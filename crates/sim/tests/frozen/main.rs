@@ -31,6 +31,8 @@ frozen! {
     // A bucket takes 20 or 100 ms, and whoever takes over makes its requests one after another.
     leader_loses_a_slow_store,
     stand_in_rereads_a_slow_bucket,
+    // A bucket takes 100 ms, and that comes on top of the outage of a receiver.
+    receiver_is_lost_on_a_slow_bucket,
     // A receiver stores a minute's requests at once, and the collectors have no room for them.
     uncached_backlog_on_a_slow_bucket,
 }

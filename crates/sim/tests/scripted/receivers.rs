@@ -20,6 +20,12 @@ fn short(until: f64) -> Script {
     defaults(until).hold_seconds(25.0).lookback_seconds(40.0)
 }
 
+/// A trace whose error goes to the second receiver, and whose other span goes to the first.
+fn two_spans(error_at: f64, other_at: f64) -> [SdkSpan; 2] {
+    let root = SdkSpan::new(Role::Server).failed().enters(1, error_at);
+    [root, SdkSpan::new(Role::Internal).child_of(0).enters(0, other_at)]
+}
+
 /// One of the receivers has a fault, so senders go to the others.
 #[track_caller]
 fn one_is_lost(script: Script) -> Record {
@@ -125,6 +131,27 @@ fn the_leader_is_lost_just_after_a_receiver() {
     one_is_lost(script.fault(24.0.., Fault::Crash(Assembler(0))));
 }
 
+/// The trace's reach is over before the receiver has been silent for long enough to begin an outage.
+#[test]
+fn a_receiver_is_lost_in_the_last_moment_of_a_reach() {
+    let script = Script::receivers(3).sdk_trace(&two_spans(14.2, 19.1));
+    one_is_lost(script.fault(19.0.., Fault::Vanish(Receiver(0))));
+}
+
+/// The second receiver is the replacement. The request that was sent to the first still has to time out.
+#[test]
+fn a_receiver_is_replaced_before_its_senders_notice() {
+    let script = Script::receivers(3).layout(|layout| layout.receivers[2].slot = 0);
+    let script = script.fault(..20.5, Fault::Crash(Receiver(2))).sdk_trace(&two_spans(21.0, 21.0));
+    one_is_lost(script.fault(20.0.., Fault::Vanish(Receiver(0))));
+}
+
+#[test]
+fn a_new_leader_does_not_count_an_old_fault_of_a_receiver_again() {
+    let script = Script::receivers(3).fault(5.0..8.0, Fault::StoreAway(vec![Receiver(0)]));
+    another_node_is_lost(script.exports(50.0..70.0, 6.0).fault(60.0.., Fault::Crash(Assembler(0))));
+}
+
 #[test]
 fn a_receiver_that_flaps_does_not_stop_the_output() {
     for fault in [Fault::Pause(Receiver(0)), Fault::StoreAway(vec![Receiver(0)])] {
@@ -162,6 +189,21 @@ fn a_quiet_sender_meets_a_lost_receiver_long_after_the_outage() {
 }
 
 #[test]
+fn a_quiet_sender_drops_its_span_long_after_the_outage() {
+    let script = Script::receivers(3).impatient_senders().sdk_trace(&two_spans(80.0, 80.0));
+    assert_eq!(script.fault(20.0.., Fault::Vanish(Receiver(0))).check().log.dropped.len(), 1);
+}
+
+/// The error is due within the lookback of its trace's other span, and its retry comes after that.
+#[test]
+fn a_quiet_senders_timeout_uses_up_none_of_the_lookback() {
+    let root = SdkSpan::new(Role::Server).failed().enters(0, 128.0);
+    let child = SdkSpan::new(Role::Internal).child_of(0).enters(1, 90.0);
+    let script = Script::receivers(3).hold_seconds(25.0).lookback_seconds(40.0);
+    one_is_lost(script.sdk_trace(&[root, child]).fault(20.0.., Fault::Vanish(Receiver(0))));
+}
+
+#[test]
 fn all_receivers_lose_power() {
     short(60.0).fault_of_each(20.0..35.0, Fault::Vanish, &RECEIVERS).keeps_traces_whole().check();
 }
@@ -193,6 +235,12 @@ fn everything_is_paused_for_longer_than_the_default_lookback() {
     of_all_nodes(defaults(60.0), 350.0, Fault::Pause)
         .fault(20.0..352.0, Fault::Pause(Senders))
         .check();
+    // Here the leader's first cut finds every receiver ready again, and the senders have yet to wake up.
+    of_all_nodes(Script::receivers(3).sdk_trace(&two_spans(19.0, 22.0)), 350.0, Fault::Pause)
+        .fault_of_each(20.0..352.0, Fault::Pause, &ASSEMBLERS)
+        .fault(20.0..353.0, Fault::Pause(Senders))
+        .keeps_traces_whole()
+        .check();
 }
 
 #[test]
@@ -203,7 +251,7 @@ fn the_bucket_is_killed_or_cut_off() {
 }
 
 #[test]
-fn the_disk_is_full() {
+fn the_disk_is_full_for_a_minute() {
     let script = short(100.0).in_folder();
     of_the_bucket(script.clone(), 65.0, Fault::StoreFull).keeps_traces_whole().check();
     let full = of_the_bucket(script, 80.0, Fault::StoreFull);

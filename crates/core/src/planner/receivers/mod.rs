@@ -19,6 +19,9 @@
 //! 4. **A fault of [`LOSS_MILLIS_MIN`] or more is recorded as a time in which spans may have been lost**,
 //!    before its outage ends. So is any later time in which that receiver reports that it has refused a
 //!    request, since some sender is then still using it. The traces that such times touch are marked.
+//! 5. **A receiver is absent for as long as it is silent and not replaced**, until its report is deleted
+//!    after [`ABSENT_KEPT_MILLIS`]. A sender that exports rarely may run into it long after the outage.
+//!    So traces wait for one sender's timeout more during an absence, and are marked.
 //!
 //! For example, one of three receivers loses power at 100 s, having confirmed 99.5 s. Nothing that would
 //! fall due after 99.5 s is released. At 103 s the receiver has been silent for too long, and an outage
@@ -32,13 +35,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::time::SENDER_TIMEOUT_MILLIS;
 use crate::{
     KnownReceiver, KnownReceivers, LogicalTime, Outages, ReceiverHealth, ReceiverReport,
     ReceiverState,
 };
 
-/// OTLP senders wait this long for an answer by default.
-const SENDER_TIMEOUT_MILLIS: u64 = 10_000;
 /// Senders go on using a failed receiver until their first request to it has timed out. The last request
 /// that they sent before then takes as long again.
 const OUTAGE_MILLIS: u64 = 2 * SENDER_TIMEOUT_MILLIS;
@@ -253,7 +255,15 @@ impl Receivers {
         for receiver in self.known.values().filter(|it| it.is_silent(times.requested)) {
             let ReceiverHealth::Failed { since } = receiver.health else { continue };
             let so_far = times.requested.since(since).min(LOSS_MILLIS_MIN);
-            record_loss(outages, since, self.replaced_after(receiver).unwrap_or(so_far), times);
+            let replaced_after = self.replaced_after(receiver);
+            record_loss(outages, since, replaced_after.unwrap_or(so_far), times);
+            if replaced_after.is_none() {
+                let absence = since..times.answered.plus(SENDER_TIMEOUT_MILLIS);
+                if so_far == LOSS_MILLIS_MIN {
+                    outages.record_loss(absence.clone());
+                }
+                outages.record_absence(absence);
+            }
         }
     }
 

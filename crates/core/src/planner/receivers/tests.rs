@@ -113,6 +113,18 @@ fn a_receiver_that_is_lost_in_the_last_moment_of_the_reach_holds_the_trace_and_m
     let mut rig = Rig::new(3);
     let (wait, is_marked) = rig.release(after(5_600, |rig| rig.kill(0)));
     assert!((31_000..33_000).contains(&wait) && is_marked, "{wait}");
+}
+
+#[test]
+fn traces_wait_for_one_timeout_more_until_a_lost_receiver_is_replaced() {
+    let mut rig = Rig::new(3);
+    rig.kill(0);
+    rig.run(100_000);
+    assert_eq!(rig.release(|_, _| ()), (16_400, true));
+    rig.change_planner();
+    assert_eq!(rig.release(|_, _| ()), (16_400, true), "a new planner forgets the absence");
+    rig.start(0);
+    rig.run(10_400);
     assert_eq!(rig.release(|_, _| ()), (6_400, false), "later traces wait for it");
 }
 
