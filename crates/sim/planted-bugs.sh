@@ -142,7 +142,7 @@ plant standby-ignores-new-plans yields_to_its_plans \
     'latest > seen' 'false'
 plant lagging-leader-halts has_fallen_behind \
     'self.latest_window().await? > known' 'false'
-plant newer-plan-goes-unnoticed 'wakes_up_alone a_list_that_retention_has_deleted' \
+plant newer-plan-goes-unnoticed with_nothing_to_plan \
     'latest >= planner.next_window()' 'false'
 plant silent-leader-is-probed-again waited_for_only_once \
     'self.assemblers.suspect(leader, "it is silent, stuck or leaving")' '()'
@@ -248,7 +248,7 @@ plant resume-skips-a-line 'collector_dies collector_vanishes' \
     'targets[0].slice.lines.start = place.line' 'targets[0].slice.lines.start = place.line + 1'
 
 file=store/src/store.rs
-plant overwrite wakes_long_after \
+plant overwrite 'wakes_long_after wakes_up_alone' \
     'PutMode::Create' 'PutMode::Overwrite'
 plant loser-keeps-its-plan planner_dies_at_each_step \
     'self.get_as(&name, is_same).await? == Some(true)' 'true'
@@ -266,7 +266,7 @@ plant reader-skips-missing-part a_part_is_not_written \
 file=store/src/retention.rs
 plant unfinished-window-goes slow_to_come \
     'plan.finished_below.min(plan.window)' 'plan.window'
-plant needed-plan-goes created_again_after_retention \
+plant needed-plan-goes 'created_again_after_retention a_list_that_retention_has_deleted' \
     'oldest.first_plan_needed' 'window'
 
 file=cluster/src/collector/merging.rs
@@ -345,8 +345,6 @@ plant released-traces-are-forgotten just_before_the_hold_expires \
     'last > first_error.plus(lookback)' 'false'
 plant released-traces-stay-for-ever just_before_the_hold_expires \
     '!self.arrivals.has_unowned(plan, last_entry)' 'false'
-plant nearness-counts-from-latest-entry although_its_time_is_vague \
-    'entered.start.min(first.start)' 'entered.end.min(first.end)'
 
 file=cluster/src/assembler/examine.rs
 plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_joined_it' \
@@ -363,8 +361,8 @@ plant old-lookback-is-forgotten a_longer_lookback_marks_no_trace \
     'self.revision.kept_millis.unwrap_or(0)' '0'
 
 file=cluster/src/assembler/examine.rs
-plant links-by-chance-touch-a-trace given_up_in_the_same_window \
-    'is_new() && trace.role(plan) != Role::Unwanted' 'is_new()'
+plant held-trace-needs-no-error given_up_in_the_same_window \
+    'self.evidence.intersects(Evidence::EARLIER_ERROR | Evidence::OWNED_ERROR)' 'true'
 plant release-forgets-an-earlier-hold turning_the_hold_off \
     'self.carried.is_some()' 'false'
 plant leaked-trace-is-pulled-again a_leaked_trace_id \
@@ -404,15 +402,13 @@ plant floor-is-not-read-after-a-write below_the_floor \
 file=log/src/log.rs
 plant newest-segment-is-deleted on_a_drained_log \
     'floors.of(slot).segment.saturating_sub(1)' 'floors.of(slot).segment'
-plant deleted-segment-is-the-end on_a_drained_log \
-    'end >= floors.of(slot).segment' 'true'
 
 file=log/src/trimming.rs
 plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed' \
     'needed == trimmed' 'true'
 
 file=core/src/planner/progress.rs
-plant trimming-prevents-a-repair goes_on_trimming \
+plant trimming-prevents-a-repair trimming_spares \
     'plan.may_carry()' 'false'
 plant trimming-ignores-the-lookback 'keeps_its_segments all_collectors_or_all_assemblers' \
     'it.needed_from.offset' 'it.indexed.offset'

@@ -26,6 +26,8 @@ frozen! {
     two_slow_brokers,
     // Its successor has released the records that it asks for, and has died.
     leader_wakes_up_alone,
+    // Kafka deletes an error before it is read, and the errors on either side lie over a lookback apart.
+    gap_takes_the_error_that_links_two_others,
     // Replies are tiny, and the record is read again for each of them.
     record_larger_than_the_caches,
     // A bucket takes 20 or 100 ms, and whoever takes over makes its requests one after another.

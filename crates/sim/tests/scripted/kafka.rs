@@ -25,6 +25,20 @@ fn a_producer_that_commits_every_two_seconds_does_not_stop_the_output() {
     assert!(record.last_output_at() < seconds(39.5 + 5.0 + 2.0 + 1.0));
 }
 
+/// The stand-in has released the records that the leader asks for next, and the dead collector never
+/// confirms that they are gone. With a reach in lines, the leader has no plan to write that could be refused.
+#[test]
+fn a_leader_that_wakes_up_with_nothing_to_plan_looks_for_newer_plans() {
+    Script::topic(1)
+        .nodes(2, 2)
+        .traffic(6.0..40.0)
+        .deletes_released_records()
+        .fault(5.0..25.0, Pause(Assembler(0)))
+        .fault(24.0.., Crash(Assembler(1)))
+        .fault(24.0.., Crash(Collector(1)))
+        .check();
+}
+
 #[test]
 fn a_span_behind_an_open_transaction_is_waited_for() {
     let script = topic().trace(&[error(0, 1.0), span(1, 6.0)]).transaction(1, 5.9..15.0);

@@ -62,6 +62,17 @@ fn the_next_leader_goes_on_trimming() {
     short(2).exports(3.0..100.0, 6.0).fault(60.0.., Fault::Crash(Assembler(0))).check();
 }
 
+/// The window that releases the held trace reads much further back than the next. On a slow bucket, that
+/// next one is still open when the log is trimmed, for some of these times.
+#[test]
+fn trimming_spares_what_the_newest_finished_window_has_read() {
+    let script = short(2).lookback_seconds(10.0).bucket_takes(0.1).one_trace_fails_in(1);
+    for at in [3.0, 4.0, 5.0, 6.0] {
+        let call = SdkSpan::new(Role::Timeout).failed().enters(0, at);
+        script.clone().sdk_trace(&[call]).exports(3.0..60.0, 4.0).check();
+    }
+}
+
 #[test]
 fn a_held_trace_keeps_its_segments_beyond_the_lookback() {
     let call = SdkSpan::new(Role::Timeout).failed().enters(0, 5.0);
