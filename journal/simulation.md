@@ -168,9 +168,8 @@ of genuine messages and objects. These runs predate the present engine, to which
 - *Twice the bytes is a fair bound on overload.* In streams this small the seals are much of what is read, and hedging
   every call came to only 1.44.
 
-One planted bug is not caught at present. `plan-has-time-of-last-cut` makes retention delete a window up to one cut interval
-early. Its script caught it when it was written, and has not since traces are held. Other ages, a slower store and a longer
-backlog did not help, and the cause is not known. So `crates/sim/plant-bugs` exits with 1.
+For a time, `plan-has-time-of-last-cut` was not caught. The checker was at fault: it judged an object when that was deleted, but readers
+lose it when the low watermark rises. It now checks at that moment.
 
 ## Fresh seeds on commit 00d21f2
 

@@ -88,20 +88,6 @@ fn promises_hold_with_the_default_settings() {
     first_seeds(Kind::Defaults, 10);
 }
 
-/// Otherwise the seeds above could pass for being too easy.
-#[test]
-fn the_default_settings_come_with_large_requests_long_runs_and_slow_buckets() {
-    let scenarios = Vec::from_iter(Kind::Defaults.sample(200).map(draw));
-    for Scenario { world, .. } in &scenarios {
-        let requests = Vec::from_iter(world.streams.iter().flat_map(|sender| &sender.lines));
-        assert!(requests.iter().any(|spans| spans.len() >= 100));
-        assert_eq!(world.bounds.lookback.and_then(|it| it.millis), Some(300_000));
-        assert!(world.streams.iter().all(|it| it.growth.last().unwrap().0.as_secs() > 300));
-    }
-    let is_slow = |it: &&Scenario| it.layout.store_latency == Duration::from_millis(100);
-    assert!(scenarios.iter().filter(is_slow).any(|it| it.limits.wait_max.is_some()));
-}
-
 #[test]
 fn a_seed_repeats_its_history() {
     let seeds = Kind::ALL.map(|kind| kind.sample(20)).into_iter().flatten();

@@ -292,3 +292,22 @@ fn full_log(rng: &mut Rng) -> Scenario {
     let limits = Limits { wholeness: Wholeness::Whole, ..Limits::default() };
     Scenario { episodes, limits, ..Scenario::new(rng.u64(..), world, layout) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise its seeds could pass for being too easy.
+    #[test]
+    fn the_default_settings_come_with_large_requests_long_runs_and_slow_buckets() {
+        let scenarios = Vec::from_iter(Kind::Defaults.sample(200).map(crate::draw));
+        for Scenario { world, .. } in &scenarios {
+            let requests = Vec::from_iter(world.streams.iter().flat_map(|sender| &sender.lines));
+            assert!(requests.iter().any(|spans| spans.len() >= 100));
+            assert_eq!(world.bounds.lookback.and_then(|it| it.millis), Some(300_000));
+            assert!(world.streams.iter().all(|it| it.growth.last().unwrap().0.as_secs() > 300));
+        }
+        let is_slow = |it: &&Scenario| it.layout.store_latency == Duration::from_millis(100);
+        assert!(scenarios.iter().filter(is_slow).any(|it| it.limits.wait_max.is_some()));
+    }
+}
