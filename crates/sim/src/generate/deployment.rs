@@ -77,7 +77,7 @@ fn after_a_takeover() -> Limits {
 
 fn settings_and_load(rng: &mut Rng, kind: Kind, weather: Weather) -> (Bounds, Duration, Load) {
     if kind == Kind::Defaults {
-        // A sender's request then has 100 to 500 spans.
+        // A sender's request then has about 125 to 250 spans.
         let (seconds, failing_percent) = (rng.u64(320..400), pick(rng, &[1, 5, 20]));
         let during = START_MILLIS..START_MILLIS + 1_000 * seconds;
         let load = Load { during, traces: 30 * seconds, failing_percent, export_interval: 5_000 };
@@ -291,4 +291,23 @@ fn full_log(rng: &mut Rng) -> Scenario {
     let world = exports::world(Bounds { reach, lookback }, Duration::ZERO, senders, traces);
     let limits = Limits { wholeness: Wholeness::Whole, ..Limits::default() };
     Scenario { episodes, limits, ..Scenario::new(rng.u64(..), world, layout) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise its seeds could pass for being too easy.
+    #[test]
+    fn the_default_settings_come_with_large_requests_long_runs_and_slow_buckets() {
+        let scenarios = Vec::from_iter(Kind::Defaults.sample(200).map(crate::draw));
+        for Scenario { world, .. } in &scenarios {
+            let requests = Vec::from_iter(world.streams.iter().flat_map(|sender| &sender.lines));
+            assert!(requests.iter().any(|spans| spans.len() >= 100));
+            assert_eq!(world.bounds.lookback.and_then(|it| it.millis), Some(300_000));
+            assert!(world.streams.iter().all(|it| it.growth.last().unwrap().0.as_secs() > 300));
+        }
+        let is_slow = |it: &&Scenario| it.layout.store_latency == Duration::from_millis(100);
+        assert!(scenarios.iter().filter(is_slow).any(|it| it.limits.wait_max.is_some()));
+    }
 }

@@ -26,11 +26,17 @@ frozen! {
     two_slow_brokers,
     // Its successor has released the records that it asks for, and has died.
     leader_wakes_up_alone,
+    // Kafka deletes an error before it is read, and the errors on either side lie over a lookback apart.
+    gap_takes_the_error_that_links_two_others,
     // Replies are tiny, and the record is read again for each of them.
     record_larger_than_the_caches,
     // A bucket takes 20 or 100 ms, and whoever takes over makes its requests one after another.
     leader_loses_a_slow_store,
     stand_in_rereads_a_slow_bucket,
+    // A bucket takes 100 ms, and that comes on top of the outage of a receiver.
+    receiver_is_lost_on_a_slow_bucket,
+    // The bucket is fast, and a trace waits 35.3 s.
+    receiver_flaps_every_two_seconds,
     // A receiver stores a minute's requests at once, and the collectors have no room for them.
     uncached_backlog_on_a_slow_bucket,
 }
