@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::table::{TablePlan, TableSummary};
 use crate::{
     Counts, Cursor, Cut, Doubt, Doubts, Fingerprint, KnownReceivers, LogicalTime,
-    Offset, Outages, Position, Positions, Revision, Rule, Rules, Settings, Shard, StreamEnd,
+    Offset, Outages, Position, Positions, Revision, Rule, Rules, Secret, TraceId, Settings, Shard, StreamEnd,
     WindowId,
 };
 
@@ -139,6 +139,14 @@ impl Plan {
     #[inline]
     pub fn shard_of(&self, fingerprint: Fingerprint) -> Option<Shard> {
         Shard::of(fingerprint, self.shard_key, self.shards)
+    }
+
+    /// The shard that has the trace `id`, in the store that has this `secret`, unless the window has no parts.
+    pub fn shard_of_trace(&self, id: TraceId, secret: Secret) -> Option<Shard> {
+        match self.table {
+            Some(_) => Shard::new(id.key(secret).shard(self.shards), self.shards),
+            None => self.shard_of(id.fingerprint()),
+        }
     }
 
     /// Whether a planner could have made this plan. A checksum shows only that a plan is what

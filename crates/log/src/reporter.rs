@@ -103,6 +103,7 @@ impl<'a> Reporter<'a> {
             fault_millis: 0,
             refused_requests: 0,
             behind_millis: 0,
+            log_limit_bytes: 0,
         };
         Self { appender, started: Instant::now(), report, ticked: Instant::now() }
     }

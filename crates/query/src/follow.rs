@@ -13,7 +13,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use etg_core::{LogicalTime, WindowId};
+use etg_core::{WindowId};
 use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, Traces};
 use etg_trace::Decoder;
 use tracing::{info, warn};
@@ -40,7 +40,7 @@ enum Work {
     Add(Box<Batch>, usize),
     DropBelow(WindowId),
     /// See [`Writer::drop_snapshots`].
-    DropSnapshots(WindowId, LogicalTime),
+    DropSnapshots(WindowId),
     /// Everything that the store held at the start was sent before this message.
     CaughtUp,
     /// Everything that the store held at time `at` was sent before this message.
@@ -152,7 +152,7 @@ fn write(app: &App, source: &Source, mut writer: Writer, work: mpsc::Receiver<Wo
                 app.freshness.lock().unwrap().trouble = None;
             }
             Work::DropBelow(low_watermark) => writer.drop_below(low_watermark)?,
-            Work::DropSnapshots(window, time) => writer.drop_snapshots(window, time)?,
+            Work::DropSnapshots(below) => writer.drop_snapshots(below)?,
             Work::CaughtUp => mark_caught_up(app),
             Work::Complete { at, has_ended } => {
                 mark_caught_up(app);
@@ -269,9 +269,7 @@ impl Follower<'_> {
     /// happens when an accepted gap takes a held trace's error spans.
     ///
     /// The store does not list such traces. But every window before `reading` has been read, so a
-    /// snapshot in the index is left over if the last of those windows holds no trace at all, or if
-    /// the snapshot's hold had run out by then. The hold may have been lengthened since the snapshot,
-    /// so the present one is allowed for as well.
+    /// snapshot in the index is left over if it is older than the first error of every pending trace.
     fn drop_given_up(&mut self, reading: WindowId) -> Result<()> {
         let Source { store, index, .. } = self.source;
         let Some(window) = reading.0.checked_sub(1).map(WindowId) else { return Ok(()) };
@@ -279,15 +277,9 @@ impl Follower<'_> {
             return Ok(());
         }
         let Some(plan) = self.app.runtime.block_on(store.plan(window))? else { return Ok(()) };
-        let hold_millis = plan.settings.hold.as_ref().map_or(0, |hold| hold.millis);
-        let time = match self.app.runtime.block_on(store.count_held(&plan))? {
-            Some(0) => LogicalTime(u64::MAX),
-            // Its traces may be held for longer than the hold.
-            _ if plan.is_postponed => LogicalTime(0),
-            _ => LogicalTime(plan.indexed_until.0.saturating_sub(hold_millis)),
-        };
+        let Some(table) = &plan.table else { return Ok(()) };
         self.commit()?;
-        self.sender.send(Work::DropSnapshots(window, time))?;
+        self.sender.send(Work::DropSnapshots(table.pending_from))?;
         self.snapshots_checked = Some(window);
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! How far the work has got according to the store alone, for when no leader can be asked.
 
-use etg_core::{OutputCounts, PartSummary, Position, Settings, StreamId, StreamPlan, WindowId};
+use etg_core::table::TableSummary;
+use etg_core::{OutputCounts, Position, Settings, StreamId, StreamPlan, WindowId};
 use etg_store::{Manifest, PartStatus, Store, StoreError};
 
 use crate::snapshot::{StreamState, StreamStatus, set_leads};
@@ -42,12 +43,10 @@ impl StoredProgress {
         let Some(latest) = store.latest_plan().await? else { return Ok(progress) };
         (progress.settings, progress.streams) = (latest.settings.clone(), latest.streams.clone());
         (progress.windows, progress.output) = (latest.window.next().0, latest.output);
+        progress.held = latest.table.as_ref().map_or(0, |table| table.finished.held);
         progress.output_until = latest.streams.iter().map(|stream| stream.owned.end).collect();
         for window in (latest.finished_below.0..progress.windows).map(WindowId) {
             let plan = store.existing_plan(window).await?;
-            // A window that may hold traces is finished before the next one is planned, so that
-            // plan has its parts.
-            progress.held = held_by(&plan.part_summaries, window.0.checked_sub(1));
             let mut parts = Vec::new();
             for shard in plan.shards() {
                 match store.part_status(window, shard).await? {
@@ -63,7 +62,9 @@ impl StoredProgress {
                 }
             }
             progress.output = progress.output.plus(&parts);
-            progress.held = held_by(&parts, Some(window.0));
+            if let Some(table) = parts.iter().filter_map(|part| part.table).reduce(TableSummary::and) {
+                progress.held = table.held;
+            }
         }
         Ok(progress)
     }
@@ -78,8 +79,3 @@ impl StoredProgress {
     }
 }
 
-/// How many traces those of `parts` that belong to `window` have left held.
-fn held_by(parts: &[PartSummary], window: Option<u64>) -> u64 {
-    let parts = parts.iter().filter(|part| Some(part.window.0) == window);
-    parts.map(|part| part.carried.held).fold(0, u64::saturating_add)
-}

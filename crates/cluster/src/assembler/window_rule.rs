@@ -99,7 +99,7 @@ impl<'store> PartMaker<'_, 'store> {
         errors: Errors,
         mut choose: impl FnMut(Fingerprint) -> bool + Send,
     ) -> Result<(), CallError> {
-        let (Puller { plans, plan, shard, .. }, puller) = (self.puller, &self.puller);
+        let puller @ &Puller { plans, plan, shard, .. } = &self.puller;
         let (mut listings, mut steps) = (plans.blocks(plan), 0);
         while let Some(listing) = listings.next().await? {
             for entry in listing.blocks.iter().filter(|entry| errors.may_be_in(puller, entry)) {

@@ -16,8 +16,9 @@ pub fn pass(gaps: &Gaps, request: &IndexRequest) -> Option<IndexOutcome> {
         false => (Cursor::at(until.offset), Stop::IntervalEnd),
     };
     let block = Block { stream, start: from, end, counts: Default::default(), digest: 0 };
-    let (errors, malformed, indexed_by) = Default::default();
-    Some(IndexOutcome::Block(IndexedBlock { block, errors, malformed, indexed_by }, stop))
+    let (errors, malformed, indexed_by, indexed_at_millis, ended_millis) = Default::default();
+    let indexed = IndexedBlock { block, errors, malformed, indexed_by, indexed_at_millis, ended_millis };
+    Some(IndexOutcome::Block(indexed, stop))
 }
 
 /// `request` up to the first gap in its interval.

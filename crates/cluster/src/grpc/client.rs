@@ -118,7 +118,7 @@ impl Node for Remote {
         let Frame { message, items } = reply?.into_inner();
         let mut result = decode(&message)?;
         if let Ok(Answer::Spans(spans)) = &mut result {
-            spans.items = items;
+            spans.pieces = items;
         }
         result
     }

@@ -65,7 +65,7 @@ impl Service {
         let mut result =
             self.node.call(call.ok_or_else(|| Status::invalid_argument("malformed call"))?).await;
         let items = match &mut result {
-            Ok(Answer::Spans(spans)) => std::mem::take(&mut spans.items),
+            Ok(Answer::Spans(spans)) => std::mem::take(&mut spans.pieces),
             _ => Default::default(),
         };
         Ok(Response::new(Frame { message: encode(&result).into(), items }))

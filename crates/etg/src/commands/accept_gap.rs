@@ -213,13 +213,13 @@ impl Search {
         let id =
             |plan: &StoredPlan, shard: Shard| PartId { window: plan.window, shard: shard.index() };
         for (plan, shard) in &parts {
-            let placeholder = self.store.placeholder_for(plan, *shard).await?;
+            let placeholder = self.store.placeholder_for(&self.manifest, plan, *shard).await?;
             println!("giving up {} loses {}", id(plan, *shard), describe_loss(&placeholder));
         }
         if !parts.is_empty() && self.is_confirmed()? {
             // A placeholder may keep a large page, so they are not all held in memory.
             for (plan, shard) in &parts {
-                let placeholder = self.store.placeholder_for(plan, *shard).await?;
+                let placeholder = self.store.placeholder_for(&self.manifest, plan, *shard).await?;
                 if !self.store.give_up(plan, placeholder).await? {
                     println!("{} was written meanwhile, and is kept", id(plan, *shard));
                 }
@@ -246,7 +246,7 @@ fn describe_loss(Placeholder { loss, summary, .. }: &Placeholder) -> String {
     let counts = [
         (loss.traces, summary.output.traces, "trace"),
         (loss.traces, summary.output.late_records, "late record"),
-        (loss.held_traces, summary.carried.held, "held trace"),
+        (loss.held_traces, summary.table.map_or(0, |table| table.held), "held trace"),
     ];
     let lost = counts.into_iter().filter(|&(is_lost, count, _)| is_lost && count > 0);
     Vec::from_iter(lost.map(|(_, count, unit)| several(count, unit))).join(" and ")

@@ -53,7 +53,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         Membership::discover(args.members, cli, &credentials, args.id, args.node.listen).await?;
     let memory =
         memory_after_connections(args.node.memory, membership.collector_count(), "--memory")?;
-    let limits = AssemblerLimits::within(memory);
+    let limits = AssemblerLimits::for_store(memory, &manifest);
     let collectors = membership.collectors(&manifest)?;
     let assembler = Arc::new(Assembler::new(store.clone(), manifest.clone(), collectors, limits));
     let client = match &args.streams {
@@ -92,6 +92,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         biased;
         served = args.node.serve(monitor.serve(assembler.clone()), CallLimits::ASSEMBLER, &store, &manifest) => served,
         planned = plan => planned,
+        never = assembler.run_tables() => match never {},
         never = topic::publish(&assembler, client.as_ref(), &args.group) => match never {},
         Some(never) = OptionFuture::from(trimming) => match never {},
         never = topic::watch_compaction(&assembler, client.as_ref(), &monitor) => match never {},

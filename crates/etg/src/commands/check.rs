@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use etg_cluster::grpc::{CallLimits, Credentials};
 use etg_cluster::protocol::Call;
 use etg_cluster::{CollectorLimits, Placement};
-use etg_core::{Bounds, Format, StreamId};
+use etg_core::{Format, StreamId};
 use etg_store::Manifest;
 use futures::future::join_all;
 
@@ -161,27 +161,22 @@ fn judge_memory(
     rate: Option<u64>,
 ) -> Result<String> {
     // With the spare room of growing lists.
-    let span_bytes = if manifest.input == Format::Lines { 12 } else { 24 };
+    let span_bytes = if manifest.input == Format::Lines { 16 } else { 24 };
     let index_bytes =
         CollectorLimits::for_store(roles.collector.node.memory, manifest).index_bytes as u64;
     let room_spans = index_bytes * collectors as u64 / span_bytes;
-    let (reach, behind) =
-        (manifest.settings.bounds.reach, manifest.settings.bounds.lookback.unwrap_or_default());
-    let behind = behind.max(reach);
+    let reach = manifest.settings.bounds.reach;
     let too_little =
         "answers would be right, but blocks read again and again; add collectors or memory";
-    if let (None, Some(lines)) = (behind.millis, behind.lines) {
-        let lines = lines.saturating_add(reach.lines.unwrap_or(0).saturating_mul(2));
-        let held = lines.saturating_mul(manifest.streams.len().max(1) as u64);
+    if let Some(lines) = reach.lines {
+        let held = lines.saturating_mul(3).saturating_mul(manifest.streams.len().max(1) as u64);
         let sums = format!("room for {room_spans} spans, and windows read {held} positions");
         ensure!(held <= room_spans, "{sums}: {too_little}");
         return Ok(sums);
     }
-    let held_millis = behind.millis.unwrap_or(0) + reach.millis.unwrap_or(0) + 3_000;
-    // Beyond the lookback that is scanned, merged indexes take about a sixth as much for a span.
-    let scanned_millis = Bounds::SCANNED_MILLIS_MAX.max(reach.millis.unwrap_or(0));
-    let merged_millis = behind.millis.unwrap_or(0).saturating_sub(scanned_millis);
-    let rate_max = room_spans.saturating_mul(1000) / (held_millis - merged_millis / 6 * 5);
+    // A block is pulled from a reach after it was indexed. Only a late error needs it after that.
+    let held_millis = reach.millis.unwrap_or(0) + 3_000;
+    let rate_max = room_spans.saturating_mul(1000) / held_millis;
     let sums = format!("room for {} s of {rate_max} spans a second", held_millis / 1000);
     ensure!(rate.is_none_or(|rate| rate <= rate_max), "{sums}: {too_little}");
     Ok(sums)

@@ -52,15 +52,9 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         .streams
         .open(&args.node.store.location, &manifest, &args.end, args.node.memory)
         .await?;
-    let mut current = manifest.clone();
-    // Only speed depends on this, so a collector does not wait for a store that is away just now.
-    if let Ok(Some((_, settings))) = store.newest_settings(1).await {
-        current.settings = settings;
-    }
-    let limits = CollectorLimits::for_store(args.node.memory, &current);
+    let limits = CollectorLimits::for_store(args.node.memory, &manifest);
     let started = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    let collector = Collector::new(source, manifest.input, limits, started.as_millis() as u64)
-        .saving_indexes_in(store.clone());
+    let collector = Collector::new(source, &manifest, limits, started.as_millis() as u64);
     let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);
     let leave = async {
         terminated.await;

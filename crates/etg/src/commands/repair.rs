@@ -56,7 +56,7 @@ pub async fn assembler(
     let end = EndFlags::default();
     let source = streams.open(location, manifest, &end, MEMORY_BYTES_PER_ROLE).await?;
     let limits = CollectorLimits::for_store(MEMORY_BYTES_PER_ROLE, manifest);
-    let collector = Arc::new(Collector::new(source, manifest.input, limits, 0));
-    let limits = AssemblerLimits::within(MEMORY_BYTES_PER_ROLE);
+    let collector = Arc::new(Collector::new(source, manifest, limits, 0));
+    let limits = AssemblerLimits::for_store(MEMORY_BYTES_PER_ROLE, manifest);
     Ok(Assembler::new(store.clone(), manifest.clone(), vec![(collector, None)], limits))
 }

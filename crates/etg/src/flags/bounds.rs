@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use etg_core::{Bounds, Distance, Format, Hold, Rule, Settings};
 
 const REACH_LINES: u64 = 20_000;
@@ -17,25 +17,21 @@ const OTLP_LOOKBACK_MILLIS: u64 = 300_000;
 /// After a machine is lost, this much of its share of the streams can be reread within the part of
 /// the 10 s that the reach leaves.
 const LOOKBACK_MILLIS: u64 = 30_000;
-const LOOKBACK_LINES: u64 = 1_000_000;
 
 #[derive(clap::Args)]
 pub struct BoundsFlags {
     /// The most that the positions of one trace's spans differ, over all streams [default for files: 20000]
     #[arg(long, value_name = "LINES")]
     reach: Option<u64>,
-    /// The most time between one trace's spans entering the streams. With --reach too, both must hold [default
+    /// The most time between one trace's spans entering the streams. It replaces --reach [default
     /// for Kafka: 6s with OTLP, 5s with lines]
     #[arg(long, value_name = "TIME", value_parser = millis)]
     reach_time: Option<u64>,
-    /// If producers exceed the reach, earlier spans within this time of the error are still
+    /// If producers exceed the reach in time, earlier spans within this time of the error are still
     /// gathered, and later ones become late records. 0 turns it off [default with a reach in time:
     /// 5m with OTLP, 30s with lines]
     #[arg(long, value_name = "TIME", value_parser = millis, alias = "horizon")]
     lookback: Option<u64>,
-    /// The lookback as a distance in positions, for use with --reach
-    #[arg(long, value_name = "LINES", alias = "horizon-lines")]
-    lookback_lines: Option<u64>,
     /// With OTLP and a reach in time: a trace that shows signs of being unfinished is held until it is
     /// over, but no longer than this after its first error. 0s never holds [default: 60s]
     #[arg(long, value_name = "TIME", value_parser = millis)]
@@ -62,16 +58,7 @@ impl BoundsFlags {
 
     /// With the `current` settings of a store in place of the defaults.
     pub fn apply(&self, current: &Settings, input: Format, rules: Vec<Rule>) -> Result<Settings> {
-        let or = |lines: Option<u64>, millis: Option<u64>, current: Distance| Distance {
-            lines: lines.or(current.lines),
-            millis: millis.or(current.millis),
-        };
-        let lookback = match (self.lookback_lines, self.lookback) {
-            (Some(0), _) | (_, Some(0)) => None,
-            (None, None) => current.bounds.lookback,
-            (lines, millis) => Some(or(lines, millis, current.bounds.lookback.unwrap_or_default())),
-        };
-        let bounds = checked(or(self.reach, self.reach_time, current.bounds.reach), lookback)?;
+        let bounds = self.bounds_or(current.bounds.reach, |_| current.bounds.lookback)?;
         let hold = self.hold(input, bounds, current.hold.clone().unwrap_or_default());
         Ok(Settings { hold, ..Settings::new(bounds, rules) })
     }
@@ -85,14 +72,7 @@ impl BoundsFlags {
         };
         silent_peers.sort();
         silent_peers.dedup();
-        match (is_otlp, is_in_time) {
-            (true, true) => {
-                Some(Hold { millis: self.hold.unwrap_or(defaults.millis), silent_peers })
-            }
-            // Nothing is held, but windows must still tell each other of traces that are too large.
-            (true, false) => bounds.lookback.map(|_| Hold::default()),
-            (false, _) => None,
-        }
+        (is_otlp && is_in_time).then(|| Hold { millis: self.hold.unwrap_or(defaults.millis), silent_peers })
     }
 
     fn bounds(&self, is_live: bool, input: Format) -> Result<Bounds> {
@@ -100,43 +80,36 @@ impl BoundsFlags {
             Format::Lines => (REACH_MILLIS, LOOKBACK_MILLIS),
             _ => (OTLP_REACH_MILLIS, OTLP_LOOKBACK_MILLIS),
         };
+        let reach = if is_live { Distance::millis(reach_millis) } else { Distance::lines(REACH_LINES) };
+        self.bounds_or(reach, |reach| Some(Distance::millis(reach.max(lookback_millis))))
+    }
+
+    /// Without flags, the `reach` and the `lookback` that goes with a reach in time are these.
+    fn bounds_or(&self, reach: Distance, lookback: impl Fn(u64) -> Option<Distance>) -> Result<Bounds> {
         let reach = match (self.reach, self.reach_time) {
-            (None, None) if is_live => Distance::millis(reach_millis),
-            (None, None) => Distance::lines(REACH_LINES),
+            (Some(_), Some(_)) => bail!("the reach is either in lines or in time; give --reach or --reach-time"),
+            (None, None) => reach,
             (lines, millis) => Distance { lines, millis },
         };
-        let lookback = match (self.lookback_lines, self.lookback) {
-            (Some(0), _) | (_, Some(0)) => None,
-            // A backlog has no times, so only a limit in lines keeps its lookback short.
-            (None, None) => reach.millis.map(|millis| Distance {
-                lines: reach.lines.map(|lines| lines.saturating_mul(10).max(LOOKBACK_LINES)),
-                millis: Some(millis.max(lookback_millis)),
-            }),
-            (lines, millis) => Some(Distance { lines, millis }),
+        let lookback = match (self.lookback, reach.millis) {
+            (Some(0), _) | (None, None) => None,
+            (None, Some(reach)) => lookback(reach),
+            (Some(_), None) => bail!("--lookback needs a reach in time; give --reach-time too"),
+            (Some(millis), Some(_)) => Some(Distance::millis(millis)),
         };
-        checked(reach, lookback)
+        ensure!(
+            lookback.is_none_or(|lookback| reach.millis <= lookback.millis),
+            "the lookback is shorter than the reach; give a longer one, or 0 for none"
+        );
+        Ok(Bounds { reach, lookback })
     }
 }
 
 /// Fails if a log of requests could stay full for ever under `settings`. A full log takes no requests, so
 /// only the passing of time can make its segments unneeded.
 pub fn check_log_drains(settings: &Settings) -> Result<()> {
-    let Bounds { reach, lookback } = settings.bounds;
-    ensure!(
-        reach.millis.is_some() && lookback.is_none_or(|lookback| lookback.millis.is_some()),
-        "a log of requests needs its reach and its lookback in time; give --reach-time and --lookback"
-    );
+    ensure!(settings.bounds.reach.millis.is_some(), "a log of requests needs its reach in time; give --reach-time");
     Ok(())
-}
-
-fn checked(reach: Distance, lookback: Option<Distance>) -> Result<Bounds> {
-    let Distance { lines, millis } = lookback.unwrap_or_default();
-    ensure!(
-        lines.is_none_or(|lines| reach.lines <= Some(lines))
-            && millis.is_none_or(|millis| reach.millis <= Some(millis)),
-        "the lookback is shorter than the reach; give a longer one, or 0 for none"
-    );
-    Ok(Bounds { reach, lookback })
 }
 
 /// Formats all of `settings` as the flags that would produce them.
@@ -157,7 +130,6 @@ pub fn flags(settings: &Settings) -> String {
         bounds.reach.lines.map(|lines| format!("--reach {lines}")),
         bounds.reach.millis.map(|millis| format!("--reach-time {}", time(millis))),
         lookback.millis.map(|millis| format!("--lookback {}", time(millis))),
-        lookback.lines.map(|lines| format!("--lookback-lines {lines}")),
         hold.map(|hold| format!("--hold {}", time(hold.millis))),
     ];
     let peers = hold.iter().flat_map(|hold| &hold.silent_peers);

@@ -172,7 +172,7 @@ impl Batcher {
             number: self.progress.rows,
             id: trace.id,
             checkpoint,
-            held_until: None,
+            is_arriving: piece.is_arriving,
             doubts: piece.doubts,
             silent_peers: None,
             unanswered_peers: Vec::new(),
@@ -247,10 +247,7 @@ fn add_hold(row: &mut Row, hold: &Hold, piece: &TracePiece, framed: &[u8]) -> Re
     // Most traces have no open ends, and need no copy of the list.
     let silent_peers = if marks.may_have_open_ends() { &hold.silent_peers[..] } else { &[] };
     row.silent_peers = Some(serde_json::to_string(silent_peers)?);
-    if piece.is_arriving {
-        // The hold began with the trace's first error, which had entered when the plan was made.
-        row.held_until = Some(piece.plan.time.plus(hold.millis));
-    } else {
+    if !piece.is_arriving {
         let expired = marks.with_open_ends(piece.format, piece.format.items(framed), silent_peers);
         row.unanswered_peers = expired.unanswered_peers().into_iter().map(Into::into).collect();
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use etg_core::{Doubts, LogicalTime, TraceId};
+use etg_core::{Doubts, TraceId};
 use etg_store::Checkpoint;
 use foldhash::HashMap;
 
@@ -13,8 +13,8 @@ pub struct Row {
     pub number: i64,
     pub id: TraceId,
     pub checkpoint: Checkpoint,
-    /// For a snapshot of a held trace: the time by which its hold has run out.
-    pub held_until: Option<LogicalTime>,
+    /// Whether it is a snapshot of a held trace.
+    pub is_arriving: bool,
     pub doubts: Doubts,
     pub silent_peers: Option<String>,
     pub unanswered_peers: Vec<String>,

@@ -32,9 +32,8 @@ CREATE TABLE traces (
 -- The user's error rules, one to a line, for the traces from `window` up to that of the next row.
 CREATE TABLE error_rules (window INTEGER PRIMARY KEY, rules TEXT NOT NULL);
 
--- The one snapshot of each held trace, and the store's logical time by which its hold has run out.
-CREATE TABLE arriving (id TEXT PRIMARY KEY, row INTEGER NOT NULL, held_until INTEGER NOT NULL)
-WITHOUT ROWID;
+-- The one snapshot of each held trace.
+CREATE TABLE arriving (id TEXT PRIMARY KEY, row INTEGER NOT NULL) WITHOUT ROWID;
 
 -- The traces with late records that search does not see yet, and the first such record of each.
 CREATE TABLE unmerged (id TEXT PRIMARY KEY, first_row INTEGER NOT NULL) WITHOUT ROWID;

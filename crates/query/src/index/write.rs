@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use etg_core::{LogicalTime, WindowId};
+use etg_core::{WindowId};
 use etg_store::Disk;
 use rusqlite::{Connection, OptionalExtension, Transaction, params};
 
@@ -92,15 +92,15 @@ impl Writer {
         Ok(sql.commit()?)
     }
 
-    /// Forgets the snapshots, up to those of `window`, whose hold had run out by `time`.
-    pub fn drop_snapshots(&mut self, window: WindowId, time: LogicalTime) -> Result<()> {
+    /// Forgets the snapshots of all windows before `below`.
+    pub fn drop_snapshots(&mut self, below: WindowId) -> Result<()> {
         let sql = self.sql.transaction()?;
         let mut delete = sql.prepare_cached(
             "DELETE FROM arriving
-             WHERE held_until <= ? AND (SELECT window FROM traces WHERE row = arriving.row) <= ?
+             WHERE (SELECT window FROM traces WHERE row = arriving.row) < ?
              RETURNING row",
         )?;
-        let rows = delete.query_map([signed(time.0), signed(window.0)], |row| row.get(0))?;
+        let rows = delete.query_map([signed(below.0)], |row| row.get(0))?;
         remove_snapshots(&sql, &rows.collect::<Result<_, _>>()?)?;
         drop(delete);
         Ok(sql.commit()?)
@@ -174,7 +174,7 @@ fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
             row.checkpoint.window.0,
             row.checkpoint.shard,
             row.checkpoint.spans,
-            row.held_until.is_some(),
+            row.is_arriving,
             row.doubts.0,
             row.silent_peers,
             row.copy_offset,
@@ -218,7 +218,7 @@ fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
 fn replace_snapshots(sql: &Transaction, batch: &Batch) -> Result<BTreeSet<i64>> {
     let mut replaced = BTreeSet::new();
     let mut delete = sql.prepare_cached("DELETE FROM arriving WHERE id = ? RETURNING row")?;
-    let mut insert = sql.prepare_cached("INSERT INTO arriving VALUES (?, ?, ?)")?;
+    let mut insert = sql.prepare_cached("INSERT INTO arriving VALUES (?, ?)")?;
     let mut has_any: bool =
         sql.query_row("SELECT EXISTS (SELECT * FROM arriving)", [], |row| row.get(0))?;
     for row in batch.rows.iter().filter(|row| row.group.is_some()) {
@@ -226,8 +226,8 @@ fn replace_snapshots(sql: &Transaction, batch: &Batch) -> Result<BTreeSet<i64>> 
             let older = delete.query_row([row.id.to_string()], |row| row.get::<_, i64>(0));
             replaced.extend(older.optional()?);
         }
-        if let Some(held_until) = row.held_until {
-            insert.execute((row.id.to_string(), row.number, signed(held_until.0)))?;
+        if row.is_arriving {
+            insert.execute((row.id.to_string(), row.number))?;
             has_any = true;
         }
     }

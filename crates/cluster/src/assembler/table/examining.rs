@@ -261,7 +261,8 @@ impl<'p, 'a> Examiner<'p, 'a> {
 
     /// Writes the spans that were buffered or sorted, if there are any, and returns the hashes of the first of them.
     async fn write(&mut self, spans: &Spans, section: Section, (id, doubts): (TraceId, Doubts)) -> Result<Vec<EntryHash>, CallError> {
-        let (Self { format, part, item, .. }, watchdog, mut hashes) = (self, &self.assembler.watchdog, Vec::new());
+        let (watchdog, mut hashes) = (&self.assembler.watchdog, Vec::new());
+ let Self { format, part, item, .. } = self;
         part.select(section);
         part.set_trace_doubts(id, doubts);
         for buffered in &self.buffered {

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::args::Args;
 use super::display::NAME_CHARS_MAX;
-use super::in_plans::{find_waiting_error, is_held};
+use super::in_plans::{PendingError, find_pending_error};
 use super::in_streams::{self, TraceInStreams};
 use crate::flags::{KafkaConfigFlag, Source, StreamsFlags};
 use crate::terminal::{BOLD, DIM, GREEN, RED, YELLOW, wrap};
@@ -65,8 +65,7 @@ pub async fn explain(
 ) -> Result<Absence> {
     let observer = args.cluster.observer(store.clone(), manifest.clone())?;
     let status = observer.status().await;
-    let waiting_error = find_waiting_error(store, ids, progress).await?;
-    let is_held = is_held(store, ids, progress).await?;
+    let pending = find_pending_error(store, ids, progress).await?;
     let name = |stream| sanitize(&manifest.stream_name(stream), NAME_CHARS_MAX);
     let search = async |source| {
         let config = KafkaConfigFlag { kafka_config: args.kafka.kafka_config.clone() };
@@ -81,7 +80,7 @@ pub async fn explain(
     let folders = observer.stream_folders().await;
     let own_folder = folders.iter().map(PathBuf::from).find(|folder| folder.is_dir());
     let found = match (args.streams.clone(), own_folder) {
-        _ if is_held || waiting_error.is_some() => None,
+        _ if pending.is_some() => None,
         (source @ Some(_), _) => Some(search(source).await.context("cannot search the streams")?),
         // This machine's folder of that name may hold only some of the streams, or others.
         (None, Some(folder)) => search(Some(Source::Folder(folder))).await.ok(),
@@ -101,9 +100,9 @@ pub async fn explain(
             .map(|s| s.owned.start.0)
             .collect(),
     };
-    let (state, sentence) = match (waiting_error, found) {
-        _ if is_held => held(&status),
-        (Some((stream, position)), _) => waiting(&place(&name(stream), position.0), &status),
+    let (state, sentence) = match (pending, found) {
+        (Some(PendingError::Held), _) => held(&status),
+        (Some(PendingError::Waiting(stream, position)), _) => waiting(&place(&name(stream), position.0), &status),
         (None, Some(found)) if found.errors.is_empty() => without_error(&found, progress),
         (None, Some(found)) => with_error(&found, &kept_from, progress, &status, name),
         (None, None) => unsearched(low_watermark.0, progress),

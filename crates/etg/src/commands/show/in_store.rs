@@ -93,7 +93,7 @@ impl Search {
     ) -> Result<(), StoreError> {
         let plan = store.existing_plan(window).await?;
         let holds_trace =
-            |&shard: &_| ids.iter().any(|id| plan.shard_of(id.fingerprint()) == Some(shard));
+            |&shard: &_| ids.iter().any(|id| plan.shard_of_trace(*id, manifest.secret()) == Some(shard));
         for shard in plan.shards().filter(holds_trace) {
             let from = Checkpoint { window, shard: shard.index(), spans: 0 };
             let traces = Traces::of_part(store.clone(), manifest.input, from);

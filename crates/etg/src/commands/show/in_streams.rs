@@ -6,8 +6,9 @@ use std::ops::ControlFlow;
 use anyhow::{Context, Result};
 use etg_cluster::CollectorLimits;
 use etg_core::planner::IndexRequest;
-use etg_core::{Block, Cursor, Filter, Format, Interval, Offset, Rules, StreamId, TraceId};
-use etg_source::{BlockReader, NewBlock, Stop, check_cursor};
+use etg_core::otlp::Facts;
+use etg_core::{Frame, PendingFrame, Block, Cursor, Filter, Format, Interval, Offset, Rules, StreamId, TraceId};
+use etg_source::{BlockReader, CachedBlock, NewBlock, Stop, check_cursor};
 use etg_status::StoredProgress;
 use etg_store::{Location, Manifest, Store};
 use indicatif::ProgressBar;
@@ -64,13 +65,15 @@ pub async fn find(
         Some(_) => Some(flags.open_log(location, manifest).await?),
         None => None,
     };
-    let filter = Filter::encode(u32::BITS, ids.iter().map(|id| id.fingerprint()));
+    let secret = manifest.secret();
+    let filter = Filter::encode(u32::BITS, ids.iter().map(|id| id.key(secret).fingerprint()));
     let positions = progress.streams.iter().map(|stream| stream.totals.positions).sum();
     let search = Search {
         reader: BlockReader::new(
             source,
             manifest.input,
-            CollectorLimits::within(MEMORY_BYTES).reading,
+            secret,
+            CollectorLimits::for_store(MEMORY_BYTES, manifest).reading,
         ),
         format: manifest.input,
         rules: Rules::new(&progress.settings.error_rules),
@@ -150,22 +153,35 @@ impl Search<'_> {
             (index.find(&(0..lines as u32), &self.filter).collect(), matches.searched);
         let position = |line: u32| start + u64::from(line);
         // The index knows only fingerprints, so each candidate is read to compare its whole ID.
-        for candidates in candidates.chunks(64) {
-            let (layout, mut framed) = (index.layout(), Vec::new());
-            let items: Vec<_> =
-                candidates.iter().map(|&(_, span)| index.item(&layout, span)).collect();
-            self.reader.copy_items(&block.cached, &items, &mut framed).await?;
-            for (item, &(line, _)) in self.format.items(&framed).zip(candidates) {
-                if self.format.sort_key(item).is_some_and(|(id, _)| self.ids.contains(&id)) {
-                    matches.spans += 1;
-                    matches.first_span.get_or_insert(position(line));
-                }
-            }
+        for candidates in candidates.chunk_by(|a, b| a.0 == b.0) {
+            let line = candidates[0].0;
+            let spans = self.count_spans(&block.cached, candidates).await?;
+            matches.spans += spans;
+            matches.first_span = matches.first_span.or((spans > 0).then(|| position(line)));
         }
         let error = block.errors.iter().find(|error| self.ids.contains(&error.trace_id()));
         matches.first_error = matches.first_error.or(error.map(|error| position(error.line)));
         matches.searched += lines;
         self.bar.inc(lines);
         Ok(())
+    }
+
+    /// How many of `candidates`, which are entries of one line or record, are spans of the trace.
+    async fn count_spans(&self, block: &CachedBlock, candidates: &[(u32, usize)]) -> Result<u64> {
+        let line = candidates[0].0;
+        if self.format == Format::Lines {
+            let mut text = Vec::new();
+            self.reader.copy_lines(block, &[line], &mut text).await?;
+            let ids = self.format.items(&text).filter_map(|item| self.format.sort_key(item));
+            return Ok(ids.filter(|(id, _)| self.ids.contains(id)).count() as u64);
+        }
+        let (records, _) = self.reader.open_records(block, &[line]).await?;
+        let first = block.index.entries_in(&(line..line + 1)).start;
+        let wanted = candidates.iter().map(|&(_, number)| (number - first, block.index.entry(&block.block, number)));
+        let is_match = |frame: &PendingFrame| match frame.frame() {
+            Frame::Entry(_, span) => Facts::of(self.format, span, None).is_some_and(|it| self.ids.contains(&it.trace_id)),
+            Frame::Context(..) => false,
+        };
+        Ok(records[0].frames(wanted).flatten().filter(is_match).count() as u64)
     }
 }

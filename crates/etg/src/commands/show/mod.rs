@@ -43,7 +43,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     // A trace that lost its errors in a gap is given up, and leaves its last snapshot behind.
     let is_old_snapshot = |it: &Stored| it.is_arriving && it.plan.window.0 < first_open;
     if stored.as_ref().is_some_and(is_old_snapshot)
-        && !in_plans::is_held(&store, &ids, &progress).await?
+        && in_plans::find_pending_error(&store, &ids, &progress).await?.is_none()
     {
         stored = None;
     }
