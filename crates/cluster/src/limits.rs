@@ -43,7 +43,11 @@ impl CollectorLimits {
         Self {
             index_bytes: data_bytes / 2,
             reply_bytes: (data_bytes / 128).min(REPLY_BYTES_MAX),
-            reading: ReaderLimits { readers, cached_bytes: data_bytes / 2 - readers * FETCH_BYTES, open_bytes: 0 },
+            reading: ReaderLimits {
+                readers,
+                cached_bytes: data_bytes / 2 - readers * FETCH_BYTES,
+                open_bytes: 0,
+            },
         }
     }
 
@@ -79,7 +83,7 @@ impl CollectorLimits {
 pub struct AssemblerLimits {
     /// For the blocks and error spans of recent plans. Older ones are read from the store again.
     pub plan_cache_bytes: usize,
-    /// For the tables of traces, all together: their rows, their spans and the filters of their files.
+    /// With a reach in time, for the tables of traces all together: their rows, their spans and the filters of their files.
     pub table_bytes: usize,
     /// How many parts it works on at once. The limits below are for each of them.
     pub parts: usize,
@@ -102,7 +106,7 @@ impl AssemblerLimits {
         let part_bytes = ((data_bytes - plan_cache_bytes) / parts).min(1 << 30);
         Self {
             plan_cache_bytes,
-            table_bytes: 0,
+            table_bytes: (data_bytes / 2).saturating_sub(BATCH_BYTES / 2),
             parts,
             // Each reply is held twice for a moment.
             replies_bytes: part_bytes / 8,
@@ -120,9 +124,7 @@ impl AssemblerLimits {
             return limits;
         }
         // A step of a table sorts little, and its sets and replies are small beside what stays in the table.
-        let data_bytes = data_bytes(memory_bytes);
         Self {
-            table_bytes: (data_bytes / 2).saturating_sub(BATCH_BYTES / 2),
             replies_bytes: limits.replies_bytes / 4 * 3,
             sort_bytes: limits.sort_bytes / 3,
             page_bytes: limits.page_bytes / 2,

@@ -10,10 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use etg_core::planner::{Capacity, Cause, Failure, IndexOutcome, IndexRequest};
-use etg_core::{
-    Block, DecodeError, PartSummary, Rule,
-    StreamId, WindowId,
-};
+use etg_core::{Block, DecodeError, PartSummary, Rule, StreamId, WindowId};
 use etg_source::{Ends, SourceError};
 use etg_store::StoreError;
 use serde::{Deserialize, Serialize};
@@ -253,9 +250,9 @@ impl From<DecodeError> for CallError {
 impl From<StoreError> for CallError {
     fn from(error: StoreError) -> Self {
         match error {
- StoreError::Damaged { .. } => Self::Damaged(error.to_string()),
- _ => Self::Blocked(Failure { cause: Cause::Store, reason: error.to_string() }),
-}
+            StoreError::Damaged { .. } => Self::Damaged(error.to_string()),
+            _ => Self::Blocked(Failure { cause: Cause::Store, reason: error.to_string() }),
+        }
     }
 }
 

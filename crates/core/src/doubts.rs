@@ -50,9 +50,9 @@ impl Doubt {
             Self::UndecodableSpan => "undecodable_span",
             Self::TooLargeToHold => "too_large_to_hold",
             Self::ReceiverOutage => "receiver_outage",
-Self::LookbackShortened => "lookback_shortened",
-Self::DeliveredLate => "delivered_late",
-Self::ReachShortened => "reach_shortened",
+            Self::LookbackShortened => "lookback_shortened",
+            Self::DeliveredLate => "delivered_late",
+            Self::ReachShortened => "reach_shortened",
         }
     }
 }
@@ -67,9 +67,13 @@ impl fmt::Display for Doubt {
             Self::UndecodableSpan => "one of its spans could not be decoded, and was left out",
             Self::TooLargeToHold => "it is too large to be held until it is over",
             Self::ReceiverOutage => "a receiver was unavailable, so senders may have dropped spans",
-Self::LookbackShortened => "the lookback was shortened, and its first spans were deleted",
-Self::DeliveredLate => "its error was delivered late, when spans of that time had left the lookback",
-Self::ReachShortened => "the reach was shortened while it was under way",
+            Self::LookbackShortened => {
+                "the lookback was shortened, and its first spans were deleted"
+            }
+            Self::DeliveredLate => {
+                "its error was delivered late, when spans of that time had left the lookback"
+            }
+            Self::ReachShortened => "the reach was shortened while it was under way",
         })
     }
 }

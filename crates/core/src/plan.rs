@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::table::{TablePlan, TableSummary};
 use crate::{
-    Counts, Cursor, Cut, Doubt, Doubts, Fingerprint, KnownReceivers, LogicalTime,
-    Offset, Outages, Position, Positions, Revision, Rule, Rules, Secret, TraceId, Settings, Shard, StreamEnd,
+    Counts, Cursor, Cut, Doubt, Doubts, Fingerprint, KnownReceivers, LogicalTime, Offset, Outages,
+    Position, Positions, Revision, Rule, Rules, Secret, Settings, Shard, StreamEnd, TraceId,
     WindowId,
 };
 
@@ -167,7 +167,10 @@ impl Plan {
             && self.revision.number <= i64::MAX as u64
             && self.shards <= u16::MAX.into()
             && self.table.is_some() == self.settings.bounds.reach.millis.is_some()
-            && self.table.as_ref().map_or(u64::from(self.shards) <= self.errors_max, |it| self.is_table_plausible(it))
+            && self
+                .table
+                .as_ref()
+                .map_or(u64::from(self.shards) <= self.errors_max, |it| self.is_table_plausible(it))
             && [self.reads_from, self.indexed_until, self.time].is_sorted()
             && self.time.0 <= i64::MAX as u64
             && self.are_cuts_plausible()
@@ -179,7 +182,9 @@ impl Plan {
         shardings.all(|it| (1..=u16::MAX.into()).contains(&it.count) && it.since <= self.window)
             && (self.shards == 0 || self.shards == sharding.count)
             && follows <= self.window
-            && [pending_from, unowned_from].iter().all(|&from| [records_from, self.first_plan_needed, from, self.window].is_sorted())
+            && [pending_from, unowned_from]
+                .iter()
+                .all(|&from| [records_from, self.first_plan_needed, from, self.window].is_sorted())
     }
 
     fn are_cuts_plausible(&self) -> bool {

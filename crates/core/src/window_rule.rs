@@ -60,7 +60,8 @@ impl Evidence {
     /// Whether the trace's error spans make it worth pulling its other spans.
     #[inline]
     pub fn is_candidate(self) -> bool {
-        self.intersects(Self::OWNED_ERROR | Self::ERROR_AHEAD) && !self.contains(Self::EARLIER_ERROR)
+        self.intersects(Self::OWNED_ERROR | Self::ERROR_AHEAD)
+            && !self.contains(Self::EARLIER_ERROR)
     }
 
     /// Whether the window outputs the trace, given the evidence of all its spans.

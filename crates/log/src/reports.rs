@@ -68,7 +68,8 @@ impl Log {
 /// A bucket lists in ascending order. So a listing that no longer finds a report still has the next ahead.
 fn name(report: &ReceiverReport) -> String {
     let ReceiverReport { id, process, started_at, uptime_millis, state, .. } = *report;
-    let ReceiverReport { fault_millis, refused_requests, behind_millis, log_limit_bytes, .. } = *report;
+    let ReceiverReport { fault_millis, refused_requests, behind_millis, log_limit_bytes, .. } =
+        *report;
     let (_, state) = STATES.iter().find(|(it, _)| *it == state).expect("every state has a name");
     format!(
         "{id:03}-{process:016x}-{uptime_millis:013}-{state}-{started_at}-{fault_millis}-\
@@ -78,7 +79,8 @@ fn name(report: &ReceiverReport) -> String {
 
 fn parse(name: &str) -> Option<ReceiverReport> {
     let fields = Vec::from_iter(name.split('-'));
-    let [id, process, uptime, state, started_at, faults, refused, behind, limit] = fields[..] else {
+    let [id, process, uptime, state, started_at, faults, refused, behind, limit] = fields[..]
+    else {
         return None;
     };
     Some(ReceiverReport {

@@ -13,7 +13,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use etg_core::{WindowId};
+use etg_core::WindowId;
 use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, Traces};
 use etg_trace::Decoder;
 use tracing::{info, warn};

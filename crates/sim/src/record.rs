@@ -149,7 +149,7 @@ impl CallKind {
             Call::Probe { .. } | Call::Report { .. } | Call::Ping(_) => Self::Probe,
             Call::Ends(_) => Self::Ends,
             Call::Index(_) => Self::Index,
-            Call::Search(_) | Call::ListSpans(_) | Call::Pull(_) => Self::Pull,
+            Call::ListEntries(_) | Call::ListSpans(_) | Call::Pull(_) => Self::Pull,
             Call::Assemble { .. } => Self::Assemble,
         }
     }

@@ -205,6 +205,7 @@ impl Layout {
         Self {
             receivers: (0..receivers).map(ReceiverFlags::new).collect(),
             collectors: vec![CollectorLimits::for_store(512_000_000, &manifest); collectors],
+            assemblers: vec![AssemblerLimits::for_store(512_000_000, &manifest); assemblers],
             pace: Pace::within(512_000_000),
             ..Self::new(1, collectors, assemblers)
         }

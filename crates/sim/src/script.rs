@@ -203,7 +203,7 @@ impl Script {
             layout.pace.block_bytes = 4 << 10;
             for limits in &mut layout.collectors {
                 limits.index_bytes = 8 << 10;
-                limits.reading = ReaderLimits { readers: 1, cached_bytes: 16 << 10, item_bytes: 0 };
+                limits.reading = ReaderLimits { readers: 1, cached_bytes: 16 << 10, open_bytes: 0 };
             }
         })
     }

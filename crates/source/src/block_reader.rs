@@ -67,7 +67,12 @@ pub struct BlockReader {
 
 impl BlockReader {
     /// A reader of `source`, whose streams are in `format`, for the store that has this `secret`.
-    pub fn new(source: Box<dyn Source>, format: Format, secret: Secret, limits: ReaderLimits) -> Self {
+    pub fn new(
+        source: Box<dyn Source>,
+        format: Format,
+        secret: Secret,
+        limits: ReaderLimits,
+    ) -> Self {
         let has_cache = source.is_remote() && limits.cached_bytes > 0;
         Self {
             cache: has_cache.then(|| ByteCache::new(limits.cached_bytes)),
@@ -161,10 +166,7 @@ impl BlockReader {
     }
 
     /// Indexes a block that some collector has indexed before, and checks that it has not changed.
-    pub async fn index_again(
-        &self,
-        block: Block,
-    ) -> Result<CachedBlock, SourceError> {
+    pub async fn index_again(&self, block: Block) -> Result<CachedBlock, SourceError> {
         let (mut turn, interval) = (self.turn().await, [block.interval()]);
         let reader = open_one(&*self.source, &interval, block.counts.bytes as usize).await;
         let (mut reader, mut tools) =
@@ -211,20 +213,26 @@ impl BlockReader {
         copies: &mut Vec<Copy>,
         out: &mut [u8],
     ) -> Result<bool, SourceError> {
-        copies.retain(|it| !self.cache.as_ref().is_some_and(|cache| block.copy_cached(it, cache, out)));
+        copies.retain(|it| {
+            !self.cache.as_ref().is_some_and(|cache| block.copy_cached(it, cache, out))
+        });
         if copies.is_empty() {
             return Ok(false);
         }
         let copy = async {
             if !self.source.is_remote() {
                 let interval = [block.block.interval()];
-                return block.copy_local(copies, &mut *open_one(&*self.source, &interval, 0).await?, out).await;
+                return block
+                    .copy_local(copies, &mut *open_one(&*self.source, &interval, 0).await?, out)
+                    .await;
             }
             let (_turn, (from, wanted_bytes)) = (self.turn().await, block.fetch_for(copies));
             let interval = [Interval { from, ..block.block.interval() }];
             let mut reader = open_one(&*self.source, &interval, wanted_bytes).await?;
             let no_cache = ByteCache::new(0);
-            block.copy_remote(copies, &mut *reader, self.cache.as_ref().unwrap_or(&no_cache), out).await
+            block
+                .copy_remote(copies, &mut *reader, self.cache.as_ref().unwrap_or(&no_cache), out)
+                .await
         };
         copy.await.map_err(shrunk_if_short).map(|()| self.source.is_remote())
     }
@@ -243,7 +251,8 @@ impl BlockReader {
         };
         let (is_held, mut bytes) = (held(&lines[0]).is_some(), 0);
         let in_group = |line: &&u32| {
-            let has_room = bytes == 0 || bytes + block.index.bytes_of(**line).len() <= self.group_bytes;
+            let has_room =
+                bytes == 0 || bytes + block.index.bytes_of(**line).len() <= self.group_bytes;
             bytes += block.index.bytes_of(**line).len();
             has_room && held(line).is_some() == is_held
         };
@@ -274,7 +283,8 @@ impl BlockReader {
             if !self.cache.as_ref().is_some_and(|it| block.copy_cached(&copy, it, &mut bytes)) {
                 let reader = match &mut reader {
                     Some(reader) => reader,
-                    None => reader.insert(open_one(&*self.source, &interval, (end - next) as usize).await?),
+                    None => reader
+                        .insert(open_one(&*self.source, &interval, (end - next) as usize).await?),
                 };
                 block.read_record((&mut **reader, next), range.start..end, &mut bytes).await?;
                 next = range.end;

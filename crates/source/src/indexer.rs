@@ -6,7 +6,10 @@ use std::sync::LazyLock;
 use etg_core::line::LINE_BYTES_MAX;
 use etg_core::otlp::RECORD_BYTES_MAX;
 use etg_core::planner::Stop;
-use etg_core::{Block, BlockIndex, Counts, Cursor, Format, Framing, Interval, RECORD_INDEX_BYTES_MAX, Rules, Secret};
+use etg_core::{
+    Block, BlockIndex, Counts, Cursor, Format, Framing, Interval, RECORD_INDEX_BYTES_MAX, Rules,
+    Secret,
+};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::byte_cache::ByteCache;
@@ -141,7 +144,9 @@ impl<'a, 'b> Indexer<'a, 'b> {
             self.end_stream()?;
         }
         let (found, expected) = (self.index.counts(), block.counts);
-        if (found.positions, found.bytes, self.index.digest()) != (expected.positions, expected.bytes, block.digest) {
+        if (found.positions, found.bytes, self.index.digest())
+            != (expected.positions, expected.bytes, block.digest)
+        {
             return Err(Change::Replaced.into());
         }
         Ok(CachedBlock::new(block, self.index, self.chunks))
@@ -155,7 +160,8 @@ impl<'a, 'b> Indexer<'a, 'b> {
     async fn step(&mut self, step_bytes: usize, wanted_bytes: usize) -> Result<More, SourceError> {
         let is_between_records = self.rest.is_empty() && self.index.framing() == Framing::LineStart;
         if is_between_records
-            && let Some(IndexedRecord { index, bytes, more }) = self.reader.take_index(self.tools.rules).await?
+            && let Some(IndexedRecord { index, bytes, more }) =
+                self.reader.take_index(self.tools.rules).await?
         {
             self.index.push_indexed(&index, bytes);
             self.unread_bytes += bytes;
@@ -165,13 +171,18 @@ impl<'a, 'b> Indexer<'a, 'b> {
         let buffer = &mut self.tools.scratch[self.rest.end..][..step_bytes];
         let Filled { bytes, more } = self.reader.read(buffer, wanted_bytes).await?;
         self.rest.end += bytes;
-        let fed_bytes = self.index.feed(&self.tools.scratch[self.rest.clone()], self.tools.rules.unwrap_or(&NO_RULES));
+        let fed_bytes = self
+            .index
+            .feed(&self.tools.scratch[self.rest.clone()], self.tools.rules.unwrap_or(&NO_RULES));
         self.consume(fed_bytes)?;
         Ok(more)
     }
 
     fn end_stream(&mut self) -> Result<(), SourceError> {
-        self.index.end_stream(&self.tools.scratch[self.rest.clone()], self.tools.rules.unwrap_or(&NO_RULES));
+        self.index.end_stream(
+            &self.tools.scratch[self.rest.clone()],
+            self.tools.rules.unwrap_or(&NO_RULES),
+        );
         self.consume(self.rest.len())
     }
 
@@ -181,7 +192,10 @@ impl<'a, 'b> Indexer<'a, 'b> {
         self.rest.start = consumed.end;
         if self.tools.is_remote && bytes > 0 {
             let chunk = &self.tools.scratch[consumed];
-            self.add_chunk(bytes, self.tools.cache.map_or(ByteCache::NOWHERE, |it| it.push(chunk)))?;
+            self.add_chunk(
+                bytes,
+                self.tools.cache.map_or(ByteCache::NOWHERE, |it| it.push(chunk)),
+            )?;
         }
         Ok(())
     }

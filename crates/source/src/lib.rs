@@ -21,6 +21,6 @@ pub use cached_block::CachedBlock;
 pub use etg_core::planner::Stop;
 pub use files::{Files, TAIL_CHECKSUM_BYTES};
 pub use source::{
-    Change, Ending, Ends, Filled, IndexedRecord, More, Reader, Readers, Source, SourceError, check_cursor,
-    open_one,
+    Change, Ending, Ends, Filled, IndexedRecord, More, Reader, Readers, Source, SourceError,
+    check_cursor, open_one,
 };

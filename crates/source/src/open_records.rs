@@ -47,7 +47,8 @@ impl OpenRecords {
             let record = self.records.remove(&oldest).expect("it is listed");
             self.bytes -= record.heap_bytes() + OVERHEAD_BYTES;
             let spare = Arc::into_inner(record).map(OpenRecord::into_bytes);
-            buffer = spare.filter(|it| (bytes..bytes + bytes / 4).contains(&it.len())).unwrap_or(buffer);
+            buffer =
+                spare.filter(|it| (bytes..bytes + bytes / 4).contains(&it.len())).unwrap_or(buffer);
         }
         if buffer.is_empty() {
             return vec![0; bytes];

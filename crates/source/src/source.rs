@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use async_trait::async_trait;
-use etg_core::{RecordIndex, Rules, Cursor, Interval, Offset, ReceiverReport, StreamEnd, StreamId};
+use etg_core::{Cursor, Interval, Offset, ReceiverReport, RecordIndex, Rules, StreamEnd, StreamId};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
@@ -93,7 +93,10 @@ pub trait Reader: Send {
     /// Moves past the record at the cursor without reading it, if the source has stored its index. That must
     /// have been made under these `rules`, unless the caller has no use for errors and gives none. It is
     /// called only between two records.
-    async fn take_index(&mut self, _rules: Option<&Rules>) -> Result<Option<IndexedRecord>, SourceError> {
+    async fn take_index(
+        &mut self,
+        _rules: Option<&Rules>,
+    ) -> Result<Option<IndexedRecord>, SourceError> {
         Ok(None)
     }
 

@@ -62,7 +62,9 @@ impl StoredProgress {
                 }
             }
             progress.output = progress.output.plus(&parts);
-            if let Some(table) = parts.iter().filter_map(|part| part.table).reduce(TableSummary::and) {
+            if let Some(table) =
+                parts.iter().filter_map(|part| part.table).reduce(TableSummary::and)
+            {
                 progress.held = table.held;
             }
         }
@@ -78,4 +80,3 @@ impl StoredProgress {
         }))
     }
 }
-

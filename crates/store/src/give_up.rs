@@ -70,9 +70,11 @@ impl Store {
         let mut pages = Vec::new();
         if let Some(table) = plan.table.as_ref().filter(|_| !has_records) {
             let is_saved = self.table(table.sharding, shard.index()).newest().await?.below > window;
-            loss.held_traces = !is_saved && summary.and_then(|it| it.table).is_none_or(|it| it.held > 0);
+            loss.held_traces =
+                !is_saved && summary.and_then(|it| it.table).is_none_or(|it| it.held > 0);
             pages = self.release_all(manifest, plan, shard).await?;
-            (header.pages[RECORDS], header.table) = (pages.iter().map(Envelope::checksum).collect(), None);
+            (header.pages[RECORDS], header.table) =
+                (pages.iter().map(Envelope::checksum).collect(), None);
         }
         if !has_records || !has_snapshots {
             header.pages[Section::Arriving as usize].clear();
@@ -80,18 +82,34 @@ impl Store {
         let header = Header { is_placeholder: true, loss, ..header };
         let mut own_page = Content::default();
         own_page.push(&content.unwrap_or_default());
-        Ok(Placeholder { loss, summary, window, shard, object: Envelope::new(&header, own_page), pages })
+        Ok(Placeholder {
+            loss,
+            summary,
+            window,
+            shard,
+            object: Envelope::new(&header, own_page),
+            pages,
+        })
     }
 
     /// Pages of records that release every trace of `shard` which the window of `plan` could have released.
-    async fn release_all(&self, manifest: &Manifest, plan: &StoredPlan, shard: Shard) -> Result<Vec<Envelope>, StoreError> {
+    async fn release_all(
+        &self,
+        manifest: &Manifest,
+        plan: &StoredPlan,
+        shard: Shard,
+    ) -> Result<Vec<Envelope>, StoreError> {
         let first = plan.table.as_ref().map_or(plan.window, |table| table.pending_from);
         let mut ids = std::collections::BTreeSet::new();
         for window in (first.0..=plan.window.0).map(WindowId) {
             for entry in self.existing_plan(window).await?.into_blocks()? {
-                if entry.positions().end <= plan.streams[entry.indexed.block.stream.index()].owned.end {
+                if entry.positions().end
+                    <= plan.streams[entry.indexed.block.stream.index()].owned.end
+                {
                     let errors = entry.indexed.errors.iter().map(|error| error.trace_id());
-                    ids.extend(errors.filter(|id| id.key(manifest.secret()).shard(plan.shards) == shard.index()));
+                    ids.extend(errors.filter(|id| {
+                        id.key(manifest.secret()).shard(plan.shards) == shard.index()
+                    }));
                 }
             }
         }

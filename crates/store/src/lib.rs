@@ -60,6 +60,6 @@ pub use part::{Loss, Page, PartStatus, Section, Sections};
 pub use part_writer::PartWriter;
 pub use readers::{ReaderHealth, ReaderKind, ReaderReport};
 pub use records::{RecordPage, RecordPages};
-pub use tables::{KeyRange, SortedFile, TableCheckpoint, TableFolder};
 pub use store::{Store, StoredPlan};
+pub use tables::{KeyRange, SortedFile, TableCheckpoint, TableFolder};
 pub use traces::{Checkpoint, NextTrace, TracePiece, Traces};

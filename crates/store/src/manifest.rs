@@ -1,6 +1,6 @@
 //! What a store is made with, and keeps for life.
 
-use etg_core::{Secret, Format, Offset, Rules, Settings, StreamId};
+use etg_core::{Format, Offset, Rules, Secret, Settings, StreamId};
 use serde::{Deserialize, Serialize};
 
 /// Which streams a store belongs to, and the settings with which it began.

@@ -11,10 +11,8 @@
 
 use std::io::{Read, Seek, SeekFrom, Write};
 
-use etg_core::{
-    Doubts, OutputCounts, PartSummary, Shard, TraceId, WindowId,
-};
 use etg_core::table::TableSummary;
+use etg_core::{Doubts, OutputCounts, PartSummary, Shard, TraceId, WindowId};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange};
@@ -190,8 +188,12 @@ impl PartReader {
         };
         let (mut spool, mut pages) = (SpooledTempFile::new(SPOOL_BYTES), Vec::new());
         for &section in sections.list() {
-            let fetch = |checksum| async move { get_page(store, &page_name(plan.window, shard, checksum), checksum).await };
-            let mut fetched = stream::iter(header.pages[section as usize].clone()).map(fetch).buffered(PAGES_AT_ONCE);
+            let fetch = |checksum| async move {
+                get_page(store, &page_name(plan.window, shard, checksum), checksum).await
+            };
+            let mut fetched = stream::iter(header.pages[section as usize].clone())
+                .map(fetch)
+                .buffered(PAGES_AT_ONCE);
             while let Some(page) = fetched.try_next().await? {
                 let start = spool.stream_position()?;
                 spool.write_all(&page.bytes())?;
@@ -325,7 +327,11 @@ impl Store {
     }
 
     /// If the part exists: its header unless that is damaged, and the size of its own object.
-    pub(crate) async fn part_header(&self, window: WindowId, shard: Shard) -> Result<Option<(Option<Header>, u64)>, StoreError> {
+    pub(crate) async fn part_header(
+        &self,
+        window: WindowId,
+        shard: Shard,
+    ) -> Result<Option<(Option<Header>, u64)>, StoreError> {
         let name = part_name(window, shard);
         let Some(size) = self.size(&name).await? else { return Ok(None) };
         self.make_durable(&name).await?;

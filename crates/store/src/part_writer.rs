@@ -1,9 +1,7 @@
 //! Writes a part, in the format that [`crate::part`] describes.
 
-use etg_core::{
-    Doubts, Format, PartSummary, Shard, TraceId, TraceKey, WindowId,
-};
 use etg_core::table::{IndexKind, TableSummary};
+use etg_core::{Doubts, Format, PartSummary, Shard, TraceId, TraceKey, WindowId};
 use futures::future::try_join_all;
 use tokio::task::JoinHandle;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
@@ -206,7 +204,9 @@ impl<'a> PartWriter<'a> {
             }));
         } else {
             self.sealed.append(&mut compress());
-            if self.sealed.iter().map(|(_, page)| page.bytes().len()).sum::<usize>() > self.page_bytes / 2 {
+            if self.sealed.iter().map(|(_, page)| page.bytes().len()).sum::<usize>()
+                > self.page_bytes / 2
+            {
                 self.store_sealed().await?;
             }
         }
@@ -214,7 +214,9 @@ impl<'a> PartWriter<'a> {
     }
 
     async fn store_sealed(&mut self) -> Result<(), StoreError> {
-        let pages = create_pages(self.store, self.window, self.shard, std::mem::take(&mut self.sealed)).await?;
+        let pages =
+            create_pages(self.store, self.window, self.shard, std::mem::take(&mut self.sealed))
+                .await?;
         self.list(pages);
         Ok(())
     }

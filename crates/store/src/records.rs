@@ -40,9 +40,14 @@ impl RecordPage {
 
 impl Store {
     /// Opens the records of a part, which must have been written.
-    pub async fn records(&self, window: WindowId, shard: Shard) -> Result<RecordPages<'_>, StoreError> {
+    pub async fn records(
+        &self,
+        window: WindowId,
+        shard: Shard,
+    ) -> Result<RecordPages<'_>, StoreError> {
         let damaged = |defect| StoreError::damaged(&part_name(window, shard), defect);
-        let (header, _) = self.part_header(window, shard).await?.ok_or_else(|| damaged("missing"))?;
+        let (header, _) =
+            self.part_header(window, shard).await?.ok_or_else(|| damaged("missing"))?;
         let checksums = &header.ok_or_else(|| damaged("damaged"))?.pages[RECORDS];
         let pages = checksums.iter().map(|&sum| (page_name(window, shard, sum), sum));
         Ok(RecordPages { store: self, unread: Vec::from_iter(pages).into_iter() })

@@ -85,7 +85,8 @@ impl KeyRange {
     /// Divides it into a power of two of equal ranges, which is at least `count` if there are enough keys.
     pub fn split(self, count: u64) -> impl Iterator<Item = Self> {
         let bits = (self.bits + count.next_power_of_two().ilog2()).min(32).max(self.bits);
-        (0..1u64 << (bits - self.bits)).map(move |n| Self { first: self.first | n.unbounded_shl(64 - bits), bits })
+        (0..1u64 << (bits - self.bits))
+            .map(move |n| Self { first: self.first | n.unbounded_shl(64 - bits), bits })
     }
 }
 
@@ -99,13 +100,18 @@ pub struct TableFolder {
 impl Store {
     /// The folder of shard number `shard` of `sharding`.
     pub fn table(&self, sharding: Sharding, shard: u32) -> TableFolder {
-        TableFolder { store: self.clone(), path: format!("{TABLES}/{:010}-{shard}", sharding.since.0) }
+        TableFolder {
+            store: self.clone(),
+            path: format!("{TABLES}/{:010}-{shard}", sharding.since.0),
+        }
     }
 
     /// Deletes the folders of all shardings that began before `window`.
     pub async fn delete_tables_before(&self, window: WindowId) -> Result<(), StoreError> {
         let folders = self.objects.list_with_delimiter(Some(&TABLES.into())).await?.common_prefixes;
-        for folder in folders.iter().filter(|it| number_of(it).is_some_and(|since| since < window.0)) {
+        for folder in
+            folders.iter().filter(|it| number_of(it).is_some_and(|since| since < window.0))
+        {
             self.delete_all(self.list(Some(folder)).await?).await?;
             if let Some(local) = &self.folder {
                 local.remove(folder).await?;
@@ -161,7 +167,11 @@ impl TableFolder {
     /// taken its place, or a later one exists.
     ///
     /// The files of `previous` stay until the next time, for the sake of lookups that are under way.
-    pub async fn append(&self, previous: &TableCheckpoint, next: &TableCheckpoint) -> Result<bool, StoreError> {
+    pub async fn append(
+        &self,
+        previous: &TableCheckpoint,
+        next: &TableCheckpoint,
+    ) -> Result<bool, StoreError> {
         let object = Envelope::of_bytes(&postcard::to_stdvec(next).expect("it is plain data"));
         if !self.store.create(&self.checkpoint_name(next.number), &object).await? {
             return Ok(false);
@@ -170,9 +180,13 @@ impl TableFolder {
         if newest_checkpoint(&names) != next.number {
             return Ok(false);
         }
-        let mut kept = std::collections::BTreeSet::from_iter(previous.files.iter().map(|it| self.file_name(it)));
+        let mut kept = std::collections::BTreeSet::from_iter(
+            previous.files.iter().map(|it| self.file_name(it)),
+        );
         kept.insert(self.checkpoint_name(previous.number));
-        names.retain(|name| number_of(name).is_some_and(|it| it <= previous.number) && !kept.contains(name));
+        names.retain(|name| {
+            number_of(name).is_some_and(|it| it <= previous.number) && !kept.contains(name)
+        });
         self.store.delete_all(names).await.map(|_| true)
     }
 
@@ -186,7 +200,11 @@ impl TableFolder {
         let name = self.file_name(file);
         match self.store.objects.get_range(&name, bytes.start.into()..bytes.end.into()).await {
             Ok(bytes) => Ok(bytes),
-            Err(object_store::Error::NotFound { .. }) if self.store.size(&name).await?.is_none() => Err(self.damaged(file)),
+            Err(object_store::Error::NotFound { .. })
+                if self.store.size(&name).await?.is_none() =>
+            {
+                Err(self.damaged(file))
+            }
             Err(error) => match self.store.size(&name).await? {
                 Some(size) if size < file.index.end.into() => Err(self.damaged(file)),
                 _ => Err(error.into()),

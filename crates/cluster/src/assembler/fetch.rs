@@ -92,10 +92,12 @@ impl<T> Reply<'_, T> {
             let target = self.targets.get(place.slice as usize).ok_or(MALFORMED)?;
             let (entry, span);
             if self.format == Format::Lines {
-                (entry, (span, self.unread)) = (None, self.format.split_first(self.unread).ok_or(MALFORMED)?);
+                (entry, (span, self.unread)) =
+                    (None, self.format.split_first(self.unread).ok_or(MALFORMED)?);
             } else {
                 if self.record.0 != Some(place) {
-                    (*self.record, self.has_new_context) = ((Some(place), Contexts::default()), true);
+                    (*self.record, self.has_new_context) =
+                        ((Some(place), Contexts::default()), true);
                 }
                 match Frame::decode(&mut self.unread).ok_or(MALFORMED)? {
                     Frame::Entry(found, bytes) => (entry, span) = (Some(found), bytes),
@@ -106,8 +108,16 @@ impl<T> Reply<'_, T> {
                     }
                 }
             }
-            let (context, has_new_context) = (self.record.1.slices(), std::mem::take(&mut self.has_new_context));
-            return Ok(Some(Pulled { target, line: place.line, entry, span, context, has_new_context }));
+            let (context, has_new_context) =
+                (self.record.1.slices(), std::mem::take(&mut self.has_new_context));
+            return Ok(Some(Pulled {
+                target,
+                line: place.line,
+                entry,
+                span,
+                context,
+                has_new_context,
+            }));
         }
         Ok(None)
     }
@@ -116,7 +126,8 @@ impl<T> Reply<'_, T> {
 /// Takes the spans that are pulled.
 pub trait Sink<T>: Send {
     /// A piece of so many bytes is on its way, which is more than fits a reply.
-    fn make_room_for(&mut self, bytes: usize) -> impl Future<Output = Result<(), CallError>> + Send;
+    fn make_room_for(&mut self, bytes: usize)
+    -> impl Future<Output = Result<(), CallError>> + Send;
 
     fn take(&mut self, reply: Reply<'_, T>) -> impl Future<Output = Result<(), CallError>> + Send;
 }
@@ -132,22 +143,41 @@ pub struct Fetcher<'a> {
 }
 
 impl<'a> Fetcher<'a> {
-    pub fn new(collectors: &'a Collectors, watchdog: &'a Watchdog, format: Format, replies_bytes: usize) -> Self {
-        Self { collectors, watchdog, format, replies_bytes: replies_bytes.max(1), giant: Mutex::default() }
+    pub fn new(
+        collectors: &'a Collectors,
+        watchdog: &'a Watchdog,
+        format: Format,
+        replies_bytes: usize,
+    ) -> Self {
+        Self {
+            collectors,
+            watchdog,
+            format,
+            replies_bytes: replies_bytes.max(1),
+            giant: Mutex::default(),
+        }
     }
 
     /// One job for each collector that is to be asked about `targets`. If there is memory for it, a collector
     /// gets up to `splits_max` jobs, so that it waits for several reads of its source at once.
-    pub fn jobs<T>(&self, targets: impl DoubleEndedIterator<Item = Target<T>>, splits_max: usize) -> Vec<Job<T>> {
+    pub fn jobs<T>(
+        &self,
+        targets: impl DoubleEndedIterator<Item = Target<T>>,
+        splits_max: usize,
+    ) -> Vec<Job<T>> {
         let mut by_collector = BTreeMap::<_, VecDeque<_>>::new();
         // Newest first, so that a collector's restart is known by the time its older blocks are routed.
         for target in targets.rev() {
-            by_collector.entry(self.collectors.destination(target.route())).or_default().push_front(target);
+            by_collector
+                .entry(self.collectors.destination(target.route()))
+                .or_default()
+                .push_front(target);
         }
         let collectors = by_collector.len().max(1);
         let splits = (self.replies_bytes / GIANT_BYTES_MIN / collectors).clamp(1, splits_max);
         let reply_bytes = self.replies_bytes / (collectors * splits);
-        let reply_bytes = reply_bytes.clamp(REPLY_BYTES_MIN, REPLY_BYTES_MAX).min(self.replies_bytes);
+        let reply_bytes =
+            reply_bytes.clamp(REPLY_BYTES_MIN, REPLY_BYTES_MAX).min(self.replies_bytes);
         let mut jobs = Vec::new();
         for ((node, _), mut targets) in by_collector {
             let length = targets.len().div_ceil(splits);
@@ -189,13 +219,21 @@ impl<'a> Fetcher<'a> {
         filter: Bytes,
         sink: &Mutex<&mut impl Sink<T>>,
     ) -> Result<bool, CallError> {
-        let (mut skip_bytes, mut record, mut fragments) = (0, <(_, Contexts)>::default(), Vec::new());
+        let (mut skip_bytes, mut record, mut fragments) =
+            (0, <(_, Contexts)>::default(), Vec::new());
         let mut giant = None::<MutexGuard<()>>;
         loop {
-            let slices = job.targets.iter().take(count).map(|target| target.slice.clone()).collect();
-            let bytes_max = if giant.is_some() { self.replies_bytes.min(REPLY_BYTES_MAX) } else { job.reply_bytes };
+            let slices =
+                job.targets.iter().take(count).map(|target| target.slice.clone()).collect();
+            let bytes_max = if giant.is_some() {
+                self.replies_bytes.min(REPLY_BYTES_MAX)
+            } else {
+                job.reply_bytes
+            };
             let pull = Pull { slices, skip_bytes, filter: filter.clone(), bytes_max };
-            let (node, Answer::Spans(Spans { mut pieces, places, resume })) = self.ask(&job.targets[0], Call::Pull(pull)).await? else {
+            let (node, Answer::Spans(Spans { mut pieces, places, resume })) =
+                self.ask(&job.targets[0], Call::Pull(pull)).await?
+            else {
                 return Err(MALFORMED.into());
             };
             if !fragments.is_empty() || places.is_empty() && !pieces.is_empty() {
@@ -207,10 +245,22 @@ impl<'a> Fetcher<'a> {
                 if fragments.len() > self.format.record_bytes_max() + Frame::HEADER_BYTES_MAX {
                     return Err(MALFORMED.into());
                 }
-                pieces = if places.is_empty() { Bytes::new() } else { std::mem::take(&mut fragments).into() };
+                pieces = if places.is_empty() {
+                    Bytes::new()
+                } else {
+                    std::mem::take(&mut fragments).into()
+                };
             }
             let (format, targets, unread) = (self.format, &job.targets, &pieces[..]);
-            let reply = Reply { format, targets, pieces: &pieces, unread, places: places.iter(), record: &mut record, has_new_context: true };
+            let reply = Reply {
+                format,
+                targets,
+                pieces: &pieces,
+                unread,
+                places: places.iter(),
+                record: &mut record,
+                has_new_context: true,
+            };
             sink.lock().await.take(reply).await?;
 
             let done = advance(&mut job.targets, count, skip_bytes, resume)?;
@@ -229,7 +279,11 @@ impl<'a> Fetcher<'a> {
         }
     }
 
-    pub async fn ask<T>(&self, first: &Target<T>, call: Call) -> Result<(usize, Answer), CallError> {
+    pub async fn ask<T>(
+        &self,
+        first: &Target<T>,
+        call: Call,
+    ) -> Result<(usize, Answer), CallError> {
         self.collectors.ask(first.route(), &call, &self.watchdog.step(), drop).await
     }
 }
@@ -254,8 +308,14 @@ fn advance<T>(
     resume: Option<(Place, u64)>,
 ) -> Result<usize, DecodeError> {
     let Some((place, received_bytes)) = resume else { return Ok(targets.drain(..count).len()) };
-    let (asked_from, done) = ((Place { slice: 0, line: targets[0].slice.lines.start }, skip_bytes), place.slice as usize);
-    if done >= count || !targets[done].slice.lines.contains(&place.line) || (place, received_bytes) <= asked_from {
+    let (asked_from, done) = (
+        (Place { slice: 0, line: targets[0].slice.lines.start }, skip_bytes),
+        place.slice as usize,
+    );
+    if done >= count
+        || !targets[done].slice.lines.contains(&place.line)
+        || (place, received_bytes) <= asked_from
+    {
         return Err(MALFORMED);
     }
     targets.drain(..done);

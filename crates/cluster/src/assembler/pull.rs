@@ -28,14 +28,21 @@ pub struct Puller<'a> {
 
 impl Puller<'_> {
     /// Gives `sink` every span in the window's read range that may be of a `wanted` trace.
-    pub async fn pull(&self, wanted: &FingerprintSet, sink: &mut impl Sink<()>) -> Result<(), CallError> {
+    pub async fn pull(
+        &self,
+        wanted: &FingerprintSet,
+        sink: &mut impl Sink<()>,
+    ) -> Result<(), CallError> {
         if wanted.is_empty() {
             return Ok(());
         }
-        let (sink, mut targets, mut plans) = (Mutex::new(sink), Vec::new(), self.plans.blocks(self.plan));
+        let (sink, mut targets, mut plans) =
+            (Mutex::new(sink), Vec::new(), self.plans.blocks(self.plan));
         while let Some(listing) = plans.next().await? {
             for entry in listing.blocks.iter().filter(|it| !self.gaps.has_lost(&it.indexed.block)) {
-                if let Some(lines) = entry.lines_at(&self.plan.streams[entry.indexed.block.stream.index()].read) {
+                if let Some(lines) =
+                    entry.lines_at(&self.plan.streams[entry.indexed.block.stream.index()].read)
+                {
                     targets.push(Target::new(entry, listing.plan.window, ()));
                     targets.last_mut().expect("it was just added").slice.lines = lines;
                 }
@@ -57,7 +64,8 @@ impl Puller<'_> {
         let bytes: u64 = targets.iter().map(|it| it.share_of(it.slice.block.counts.bytes)).sum();
         let jobs = self.fetcher.jobs(targets.into_iter(), 1);
         let bits = Filter::bits_for(bytes / jobs.len().max(1) as u64);
-        let filter = wanted.listed().map(|all| Bytes::from(Filter::encode(bits, all.iter().copied())));
+        let filter =
+            wanted.listed().map(|all| Bytes::from(Filter::encode(bits, all.iter().copied())));
         self.fetcher.run_all(jobs, |job| self.run(job, wanted, filter.clone(), sink)).await
     }
 
@@ -69,9 +77,11 @@ impl Puller<'_> {
         filter: Option<Bytes>,
         sink: &Mutex<&mut impl Sink<()>>,
     ) -> Result<VecDeque<Target<()>>, CallError> {
-        let spans: u64 = job.targets.iter().map(|it| it.share_of(it.slice.block.counts.spans)).sum();
+        let spans: u64 =
+            job.targets.iter().map(|it| it.share_of(it.slice.block.counts.spans)).sum();
         let shard_spans = spans / u64::from(self.plan.shards);
-        let filter = filter.filter(|_| wanted.listed().is_some_and(|all| all.len() as u64 <= shard_spans));
+        let filter =
+            filter.filter(|_| wanted.listed().is_some_and(|all| all.len() as u64 <= shard_spans));
         let mut is_expected_node = true;
         while is_expected_node && !job.targets.is_empty() {
             let (node, count, filter) = match filter.clone() {
@@ -98,7 +108,8 @@ impl Puller<'_> {
     ) -> Result<(Option<usize>, usize, Option<Bytes>), CallError> {
         let (count, &Plan { shards, shard_key, .. }) = (call_length(targets), self.plan);
         let slices = targets.iter().take(count).map(|target| target.slice.clone()).collect();
-        let list = ListSpans { slices, shard: self.shard.index(), shards, shard_key, bits: wanted.bits() };
+        let list =
+            ListSpans { slices, shard: self.shard.index(), shards, shard_key, bits: wanted.bits() };
         match self.fetcher.ask(&targets[0], Call::ListSpans(list)).await? {
             (node, Answer::Fingerprints(held, listed)) if (1..=count).contains(&listed) => {
                 Ok((Some(node), listed, wanted.intersect(&held)?.map(Bytes::from)))

@@ -61,7 +61,14 @@ impl SortKey {
 
     /// Orders the spans of a single trace. Those of one record are in the order of `order`, and not of their pushing.
     pub fn within_trace(start_time: u64, stream: StreamId, position: Position, order: u64) -> Self {
-        Self { id: [start_time, stream.0.into()], digits: 0, record: Record::Span, value: position.0, stream: 0, position: order }
+        Self {
+            id: [start_time, stream.0.into()],
+            digits: 0,
+            record: Record::Span,
+            value: position.0,
+            stream: 0,
+            position: order,
+        }
     }
 
     /// The start time that [`Self::within_trace`] was given.
@@ -164,7 +171,10 @@ impl Sorter {
             self.spill().await?;
             let mut run = new_run()?;
             let mut written = write_head(&mut run, key, bytes);
-            pieces(&mut |piece| written = std::mem::replace(&mut written, Ok(())).and_then(|()| run.write_all(piece)));
+            pieces(&mut |piece| {
+                written =
+                    std::mem::replace(&mut written, Ok(())).and_then(|()| run.write_all(piece))
+            });
             return self.add_run(written.and_then(|()| end_run(run))?).await;
         }
         let is_halved = self.has_two_batches() && self.has_spilled();
@@ -359,7 +369,11 @@ fn end_run(run: BufWriter<File>) -> io::Result<File> {
 fn write_head(run: &mut BufWriter<File>, key: SortKey, item_bytes: usize) -> io::Result<()> {
     let SortKey { id, digits, record, value, stream, position } = key;
     let small = u64::from(stream) << 32 | u64::from(digits) << 8 | record as u64;
-    run.write_all([id[0], id[1], small, value, position, item_bytes as u64].map(u64::to_le_bytes).as_flattened())
+    run.write_all(
+        [id[0], id[1], small, value, position, item_bytes as u64]
+            .map(u64::to_le_bytes)
+            .as_flattened(),
+    )
 }
 
 fn read_head(run: &mut BufReader<File>, number: usize) -> io::Result<Option<Reverse<Head>>> {

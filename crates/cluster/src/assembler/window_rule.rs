@@ -80,13 +80,15 @@ impl<'store> PartMaker<'_, 'store> {
     /// Marks the part if it is near a gap. Returns at most how many error spans are candidates, in all shards.
     async fn survey(&mut self) -> Result<u64, CallError> {
         let Puller { plans, plan, gaps, .. } = self.puller;
-        let (mut candidates, mut is_near_gap, mut listings) = (0, gaps.are_near(plan), plans.blocks(plan));
+        let (mut candidates, mut is_near_gap, mut listings) =
+            (0, gaps.are_near(plan), plans.blocks(plan));
         while let Some(listing) = listings.next().await? {
             for entry in &listing.blocks {
                 let block = &entry.indexed.block;
                 let is_read = entry.lines_at(&plan.streams[block.stream.index()].read).is_some();
                 is_near_gap |= is_read && gaps.has_lost(block);
-                candidates += block.counts.errors * u64::from(Errors::Candidates.may_be_in(&self.puller, entry));
+                candidates += block.counts.errors
+                    * u64::from(Errors::Candidates.may_be_in(&self.puller, entry));
             }
         }
         self.part.set_part_doubts(Doubts::default().with(Doubt::NearGap, is_near_gap));
@@ -103,12 +105,19 @@ impl<'store> PartMaker<'_, 'store> {
         let (mut listings, mut steps) = (plans.blocks(plan), 0);
         while let Some(listing) = listings.next().await? {
             for entry in listing.blocks.iter().filter(|entry| errors.may_be_in(puller, entry)) {
-                let (positions, stream) = (errors.positions(plan, entry), entry.indexed.block.stream);
+                let (positions, stream) =
+                    (errors.positions(plan, entry), entry.indexed.block.stream);
                 for span in entry.indexed.errors.iter() {
                     let position = entry.first + span.line.into();
-                    if positions.contains(&position) && plan.shard_of(span.fingerprint) == Some(shard) && choose(span.fingerprint) {
+                    if positions.contains(&position)
+                        && plan.shard_of(span.fingerprint) == Some(shard)
+                        && choose(span.fingerprint)
+                    {
                         let evidence = Evidence::of_error(plan, stream, position);
-                        self.sorters.errors.push(SortKey::of_evidence(span.trace_id(), evidence), &[]).await?;
+                        self.sorters
+                            .errors
+                            .push(SortKey::of_evidence(span.trace_id(), evidence), &[])
+                            .await?;
                     }
                 }
                 steps += entry.indexed.block.counts.errors as usize / 16;
@@ -161,12 +170,19 @@ impl<'store> PartMaker<'_, 'store> {
                 evidence |= key.evidence();
                 continue;
             } else if !is_open && evidence.is_output() {
-                let is_marked = !undecodable.is_empty() && undecodable.contains(&key.trace_id().fingerprint());
-                self.part.set_trace_doubts(key.trace_id(), Doubts::default().with(Doubt::UndecodableSpan, is_marked));
+                let is_marked =
+                    !undecodable.is_empty() && undecodable.contains(&key.trace_id().fingerprint());
+                self.part.set_trace_doubts(
+                    key.trace_id(),
+                    Doubts::default().with(Doubt::UndecodableSpan, is_marked),
+                );
                 is_open = true;
                 seen.clear();
             }
-            if self.format != Format::Lines && (std::mem::replace(&mut start_time, key.start_time()) != key.start_time() || seen.len() >= REMEMBERED_MAX) {
+            if self.format != Format::Lines
+                && (std::mem::replace(&mut start_time, key.start_time()) != key.start_time()
+                    || seen.len() >= REMEMBERED_MAX)
+            {
                 seen.clear();
             }
             if is_open && (self.format == Format::Lines || seen.insert(xxh3_128(&item))) {
@@ -204,16 +220,19 @@ impl Sink<()> for SpanSink<'_> {
 
     async fn take(&mut self, mut reply: Reply<'_, ()>) -> Result<(), CallError> {
         while let Some(pulled) = reply.next()? {
-            let sort_key: Option<(TraceId, u64)> = match pulled.entry.map(|entry| (entry.hash.kind(), entry.key)) {
-                None => self.format.sort_key(pulled.span),
-                Some((EntryKind::Span, _)) => Facts::of(self.format, pulled.span, None).map(|it| (it.trace_id, it.start_nanos)),
-                Some((EntryKind::Link, _)) => continue,
-                Some((EntryKind::Undecodable, key)) => {
-                    self.undecodable.insert(key.fingerprint());
-                    continue;
-                }
-            };
-            let ((id, start_time), position) = (sort_key.ok_or(DecodeError("span"))?, pulled.target.first + pulled.line.into());
+            let sort_key: Option<(TraceId, u64)> =
+                match pulled.entry.map(|entry| (entry.hash.kind(), entry.key)) {
+                    None => self.format.sort_key(pulled.span),
+                    Some((EntryKind::Span, _)) => Facts::of(self.format, pulled.span, None)
+                        .map(|it| (it.trace_id, it.start_nanos)),
+                    Some((EntryKind::Link, _)) => continue,
+                    Some((EntryKind::Undecodable, key)) => {
+                        self.undecodable.insert(key.fingerprint());
+                        continue;
+                    }
+                };
+            let ((id, start_time), position) =
+                (sort_key.ok_or(DecodeError("span"))?, pulled.target.first + pulled.line.into());
             let evidence = Evidence::of_span(self.plan, position);
             if evidence != Evidence::NONE {
                 self.sorter.push(SortKey::of_evidence(id, evidence), &[]).await?;
@@ -221,7 +240,13 @@ impl Sink<()> for SpanSink<'_> {
             let key = SortKey::of_span(id, start_time, pulled.target.slice.block.stream, position);
             match self.format {
                 Format::Lines => self.sorter.push(key, pulled.span).await?,
-                format => self.sorter.push_with(key, |write| write_item(format, pulled.context, pulled.span, write)).await?,
+                format => {
+                    self.sorter
+                        .push_with(key, |write| {
+                            write_item(format, pulled.context, pulled.span, write)
+                        })
+                        .await?
+                }
             }
         }
         Ok(())

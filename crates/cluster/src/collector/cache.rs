@@ -44,7 +44,8 @@ impl Cache {
     /// The index of `block`, if it is held. The caller knows which plan lists the block, which was
     /// only a guess when it was indexed.
     pub fn get(&mut self, block: &Block, listed_in: WindowId) -> Option<Arc<CachedBlock>> {
-        let (guess, cached) = self.blocks.get(&key(block)).filter(|held| held.1.block == *block)?.clone();
+        let (guess, cached) =
+            self.blocks.get(&key(block)).filter(|held| held.1.block == *block)?.clone();
         if guess != listed_in && self.by_age.contains(&(guess, key(block))) {
             self.link(listed_in, cached.clone());
         }
@@ -61,7 +62,9 @@ impl Cache {
     pub fn insert_again(&mut self, listed_in: WindowId, cached: Arc<CachedBlock>) {
         const SPARED_DIVISOR: usize = 4;
         let (spared, bytes) = (key(&cached.block), Self::bytes_of(&cached));
-        while self.read_again_bytes + bytes > self.bytes_max / SPARED_DIVISOR && self.release_oldest_spared() {}
+        while self.read_again_bytes + bytes > self.bytes_max / SPARED_DIVISOR
+            && self.release_oldest_spared()
+        {}
         self.insert(listed_in, cached);
         self.by_age.remove(&(listed_in, spared));
         self.read_again.push_back(spared);
@@ -78,7 +81,9 @@ impl Cache {
 
     /// Drops the blocks that only plans before `first_plan_needed` list, and any excess over the limit.
     pub fn forget_before(&mut self, first_plan_needed: WindowId) {
-        while let Some(&(_, key)) = self.by_age.first().filter(|oldest| oldest.0 < first_plan_needed) {
+        while let Some(&(_, key)) =
+            self.by_age.first().filter(|oldest| oldest.0 < first_plan_needed)
+        {
             self.unlink(key);
         }
         self.shrink_to(self.bytes_max);

@@ -12,7 +12,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use etg_core::planner::{Capacity, IndexOutcome};
 use etg_core::{
-    Counts, DecodeError, Entry, Filter, IndexedBlock, NodeIncarnation, Rules, Shard, StreamId, WindowId,
+    Counts, DecodeError, Entry, Filter, IndexedBlock, NodeIncarnation, Rules, Shard, StreamId,
+    WindowId,
 };
 use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError};
 use etg_store::Manifest;
@@ -23,7 +24,8 @@ use super::cache::Cache;
 use super::reply::Reply;
 use crate::limits::CollectorLimits;
 use crate::protocol::{
-    Answer, Call, CallError, Entries, Health, Index, ListEntries, ListSpans, Node, Place, Pull, Slice,
+    Answer, Call, CallError, Entries, Health, Index, ListEntries, ListSpans, Node, Place, Pull,
+    Slice,
 };
 
 /// A span that ended longer ago than this is taken to come from a replay or a wrong clock, and not to be late.
@@ -58,7 +60,12 @@ pub struct Collector {
 impl Collector {
     /// A collector for the store of `manifest` that has read nothing yet. `started_millis` is the present time
     /// on the wall clock. It should be greater than that of any earlier run of this collector.
-    pub fn new(source: Box<dyn Source>, manifest: &Manifest, limits: CollectorLimits, started_millis: u64) -> Self {
+    pub fn new(
+        source: Box<dyn Source>,
+        manifest: &Manifest,
+        limits: CollectorLimits,
+        started_millis: u64,
+    ) -> Self {
         let (indexed, is_leaving, blocks_served) = Default::default();
         Self {
             reader: BlockReader::new(source, manifest.input, manifest.secret(), limits.reading),
@@ -154,8 +161,16 @@ impl Collector {
         // Only the planner knows this collector's place in its list.
         let indexed_by = NodeIncarnation { node: 0, incarnation: self.started.0 };
         let indexed_at_millis = self.started.0 + self.started.1.elapsed().as_millis() as u64;
-        let ended_millis = Some(cached.index.latest_end(indexed_at_millis)).filter(|it| it + DAY_MILLIS > indexed_at_millis);
-        let indexed = IndexedBlock { block: cached.block, errors, malformed, indexed_by, indexed_at_millis, ended_millis: ended_millis.unwrap_or(0) };
+        let ended_millis = Some(cached.index.latest_end(indexed_at_millis))
+            .filter(|it| it + DAY_MILLIS > indexed_at_millis);
+        let indexed = IndexedBlock {
+            block: cached.block,
+            errors,
+            malformed,
+            indexed_by,
+            indexed_at_millis,
+            ended_millis: ended_millis.unwrap_or(0),
+        };
         if cached.block.counts.positions > 0 {
             let (totals, index_bytes) = &mut *self.indexed.lock().unwrap();
             *totals += cached.block.counts;
@@ -200,7 +215,8 @@ impl Collector {
                 }
                 // Probes, and calls for blocks that are held, go first.
                 tokio::task::yield_now().await;
-                let _one_at_a_time = self.rereading[slice.block.digest as usize % self.rereading.len()].lock().await;
+                let _one_at_a_time =
+                    self.rereading[slice.block.digest as usize % self.rereading.len()].lock().await;
                 if let Some(cached) = held() {
                     return Ok(Some(cached));
                 }
@@ -226,7 +242,8 @@ impl Collector {
                 Ok(None) | Err(_) => break,
             };
             let first = if number == 0 { list.first_entry } else { 0 };
-            let mut entries = cached.index.entries(&cached.block, first, (list.shard, list.shards), *old_millis);
+            let mut entries =
+                cached.index.entries(&cached.block, first, (list.shard, list.shards), *old_millis);
             let mut encoded = [Vec::new(), Vec::new()];
             for (_, entry, is_old) in entries.by_ref().take(room) {
                 encoded[usize::from(is_old)].extend(entry.to_bytes());

@@ -31,7 +31,16 @@ impl<'a> Reply<'a> {
     /// An empty reply to `pull`, from a collector that would rather not send over `bytes_max`.
     pub fn new(pull: &'a Pull, filter: Filter, bytes_max: usize) -> Self {
         let (pieces, bytes, places, run, resume) = Default::default();
-        Self { pull, filter, bytes_max: bytes_max.min(pull.bytes_max), pieces, bytes, places, run, resume }
+        Self {
+            pull,
+            filter,
+            bytes_max: bytes_max.min(pull.bytes_max),
+            pieces,
+            bytes,
+            places,
+            run,
+            resume,
+        }
     }
 
     /// Adds the wanted spans of slice number `slice`, or sets [`Self::resume`] where it runs out of
@@ -45,7 +54,11 @@ impl<'a> Reply<'a> {
         let (bytes, places) = (self.bytes, self.places.len());
         let found = cached.index.find(&self.pull.slices[slice].lines, &self.filter);
         // More than this cannot fit, however short the lines. A record's entries are needed all together.
-        let found = Vec::from_iter(found.take(if reader.format() == Format::Lines { self.bytes_max + 1 } else { usize::MAX }));
+        let found = Vec::from_iter(found.take(if reader.format() == Format::Lines {
+            self.bytes_max + 1
+        } else {
+            usize::MAX
+        }));
         let added = match reader.format() {
             Format::Lines => self.add_lines(slice as u32, &found, cached, reader).await,
             _ => self.add_records(slice as u32, &found, cached, reader).await,
@@ -113,10 +126,13 @@ impl<'a> Reply<'a> {
         reader: &BlockReader,
     ) -> Result<bool, SourceError> {
         let entry = |number: usize| cached.index.entry(&cached.block, number);
-        let has_span = |found: &&[(u32, usize)]| found.iter().any(|it| entry(it.1).hash.kind() == EntryKind::Span);
+        let has_span = |found: &&[(u32, usize)]| {
+            found.iter().any(|it| entry(it.1).hash.kind() == EntryKind::Span)
+        };
         let by_record = || found.chunk_by(|a, b| a.0 == b.0);
         let to_open = Vec::from_iter(by_record().filter(has_span).map(|found| found[0].0));
-        let (mut to_open, mut opened, mut has_fetched) = (&to_open[..], Vec::new().into_iter(), false);
+        let (mut to_open, mut opened, mut has_fetched) =
+            (&to_open[..], Vec::new().into_iter(), false);
         for found in by_record() {
             let place = Place { slice, line: found[0].0 };
             if !has_span(&found) {
@@ -129,7 +145,9 @@ impl<'a> Reply<'a> {
                 }
                 let record = opened.next().expect("at least one was opened");
                 let first = cached.index.entries_in(&(place.line..place.line + 1)).start;
-                for frame in record.frames(found.iter().map(|&(_, number)| (number - first, entry(number)))) {
+                for frame in
+                    record.frames(found.iter().map(|&(_, number)| (number - first, entry(number))))
+                {
                     if !self.add_frame(place, frame.ok_or(Change::Replaced)?.frame()) {
                         break;
                     }

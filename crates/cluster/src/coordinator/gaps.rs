@@ -17,7 +17,8 @@ pub fn pass(gaps: &Gaps, request: &IndexRequest) -> Option<IndexOutcome> {
     };
     let block = Block { stream, start: from, end, counts: Default::default(), digest: 0 };
     let (errors, malformed, indexed_by, indexed_at_millis, ended_millis) = Default::default();
-    let indexed = IndexedBlock { block, errors, malformed, indexed_by, indexed_at_millis, ended_millis };
+    let indexed =
+        IndexedBlock { block, errors, malformed, indexed_by, indexed_at_millis, ended_millis };
     Some(IndexOutcome::Block(indexed, stop))
 }
 

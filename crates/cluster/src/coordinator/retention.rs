@@ -170,7 +170,12 @@ impl Driver<'_> {
         }
         let Retainer { retention, .. } = self.retainer;
         loop {
-            sleep(if self.retainer.is_off() { EXPIRY_INTERVAL } else { retention.interval.min(EXPIRY_INTERVAL) }).await;
+            sleep(if self.retainer.is_off() {
+                EXPIRY_INTERVAL
+            } else {
+                retention.interval.min(EXPIRY_INTERVAL)
+            })
+            .await;
             // Nothing is lost if records count for longer, and an outage is reported by the tasks that it delays.
             if let Ok(window) = self.oldest_remembered().await {
                 self.handle(Event::Expired(window));
@@ -182,8 +187,12 @@ impl Driver<'_> {
         let store = &self.assembler.store;
         let low_watermark = store.low_watermark().await?.window;
         let newest = self.with_planner(|it| it.oldest_plan().map(|plan| (plan.window, plan.time)));
-        match newest.filter(|&(window, time)| window > low_watermark && time.0 > REMEMBERED_MILLIS) {
-            Some((window, time)) => last(store, low_watermark, window, |it| time.since(it.time) > REMEMBERED_MILLIS).await,
+        match newest.filter(|&(window, time)| window > low_watermark && time.0 > REMEMBERED_MILLIS)
+        {
+            Some((window, time)) => {
+                last(store, low_watermark, window, |it| time.since(it.time) > REMEMBERED_MILLIS)
+                    .await
+            }
             None => Ok(low_watermark),
         }
     }

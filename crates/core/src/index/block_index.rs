@@ -168,7 +168,8 @@ impl BlockIndex {
         filter: &'a Filter,
     ) -> impl Iterator<Item = (u32, usize)> + use<'a> {
         let entries = self.entries_in(lines);
-        let found = filter.find(&self.fingerprints[entries.clone()]).map(move |at| entries.start + at);
+        let found =
+            filter.find(&self.fingerprints[entries.clone()]).map(move |at| entries.start + at);
         found.filter(|&entry| self.fingerprints[entry] != Fingerprint::NONE).map(|entry| {
             let line = match self.format {
                 Format::Lines => entry,

@@ -52,9 +52,9 @@ impl<'a> Frame<'a> {
         let frame;
         (frame, *bytes) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;
         match frame.split_first()? {
-            (&ENTRY, rest) => {
-                rest.split_first_chunk().map(|(entry, span)| Self::Entry(Entry::from_bytes(*entry), span))
-            }
+            (&ENTRY, rest) => rest
+                .split_first_chunk()
+                .map(|(entry, span)| Self::Entry(Entry::from_bytes(*entry), span)),
             (&level, fields) => Some(Self::Context(*Level::ALL.get(usize::from(level))?, fields)),
         }
     }

@@ -68,8 +68,8 @@ impl BlockIndex {
     fn push(&mut self, key: TraceKey, stream_bytes: usize) {
         self.counts.positions += 1;
         self.counts.bytes += stream_bytes as u64;
-        self.digest = (self.digest.rotate_left(7) ^ key.0 >> 32)
-            .wrapping_add(self.counts.bytes << 32);
+        self.digest =
+            (self.digest.rotate_left(7) ^ key.0 >> 32).wrapping_add(self.counts.bytes << 32);
         self.push_key(key);
         self.line_ends.push(self.counts.bytes as u32);
     }

@@ -99,14 +99,18 @@ impl OpenRecord {
                     if fields.first() != sent.0.first() {
                         let joined: Cow<[u8]> = match fields {
                             [only] => slice(only).into(),
-                            _ => Vec::from_iter(fields.iter().map(slice)).join(separator(self.format)).into(),
+                            _ => Vec::from_iter(fields.iter().map(slice))
+                                .join(separator(self.format))
+                                .into(),
                         };
                         *sent = (fields, fields.first().map(|_| context_hash(level, &joined)));
                         contexts[level as usize] = Some(PendingFrame::Context(level, joined));
                     }
                 }
                 let hashes = sent.iter().rev().filter_map(|sent| sent.1);
-                let is_unchanged = |span: &&[u8]| hashes.fold(EntryHash::of_span(span), EntryHash::within) == entry.hash;
+                let is_unchanged = |span: &&[u8]| {
+                    hashes.fold(EntryHash::of_span(span), EntryHash::within) == entry.hash
+                };
                 span = self.layout.spans.get(number).map(slice).filter(is_unchanged);
             }
             let span = span.map(|span| PendingFrame::Entry(entry, span));

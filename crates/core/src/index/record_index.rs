@@ -48,7 +48,8 @@ impl RecordIndex {
         };
         otlp::walk(format, record, Some(rules), &mut indexer).ok_or(Malformed::Record)?;
         indexer.expansion.check()?;
-        let Indexer { spans: mut entries, mut links, errors, ended_nanos: (first, last), .. } = indexer;
+        let Indexer { spans: mut entries, mut links, errors, ended_nanos: (first, last), .. } =
+            indexer;
         links.sort_unstable();
         links.dedup();
         entries.extend(links);
@@ -67,7 +68,9 @@ impl RecordIndex {
 
     pub(super) fn defects(&self) -> impl Iterator<Item = Malformed> {
         let bad = self.entries.iter().filter(|entry| entry.hash.kind() == EntryKind::Undecodable);
-        bad.map(|it| if it.key == TraceKey::NONE { Malformed::SpanTraceId } else { Malformed::Span })
+        bad.map(
+            |it| if it.key == TraceKey::NONE { Malformed::SpanTraceId } else { Malformed::Span },
+        )
     }
 
     /// Appends its encoding to `out`.
@@ -94,7 +97,12 @@ impl RecordIndex {
         let ended = u64::from_le_bytes(*first)..=u64::from_le_bytes(*last);
         Some(Self {
             entries: entries.iter().map(|&entry| Entry::from_bytes(entry)).collect(),
-            errors: errors.as_chunks().0.iter().map(|&id| TraceId::of_otlp(id)).collect::<Option<_>>()?,
+            errors: errors
+                .as_chunks()
+                .0
+                .iter()
+                .map(|&id| TraceId::of_otlp(id))
+                .collect::<Option<_>>()?,
             ended: Some(ended).filter(|ended| !ended.is_empty()),
         })
     }
@@ -134,7 +142,8 @@ impl Indexer<'_> {
     fn push_links(&mut self, span: &[u8]) {
         if otlp::is_consumer(self.format, span) {
             otlp::for_each_link(self.format, span, |trace, span| {
-                self.links.push(Entry { key: trace.key(self.secret), hash: EntryHash::of_link(span) });
+                self.links
+                    .push(Entry { key: trace.key(self.secret), hash: EntryHash::of_link(span) });
             });
         }
     }
@@ -178,10 +187,13 @@ impl Visitor for Indexer<'_> {
     fn close(&mut self, level: Level) {
         self.expansion.close(level);
         let next = OpenMessage { first_span: self.spans.len(), fields: Default::default() };
-        let OpenMessage { first_span, fields } = std::mem::replace(&mut self.open[level as usize], next);
+        let OpenMessage { first_span, fields } =
+            std::mem::replace(&mut self.open[level as usize], next);
         if !fields.is_empty() {
             let context = context_hash(level, &fields);
-            self.spans[first_span..].iter_mut().for_each(|span| span.hash = span.hash.within(context));
+            self.spans[first_span..]
+                .iter_mut()
+                .for_each(|span| span.hash = span.hash.within(context));
         }
     }
 }

@@ -61,7 +61,10 @@ fn holds_children(level: Level, key: &[u8]) -> bool {
     )
 }
 
-pub(super) fn span(reader: &mut Reader<'_>, rules: Option<&Rules>) -> Option<Result<Facts, BadSpan>> {
+pub(super) fn span(
+    reader: &mut Reader<'_>,
+    rules: Option<&Rules>,
+) -> Option<Result<Facts, BadSpan>> {
     let [mut id, mut start, mut end, mut code] = [Value::Null; 4];
     let (mut is_error, mut has_links) = (false, false);
     reader.members(|reader, key| {

@@ -46,8 +46,10 @@ fn message<V: Visitor>(
                 others = end..end;
                 match level.inner() {
                     Some(inner) => message(record, inner, end - child.len()..end, rules, visitor)?,
-                    None if V::NEEDS_FACTS => visitor.span(end - child.len()..end, span(child, rules)),
- None => visitor.span(end - child.len()..end, Err(BadSpan { trace_id: None })),
+                    None if V::NEEDS_FACTS => {
+                        visitor.span(end - child.len()..end, span(child, rules))
+                    }
+                    None => visitor.span(end - child.len()..end, Err(BadSpan { trace_id: None })),
                 }
             }
             _ => others.end = end,

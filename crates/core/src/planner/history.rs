@@ -117,7 +117,10 @@ impl History {
             entered: entry.entered.clone(),
             entered_after,
             listed_in,
-            ended_millis: entry.indexed.ended_millis.max(self.summaries.back().map_or(0, |it| it.ended_millis)),
+            ended_millis: entry
+                .indexed
+                .ended_millis
+                .max(self.summaries.back().map_or(0, |it| it.ended_millis)),
             blocks: 1,
         });
         if self.summaries.len() >= summaries_max.max(2 * UNMERGED) {

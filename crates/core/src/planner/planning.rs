@@ -31,11 +31,16 @@ impl Planner {
     }
 
     pub(super) fn windows(&self) -> Windows<'_> {
-        Windows { streams: &self.histories, cuts: &self.cuts, reach: self.setup.settings.bounds.reach }
+        Windows {
+            streams: &self.histories,
+            cuts: &self.cuts,
+            reach: self.setup.settings.bounds.reach,
+        }
     }
 
     pub(super) fn poll_plan(&mut self, now: Instant) -> Option<Action> {
-        let is_blocked = self.storing.is_some() || self.open_windows.len() >= self.setup.pace.unfinished_max;
+        let is_blocked =
+            self.storing.is_some() || self.open_windows.len() >= self.setup.pace.unfinished_max;
         if is_blocked || self.stored.as_ref().is_some_and(|plan| plan.is_last()) {
             return None;
         }
@@ -79,11 +84,13 @@ impl Planner {
         let Some(reach) = self.setup.settings.bounds.reach.lines else {
             // A link from another trace can release a held trace at once. On busy streams this adds no
             // window, as the watermark advances whenever a cut has been indexed.
-            let may_settle_held_trace = self.unplanned.has_moved && self.requests_under_way == 0 && self.table.held != 0;
+            let may_settle_held_trace =
+                self.unplanned.has_moved && self.requests_under_way == 0 && self.table.held != 0;
             return lines > 0 || self.is_held_trace_due() || may_settle_held_trace;
         };
         // The blocks of one cut come in one by one, and should make one window.
-        let is_cut_indexed = self.requests_under_way == 0 || now >= self.planned_at + 2 * self.setup.pace.cut_interval;
+        let is_cut_indexed = self.requests_under_way == 0
+            || now >= self.planned_at + 2 * self.setup.pace.cut_interval;
         // A window much shorter than the reach would mostly read what other windows own.
         lines >= self.window_lines(reach) || is_cut_indexed && lines >= (reach / 2).max(1)
     }
@@ -121,7 +128,13 @@ impl Planner {
     }
 
     /// The plan of the next window for the window rule, if its owned range ends at `end`.
-    fn plan_by_lines(&self, reach: u64, end: &[Position], is_watermark_slow: bool, now: Instant) -> Plan {
+    fn plan_by_lines(
+        &self,
+        reach: u64,
+        end: &[Position],
+        is_watermark_slow: bool,
+        now: Instant,
+    ) -> Plan {
         let (windows, start) = (self.windows(), self.windows().start());
         let [read_start, read_end] = windows.read_by_lines(reach, &start, end);
         let mut plan = self.plan(end, &read_start, &read_end, now);
@@ -133,7 +146,9 @@ impl Planner {
         let early_end = windows.watermark_by_lines().filter(|_| outputs_early);
         plan.early = early_start..early_end.unwrap_or_default().max(early_start);
         plan.early_read_end = self.stored.as_deref().map_or(Position(0), early_read_end_after);
-        plan.shards = self.shards_for(windows.estimate(&start, if plan.early.is_empty() { end } else { &read_end }));
+        plan.shards = self.shards_for(
+            windows.estimate(&start, if plan.early.is_empty() { end } else { &read_end }),
+        );
         plan.errors_max = windows.estimate(&read_start, &read_end).errors;
         plan.reads_from = windows.earliest_entry(&read_start);
         plan.first_plan_needed = self.first_plan_for(&read_start);
@@ -144,7 +159,9 @@ impl Planner {
     fn plan_by_time(&self, ripe_end: Vec<Position>, has_ended: bool, now: Instant) -> Plan {
         let windows = self.windows();
         let end = windows.piece(ripe_end, self.setup.pace.window_spans_max, self.next_window());
-        let has_parts = !self.unplanned.entries.is_empty() || end != windows.start() || self.has_work_for_tables(has_ended);
+        let has_parts = !self.unplanned.entries.is_empty()
+            || end != windows.start()
+            || self.has_work_for_tables(has_ended);
         let (mut table, reads_from) = self.table_plan(&windows, has_parts);
         let indexed = Vec::from_iter(self.histories.iter().map(History::end));
         let plan = self.plan(&end, &windows.entered_before(reads_from), &indexed, now);
@@ -165,13 +182,21 @@ impl Planner {
     }
 
     /// All of the next plan that does not depend on how its traces are chosen. It has no parts.
-    fn plan(&self, end: &[Position], read_start: &[Position], read_end: &[Position], now: Instant) -> Plan {
+    fn plan(
+        &self,
+        end: &[Position],
+        read_start: &[Position],
+        read_end: &[Position],
+        now: Instant,
+    ) -> Plan {
         let window = self.next_window();
         let last_streams = self.stored.as_ref().map_or(&[][..], |last| &last.streams);
         let stream_plan = |(stream, (history, wanted)): (usize, (&History, Positions))| {
             let owned = history.owned_until..end[stream];
-            let read = wanted.start.clamp(history.read.start, owned.start)..wanted.end.clamp(history.read.end, history.end());
-            let released = last_streams.get(stream).map(|last| last.needed_from).unwrap_or_default();
+            let read = wanted.start.clamp(history.read.start, owned.start)
+                ..wanted.end.clamp(history.read.end, history.end());
+            let released =
+                last_streams.get(stream).map(|last| last.needed_from).unwrap_or_default();
             let needed_from = history.restart_point(read.start).max(released);
             StreamPlan { owned, read, needed_from, indexed: history.cursor, totals: history.totals }
         };
@@ -211,8 +236,10 @@ impl Planner {
         let output_bytes = (range.bytes / range.spans.max(1)).saturating_mul(output_spans);
         // Where collectors must read the range again, they would do so once for each shard.
         let is_cached = range.spans <= self.capacity.pullable_spans;
-        let shards_max = if is_cached { SHARDS_PER_ASSEMBLER * self.setup.assemblers as u64 } else { 1 };
-        output_bytes.div_ceil(self.setup.pace.shard_bytes).clamp(1, shards_max).min(range.errors) as u32
+        let shards_max =
+            if is_cached { SHARDS_PER_ASSEMBLER * self.setup.assemblers as u64 } else { 1 };
+        output_bytes.div_ceil(self.setup.pace.shard_bytes).clamp(1, shards_max).min(range.errors)
+            as u32
     }
 
     pub(super) fn on_plan_created(&mut self, now: Instant, bytes: u64) {
@@ -242,8 +269,10 @@ impl Planner {
             self.finished_parts.extend(parts);
             for (history, stream) in self.histories.iter_mut().zip(&plan.streams) {
                 let remembered = plan.table.as_ref().map(|it| it.remembers_from);
-                let remembered = remembered.map(|from| history.end_of_old(|it| it.entered.end < from));
-                history.forget_before(remembered.unwrap_or(stream.read.start).min(stream.read.start));
+                let remembered =
+                    remembered.map(|from| history.end_of_old(|it| it.entered.end < from));
+                history
+                    .forget_before(remembered.unwrap_or(stream.read.start).min(stream.read.start));
             }
             if plan.is_last() {
                 let part_summaries = self.finished_parts.clone();
@@ -261,4 +290,3 @@ fn early_read_end_after(plan: &Plan) -> Position {
         false => plan.early.end + plan.settings.bounds.reach.lines.unwrap_or(0),
     }
 }
-

@@ -80,7 +80,11 @@ impl Planner {
             waits: self.waits.values().cloned().collect(),
             windows: self.stored_windows().0,
             held: self.table.held,
-            shortened_lookback: self.stored.as_ref().and_then(|it| it.table.as_ref()?.kept_millis).map(Duration::from_millis),
+            shortened_lookback: self
+                .stored
+                .as_ref()
+                .and_then(|it| it.table.as_ref()?.kept_millis)
+                .map(Duration::from_millis),
             windows_open: self.open_windows.len() as u64,
             output: self.output.plus(&self.finished_parts),
             receivers: self.cuts.receivers.progress(),
@@ -97,7 +101,8 @@ impl Planner {
         let is_finished = self.open_windows.is_empty();
         let output_position = oldest
             .map_or(Position(0), |it| if is_finished { it.owned.end } else { it.owned.start });
-        let repairable = self.last_finished.as_ref().filter(|plan| plan.table.is_some() && plan.shards > 0);
+        let repairable =
+            self.last_finished.as_ref().filter(|plan| plan.table.is_some() && plan.shards > 0);
         let needed = repairable.map_or(oldest, |plan| plan.streams.get(index));
         let start_offset = self.setup.start_offsets.get(index).copied().unwrap_or(0);
         StreamProgress {

@@ -33,8 +33,13 @@ impl Planner {
             let grows_from = old_millis.filter(|_| old_millis < requested.bounds.behind().millis);
             let kept_from =
                 grows_from.and_then(|millis| time.0.checked_sub(millis).map(LogicalTime));
-            let old_reach = old.bounds.reach.millis.filter(|&it| Some(it) > requested.bounds.reach.millis);
-            let covered = self.stored.as_ref().and_then(|it| it.table.as_ref()).map(|it| it.owed_from.since(it.looks_back_from));
+            let old_reach =
+                old.bounds.reach.millis.filter(|&it| Some(it) > requested.bounds.reach.millis);
+            let covered = self
+                .stored
+                .as_ref()
+                .and_then(|it| it.table.as_ref())
+                .map(|it| it.owed_from.since(it.looks_back_from));
             let covered = covered.filter(|_| requested.bounds.behind().millis < old_millis);
             let mut settings = requested.clone();
             settings.bounds.reach.lines = settings.bounds.reach.lines.max(old.bounds.reach.lines);
@@ -47,7 +52,9 @@ impl Planner {
                 kept_from: kept_from.max(self.revision.kept_from),
                 kept_millis: grows_from.into_iter().chain(self.revision.kept_millis).min(),
                 shortened_reach: self.revision.shorten_reach(time, old_reach),
-                shortened_lookback: covered.map(|it| (time, it)).or(self.revision.shortened_lookback),
+                shortened_lookback: covered
+                    .map(|it| (time, it))
+                    .or(self.revision.shortened_lookback),
             };
             self.setup.settings = settings;
         }
@@ -59,7 +66,8 @@ impl Planner {
         if self.revision.is_first() {
             return;
         }
-        if self.revision.position.is_none() && self.cuts.indexed_until.logical > self.revision.time {
+        if self.revision.position.is_none() && self.cuts.indexed_until.logical > self.revision.time
+        {
             self.revision.position = self.histories.iter().map(History::end).max();
         }
         if self.stored.as_ref().is_some_and(|plan| plan.reads_from > self.revision.time) {

@@ -11,7 +11,7 @@ use super::messages::{Action, Capacity, Task, Wait};
 use super::pace::Pace;
 use crate::table::TableSummary;
 use crate::{
-    BlockEntry, LogicalTime, Counts, Cursor, Offset, OutputCounts, PartSummary, Plan, Revision,
+    BlockEntry, Counts, Cursor, LogicalTime, Offset, OutputCounts, PartSummary, Plan, Revision,
     Settings, StreamEnd, StreamId, StreamPlan, WindowId,
 };
 
@@ -129,9 +129,13 @@ impl Planner {
             planned_at: now,
             open_windows: VecDeque::new(),
             finished_parts: Vec::new(),
-            table: stored.as_ref().and_then(|it| it.table.as_ref()).map(|it| it.finished).unwrap_or_default(),
-parts_planned_at: stored.as_ref().map(|it| it.time).unwrap_or_default(),
-expired_below: WindowId(0),
+            table: stored
+                .as_ref()
+                .and_then(|it| it.table.as_ref())
+                .map(|it| it.finished)
+                .unwrap_or_default(),
+            parts_planned_at: stored.as_ref().map(|it| it.time).unwrap_or_default(),
+            expired_below: WindowId(0),
             stored_bytes: stored_bytes.saturating_add(bytes.unwrap_or(0)),
             output,
             ready: VecDeque::new(),

@@ -21,13 +21,18 @@ impl Planner {
     pub(super) fn is_held_trace_due(&self) -> bool {
         let indexed_until = self.cuts.indexed_until.logical;
         self.table.next_due.is_some_and(|due| due <= indexed_until)
-            && self.stored.as_ref().is_none_or(|last| last.indexed_until < indexed_until || last.shards == 0)
+            && self
+                .stored
+                .as_ref()
+                .is_none_or(|last| last.indexed_until < indexed_until || last.shards == 0)
     }
 
     /// What all rows need, including those that unfinished windows may have made.
     fn needs(&self) -> Option<Needs> {
-        let unfinished = self.open_windows.iter().map(|open| &open.plan).filter(|plan| plan.shards > 0);
-        let unfinished = unfinished.filter_map(|plan| Some(Needs::of(plan.window, plan.table.as_ref()?)));
+        let unfinished =
+            self.open_windows.iter().map(|open| &open.plan).filter(|plan| plan.shards > 0);
+        let unfinished =
+            unfinished.filter_map(|plan| Some(Needs::of(plan.window, plan.table.as_ref()?)));
         unfinished.chain(self.table.needs).reduce(Needs::and)
     }
 
@@ -37,8 +42,11 @@ impl Planner {
         let is_unsaved = self.table.saved_below < follows
             && self.open_windows.is_empty()
             && self.cuts.indexed_until.logical >= self.parts_planned_at.plus(SAVE_AFTER_MILLIS);
-        let is_reconfigured = !self.revision.is_first() && self.revision.first_window == self.next_window();
-        self.is_held_trace_due() || (has_ended || is_reconfigured) && self.needs().is_some() || is_unsaved
+        let is_reconfigured =
+            !self.revision.is_first() && self.revision.first_window == self.next_window();
+        self.is_held_trace_due()
+            || (has_ended || is_reconfigured) && self.needs().is_some()
+            || is_unsaved
     }
 
     fn follows(&self) -> crate::WindowId {
@@ -50,7 +58,11 @@ impl Planner {
 
     /// The next window's share for the table, and the time before which it reads nothing. The caller sets
     /// [`TablePlan::records_from`].
-    pub(super) fn table_plan(&self, windows: &Windows, has_parts: bool) -> (TablePlan, LogicalTime) {
+    pub(super) fn table_plan(
+        &self,
+        windows: &Windows,
+        has_parts: bool,
+    ) -> (TablePlan, LogicalTime) {
         let (window, start) = (self.next_window(), windows.start());
         let last = self.last_table_plan().cloned().unwrap_or_default();
         let lookback = self.setup.settings.bounds.behind().millis.unwrap_or(0);
@@ -64,7 +76,8 @@ impl Planner {
         let affordable_from = self.affordable_from(windows, wanted_from);
         // A dropped block is known only by its postings, so those must be safe first.
         let is_saved = self.table.saved_below >= self.follows();
-        let saved_until = if is_saved { self.cuts.indexed_until.logical } else { self.table.saved_until };
+        let saved_until =
+            if is_saved { self.cuts.indexed_until.logical } else { self.table.saved_until };
         let droppable_until = needs.owed_from.min(saved_until).max(needs.looks_back_from);
         let reads_from = affordable_from.unwrap_or(wanted_from).min(droppable_until);
 
@@ -113,7 +126,11 @@ impl Planner {
         let is_saved = self.table.saved_below > last.sharding.since;
         match last.sharding.count {
             0 => (wanted, None),
-            count if count != wanted.count && has_parts && (is_saved || last.earlier_sharding.is_none()) => {
+            count
+                if count != wanted.count
+                    && has_parts
+                    && (is_saved || last.earlier_sharding.is_none()) =>
+            {
                 (wanted, Some(last.sharding))
             }
             _ => (last.sharding, last.earlier_sharding.filter(|_| !is_saved)),
@@ -134,7 +151,8 @@ impl Planner {
             needs: Some(self.table.needs.map_or(own, |needs| needs.and(own))),
             ..self.table
         });
-        let all = summaries.into_iter().chain(unknown).reduce(TableSummary::and).unwrap_or_default();
+        let all =
+            summaries.into_iter().chain(unknown).reduce(TableSummary::and).unwrap_or_default();
         // A table that was rebuilt may know less about what is saved than the one before it did.
         let saved_below = all.saved_below.max(self.table.saved_below);
         let saved_until = all.saved_until.max(self.table.saved_until);

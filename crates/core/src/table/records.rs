@@ -128,7 +128,12 @@ impl Record {
 
     /// The trace was output with the spans of these `hashes`. If it `has_all_listed`, no block that was
     /// listed by then has a late span of it.
-    pub fn released(id: TraceId, window: WindowId, has_all_listed: bool, hashes: &[EntryHash]) -> Self {
+    pub fn released(
+        id: TraceId,
+        window: WindowId,
+        has_all_listed: bool,
+        hashes: &[EntryHash],
+    ) -> Self {
         let hashes = hashes.iter().map(|hash| hash.0.to_le_bytes()).collect();
         Self::new(id, window, Event::Released { has_all_listed, hashes })
     }

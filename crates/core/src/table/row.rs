@@ -47,8 +47,10 @@ impl Window<'_> {
 
     /// The hold. A held trace keeps the log from being trimmed, so a log that is too small shortens it.
     fn hold(&self) -> u64 {
-        let (reach, hold) = (self.reach(), self.plan.settings.hold.as_ref().map_or(0, |it| it.millis));
-        let affordable = |kept: u64| kept.saturating_sub(reach + TRIMMING_LAG_MILLIS).max(reach + 1);
+        let (reach, hold) =
+            (self.reach(), self.plan.settings.hold.as_ref().map_or(0, |it| it.millis));
+        let affordable =
+            |kept: u64| kept.saturating_sub(reach + TRIMMING_LAG_MILLIS).max(reach + 1);
         hold.min(self.table.kept_millis.map_or(hold, affordable))
     }
 
@@ -72,7 +74,8 @@ impl Window<'_> {
     }
 
     fn is_ripe(&self, block: BlockId) -> bool {
-        self.has_ended || self.has_come(self.plan.outages.deadline(self.unowned[&block].end, self.reach()))
+        self.has_ended
+            || self.has_come(self.plan.outages.deadline(self.unowned[&block].end, self.reach()))
     }
 }
 
@@ -156,14 +159,21 @@ pub struct Pulled {
 
 impl Pulled {
     /// Takes in an entry of `block`, which entered at these times. A span has so many `bytes`.
-    pub fn add(&mut self, block: BlockId, entered: &Range<LogicalTime>, hash: EntryHash, bytes: usize) {
+    pub fn add(
+        &mut self,
+        block: BlockId,
+        entered: &Range<LogicalTime>,
+        hash: EntryHash,
+        bytes: usize,
+    ) {
         if !self.is_complete && !self.blocks.iter().rev().any(|&it| it == block) {
             self.blocks.push(block);
         }
         if self.oldest.as_ref().is_none_or(|it| (entered.end, entered.start) < (it.end, it.start)) {
             self.oldest = Some(entered.clone());
         }
-        self.doubts = self.doubts.with(Doubt::UndecodableSpan, hash.kind() == EntryKind::Undecodable);
+        self.doubts =
+            self.doubts.with(Doubt::UndecodableSpan, hash.kind() == EntryKind::Undecodable);
         let is_new = self.has_overflowed || self.hashes.insert(hash);
         self.bytes += if is_new && hash.kind() == EntryKind::Span { held_bytes(bytes) } else { 0 };
         if self.hashes.len() > HASHES_MAX {
@@ -220,13 +230,22 @@ impl Row {
     /// The row for an error of `id` in `block`, which entered at these times.
     pub fn pending(id: TraceId, block: BlockId, entered: &Range<LogicalTime>) -> Self {
         let (since, first_error) = (block.window(), (entered.end, block));
-        let pending = Pending { since, first_error, first_error_after: entered.start, grown_in: since, shown: None };
+        let pending = Pending {
+            since,
+            first_error,
+            first_error_after: entered.start,
+            grown_in: since,
+            shown: None,
+        };
         Self::new(id, State::Pending(pending))
     }
 
     /// The row of a trace that is released.
     pub fn released(id: TraceId, past: Past, may_be_old: bool) -> Self {
-        let mut row = Self::new(id, State::Released(Box::new(Released { past, may_be_old, has_failed_again: false })));
+        let mut row = Self::new(
+            id,
+            State::Released(Box::new(Released { past, may_be_old, has_failed_again: false })),
+        );
         row.pulled.is_complete = true;
         row
     }
@@ -235,7 +254,9 @@ impl Row {
     /// last error, so if that has passed, the lookback of this one must be searched.
     pub fn failed_again(id: TraceId, past: Past, plan: &Plan) -> Self {
         let is_leak = past.release.is_some_and(|(_, has_all_listed)| !has_all_listed);
-        let is_complete = past.failed_in >= Some(plan.first_plan_needed) || is_leak || plan.settings.bounds.lookback.is_none();
+        let is_complete = past.failed_in >= Some(plan.first_plan_needed)
+            || is_leak
+            || plan.settings.bounds.lookback.is_none();
         let released = Released { past, may_be_old: true, has_failed_again: true };
         let pulled = Pulled { is_complete, ..Pulled::default() };
         Self { pulled, ..Self::new(id, State::Released(Box::new(released))) }
@@ -245,7 +266,10 @@ impl Row {
     #[inline]
     pub fn wants(&self, block: BlockId) -> bool {
         let State::Released(released) = &self.state else { return true };
-        released.past.release.is_none_or(|(window, has_all_listed)| !has_all_listed || block.window() > window)
+        released
+            .past
+            .release
+            .is_none_or(|(window, has_all_listed)| !has_all_listed || block.window() > window)
     }
 
     /// The marks of a late record. It has one if spans that belong in it were dropped.
@@ -298,7 +322,8 @@ impl Row {
         if self.ahead.len() > HASHES_MAX {
             self.ahead.sort_unstable_by_key(|it| it.0);
             let blocks = self.ahead.chunk_by(|a, b| a.0 == b.0);
-            self.unread.extend(blocks.map(|it| Posting { block: it[0].0, entries: it.len() as u32 }));
+            self.unread
+                .extend(blocks.map(|it| Posting { block: it[0].0, entries: it.len() as u32 }));
             self.ahead = Vec::new();
         }
     }
@@ -340,14 +365,17 @@ impl Row {
     /// Whether a reach has passed since the first error, and every block that is as old has been pulled. The
     /// second can be false only in a backlog, which is owned a piece at a time.
     pub fn is_ready(&self, window: &Window) -> bool {
-        let mut blocks = self.ahead.iter().map(|it| it.0).chain(self.unread.iter().map(|it| it.block));
+        let mut blocks =
+            self.ahead.iter().map(|it| it.0).chain(self.unread.iter().map(|it| it.block));
         self.as_pending().is_some_and(|it| !window.unowned.contains_key(&it.first_error.1))
             && !blocks.any(|block| window.is_ripe(block))
     }
 
     /// The spans ahead that are not copies of a pulled one.
     fn new_spans(&self) -> impl Iterator<Item = (BlockId, EntryHash)> {
-        let is_new = |it: &(_, EntryHash)| it.1.kind() == EntryKind::Span && !self.pulled.hashes.contains(&it.1);
+        let is_new = |it: &(_, EntryHash)| {
+            it.1.kind() == EntryKind::Span && !self.pulled.hashes.contains(&it.1)
+        };
         self.ahead.iter().copied().filter(is_new)
     }
 
@@ -357,7 +385,8 @@ impl Row {
         const SPANS_PER_WINDOW_WAITED: u32 = 16;
         let Some(Pending { grown_in, shown, .. }) = self.as_pending() else { return false };
         let may_follow = |(last, spans): (WindowId, u32)| {
-            last < *grown_in && last.0 + u64::from(spans / SPANS_PER_WINDOW_WAITED) <= window.plan.window.0
+            last < *grown_in
+                && last.0 + u64::from(spans / SPANS_PER_WINDOW_WAITED) <= window.plan.window.0
         };
         window.can_hold()
             && (1..=HASHES_MAX as u64).contains(&self.entries_ahead())
@@ -366,12 +395,16 @@ impl Row {
 
     /// Whether it cannot be held any longer, however many spans may still come.
     pub fn must_go(&self, window: &Window) -> bool {
-        self.pulled.is_large() || self.as_pending().is_some_and(|it| window.has_come(window.hold_limit(it.first_error.0)))
+        self.pulled.is_large()
+            || self
+                .as_pending()
+                .is_some_and(|it| window.has_come(window.hold_limit(it.first_error.0)))
     }
 
     /// What to do with a row that [is ready](Self::is_ready) and whose [`Pulled`] is complete.
     pub fn next_step(&self, window: &Window) -> NextStep {
-        let is_growing = self.new_spans().next().is_some() || self.entries_ahead() > HASHES_MAX as u64;
+        let is_growing =
+            self.new_spans().next().is_some() || self.entries_ahead() > HASHES_MAX as u64;
         match (is_growing, self.must_go(window)) {
             (true, false) => NextStep::Wait,
             (false, _) if self.unread.is_empty() => NextStep::Examine,
@@ -383,7 +416,8 @@ impl Row {
     /// having entered with its earliest copy, so a copy prolongs no wait.
     fn last_arrival(&self, window: &Window) -> Option<(LogicalTime, LogicalTime)> {
         let entered = |block| (window.unowned[&block].end, window.unowned[&block].start);
-        let mut spans = Vec::from_iter(self.new_spans().map(|(block, hash)| (hash, entered(block))));
+        let mut spans =
+            Vec::from_iter(self.new_spans().map(|(block, hash)| (hash, entered(block))));
         spans.sort_unstable();
         spans.dedup_by_key(|it| it.0);
         let unread = self.unread.iter().map(|it| entered(it.block));
@@ -407,13 +441,19 @@ impl Row {
         if is_over {
             let is_cut_short = has_open_ends || last_arrival.is_some() && window.can_hold();
             let doubts = self.doubts(window, findings);
-            return Decision::Release(doubts.with(Doubt::HoldExpired, is_cut_short && !findings.is_large));
+            return Decision::Release(
+                doubts.with(Doubt::HoldExpired, is_cut_short && !findings.is_large),
+            );
         }
         // A trace that merely waits out the reach will be output within seconds. Most do, and a snapshot of
         // each would double what is stored.
-        let is_awaited = has_open_ends || pending.shown.is_some() || pending.grown_in == window.plan.window && window.has_come(pending.first_error.0.plus(2 * reach));
+        let is_awaited = has_open_ends
+            || pending.shown.is_some()
+            || pending.grown_in == window.plan.window
+                && window.has_come(pending.first_error.0.plus(2 * reach));
         let has_more = pending.shown.is_none_or(|(_, spans)| spans < findings.spans);
-        match (is_chosen || last_arrival.is_none()) && is_awaited && has_more && !findings.is_large {
+        match (is_chosen || last_arrival.is_none()) && is_awaited && has_more && !findings.is_large
+        {
             true => Decision::Show,
             false => Decision::Hold,
         }
@@ -421,7 +461,8 @@ impl Row {
 
     fn doubts(&self, window: &Window, findings: &Findings) -> Doubts {
         let (plan, reach) = (window.plan, window.reach());
-        let Pending { first_error: (first_error, _), first_error_after, .. } = *self.as_pending().expect("it is");
+        let Pending { first_error: (first_error, _), first_error_after, .. } =
+            *self.as_pending().expect("it is");
         // The trace began no earlier than a reach before its first error entered, less its own length. Clocks
         // that disagree make that estimate longer, and so can only add a mark.
         let length = findings.starts_millis.saturating_add(findings.longest_millis);
@@ -429,14 +470,18 @@ impl Row {
         let lookback = plan.lookback_millis(first_error).unwrap_or(reach);
         let first_entry = self.pulled.oldest.as_ref().map_or(first_error_after, |it| it.start);
         let was_hurried = plan.revision.shortened_reach.is_some_and(|(changed_at, old_reach)| {
-            first_entry <= changed_at && !window.has_come(first_error.max(changed_at).plus(old_reach))
+            first_entry <= changed_at
+                && !window.has_come(first_error.max(changed_at).plus(old_reach))
         });
         let is_examined = plan.settings.hold.is_some();
         let has_undecodable = self.ahead.iter().any(|it| it.1.kind() == EntryKind::Undecodable);
         self.pulled
             .doubts
             .with(Doubt::UndecodableSpan, has_undecodable)
-            .with(Doubt::TooLargeToHold, findings.is_large && window.can_hold() && !window.has_ended)
+            .with(
+                Doubt::TooLargeToHold,
+                findings.is_large && window.can_hold() && !window.has_ended,
+            )
             .with(Doubt::ReceiverOutage, plan.outages.may_have_lost(began..plan.indexed_until))
             .with(Doubt::BeganBeforeLookback, is_examined && findings.longest_millis > lookback)
             .with(Doubt::DeliveredLate, findings.has_old_error)

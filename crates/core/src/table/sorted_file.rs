@@ -74,7 +74,9 @@ impl SortedFileWriter {
     }
 
     fn end_page(&mut self) {
-        if let Some(page) = self.index.pages.last_mut().filter(|_| self.bytes.len() > self.page_start) {
+        if let Some(page) =
+            self.index.pages.last_mut().filter(|_| self.bytes.len() > self.page_start)
+        {
             page.end = self.bytes.len() as u32;
             page.checksum = xxh3_64(&self.bytes[self.page_start..]) as u32;
             self.page_start = self.bytes.len();
@@ -105,7 +107,11 @@ impl FileIndex {
         let (pages, rest) = rest.split_at_checked(16 * u32::from_le_bytes(*pages) as usize)?;
         let page = |&bytes: &[u8; 16]| {
             let words = u128::from_le_bytes(bytes);
-            Page { first: TraceKey(words as u64), end: (words >> 64) as u32, checksum: (words >> 96) as u32 }
+            Page {
+                first: TraceKey(words as u64),
+                end: (words >> 64) as u32,
+                checksum: (words >> 96) as u32,
+            }
         };
         let pages = Vec::from_iter(pages.as_chunks().0.iter().map(page));
         let fingerprints = rest.as_chunks().0.iter().map(|&it| u32::from_le_bytes(it)).collect();
@@ -154,7 +160,8 @@ impl FileIndex {
 
     /// Page number `page`, out of `bytes` that begin with page number `first`. `None` if it is damaged.
     pub fn page<'a>(&self, page: usize, first: usize, bytes: &'a [u8]) -> Option<&'a [u8]> {
-        let (base, at) = (self.bytes_of(&(first..page + 1)).start, self.bytes_of(&(page..page + 1)));
+        let (base, at) =
+            (self.bytes_of(&(first..page + 1)).start, self.bytes_of(&(page..page + 1)));
         let bytes = bytes.get((at.start - base) as usize..(at.end - base) as usize)?;
         (xxh3_64(bytes) as u32 == self.pages[page].checksum).then_some(bytes)
     }

@@ -72,7 +72,8 @@ impl BoundsFlags {
         };
         silent_peers.sort();
         silent_peers.dedup();
-        (is_otlp && is_in_time).then(|| Hold { millis: self.hold.unwrap_or(defaults.millis), silent_peers })
+        (is_otlp && is_in_time)
+            .then(|| Hold { millis: self.hold.unwrap_or(defaults.millis), silent_peers })
     }
 
     fn bounds(&self, is_live: bool, input: Format) -> Result<Bounds> {
@@ -80,14 +81,21 @@ impl BoundsFlags {
             Format::Lines => (REACH_MILLIS, LOOKBACK_MILLIS),
             _ => (OTLP_REACH_MILLIS, OTLP_LOOKBACK_MILLIS),
         };
-        let reach = if is_live { Distance::millis(reach_millis) } else { Distance::lines(REACH_LINES) };
+        let reach =
+            if is_live { Distance::millis(reach_millis) } else { Distance::lines(REACH_LINES) };
         self.bounds_or(reach, |reach| Some(Distance::millis(reach.max(lookback_millis))))
     }
 
     /// Without flags, the `reach` and the `lookback` that goes with a reach in time are these.
-    fn bounds_or(&self, reach: Distance, lookback: impl Fn(u64) -> Option<Distance>) -> Result<Bounds> {
+    fn bounds_or(
+        &self,
+        reach: Distance,
+        lookback: impl Fn(u64) -> Option<Distance>,
+    ) -> Result<Bounds> {
         let reach = match (self.reach, self.reach_time) {
-            (Some(_), Some(_)) => bail!("the reach is either in lines or in time; give --reach or --reach-time"),
+            (Some(_), Some(_)) => {
+                bail!("the reach is either in lines or in time; give --reach or --reach-time")
+            }
             (None, None) => reach,
             (lines, millis) => Distance { lines, millis },
         };
@@ -108,7 +116,10 @@ impl BoundsFlags {
 /// Fails if a log of requests could stay full for ever under `settings`. A full log takes no requests, so
 /// only the passing of time can make its segments unneeded.
 pub fn check_log_drains(settings: &Settings) -> Result<()> {
-    ensure!(settings.bounds.reach.millis.is_some(), "a log of requests needs its reach in time; give --reach-time");
+    ensure!(
+        settings.bounds.reach.millis.is_some(),
+        "a log of requests needs its reach in time; give --reach-time"
+    );
     Ok(())
 }
 

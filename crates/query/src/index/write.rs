@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use etg_core::{WindowId};
+use etg_core::WindowId;
 use etg_store::Disk;
 use rusqlite::{Connection, OptionalExtension, Transaction, params};
 

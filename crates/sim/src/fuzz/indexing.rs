@@ -2,8 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use etg_core::otlp::trace_of_undecodable;
-use etg_core::{BlockIndex, Filter, Format, Framing, Rules, TraceId};
+use etg_core::otlp::write_item;
+use etg_core::{
+    Block, BlockIndex, Cursor, EntryKind, Filter, Format, Frame, Framing, OpenRecord, Rules,
+    Secret, StreamId, TraceId,
+};
+
+const SECRET: Secret = Secret(7);
 
 /// The index of `stream`, and the IDs of its error spans. It checks that feeding the stream in pieces
 /// of `piece_bytes` gives the same as feeding it at once.
@@ -14,7 +19,8 @@ pub fn index(
     piece_bytes: usize,
 ) -> (BlockIndex, BTreeSet<TraceId>) {
     let [mut index, mut at_once] = [piece_bytes, usize::MAX].map(|piece_bytes| {
-        let (mut index, mut rest) = (BlockIndex::new(format, Framing::LineStart), Vec::new());
+        let (mut index, mut rest) =
+            (BlockIndex::new(format, SECRET, Framing::LineStart), Vec::new());
         for piece in stream.chunks(piece_bytes) {
             rest.extend(piece);
             rest.drain(..index.feed(&rest, rules));
@@ -30,18 +36,39 @@ pub fn index(
 
 /// The items of the trace `id`, in the order of the output and without their framing.
 pub fn trace(format: Format, stream: &[u8], index: &BlockIndex, id: TraceId) -> Vec<Vec<u8>> {
-    let filter = Filter::decode(&Filter::encode(32, [id.fingerprint()].into_iter())).unwrap();
-    let (layout, mut framed) = (index.layout(), Vec::new());
-    for (_, span) in index.find(&(0..index.counts().positions as u32), &filter) {
-        let (item, start) = (index.item(&layout, span), framed.len());
-        item.write(&mut framed, |range, out| {
-            out.extend(&stream[range.start as usize..range.end as usize])
-        });
-        assert_eq!(item.framed_bytes(), framed.len() - start);
-        assert!(item.recognises(&framed[start..]));
+    let filter =
+        Filter::decode(&Filter::encode(32, [id.key(SECRET).fingerprint()].into_iter())).unwrap();
+    let found = Vec::from_iter(index.find(&(0..index.counts().positions as u32), &filter));
+    let (start, counts, digest) = (Cursor::at(0), index.counts(), index.digest());
+    let (block, mut items) =
+        (Block { stream: StreamId(0), start, end: start, counts, digest }, Vec::new());
+    for found in found.chunk_by(|a, b| a.0 == b.0) {
+        let (line, range) = (found[0].0, index.bytes_of(found[0].0));
+        let mut bytes = stream[range.start as usize..range.end as usize].to_vec();
+        if format == Format::Lines {
+            bytes.extend(index.lacks_newline(line).then_some(b'\n'));
+            assert!(index.recognises(line, &bytes));
+            items.extend(format.items(&bytes).map(<[u8]>::to_vec));
+            continue;
+        }
+        let (record, mut context) =
+            (OpenRecord::new(format, bytes).expect("it was indexed"), <[Vec<u8>; 3]>::default());
+        let first = index.entries_in(&(line..line + 1)).start;
+        for frame in record.frames(found.iter().map(|it| (it.1 - first, index.entry(&block, it.1))))
+        {
+            match frame.expect("it is what was indexed").frame() {
+                Frame::Context(level, fields) => context[level as usize] = fields.to_vec(),
+                Frame::Entry(entry, span) if entry.hash.kind() == EntryKind::Span => {
+                    let mut item = Vec::new();
+                    write_item(format, context.each_ref().map(Vec::as_slice), span, |piece| {
+                        item.extend(piece)
+                    });
+                    items.push(item);
+                }
+                Frame::Entry(..) => {}
+            }
+        }
     }
-    let mut items: Vec<_> = format.items(&framed).map(<[u8]>::to_vec).collect();
-    items.retain(|item| trace_of_undecodable(format, item).is_none());
     items.retain(|item| format.sort_key(item).expect("it was indexed").0 == id);
     items.sort_by_key(|item| format.sort_key(item));
     // Identical OTLP spans count once.

@@ -81,7 +81,7 @@ fn tamper_with_answer(input: &mut Unstructured, answer: &mut Answer) {
             *answer = decode(&some_bytes(input)).unwrap_or(Answer::Health(Default::default()));
         }
         (Answer::Fingerprints(held, _), 1 | 2) => *held = some_bytes(input).into(),
-        (Answer::Spans(spans), 1 | 2) => spans.items = some_bytes(input).into(),
+        (Answer::Spans(spans), 1 | 2) => spans.pieces = some_bytes(input).into(),
         (answer, _) => *answer = tamper(input, answer.clone()),
     }
 }

@@ -20,11 +20,8 @@ pub fn records(input: &[u8]) {
     let piece_bytes = choose(input, 256) + 1;
     let stream = stream(input, format);
     let rules = Rules::new(&RULES.map(|rule| rule.parse().unwrap()));
-    let (mut index, error_ids) = index(format, &stream, &rules, piece_bytes);
+    let (index, error_ids) = index(format, &stream, &rules, piece_bytes);
 
-    if piece_bytes.is_multiple_of(2) {
-        index.compress();
-    }
     let (mut output, encoder) = (Vec::new(), Encoder::new(format, rules));
     for id in error_ids {
         let items = trace(format, &stream, &index, id);

@@ -9,7 +9,7 @@ use etg_cluster::{
     Assembler, AssemblerLimits, CallError, Collector, CollectorLimits, Coordinator, Node, Retention,
 };
 use etg_core::planner::Pace;
-use etg_core::{Bounds, Cursor, Format, Interval, Settings, StreamEnd, StreamId};
+use etg_core::{Bounds, Cursor, Interval, Settings, StreamEnd, StreamId};
 use etg_source::{Change, Ends, Filled, More, Reader, ReaderLimits, Readers, Source, SourceError};
 use etg_store::{Manifest, Store};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -66,16 +66,19 @@ pub fn store(memory: &InMemory) -> Store {
 }
 
 pub fn collector() -> Collector {
-    let reading = ReaderLimits { readers: 1, cached_bytes: 0, item_bytes: 0 };
+    let reading = ReaderLimits { readers: 1, cached_bytes: 0, open_bytes: 0 };
     let limits = CollectorLimits { index_bytes: 4 << 10, reply_bytes: 40, reading };
-    Collector::new(Box::new(Texts), Format::Lines, limits, 1)
+    Collector::new(Box::new(Texts), &manifest(), limits, 1)
+}
+
+fn manifest() -> Manifest {
+    let settings = Settings::new(Bounds::lines(3), Vec::new());
+    Manifest::new(1, vec!["a.log".into(), "b.log".into()], settings)
 }
 
 pub fn assembler(store: &Store, collector: Arc<dyn Node>) -> Arc<Assembler> {
-    let settings = Settings::new(Bounds::lines(3), Vec::new());
-    let manifest = Manifest::new(1, vec!["a.log".into(), "b.log".into()], settings);
     let limits = AssemblerLimits { page_bytes: 100, ..AssemblerLimits::within(64 << 20) };
-    Arc::new(Assembler::new(store.clone(), manifest, vec![(collector, None)], limits))
+    Arc::new(Assembler::new(store.clone(), manifest(), vec![(collector, None)], limits))
 }
 
 /// Runs the cluster on `store`, with `tap` between the collector's answers and their caller.

@@ -115,7 +115,7 @@ fn layout(rng: &mut Rng, kind: Kind, weather: Weather) -> Layout {
     if kind == Kind::Receivers && weather == Weather::Storm {
         layout.receivers.iter_mut().for_each(|it| it.slot = pick(rng, &[it.slot, 0]));
         layout.pace.shard_bytes = pick(rng, &[1, layout.pace.shard_bytes]);
-        layout.assemblers.iter_mut().for_each(|it| it.segment_plans = 4);
+        layout.assemblers.iter_mut().step_by(2).for_each(|it| it.table_bytes = 20_000);
         for limits in &mut layout.collectors {
             limits.reading.cached_bytes = pick(rng, &[2_048, limits.reading.cached_bytes]);
         }

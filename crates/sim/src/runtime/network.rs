@@ -79,7 +79,7 @@ impl Node for Link {
         sim.note((from, to, reply.as_ref().ok()));
         let answer = decode::<Result<Answer, CallError>>(&reply?).expect("it was encoded")?;
         if let Answer::Spans(spans) = &answer {
-            sim.state().record.bytes_pulled += spans.items.len() as u64;
+            sim.state().record.bytes_pulled += spans.pieces.len() as u64;
         }
         sim.reach(*from, Step::Hears(*to, &answer)).await;
         Ok(answer)

@@ -31,7 +31,7 @@ pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
     let gaps = gaps.expect("memory does not fail").0;
     let source = nodes::source(sim, Host::Collector(0), Arc::default());
     let limits = CollectorLimits::within(BUDGET_BYTES as _);
-    let collector: Arc<dyn Node> = Arc::new(Collector::new(source, manifest.input, limits, 0));
+    let collector: Arc<dyn Node> = Arc::new(Collector::new(source, &manifest, limits, 0));
     let limits = opposite_of(sim.scenario.layout.assemblers[0]);
     let assembler = Assembler::new(store.clone(), manifest, vec![(collector, None)], limits);
 
@@ -57,6 +57,6 @@ pub fn opposite_of(limits: AssemblerLimits) -> AssemblerLimits {
     let large = AssemblerLimits::within(BUDGET_BYTES as _);
     match limits.set_bytes {
         ..=8 => large,
-        _ => AssemblerLimits { set_bytes: 8, page_bytes: 700, segment_plans: 3, ..large },
+        _ => AssemblerLimits { set_bytes: 8, page_bytes: 700, table_bytes: 2_000, ..large },
     }
 }

@@ -66,7 +66,7 @@ async fn try_once(sim: &Sim) -> Result<(), StoreError> {
 
     let (manifest, limits) = (sim.manifest(), CollectorLimits::within(BUDGET_BYTES as _));
     let source = Box::new(log.source(Ending::Never));
-    let collector: Arc<dyn Node> = Arc::new(Collector::new(source, manifest.input, limits, 0));
+    let collector: Arc<dyn Node> = Arc::new(Collector::new(source, &manifest, limits, 0));
     let limits = opposite_of(sim.scenario.layout.assemblers[0]);
     let assembler = Assembler::new(store.clone(), manifest, vec![(collector, None)], limits);
     // No later plan has the digests of the newest window yet, so those are compared here.

@@ -17,7 +17,8 @@ pub use self::partition::{Batching, Partition, Transaction};
 pub use self::producers::{Outage, Timing, World};
 pub use self::promise::{FailingTrace, Span, Time};
 pub use self::sdk::{
-    Arrival, Reconfiguration, Role, SdkSpan, SdkTraffic, has_open_end, settings_of, trace_id,
+    Arrival, Reconfiguration, Role, SdkSpan, SdkTraffic, WALL_CLOCK_MILLIS, has_open_end,
+    settings_of, trace_id,
 };
 pub use self::senders::{Sender, TRY_TIMEOUT};
 pub use self::stream::{Lines, Stream};

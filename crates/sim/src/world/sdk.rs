@@ -14,6 +14,8 @@ use super::otlp::undecodable_span;
 use super::senders::Sender;
 use super::stream::{Lines, Stream};
 
+/// What the hosts' clocks show when a run starts, in milliseconds. That is the start of the year 2027.
+pub const WALL_CLOCK_MILLIS: u64 = 1_798_761_600_000;
 /// The name of every peer and queue for which [`SdkSpan::has_silent_peer`] is set.
 const SILENT_PEER: &str = "bank";
 const SPANS_PER_RECORD_MAX: usize = 8;

@@ -84,7 +84,9 @@ impl Arena {
         {
             let file = match self.files.entry(self.memory_from / FILE_BYTES) {
                 std::collections::btree_map::Entry::Occupied(file) => file.into_mut(),
-                std::collections::btree_map::Entry::Vacant(place) => place.insert(tempfile::tempfile()?),
+                std::collections::btree_map::Entry::Vacant(place) => {
+                    place.insert(tempfile::tempfile()?)
+                }
             };
             file.write_all_at(&oldest, self.memory_from % FILE_BYTES)?;
             (self.memory_from, spare) = (self.memory_from + oldest.len() as u64, oldest);
@@ -102,12 +104,15 @@ impl Arena {
         while at < extent.end() {
             let before = out.len();
             if let Some(offset) = at.checked_sub(self.memory_from).map(|it| it as usize) {
-                let segment = &self.segments[offset / self.segment_bytes][offset % self.segment_bytes..];
+                let segment =
+                    &self.segments[offset / self.segment_bytes][offset % self.segment_bytes..];
                 out.extend_from_slice(&segment[..segment.len().min((extent.end() - at) as usize)]);
             } else {
-                let until = extent.end().min(self.memory_from).min((at + 1).next_multiple_of(FILE_BYTES));
+                let until =
+                    extent.end().min(self.memory_from).min((at + 1).next_multiple_of(FILE_BYTES));
                 out.resize(before + (until - at) as usize, 0);
-                self.files[&(at / FILE_BYTES)].read_exact_at(&mut out[before..], at % FILE_BYTES)?;
+                self.files[&(at / FILE_BYTES)]
+                    .read_exact_at(&mut out[before..], at % FILE_BYTES)?;
             }
             at += (out.len() - before) as u64;
         }
@@ -116,7 +121,9 @@ impl Arena {
 
     /// Gives back the memory and the files that have only bytes before `start`.
     pub fn forget_before(&mut self, start: u64) {
-        while self.memory_from + self.segment_bytes as u64 <= start && self.segments.pop_front().is_some() {
+        while self.memory_from + self.segment_bytes as u64 <= start
+            && self.segments.pop_front().is_some()
+        {
             self.memory_from += self.segment_bytes as u64;
         }
         match start >= self.memory_from {

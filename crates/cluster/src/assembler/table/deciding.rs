@@ -34,7 +34,12 @@ pub struct Due {
 }
 
 impl<'a> Table<'a> {
-    pub(super) async fn decide_touched(&mut self, plan: &Plan, owned: &[BlockId], part: &mut PartWriter<'a>) -> Result<(), CallError> {
+    pub(super) async fn decide_touched(
+        &mut self,
+        plan: &Plan,
+        owned: &[BlockId],
+        part: &mut PartWriter<'a>,
+    ) -> Result<(), CallError> {
         let unowned = self.unowned.clone();
         let window = window_of(plan, &unowned);
         self.touch_due(&window).await?;
@@ -76,15 +81,20 @@ impl<'a> Table<'a> {
     async fn touch_due(&mut self, window: &Window<'_>) -> Result<(), CallError> {
         let revision = &window.plan.revision;
         let is_reconfigured = !revision.is_first() && revision.first_window == window.plan.window;
-        let due = self.first_errors.keys().take_while(|it| is_reconfigured || window.has_come(window.hold_limit(it.0)));
+        let due = self
+            .first_errors
+            .keys()
+            .take_while(|it| is_reconfigured || window.has_come(window.hold_limit(it.0)));
         let mut blocks = BTreeMap::<_, Vec<_>>::new();
         for &(_, block) in due.filter(|it| !window.unowned.contains_key(&it.1)) {
             blocks.entry(block.window()).or_default().push(block.place());
         }
-        let mut listings = self.assembler.plans.read_all(Vec::from_iter(blocks.keys().copied()).into_iter());
+        let mut listings =
+            self.assembler.plans.read_all(Vec::from_iter(blocks.keys().copied()).into_iter());
         while let Some(listing) = listings.try_next().await? {
             for &place in &blocks[&listing.plan.window] {
-                for id in listing.blocks[place].indexed.errors.iter().map(|error| error.trace_id()) {
+                for id in listing.blocks[place].indexed.errors.iter().map(|error| error.trace_id())
+                {
                     let touch = |kept: &mut Kept| kept.touch(window.plan.window, &mut self.touched);
                     self.rows.with(id.key(self.secret), id, touch).map_err(SpillError::from)?;
                 }
@@ -95,7 +105,13 @@ impl<'a> Table<'a> {
     }
 
     /// The row of `id`, unless it is sure to wait. `chosen` counts down the snapshots that may be pulled ahead for.
-    fn due(&mut self, window: &Window, id: TraceId, owned: &[BlockId], chosen: &mut [u32; 2]) -> Result<Option<Due>, SpillError> {
+    fn due(
+        &mut self,
+        window: &Window,
+        id: TraceId,
+        owned: &[BlockId],
+        chosen: &mut [u32; 2],
+    ) -> Result<Option<Due>, SpillError> {
         let key = id.key(self.secret);
         let look = |Kept { row, .. }: &mut Kept| {
             row.pass_owned(window);
@@ -105,7 +121,8 @@ impl<'a> Table<'a> {
             let is_ready = row.is_ready(window);
             let is_chosen = is_ready && *left > 0 && row.wants_snapshot(window, is_error_new);
             *left -= u32::from(is_chosen);
-            let waits = row.pulled.is_complete && !is_chosen && row.next_step(window) == NextStep::Wait;
+            let waits =
+                row.pulled.is_complete && !is_chosen && row.next_step(window) == NextStep::Wait;
             (is_ready && !waits).then_some(is_chosen)
         };
         let is_chosen = self.rows.with(key, id, look)?.flatten();
@@ -128,20 +145,33 @@ impl<'a> Table<'a> {
     }
 
     /// Takes the rows that turn out to wait out of `batch`, and pulls what is ahead for those that need it.
-    async fn pull_ahead(&mut self, window: &Window<'_>, batch: &mut Vec<Due>) -> Result<(), CallError> {
+    async fn pull_ahead(
+        &mut self,
+        window: &Window<'_>,
+        batch: &mut Vec<Due>,
+    ) -> Result<(), CallError> {
         let (mut wanted, mut kept) = (Wanted::default(), Vec::with_capacity(batch.len()));
         for mut due in batch.drain(..) {
             let look = |Kept { row, .. }: &mut Kept| {
                 let is_ready = row.as_pending().is_none() || row.is_ready(window);
-                let may_have_leaked = row.as_pending().filter(|_| row.pulled.is_large() && window.can_hold());
+                let may_have_leaked =
+                    row.as_pending().filter(|_| row.pulled.is_large() && window.can_hold());
                 is_ready.then(|| (row.next_step(window), may_have_leaked.map(|it| it.since)))
             };
-            let Some((step, large_since)) = self.rows.with(due.key, due.id, look).map_err(SpillError::from)?.flatten() else { continue };
+            let Some((step, large_since)) =
+                self.rows.with(due.key, due.id, look).map_err(SpillError::from)?.flatten()
+            else {
+                continue;
+            };
             if step == NextStep::PullAhead || due.is_chosen {
                 if let Some(since) = large_since.filter(|_| step == NextStep::PullAhead) {
-                    due.has_all_listed = !self.has_leaked(window.plan, (due.key, due.id), since).await?;
+                    due.has_all_listed =
+                        !self.has_leaked(window.plan, (due.key, due.id), since).await?;
                 }
-                let blocks = self.rows.with(due.key, due.id, |it| it.row.take_ahead()).map_err(SpillError::from)?;
+                let blocks = self
+                    .rows
+                    .with(due.key, due.id, |it| it.row.take_ahead())
+                    .map_err(SpillError::from)?;
                 for block in blocks.into_iter().flatten().filter(|_| due.has_all_listed) {
                     wanted.add(block, &self.listed[&block].entry, [due.key]);
                 }
@@ -153,17 +183,23 @@ impl<'a> Table<'a> {
     }
 
     /// The [`late_span_key`]s of those spans of the released rows in `batch` that some late record has already.
-    async fn late_copies(&mut self, plan: &Plan, batch: &[Due]) -> Result<BTreeSet<TraceKey>, CallError> {
+    async fn late_copies(
+        &mut self,
+        plan: &Plan,
+        batch: &[Due],
+    ) -> Result<BTreeSet<TraceKey>, CallError> {
         let mut copies = BTreeSet::new();
-        for (is_old, from) in [(false, plan.first_plan_needed), (true, table_of(plan).records_from)] {
+        for (is_old, from) in [(false, plan.first_plan_needed), (true, table_of(plan).records_from)]
+        {
             if !self.indexes.has_any(IndexKind::LateSpans, &(from..plan.window)) {
- continue;
- }
+                continue;
+            }
             let (mut keys, mut rest) = (Vec::new(), batch.iter());
             while let Some(&Due { key, id, .. }) = rest.next() {
                 let gather = |Kept { row, .. }: &mut Kept| {
                     if matches!(&row.state, State::Released(it) if it.may_be_old == is_old) {
-                        let spans = row.pulled.hashes.iter().filter(|hash| hash.kind() == EntryKind::Span);
+                        let spans =
+                            row.pulled.hashes.iter().filter(|hash| hash.kind() == EntryKind::Span);
                         keys.extend(spans.map(|&hash| late_span_key(key, hash)));
                     }
                 };
@@ -172,10 +208,20 @@ impl<'a> Table<'a> {
                     keys.sort_unstable();
                     keys.dedup();
                     let take = |key, value: &[u8], windows: &Range<WindowId>| {
-                        copies.extend(IndexKind::decode(value).any(|it| windows.contains(&it)).then_some(key));
+                        copies.extend(
+                            IndexKind::decode(value).any(|it| windows.contains(&it)).then_some(key),
+                        );
                         ControlFlow::Continue(())
                     };
-                    _ = self.indexes.find(self.assembler, (IndexKind::LateSpans, from..plan.window), &keys, take).await?;
+                    _ = self
+                        .indexes
+                        .find(
+                            self.assembler,
+                            (IndexKind::LateSpans, from..plan.window),
+                            &keys,
+                            take,
+                        )
+                        .await?;
                     keys.clear();
                 }
             }
@@ -190,9 +236,12 @@ impl<'a> Table<'a> {
         copies: &BTreeSet<TraceKey>,
         examiner: &mut Examiner<'_, 'a>,
     ) -> Result<(), CallError> {
-        let mut kept = self.rows.remove(due.key, due.id).map_err(SpillError::from)?.expect("it was touched");
+        let mut kept =
+            self.rows.remove(due.key, due.id).map_err(SpillError::from)?.expect("it was touched");
         let Some(pending) = kept.row.as_pending().cloned() else {
-            return examiner.write_late(&self.spans, &self.indexes, window, due, &kept, copies).await;
+            return examiner
+                .write_late(&self.spans, &self.indexes, window, due, &kept, copies)
+                .await;
         };
         let origin = self.origins[&pending.since].0;
         if examiner.decide(&self.spans, &self.indexes, (window, &origin), due, &mut kept).await? {

@@ -72,16 +72,23 @@ impl<'a> Survey<'a> {
     #[inline]
     fn add(&mut self, format: Format, span: &[u8], facts: Option<Facts>) -> Option<u64> {
         let Some(Facts { trace_id, start_nanos, end_nanos, .. }) = facts else {
-            return format.sort_key(span).filter(|it| format == Format::Lines && it.0 == self.id).map(|it| it.1);
+            return format
+                .sort_key(span)
+                .filter(|it| format == Format::Lines && it.0 == self.id)
+                .map(|it| it.1);
         };
         Some(()).filter(|()| trace_id == self.id)?;
         self.starts = (self.starts.0.min(start_nanos), self.starts.1.max(start_nanos));
         let findings = &mut self.findings;
         findings.starts_millis = (self.starts.1 - self.starts.0) / 1_000_000;
-        findings.longest_millis = findings.longest_millis.max(end_nanos.saturating_sub(start_nanos).div_ceil(1_000_000));
-        if let Some((window, _)) = self.old_errors.filter(|it| start_nanos > 0 && start_nanos / 1_000_000 <= it.1) {
+        findings.longest_millis =
+            findings.longest_millis.max(end_nanos.saturating_sub(start_nanos).div_ceil(1_000_000));
+        if let Some((window, _)) =
+            self.old_errors.filter(|it| start_nanos > 0 && start_nanos / 1_000_000 <= it.1)
+        {
             let rules = self.rules.get_or_insert_with(|| window.plan.rules());
-            findings.has_old_error |= Facts::of(format, span, Some(rules)).is_some_and(|it| it.is_error);
+            findings.has_old_error |=
+                Facts::of(format, span, Some(rules)).is_some_and(|it| it.is_error);
         }
         Some(start_nanos)
     }
@@ -89,8 +96,20 @@ impl<'a> Survey<'a> {
 
 impl<'p, 'a> Examiner<'p, 'a> {
     pub fn new(assembler: &'a Assembler, part: &'p mut PartWriter<'a>) -> Self {
-        let (additions, snapshots_bytes, buffer, buffered, places, sorter, item) = Default::default();
-        Self { assembler, format: assembler.manifest.input, part, additions, snapshots_bytes, buffer, buffered, places, sorter, item }
+        let (additions, snapshots_bytes, buffer, buffered, places, sorter, item) =
+            Default::default();
+        Self {
+            assembler,
+            format: assembler.manifest.input,
+            part,
+            additions,
+            snapshots_bytes,
+            buffer,
+            buffered,
+            places,
+            sorter,
+            item,
+        }
     }
 
     /// Decides on a pending row, and writes what follows from that. Returns whether the trace is released.
@@ -102,10 +121,18 @@ impl<'p, 'a> Examiner<'p, 'a> {
         due: Due,
         kept: &mut Kept,
     ) -> Result<bool, CallError> {
-        let survey = || Survey::new(due.id, Some((window, origin.forgotten_until_millis)).filter(|it| it.1 > 0));
+        let survey = || {
+            Survey::new(due.id, Some((window, origin.forgotten_until_millis)).filter(|it| it.1 > 0))
+        };
         let findings = match self.read_small(spans, kept, |_| true)? {
-            true => self.survey_small(spans, survey(), window.plan.settings.hold.as_ref().map(|hold| (kept as &_, &hold.silent_peers[..]))),
-            false if kept.row.must_go(window) => self.sort_large(spans, kept, survey(), |_| true).await?,
+            true => self.survey_small(
+                spans,
+                survey(),
+                window.plan.settings.hold.as_ref().map(|hold| (kept as &_, &hold.silent_peers[..])),
+            ),
+            false if kept.row.must_go(window) => {
+                self.sort_large(spans, kept, survey(), |_| true).await?
+            }
             false => return Ok(false),
         };
         let (key, number) = (due.key, window.plan.window);
@@ -114,15 +141,35 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 let mut hashes = self.write(spans, Section::Traces, (due.id, doubts)).await?;
                 // A line has no copies, and those that are listed by now are known to be output.
                 hashes.retain(|_| self.format != Format::Lines || !due.has_all_listed);
-                let (inline, apart) = if hashes.len() <= Record::HASHES_MAX { (&hashes[..], &[][..]) } else { (&[][..], &hashes[..]) };
+                let (inline, apart) = if hashes.len() <= Record::HASHES_MAX {
+                    (&hashes[..], &[][..])
+                } else {
+                    (&[][..], &hashes[..])
+                };
                 self.remember(indexes, number, key, apart).await?;
-                self.record(indexes, number, (IndexKind::Records, key), &Record::released(due.id, number, due.has_all_listed, inline)).await?;
+                self.record(
+                    indexes,
+                    number,
+                    (IndexKind::Records, key),
+                    &Record::released(due.id, number, due.has_all_listed, inline),
+                )
+                .await?;
                 return Ok(true);
             }
             Decision::Show if self.snapshots_bytes < SNAPSHOTS_BYTES_MAX => {
-                self.snapshots_bytes += self.buffered.iter().map(|it| spans.parse(&self.buffer[it.at..]).0.item_bytes()).sum::<usize>();
+                self.snapshots_bytes += self
+                    .buffered
+                    .iter()
+                    .map(|it| spans.parse(&self.buffer[it.at..]).0.item_bytes())
+                    .sum::<usize>();
                 self.write(spans, Section::Arriving, (due.id, Doubts::default())).await?;
-                self.record(indexes, number, (IndexKind::Records, key), &Record::shown(due.id, number, findings.spans)).await?;
+                self.record(
+                    indexes,
+                    number,
+                    (IndexKind::Records, key),
+                    &Record::shown(due.id, number, findings.spans),
+                )
+                .await?;
                 if let State::Pending(pending) = &mut kept.row.state {
                     pending.shown = Some((number, findings.spans));
                 }
@@ -143,8 +190,13 @@ impl<'p, 'a> Examiner<'p, 'a> {
         kept: &Kept,
         copies: &BTreeSet<TraceKey>,
     ) -> Result<(), CallError> {
-        let (State::Released(released), number) = (&kept.row.state, window.plan.window) else { unreachable!("it is released") };
-        let is_new = |hash: EntryHash| !released.past.hashes.contains(&hash) && (copies.is_empty() || !copies.contains(&late_span_key(key, hash)));
+        let (State::Released(released), number) = (&kept.row.state, window.plan.window) else {
+            unreachable!("it is released")
+        };
+        let is_new = |hash: EntryHash| {
+            !released.past.hashes.contains(&hash)
+                && (copies.is_empty() || !copies.contains(&late_span_key(key, hash)))
+        };
         if self.read_small(spans, kept, is_new)? {
             self.survey_small(spans, Survey::new(id, None), None);
         } else {
@@ -155,7 +207,13 @@ impl<'p, 'a> Examiner<'p, 'a> {
             self.remember(indexes, number, key, &hashes).await?;
         }
         if released.has_failed_again {
-            self.record(indexes, number, (IndexKind::Records, key), &Record::failed_again(id, number)).await?;
+            self.record(
+                indexes,
+                number,
+                (IndexKind::Records, key),
+                &Record::failed_again(id, number),
+            )
+            .await?;
         }
         Ok(())
     }
@@ -167,20 +225,29 @@ impl<'p, 'a> Examiner<'p, 'a> {
     }
 
     /// Buffers the spans of `kept` that are `wanted`, without copies. Returns false if they are too large for that.
-    fn read_small(&mut self, spans: &Spans, kept: &Kept, is_wanted: impl Fn(EntryHash) -> bool) -> Result<bool, SpillError> {
+    fn read_small(
+        &mut self,
+        spans: &Spans,
+        kept: &Kept,
+        is_wanted: impl Fn(EntryHash) -> bool,
+    ) -> Result<bool, SpillError> {
         self.buffer.clear();
         self.buffered.clear();
         self.places.clear();
         let mut bytes = if kept.row.pulled.is_large() { u64::MAX } else { 0 };
         for (mut chain, is_ahead) in [(kept.spans, false), (kept.spans_ahead, true)] {
             while bytes <= TRACE_BYTES_MAX
-                && let Some((mut at, mut pushed_at)) = spans.pop_chunk(&mut chain, &mut self.buffer)?
+                && let Some((mut at, mut pushed_at)) =
+                    spans.pop_chunk(&mut chain, &mut self.buffer)?
             {
                 // Spans that are not kept are written over by those after them.
                 let mut end = at;
                 while at < self.buffer.len() {
                     let (span, length) = spans.parse(&self.buffer[at..]);
-                    let (hash, found) = (span.hash, Buffered { start_time: 0, place: span.place, pushed_at, at: end });
+                    let (hash, found) = (
+                        span.hash,
+                        Buffered { start_time: 0, place: span.place, pushed_at, at: end },
+                    );
                     if is_wanted(hash) && !(is_ahead && kept.row.pulled.hashes.contains(&hash)) {
                         let place = *self.places.entry(hash.0).or_insert(self.buffered.len());
                         if let Some(first) = self.buffered.get_mut(place) {
@@ -206,8 +273,14 @@ impl<'p, 'a> Examiner<'p, 'a> {
     }
 
     /// Sorts the buffered spans. If it is given their row and the silent peers, it looks for open ends too.
-    fn survey_small(&mut self, spans: &Spans, mut survey: Survey, hold: Option<(&Kept, &[String])>) -> Findings {
-        let (format, buffer, mut facts) = (self.format, &self.buffer, Vec::with_capacity(self.buffered.len()));
+    fn survey_small(
+        &mut self,
+        spans: &Spans,
+        mut survey: Survey,
+        hold: Option<(&Kept, &[String])>,
+    ) -> Findings {
+        let (format, buffer, mut facts) =
+            (self.format, &self.buffer, Vec::with_capacity(self.buffered.len()));
         self.buffered.retain_mut(|buffered| {
             let span = spans.parse(&buffer[buffered.at..]).0.bytes;
             let (found, decoded) = match hold {
@@ -220,7 +293,8 @@ impl<'p, 'a> Examiner<'p, 'a> {
         });
         self.buffered.sort_unstable();
         let has_open_ends = hold.is_some_and(|(kept, silent_peers)| {
-            let linked = facts.iter().map(|span| span.id).filter(|id| kept.row.is_linked(id.0)).collect();
+            let linked =
+                facts.iter().map(|span| span.id).filter(|id| kept.row.is_linked(id.0)).collect();
             !open_ends(&facts, &linked, silent_peers).is_empty()
         });
         Findings { spans: self.buffered.len() as u32, has_open_ends, ..survey.findings }
@@ -237,18 +311,27 @@ impl<'p, 'a> Examiner<'p, 'a> {
         let (format, mut chunk, mut steps) = (self.format, Vec::new(), 0);
         let sorter = self.sorter.insert(Sorter::new(self.assembler.limits.sort_bytes));
         for (mut chain, is_ahead) in [(kept.spans, false), (kept.spans_ahead, true)] {
-            while let Some((mut at, mut pushed_at)) = spans.pop_chunk(&mut chain, &mut chunk).map_err(SpillError::from)? {
+            while let Some((mut at, mut pushed_at)) =
+                spans.pop_chunk(&mut chain, &mut chunk).map_err(SpillError::from)?
+            {
                 while at < chunk.len() {
-                    let (Span { hash, place: (stream, position), context, bytes }, length) = spans.parse(&chunk[at..]);
+                    let (Span { hash, place: (stream, position), context, bytes }, length) =
+                        spans.parse(&chunk[at..]);
                     if is_wanted(hash)
                         && !(is_ahead && kept.row.pulled.hashes.contains(&hash))
-                        && let Some(start_time) = survey.add(format, bytes, Facts::of(format, bytes, None))
+                        && let Some(start_time) =
+                            survey.add(format, bytes, Facts::of(format, bytes, None))
                     {
                         let pieces = |write: &mut dyn FnMut(&[u8])| {
                             write_item(format, context, bytes, &mut *write);
                             write(&hash.0.to_le_bytes());
                         };
-                        sorter.push_with(SortKey::within_trace(start_time, stream, position, pushed_at), pieces).await?;
+                        sorter
+                            .push_with(
+                                SortKey::within_trace(start_time, stream, position, pushed_at),
+                                pieces,
+                            )
+                            .await?;
                     }
                     (at, pushed_at) = (at + length, pushed_at + length as u64);
                     yield_now_and_then(&mut steps).await;
@@ -260,9 +343,14 @@ impl<'p, 'a> Examiner<'p, 'a> {
     }
 
     /// Writes the spans that were buffered or sorted, if there are any, and returns the hashes of the first of them.
-    async fn write(&mut self, spans: &Spans, section: Section, (id, doubts): (TraceId, Doubts)) -> Result<Vec<EntryHash>, CallError> {
+    async fn write(
+        &mut self,
+        spans: &Spans,
+        section: Section,
+        (id, doubts): (TraceId, Doubts),
+    ) -> Result<Vec<EntryHash>, CallError> {
         let (watchdog, mut hashes) = (&self.assembler.watchdog, Vec::new());
- let Self { format, part, item, .. } = self;
+        let Self { format, part, item, .. } = self;
         part.select(section);
         part.set_trace_doubts(id, doubts);
         for buffered in &self.buffered {
@@ -276,12 +364,18 @@ impl<'p, 'a> Examiner<'p, 'a> {
         }
         if let Some(mut sorter) = self.sorter.take() {
             // Copies have the same start time, so only the spans with one start time are compared.
-            let (mut sorted, mut start_time, mut seen, mut steps) = (sorter.sorted().await?, 0, BTreeSet::new(), 0);
+            let (mut sorted, mut start_time, mut seen, mut steps) =
+                (sorter.sorted().await?, 0, BTreeSet::new(), 0);
             while let Some((key, item)) = sorted.next_owning_giants()? {
-                if std::mem::replace(&mut start_time, key.start_time_within_trace()) != start_time || seen.len() >= HASHES_MAX {
+                if std::mem::replace(&mut start_time, key.start_time_within_trace()) != start_time
+                    || seen.len() >= HASHES_MAX
+                {
                     seen.clear();
                 }
-                let (bytes, hash) = item.split_last_chunk().map(|(it, hash)| (it.len(), EntryHash(u64::from_le_bytes(*hash)))).expect("it has one");
+                let (bytes, hash) = item
+                    .split_last_chunk()
+                    .map(|(it, hash)| (it.len(), EntryHash(u64::from_le_bytes(*hash))))
+                    .expect("it has one");
                 let is_full = match item {
                     _ if !seen.insert(hash) => continue,
                     Cow::Borrowed(item) => part.push_span(&item[..bytes]),
@@ -304,9 +398,16 @@ impl<'p, 'a> Examiner<'p, 'a> {
     }
 
     /// Remembers that `window` has output the spans with these `hashes`, of the trace with this `key`.
-    async fn remember(&mut self, indexes: &Indexes, window: WindowId, key: TraceKey, hashes: &[EntryHash]) -> Result<(), CallError> {
+    async fn remember(
+        &mut self,
+        indexes: &Indexes,
+        window: WindowId,
+        key: TraceKey,
+        hashes: &[EntryHash],
+    ) -> Result<(), CallError> {
         for &hash in hashes {
-            self.record(indexes, window, (IndexKind::LateSpans, late_span_key(key, hash)), &window).await?;
+            self.record(indexes, window, (IndexKind::LateSpans, late_span_key(key, hash)), &window)
+                .await?;
         }
         Ok(())
     }
@@ -319,7 +420,11 @@ impl<'p, 'a> Examiner<'p, 'a> {
         element: &(impl serde::Serialize + Sync),
     ) -> Result<(), CallError> {
         let additions = &mut self.additions[usize::from(kind == IndexKind::LateSpans)];
-        if self.part.push_record(kind, key, additions.push(key, |value| IndexKind::encode(element, value))) {
+        if self.part.push_record(
+            kind,
+            key,
+            additions.push(key, |value| IndexKind::encode(element, value)),
+        ) {
             self.assembler.watchdog.during(self.part.flush_pages()).await?;
         }
         if additions.bytes() > self.assembler.limits.set_bytes / 2 {

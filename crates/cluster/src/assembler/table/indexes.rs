@@ -89,11 +89,17 @@ impl Additions {
     /// The elements by key. Those of one key stay in their order.
     pub fn sorted(&mut self) -> impl Iterator<Item = (TraceKey, &[u8])> {
         self.elements.sort_by_key(|it| it.0);
-        self.elements.iter().map(|(key, at)| (*key, &self.encoded[at.start as usize..at.end as usize]))
+        self.elements
+            .iter()
+            .map(|(key, at)| (*key, &self.encoded[at.start as usize..at.end as usize]))
     }
 
     /// Empties it into a sorted file, unless it is empty.
-    pub fn take_file(&mut self, kind: IndexKind, windows: Range<WindowId>) -> Option<(SortedFile, Vec<u8>, FileIndex)> {
+    pub fn take_file(
+        &mut self,
+        kind: IndexKind,
+        windows: Range<WindowId>,
+    ) -> Option<(SortedFile, Vec<u8>, FileIndex)> {
         let mut writer = Some(SortedFileWriter::default()).filter(|_| !self.elements.is_empty())?;
         self.sorted().for_each(|(key, element)| writer.value_of(key).extend_from_slice(element));
         self.elements.clear();
@@ -101,16 +107,36 @@ impl Additions {
         let (bytes, index) = writer.finish();
         let checksum = xxh3_64(&bytes[index.pages_bytes() as usize..]);
         let at = index.pages_bytes()..bytes.len() as u32;
-        Some((SortedFile { kind, written_for: 0, checksum, index: at, windows, keys: KeyRange::default(), level: 0 }, bytes, index))
+        Some((
+            SortedFile {
+                kind,
+                written_for: 0,
+                checksum,
+                index: at,
+                windows,
+                keys: KeyRange::default(),
+                level: 0,
+            },
+            bytes,
+            index,
+        ))
     }
 }
 
 impl Indexes {
     /// The indexes in `folder`, whose `checkpoint` answers for the windows before `stored_below`.
-    pub fn new(folder: TableFolder, checkpoint: TableCheckpoint, stored_below: WindowId, memory_bytes: usize) -> Self {
-        let files = checkpoint.files.iter().map(|about| File::new(about.clone(), Place::Stored)).collect();
-        let (unknown_before, arena, local) = (checkpoint.unknown_before, Arena::new(memory_bytes), VecDeque::new());
-        let state = Mutex::new(State { checkpoint, stored_below, files, unknown_before, arena, local });
+    pub fn new(
+        folder: TableFolder,
+        checkpoint: TableCheckpoint,
+        stored_below: WindowId,
+        memory_bytes: usize,
+    ) -> Self {
+        let files =
+            checkpoint.files.iter().map(|about| File::new(about.clone(), Place::Stored)).collect();
+        let (unknown_before, arena, local) =
+            (checkpoint.unknown_before, Arena::new(memory_bytes), VecDeque::new());
+        let state =
+            Mutex::new(State { checkpoint, stored_below, files, unknown_before, arena, local });
         let (index_bytes_max, index_bytes, damaged_in) = Default::default();
         Self { folder, state, index_bytes_max, index_bytes, damaged_in }
     }
@@ -141,7 +167,8 @@ impl Indexes {
     /// The [`saved_below`](etg_core::table::TableSummary::saved_below) and `saved_until` after the window of `plan`.
     pub fn saved(&self, plan: &Plan) -> (WindowId, LogicalTime) {
         let State { checkpoint, files, .. } = &*self.state.lock().unwrap();
-        let is_settled = checkpoint.below > WindowId(0) || super::table_of(plan).earlier_sharding.is_none();
+        let is_settled =
+            checkpoint.below > WindowId(0) || super::table_of(plan).earlier_sharding.is_none();
         match is_settled && files.iter().all(|file| matches!(file.place, Place::Stored)) {
             true => (plan.window.next(), plan.indexed_until),
             false => (checkpoint.below, checkpoint.saved_until),
@@ -149,8 +176,15 @@ impl Indexes {
     }
 
     /// Makes a local file of `additions`, which are all of `window`.
-    pub fn add(&self, kind: IndexKind, window: WindowId, additions: &mut Additions) -> Result<(), SpillError> {
-        let Some((about, bytes, index)) = additions.take_file(kind, window..window.next()) else { return Ok(()) };
+    pub fn add(
+        &self,
+        kind: IndexKind,
+        window: WindowId,
+        additions: &mut Additions,
+    ) -> Result<(), SpillError> {
+        let Some((about, bytes, index)) = additions.take_file(kind, window..window.next()) else {
+            return Ok(());
+        };
         let State { files, arena, local, .. } = &mut *self.state.lock().unwrap();
         let start = arena.append(&bytes)?.start;
         let file = File::new(about, Place::Local(start));
@@ -162,13 +196,19 @@ impl Indexes {
 
     pub fn keep_index(&self, file: &File, index: Arc<FileIndex>) {
         let bytes = index.heap_bytes();
-        if self.index_bytes.load(Relaxed) + bytes <= self.index_bytes_max.load(Relaxed) && file.index.set(index).is_ok() {
+        if self.index_bytes.load(Relaxed) + bytes <= self.index_bytes_max.load(Relaxed)
+            && file.index.set(index).is_ok()
+        {
             self.index_bytes.fetch_add(bytes, Relaxed);
         }
     }
 
     /// The files of `kind` that answer for some of `windows`, each with the windows that it answers for.
-    fn files_for(&self, kind: IndexKind, windows: &Range<WindowId>) -> Vec<(Arc<File>, Range<WindowId>)> {
+    fn files_for(
+        &self,
+        kind: IndexKind,
+        windows: &Range<WindowId>,
+    ) -> Vec<(Arc<File>, Range<WindowId>)> {
         let state = self.state.lock().unwrap();
         let files = state.files.iter().filter(|file| file.about.kind == kind).map(|file| {
             let below = match file.place {
@@ -199,20 +239,30 @@ impl Indexes {
         let at_once = (assembler.limits.replies_bytes / READ_BYTES).clamp(2, READS_AT_ONCE_MAX);
         let lookups = self.files_for(kind, &windows).into_iter().filter_map(|(file, windows)| {
             let (first, last) = file.about.keys.ends();
-            let keys = &keys[keys.partition_point(|&it| it < first)..keys.partition_point(|&it| it <= last)];
+            let keys = &keys
+                [keys.partition_point(|&it| it < first)..keys.partition_point(|&it| it <= last)];
             (!keys.is_empty()).then_some(Lookup { file, windows, keys })
         });
-        let reads = stream::iter(Vec::from_iter(lookups)).map(|lookup| self.plan_reads(assembler, lookup)).buffer_unordered(at_once);
+        let reads = stream::iter(Vec::from_iter(lookups))
+            .map(|lookup| self.plan_reads(assembler, lookup))
+            .buffer_unordered(at_once);
         let reads = reads.map_ok(|reads| stream::iter(reads).map(Ok)).try_flatten();
-        let mut reads = reads.map_ok(|read| self.perform(assembler, read)).try_buffer_unordered(at_once).boxed();
+        let mut reads = reads
+            .map_ok(|read| self.perform(assembler, read))
+            .try_buffer_unordered(at_once)
+            .boxed();
         while let Some((Read { file, windows, index, wanted }, bytes)) = reads.try_next().await? {
             for in_page in wanted.chunk_by(|a, b| a.0 == b.0) {
-                let page = index.page(in_page[0].0, wanted[0].0, &bytes).ok_or_else(|| self.damaged(&file))?;
+                let page = index
+                    .page(in_page[0].0, wanted[0].0, &bytes)
+                    .ok_or_else(|| self.damaged(&file))?;
                 let mut keys = in_page.iter().map(|it| it.1).peekable();
                 for (key, value) in page_records(page) {
                     while keys.next_if(|&it| it < key).is_some() {}
                     match keys.peek() {
-                        Some(&next) if next == key && take(key, value, &windows).is_break() => return Ok(ControlFlow::Break(())),
+                        Some(&next) if next == key && take(key, value, &windows).is_break() => {
+                            return Ok(ControlFlow::Break(()));
+                        }
                         Some(_) => {}
                         None => break,
                     }
@@ -222,15 +272,27 @@ impl Indexes {
         Ok(ControlFlow::Continue(()))
     }
 
-    async fn plan_reads(&self, assembler: &Assembler, lookup: Lookup<'_>) -> Result<Vec<Read>, CallError> {
+    async fn plan_reads(
+        &self,
+        assembler: &Assembler,
+        lookup: Lookup<'_>,
+    ) -> Result<Vec<Read>, CallError> {
         let Lookup { file, windows, keys } = lookup;
         let index = assembler.watchdog.during(self.index_of(&file)).await?;
         let mut reads = Vec::<Read>::new();
         for (page, key) in index.find(keys) {
-            let is_near = |it: &&mut Read| page < it.wanted[0].0 + READ_PAGES_MAX && page <= it.wanted[it.wanted.len() - 1].0 + GAP_PAGES_MAX;
+            let is_near = |it: &&mut Read| {
+                page < it.wanted[0].0 + READ_PAGES_MAX
+                    && page <= it.wanted[it.wanted.len() - 1].0 + GAP_PAGES_MAX
+            };
             match reads.last_mut().filter(is_near) {
                 Some(read) => read.wanted.push((page, key)),
-                None => reads.push(Read { file: file.clone(), windows: windows.clone(), index: index.clone(), wanted: vec![(page, key)] }),
+                None => reads.push(Read {
+                    file: file.clone(),
+                    windows: windows.clone(),
+                    index: index.clone(),
+                    wanted: vec![(page, key)],
+                }),
             }
         }
         Ok(reads)
@@ -238,7 +300,8 @@ impl Indexes {
 
     async fn perform(&self, assembler: &Assembler, read: Read) -> Result<(Read, Bytes), CallError> {
         let pages = read.wanted[0].0..read.wanted[read.wanted.len() - 1].0 + 1;
-        let bytes = assembler.watchdog.during(self.read(&read.file, read.index.bytes_of(&pages))).await?;
+        let bytes =
+            assembler.watchdog.during(self.read(&read.file, read.index.bytes_of(&pages))).await?;
         Ok((read, bytes))
     }
 
@@ -247,7 +310,9 @@ impl Indexes {
             return Ok(index.clone());
         }
         let bytes = self.read(file, file.about.index.clone()).await?;
-        let index = Some(bytes).filter(|it| xxh3_64(it) == file.about.checksum).and_then(|it| FileIndex::decode(&it));
+        let index = Some(bytes)
+            .filter(|it| xxh3_64(it) == file.about.checksum)
+            .and_then(|it| FileIndex::decode(&it));
         let index = Arc::new(index.ok_or_else(|| self.damaged(file))?);
         self.keep_index(file, index.clone());
         Ok(index)
@@ -256,8 +321,16 @@ impl Indexes {
     pub async fn read(&self, file: &File, bytes: Range<u32>) -> Result<Bytes, CallError> {
         let folder = match &file.place {
             Place::Local(start) => {
-                let (extent, mut read) = (Extent { start: start + u64::from(bytes.start), bytes: bytes.len() as u32 }, Vec::new());
-                self.state.lock().unwrap().arena.read(extent, &mut read).map_err(SpillError::from)?;
+                let (extent, mut read) = (
+                    Extent { start: start + u64::from(bytes.start), bytes: bytes.len() as u32 },
+                    Vec::new(),
+                );
+                self.state
+                    .lock()
+                    .unwrap()
+                    .arena
+                    .read(extent, &mut read)
+                    .map_err(SpillError::from)?;
                 return Ok(read.into());
             }
             Place::Stored => &self.folder,
@@ -272,7 +345,10 @@ impl Indexes {
     /// Notes that the next table must do without the checkpoint, unless there is a newer one by then.
     pub fn damaged(&self, file: &File) -> CallError {
         _ = self.damaged_in.set(self.state.lock().unwrap().checkpoint.number);
-        CallError::Declined(format!("it is rebuilding its table, as {}", self.folder.damaged(&file.about)))
+        CallError::Declined(format!(
+            "it is rebuilding its table, as {}",
+            self.folder.damaged(&file.about)
+        ))
     }
 }
 

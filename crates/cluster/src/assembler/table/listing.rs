@@ -39,12 +39,18 @@ struct Intake<'t, 'a> {
 
 /// The blocks of `listing` with their IDs.
 pub fn blocks_of(listing: &Listing) -> impl Iterator<Item = (BlockId, &BlockEntry)> {
-    listing.blocks.iter().enumerate().map(|(place, entry)| (BlockId::new(listing.plan.window, place), entry))
+    listing
+        .blocks
+        .iter()
+        .enumerate()
+        .map(|(place, entry)| (BlockId::new(listing.plan.window, place), entry))
 }
 
 impl<'a> Table<'a> {
     pub(super) fn add_blocks(&mut self, listing: &Listing) {
-        for (block, entry) in blocks_of(listing).filter(|it| !self.gaps.has_lost(&it.1.indexed.block)) {
+        for (block, entry) in
+            blocks_of(listing).filter(|it| !self.gaps.has_lost(&it.1.indexed.block))
+        {
             Arc::make_mut(&mut self.unowned).insert(block, entry.entered.clone());
             self.listed.insert(block, Listed { entry: without_errors(entry), keys: Vec::new() });
         }
@@ -52,18 +58,26 @@ impl<'a> Table<'a> {
 
     /// Returns the blocks that the window of `plan` owns, which then no longer count as unowned.
     pub(super) fn pass_owned(&mut self, plan: &Plan) -> Vec<BlockId> {
-        let is_owned = |it: &BlockEntry| it.first < plan.streams[it.indexed.block.stream.index()].owned.end;
-        let owned = Vec::from_iter(self.listed.iter().filter(|it| is_owned(&it.1.entry)).map(|it| *it.0));
+        let is_owned =
+            |it: &BlockEntry| it.first < plan.streams[it.indexed.block.stream.index()].owned.end;
+        let owned =
+            Vec::from_iter(self.listed.iter().filter(|it| is_owned(&it.1.entry)).map(|it| *it.0));
         owned.iter().for_each(|block| _ = Arc::make_mut(&mut self.unowned).remove(block));
         owned
     }
 
     /// Makes rows for the errors of `listings`, in the window of `plan`. If they are of earlier plans, the table is
     /// being rebuilt, and errors of traces that are released have had their effect already.
-    pub(super) async fn add_errors(&mut self, plan: &Plan, listings: &[Arc<Listing>]) -> Result<(), CallError> {
+    pub(super) async fn add_errors(
+        &mut self,
+        plan: &Plan,
+        listings: &[Arc<Listing>],
+    ) -> Result<(), CallError> {
         let mut new = Vec::new();
         for listing in listings {
-            for (block, entry) in blocks_of(listing).filter(|it| it.1.indexed.block.counts.errors > 0) {
+            for (block, entry) in
+                blocks_of(listing).filter(|it| it.1.indexed.block.counts.errors > 0)
+            {
                 if self.gaps.has_lost(&entry.indexed.block) {
                     continue;
                 }
@@ -72,7 +86,13 @@ impl<'a> Table<'a> {
                     if key.shard(self.sharding.count) != self.shard.index() {
                         continue;
                     }
-                    let error = NewError { key, id, block, entered: &entry.entered, listed_by: &listing.plan };
+                    let error = NewError {
+                        key,
+                        id,
+                        block,
+                        entered: &entry.entered,
+                        listed_by: &listing.plan,
+                    };
                     if !self.add_to_row(&error)? {
                         new.push(error);
                     }
@@ -109,7 +129,12 @@ impl<'a> Table<'a> {
     }
 
     async fn make_rows(&mut self, plan: &Plan, errors: Vec<NewError<'_>>) -> Result<(), CallError> {
-        let mut pasts = self.pasts(errors.iter().map(|it| it.key).collect(), table_of(plan).records_from..plan.window).await?;
+        let mut pasts = self
+            .pasts(
+                errors.iter().map(|it| it.key).collect(),
+                table_of(plan).records_from..plan.window,
+            )
+            .await?;
         for error in errors {
             let (key, id, listed_by) = (error.key, error.id, error.listed_by);
             match pasts.get_mut(&(key, id)) {
@@ -123,13 +148,19 @@ impl<'a> Table<'a> {
                 past => {
                     let mut row = Row::pending(id, error.block, error.entered);
                     if let State::Pending(pending) = &mut row.state {
-                        pending.shown = past.and_then(|it| it.shown).filter(|it| it.0 >= pending.since);
+                        pending.shown =
+                            past.and_then(|it| it.shown).filter(|it| it.0 >= pending.since);
                         *self.first_errors.entry(pending.first_error).or_default() += 1;
                     }
                     let table = table_of(listed_by);
-                    let origin = Origin { needs: Needs::of(listed_by.window, table), forgotten_until_millis: table.forgotten_until_millis };
+                    let origin = Origin {
+                        needs: Needs::of(listed_by.window, table),
+                        forgotten_until_millis: table.forgotten_until_millis,
+                    };
                     self.origins.entry(listed_by.window).or_insert((origin, 0)).1 += 1;
-                    if size_of::<TraceId>() * self.unsearched.len() < self.assembler.limits.set_bytes {
+                    if size_of::<TraceId>() * self.unsearched.len()
+                        < self.assembler.limits.set_bytes
+                    {
                         self.unsearched.push_back(id);
                     }
                     self.rows.insert(key, Kept::new(row)).map_err(SpillError::from)?;
@@ -159,17 +190,31 @@ impl<'a> Table<'a> {
     }
 
     /// Fetches the shard's entries in those blocks of `self.listed` that `plan` lists.
-    pub(super) async fn add_entries(&mut self, plan: &Plan, has_postings: bool) -> Result<(), CallError> {
+    pub(super) async fn add_entries(
+        &mut self,
+        plan: &Plan,
+        has_postings: bool,
+    ) -> Result<(), CallError> {
         let (assembler, collectors) = (self.assembler, self.assembler.collectors());
-        let (fetcher, shard) = (assembler.fetcher(&collectors), (self.shard.index(), self.sharding.count));
+        let (fetcher, shard) =
+            (assembler.fetcher(&collectors), (self.shard.index(), self.sharding.count));
         let listed_in = plan.window;
         let old_millis = OLD_MILLIS.min(plan.settings.bounds.behind().millis.unwrap_or(0) / 2);
-        let blocks = self.listed.range(BlockId::new(listed_in, 0)..BlockId::new(listed_in.next(), 0));
+        let blocks =
+            self.listed.range(BlockId::new(listed_in, 0)..BlockId::new(listed_in.next(), 0));
         let targets = blocks.map(|(&block, Listed { entry, .. })| {
-            Target::new(entry, listed_in, (block, entry.indexed.indexed_at_millis.saturating_sub(old_millis)))
+            Target::new(
+                entry,
+                listed_in,
+                (block, entry.indexed.indexed_at_millis.saturating_sub(old_millis)),
+            )
         });
         let jobs = fetcher.jobs(targets, 1);
-        let intake = Mutex::new(Intake { table: self, window: plan.window, postings: has_postings.then(Additions::default) });
+        let intake = Mutex::new(Intake {
+            table: self,
+            window: plan.window,
+            postings: has_postings.then(Additions::default),
+        });
         fetcher.run_all(jobs, |job| fetch_entries(&fetcher, job, shard, &intake)).await?;
         if let Some(mut postings) = intake.into_inner().postings {
             self.indexes.add(IndexKind::Postings, listed_in, &mut postings)?;
@@ -187,12 +232,17 @@ async fn fetch_entries(
     let mut first_entry = 0;
     loop {
         let count = call_length(&job.targets);
-        let blocks = job.targets.iter().take(count).map(|it| (it.slice.clone(), it.about.1)).collect();
+        let blocks =
+            job.targets.iter().take(count).map(|it| (it.slice.clone(), it.about.1)).collect();
         let list = ListEntries { blocks, first_entry, shard, shards, bytes_max: job.reply_bytes };
-        let (node, Answer::Entries(Entries { blocks, resume })) = fetcher.ask(&job.targets[0], Call::ListEntries(list)).await? else {
+        let (node, Answer::Entries(Entries { blocks, resume })) =
+            fetcher.ask(&job.targets[0], Call::ListEntries(list)).await?
+        else {
             return Err(MALFORMED.into());
         };
-        if !(1..=count).contains(&blocks.len()) || blocks.len() == 1 && resume.is_some_and(|it| it <= first_entry) {
+        if !(1..=count).contains(&blocks.len())
+            || blocks.len() == 1 && resume.is_some_and(|it| it <= first_entry)
+        {
             return Err(MALFORMED.into());
         }
         let mut intake = intake.lock().await;
@@ -218,7 +268,11 @@ impl Intake<'_, '_> {
             if rows.may_have(key) {
                 rows.with_key(key, |rows| {
                     for kept in rows {
-                        let Some(pending) = kept.row.as_pending().filter(|it| it.since <= block.window()) else { continue };
+                        let Some(pending) =
+                            kept.row.as_pending().filter(|it| it.since <= block.window())
+                        else {
+                            continue;
+                        };
                         let is_held = !unowned.contains_key(&pending.first_error.1);
                         kept.row.add_ahead(block, hash);
                         if is_held && block.window() >= *next {
@@ -233,13 +287,19 @@ impl Intake<'_, '_> {
         for same in keys.chunk_by(|a, b| a == b) {
             distinct.extend(same[0].0.to_le_bytes());
             if let Some(postings) = &mut self.postings {
-                postings.push(same[0], |value| Posting { block, entries: same.len() as u32 }.encode(value));
+                postings.push(same[0], |value| {
+                    Posting { block, entries: same.len() as u32 }.encode(value)
+                });
             }
         }
         let Table { listed, spans, indexes, assembler, unowned, next, .. } = self.table;
         // A table that is being rebuilt needs only the postings of blocks that were owned earlier.
         if !distinct.is_empty() && (unowned.contains_key(&block) || block.window() >= *next) {
-            listed.get_mut(&block).expect("it was asked about").keys.push((spans.arena.append(&distinct)?, is_old));
+            listed
+                .get_mut(&block)
+                .expect("it was asked about")
+                .keys
+                .push((spans.arena.append(&distinct)?, is_old));
         }
         match self.postings.as_mut().filter(|it| it.bytes() > assembler.limits.set_bytes) {
             Some(postings) => indexes.add(IndexKind::Postings, block.window(), postings),

@@ -94,7 +94,13 @@ fn table_of(plan: &Plan) -> &TablePlan {
 }
 
 fn window_of<'a>(plan: &'a Plan, unowned: &'a BTreeMap<BlockId, Range<LogicalTime>>) -> Window<'a> {
-    Window { plan, table: table_of(plan), unowned, has_ended: plan.has_ended(), is_last: plan.is_last() }
+    Window {
+        plan,
+        table: table_of(plan),
+        unowned,
+        has_ended: plan.has_ended(),
+        is_last: plan.is_last(),
+    }
 }
 
 impl<'a> Table<'a> {
@@ -128,7 +134,8 @@ impl<'a> Table<'a> {
         let mut streams = (0..).map(StreamId).zip(&plan.streams);
         self.gaps.are_near(plan)
             || streams.any(|(stream, it)| {
-                !it.read.is_empty() && self.gaps.overlap(stream, &(it.needed_from.offset..it.indexed.end().offset))
+                !it.read.is_empty()
+                    && self.gaps.overlap(stream, &(it.needed_from.offset..it.indexed.end().offset))
             })
     }
 
@@ -137,7 +144,9 @@ impl<'a> Table<'a> {
         let bytes = self.assembler.limits.table_bytes / self.assembler.tables.count().max(1);
         self.rows.set_memory(bytes / 2);
         self.indexes.set_memory(bytes / 3, bytes / 10);
-        self.spans.set_memory(bytes.saturating_sub(self.rows.bytes() + self.indexes.bytes() + bytes / 16));
+        self.spans.set_memory(
+            bytes.saturating_sub(self.rows.bytes() + self.indexes.bytes() + bytes / 16),
+        );
     }
 
     /// How many rows, keys or postings are handled at once.
@@ -154,11 +163,14 @@ impl<'a> Table<'a> {
     }
 
     fn summary(&self, plan: &Plan) -> TableSummary {
-        let held = || self.first_errors.iter().filter(|((_, block), _)| !self.unowned.contains_key(block));
+        let held =
+            || self.first_errors.iter().filter(|((_, block), _)| !self.unowned.contains_key(block));
         let (saved_below, saved_until) = self.indexes.saved(plan);
         TableSummary {
             held: held().map(|(_, rows)| rows).sum(),
-            next_due: held().next().map(|(&(time, _), _)| window_of(plan, &self.unowned).hold_limit(time)),
+            next_due: held()
+                .next()
+                .map(|(&(time, _), _)| window_of(plan, &self.unowned).hold_limit(time)),
             needs: self.origins.values().map(|(origin, _)| origin.needs).reduce(|a, b| a.and(b)),
             saved_below,
             saved_until,

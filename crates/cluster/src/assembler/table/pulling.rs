@@ -6,7 +6,8 @@ use std::ops::Range;
 
 use etg_core::table::{BlockId, IndexKind, Row, State};
 use etg_core::{
-    BlockEntry, DecodeError, Entry, EntryHash, EntryKind, Filter, Format, LogicalTime, Plan, TraceKey,
+    BlockEntry, DecodeError, Entry, EntryHash, EntryKind, Filter, Format, LogicalTime, Plan,
+    TraceKey,
 };
 use tokio::sync::Mutex;
 
@@ -37,9 +38,19 @@ pub struct Want {
 
 impl Wanted {
     #[inline]
-    pub fn add(&mut self, block: BlockId, entry: &BlockEntry, keys: impl IntoIterator<Item = TraceKey>) {
+    pub fn add(
+        &mut self,
+        block: BlockId,
+        entry: &BlockEntry,
+        keys: impl IntoIterator<Item = TraceKey>,
+    ) {
         let want = || Want { block, entered: entry.entered.clone(), keys: Vec::new() };
-        let wanted = &mut self.blocks.entry(block).or_insert_with(|| Target::new(entry, block.window(), want())).about.keys;
+        let wanted = &mut self
+            .blocks
+            .entry(block)
+            .or_insert_with(|| Target::new(entry, block.window(), want()))
+            .about
+            .keys;
         self.keys -= wanted.len();
         wanted.extend(keys);
         self.keys += wanted.len();
@@ -57,7 +68,11 @@ struct TableSink<'t, 'a> {
 }
 
 impl<'a> Table<'a> {
-    pub(super) async fn pull_owned(&mut self, plan: &Plan, owned: &[BlockId]) -> Result<(), CallError> {
+    pub(super) async fn pull_owned(
+        &mut self,
+        plan: &Plan,
+        owned: &[BlockId],
+    ) -> Result<(), CallError> {
         // Every released trace that is wanted gets its row first, or it would matter in what order blocks come.
         if plan.settings.bounds.lookback.is_some() {
             self.make_late_rows(plan, owned, false).await?;
@@ -71,11 +86,21 @@ impl<'a> Table<'a> {
                 keys.retain(|&key| self.rows.may_have(key));
                 let mut is_wanted = Vec::with_capacity(keys.len());
                 for &key in &keys {
-                    let touch = |kept: &mut Kept| kept.row.wants(block).then(|| kept.touch(plan.window, &mut self.touched));
-                    is_wanted.push(self.rows.with_key(key, |rows| rows.iter_mut().filter_map(touch).count() > 0).map_err(SpillError::from)?);
+                    let touch = |kept: &mut Kept| {
+                        kept.row.wants(block).then(|| kept.touch(plan.window, &mut self.touched))
+                    };
+                    is_wanted.push(
+                        self.rows
+                            .with_key(key, |rows| rows.iter_mut().filter_map(touch).count() > 0)
+                            .map_err(SpillError::from)?,
+                    );
                 }
                 if is_wanted.contains(&true) {
-                    wanted.add(block, &listed.entry, keys.into_iter().zip(is_wanted).filter(|it| it.1).map(|it| it.0));
+                    wanted.add(
+                        block,
+                        &listed.entry,
+                        keys.into_iter().zip(is_wanted).filter(|it| it.1).map(|it| it.0),
+                    );
                 }
                 self.sort_touched().await?;
             }
@@ -94,14 +119,23 @@ impl<'a> Table<'a> {
 
     /// Makes a row for each released trace that has late entries in the `owned` blocks: in old records if `is_old`,
     /// and otherwise in the rest. There only those traces are looked for that have failed within the lookback.
-    async fn make_late_rows(&mut self, plan: &Plan, owned: &[BlockId], is_old: bool) -> Result<(), CallError> {
+    async fn make_late_rows(
+        &mut self,
+        plan: &Plan,
+        owned: &[BlockId],
+        is_old: bool,
+    ) -> Result<(), CallError> {
         let all = table_of(plan).records_from..plan.window;
         let windows = if is_old { all.clone() } else { plan.first_plan_needed..plan.window };
         if !self.indexes.has_any(IndexKind::Records, &windows) {
             return Ok(());
         }
-        let lists = owned.iter().flat_map(|block| self.listed[block].keys.iter().map(move |list| (*block, *list)));
-        let mut lists = VecDeque::from_iter(lists.filter(|(_, list)| list.1 == is_old).map(|(block, list)| (block, list.0)));
+        let lists = owned
+            .iter()
+            .flat_map(|block| self.listed[block].keys.iter().map(move |list| (*block, *list)));
+        let mut lists = VecDeque::from_iter(
+            lists.filter(|(_, list)| list.1 == is_old).map(|(block, list)| (block, list.0)),
+        );
         while !lists.is_empty() {
             // For each list, its block and its keys.
             let (mut batch, mut keys) = (Vec::new(), Vec::new());
@@ -113,11 +147,17 @@ impl<'a> Table<'a> {
             }
             let mut pasts = self.pasts(keys, windows.clone()).await?;
             pasts.retain(|_, past| past.failed_in.is_some());
-            let unreleased = Vec::from_iter(pasts.iter().filter(|it| !is_old && it.1.release.is_none()).map(|it| it.0.0));
+            let unreleased = Vec::from_iter(
+                pasts.iter().filter(|it| !is_old && it.1.release.is_none()).map(|it| it.0.0),
+            );
             pasts.extend(self.pasts(unreleased, all.clone()).await?);
             for ((key, id), past) in pasts {
                 let row = Row::released(id, past, is_old);
-                if !batch.iter().rev().any(|(block, keys)| row.wants(*block) && keys.binary_search(&key).is_ok()) {
+                if !batch
+                    .iter()
+                    .rev()
+                    .any(|(block, keys)| row.wants(*block) && keys.binary_search(&key).is_ok())
+                {
                     continue;
                 }
                 let note_age = |kept: &mut Kept| match &mut kept.row.state {
@@ -139,7 +179,10 @@ impl<'a> Table<'a> {
             target.about.keys.sort();
             target
         });
-        let (fetcher, mut sink) = (assembler.fetcher(&collectors), TableSink { table: self, format: assembler.manifest.input });
+        let (fetcher, mut sink) = (
+            assembler.fetcher(&collectors),
+            TableSink { table: self, format: assembler.manifest.input },
+        );
         let (jobs, sink) = (fetcher.jobs(targets, CALLS_AT_ONCE_MAX), Mutex::new(&mut sink));
         fetcher.run_all(jobs, |job| run(&fetcher, job, &sink)).await
     }
@@ -151,8 +194,14 @@ async fn run(
     sink: &Mutex<&mut TableSink<'_, '_>>,
 ) -> Result<VecDeque<Target<Want>>, CallError> {
     while !job.targets.is_empty() {
-        let sums = job.targets.iter().scan(0, |sum, it| Some(std::mem::replace(sum, *sum + it.about.keys.len())));
-        let count = sums.take(call_length(&job.targets)).take_while(|&before| before < CALL_KEYS_MAX).count();
+        let sums = job
+            .targets
+            .iter()
+            .scan(0, |sum, it| Some(std::mem::replace(sum, *sum + it.about.keys.len())));
+        let count = sums
+            .take(call_length(&job.targets))
+            .take_while(|&before| before < CALL_KEYS_MAX)
+            .count();
         let keys = job.targets.iter().take(count).flat_map(|target| &target.about.keys);
         let filter = Filter::encode(u32::BITS, keys.map(|key| key.fingerprint()));
         if !fetcher.pull(&mut job, count, filter.into(), sink).await? {
@@ -171,7 +220,8 @@ impl Sink<Want> for TableSink<'_, '_> {
         let Table { rows, spans, unowned, secret, .. } = &mut *self.table;
         let (mut context, mut last) = (None, None);
         while let Some(pulled) = reply.next()? {
-            let (Want { block, entered, keys }, source) = (&pulled.target.about, &pulled.target.slice.block);
+            let (Want { block, entered, keys }, source) =
+                (&pulled.target.about, &pulled.target.slice.block);
             let Entry { key, hash } = match pulled.entry {
                 Some(entry) => entry,
                 None => {
@@ -186,7 +236,10 @@ impl Sink<Want> for TableSink<'_, '_> {
             }
             last = Some((*block, key));
             let place = (source.stream, pulled.target.first + pulled.line.into());
-            let (span, is_ahead) = (Span { hash, place, context: pulled.context, bytes: pulled.span }, unowned.contains_key(block));
+            let (span, is_ahead) = (
+                Span { hash, place, context: pulled.context, bytes: pulled.span },
+                unowned.contains_key(block),
+            );
             let add = |Kept { row, spans: owned, spans_ahead, .. }: &mut Kept| {
                 match is_ahead {
                     true => row.add_ahead(*block, hash),
@@ -198,7 +251,9 @@ impl Sink<Want> for TableSink<'_, '_> {
                 let context = *context.get_or_insert_with(|| spans.intern(span.context));
                 spans.push(if is_ahead { spans_ahead } else { owned }, span, context)
             };
-            let added = rows.with_key(key, |rows| rows.iter_mut().filter(|it| it.row.wants(*block)).try_for_each(add));
+            let added = rows.with_key(key, |rows| {
+                rows.iter_mut().filter(|it| it.row.wants(*block)).try_for_each(add)
+            });
             added.and_then(|added| added).map_err(SpillError::from)?;
         }
         Ok(())

@@ -29,7 +29,12 @@ const PARTS_AT_ONCE: usize = 16;
 
 impl Assembler {
     /// Makes a part from a table that is built for the purpose, and saves nothing.
-    pub(crate) async fn prepare_from_rebuilt_table(&self, plan: StoredPlan, shard: Shard, gaps: &Gaps) -> Result<PartWriter<'_>, CallError> {
+    pub(crate) async fn prepare_from_rebuilt_table(
+        &self,
+        plan: StoredPlan,
+        shard: Shard,
+        gaps: &Gaps,
+    ) -> Result<PartWriter<'_>, CallError> {
         let mut damaged_in = None;
         loop {
             let mut table = Table::open(self, &plan, shard, gaps.clone(), damaged_in).await?;
@@ -48,22 +53,38 @@ impl Assembler {
 impl<'a> Table<'a> {
     /// A table that has the shard's stored files, and must be [rebuilt](Self::rebuild) next. It does without the
     /// checkpoint that has the number `damaged_in`.
-    pub(super) async fn open(assembler: &'a Assembler, plan: &Plan, shard: Shard, gaps: Gaps, damaged_in: Option<u64>) -> Result<Self, CallError> {
+    pub(super) async fn open(
+        assembler: &'a Assembler,
+        plan: &Plan,
+        shard: Shard,
+        gaps: Gaps,
+        damaged_in: Option<u64>,
+    ) -> Result<Self, CallError> {
         let (Assembler { store, watchdog, limits, .. }, table) = (assembler, table_of(plan));
         let folder = store.table(table.sharding, shard.index());
         let mut checkpoint = watchdog.during(folder.newest()).await?;
         let is_damaged = damaged_in == Some(checkpoint.number);
         if is_damaged || checkpoint.number > 0 && checkpoint.below == WindowId(0) {
-            warn!("the saved table of shard {} is damaged, and is rebuilt from the parts and the streams", shard.index());
-            checkpoint = TableCheckpoint { number: checkpoint.number, ..TableCheckpoint::default() };
+            warn!(
+                "the saved table of shard {} is damaged, and is rebuilt from the parts and the streams",
+                shard.index()
+            );
+            checkpoint =
+                TableCheckpoint { number: checkpoint.number, ..TableCheckpoint::default() };
         }
-        let (stored_below, has_checkpoint) = (checkpoint.below.min(plan.window), checkpoint.below > WindowId(0));
+        let (stored_below, has_checkpoint) =
+            (checkpoint.below.min(plan.window), checkpoint.below > WindowId(0));
         let indexes = Indexes::new(folder, checkpoint, stored_below, limits.table_bytes);
         let earlier = table.earlier_sharding.filter(|_| !has_checkpoint && !is_damaged).into_iter();
-        let earlier = earlier.flat_map(|it| shard.overlapping(plan.shards, it.count).map(move |old| store.table(it, old.index())));
-        let earlier = earlier.map(|folder| async move { folder.newest().await.map(|newest| (folder, newest)) });
-        let unsaved_from = indexes.choose_files(plan, watchdog.during(try_join_all(Vec::from_iter(earlier))).await?);
-        let (rows, listed, unowned, origins, first_errors, unsearched, touched) = Default::default();
+        let earlier = earlier.flat_map(|it| {
+            shard.overlapping(plan.shards, it.count).map(move |old| store.table(it, old.index()))
+        });
+        let earlier = earlier
+            .map(|folder| async move { folder.newest().await.map(|newest| (folder, newest)) });
+        let unsaved_from = indexes
+            .choose_files(plan, watchdog.during(try_join_all(Vec::from_iter(earlier))).await?);
+        let (rows, listed, unowned, origins, first_errors, unsearched, touched) =
+            Default::default();
         Ok(Self {
             assembler,
             sharding: table.sharding,
@@ -88,24 +109,37 @@ impl<'a> Table<'a> {
 
     /// Brings it to where it stood before the window of `plan`. All earlier parts of the shard must be published.
     pub(super) async fn rebuild(&mut self, plan: &Plan) -> Result<(), CallError> {
-        let (assembler, table, started) = (self.assembler, table_of(plan), tokio::time::Instant::now());
+        let (assembler, table, started) =
+            (self.assembler, table_of(plan), tokio::time::Instant::now());
         self.divide_memory();
         self.spans.begin_window(WindowId(0));
         let (postings_from, records_from) = self.unsaved_from;
         let pending = (table.pending_from.0..plan.window.0).map(WindowId);
-        let mut listings = assembler.plans.read_all(pending).try_ready_chunks(PARTS_AT_ONCE).map_err(|error| error.1).boxed();
+        let mut listings = assembler
+            .plans
+            .read_all(pending)
+            .try_ready_chunks(PARTS_AT_ONCE)
+            .map_err(|error| error.1)
+            .boxed();
         // The first plans are fetched meanwhile.
-        let (_, first) = try_join(self.read_records(plan, records_from), async { Ok(listings.try_next().await?) }).await?;
+        let (_, first) = try_join(self.read_records(plan, records_from), async {
+            Ok(listings.try_next().await?)
+        })
+        .await?;
         let mut listings = stream::iter(first.map(Ok)).chain(listings).boxed();
         while let Some(listings) = listings.try_next().await? {
             self.add_errors(plan, &listings).await?;
         }
-        let mut listings = assembler.plans.read_all((postings_from.min(table.unowned_from).0..plan.window.0).map(WindowId));
+        let mut listings = assembler
+            .plans
+            .read_all((postings_from.min(table.unowned_from).0..plan.window.0).map(WindowId));
         while let Some(listing) = listings.try_next().await? {
             let has_postings = listing.plan.window >= postings_from;
             self.add_blocks(&listing);
             let mut owned = Vec::new();
-            for (block, entry) in blocks_of(&listing).filter(|(_, it)| it.first < plan.streams[it.indexed.block.stream.index()].owned.start) {
+            for (block, entry) in blocks_of(&listing).filter(|(_, it)| {
+                it.first < plan.streams[it.indexed.block.stream.index()].owned.start
+            }) {
                 let is_dropped = entry.entered.end < plan.reads_from;
                 if is_dropped && has_postings && entry.entered.end >= table.remembers_from {
                     let unknown_before = &mut self.indexes.state.lock().unwrap().unknown_before;
@@ -123,30 +157,41 @@ impl<'a> Table<'a> {
         }
         if plan.window > WindowId(0) {
             let rows: u64 = self.first_errors.values().sum();
-            info!("this assembler has taken shard {} over at window {}, with {rows} pending traces, in {:.1?}", self.shard.index(), plan.window, started.elapsed());
+            info!(
+                "this assembler has taken shard {} over at window {}, with {rows} pending traces, in {:.1?}",
+                self.shard.index(),
+                plan.window,
+                started.elapsed()
+            );
         }
         Ok(())
     }
 
     /// Adds the records of the parts from `from` up to the window of `plan` to the indexes.
     async fn read_records(&mut self, plan: &Plan, from: WindowId) -> Result<(), CallError> {
-        let (Assembler { store, watchdog, plans, limits, .. }, indexes) = (self.assembler, &*self.indexes);
+        let (Assembler { store, watchdog, plans, limits, .. }, indexes) =
+            (self.assembler, &*self.indexes);
         if from >= plan.window {
             return Ok(());
         }
         // Retention deletes no part that has records which are not saved, unless they were lost afterwards.
         let from = from.max(watchdog.during(store.low_watermark()).await?.window);
         let (shard, count) = (self.shard, self.sharding.count);
-        let parts = plans.read_all((from.0..plan.window.0).map(WindowId)).map_err(CallError::from).map_ok(|listing| {
-            let (window, shards) = (listing.plan.window, listing.plan.shards);
-            stream::iter(shard.overlapping(count, shards).map(move |it| Ok((window, it))))
-        });
+        let parts = plans
+            .read_all((from.0..plan.window.0).map(WindowId))
+            .map_err(CallError::from)
+            .map_ok(|listing| {
+                let (window, shards) = (listing.plan.window, listing.plan.shards);
+                stream::iter(shard.overlapping(count, shards).map(move |it| Ok((window, it))))
+            });
         let read = |(window, part): (WindowId, Shard)| async move {
-            let (mut pages, mut additions) = (watchdog.during(store.records(window, part)).await?, <[Additions; 2]>::default());
+            let (mut pages, mut additions) =
+                (watchdog.during(store.records(window, part)).await?, <[Additions; 2]>::default());
             while let Some(page) = watchdog.during(pages.next()).await? {
                 for (kind, key, element) in page.elements() {
                     if kind == IndexKind::LateSpans || key.shard(count) == shard.index() {
-                        additions[usize::from(kind == IndexKind::LateSpans)].push(key, |value| value.extend_from_slice(element));
+                        additions[usize::from(kind == IndexKind::LateSpans)]
+                            .push(key, |value| value.extend_from_slice(element));
                     }
                 }
                 indexes.add(IndexKind::Records, window, &mut additions[0])?;
@@ -162,9 +207,15 @@ impl<'a> Table<'a> {
 impl Indexes {
     /// Decides which stored files the table of the window of `plan` uses: its own, or else those of the shards
     /// `earlier` than a new sharding. Returns the first windows whose postings and whose records those lack.
-    fn choose_files(&self, plan: &Plan, earlier: Vec<(TableFolder, TableCheckpoint)>) -> (WindowId, WindowId) {
+    fn choose_files(
+        &self,
+        plan: &Plan,
+        earlier: Vec<(TableFolder, TableCheckpoint)>,
+    ) -> (WindowId, WindowId) {
         let state = &mut *self.state.lock().unwrap();
-        let checkpoints = || earlier.iter().map(|it| &it.1).chain(earlier.is_empty().then_some(&state.checkpoint));
+        let checkpoints = || {
+            earlier.iter().map(|it| &it.1).chain(earlier.is_empty().then_some(&state.checkpoint))
+        };
         let below = checkpoints().map(|it| it.below).fold(plan.window, Ord::min);
         // Only a repair can be of so old a window that the files have let go of what it needs.
         let has_postings = checkpoints().all(|it| it.postings_from <= plan.first_plan_needed);
@@ -172,10 +223,15 @@ impl Indexes {
         state.unknown_before = checkpoints().map(|it| it.unknown_before).max().unwrap_or_default();
         for (folder, checkpoint) in &earlier {
             let files = checkpoint.files.iter();
-            state.files.extend(files.map(|about| File::new(about.clone(), Place::Inherited(folder.clone(), below))));
+            state
+                .files
+                .extend(files.map(|about| {
+                    File::new(about.clone(), Place::Inherited(folder.clone(), below))
+                }));
         }
         state.files.retain(|file| has_postings || file.about.kind != IndexKind::Postings);
-        let from = |is_covered, needed: WindowId| if is_covered { below.max(needed) } else { needed };
+        let from =
+            |is_covered, needed: WindowId| if is_covered { below.max(needed) } else { needed };
         (from(has_postings, plan.first_plan_needed), from(has_records, table_of(plan).records_from))
     }
 }

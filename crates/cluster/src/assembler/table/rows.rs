@@ -74,7 +74,8 @@ struct Slot {
 
 impl Slot {
     fn bytes(&self) -> usize {
-        OVERHEAD_BYTES + self.rows.iter().map(|it| size_of::<Kept>() + it.row.heap_bytes()).sum::<usize>()
+        OVERHEAD_BYTES
+            + self.rows.iter().map(|it| size_of::<Kept>() + it.row.heap_bytes()).sum::<usize>()
     }
 }
 
@@ -109,19 +110,29 @@ impl Rows {
     /// False only if no row has `key`.
     #[inline]
     pub fn may_have(&self, key: TraceKey) -> bool {
-        self.slots.contains_key(&key.0) || self.overflow.as_ref().is_some_and(|it| it.filter.may_contain(key.fingerprint()))
+        self.slots.contains_key(&key.0)
+            || self.overflow.as_ref().is_some_and(|it| it.filter.may_contain(key.fingerprint()))
     }
 
     /// Lets `change` see, change, add and remove the rows that have `key`.
     #[inline]
-    pub fn with_key<T>(&mut self, key: TraceKey, change: impl FnOnce(&mut Vec<Kept>) -> T) -> io::Result<T> {
+    pub fn with_key<T>(
+        &mut self,
+        key: TraceKey,
+        change: impl FnOnce(&mut Vec<Kept>) -> T,
+    ) -> io::Result<T> {
         let slot = match self.slots.entry(key.0) {
             std::collections::hash_map::Entry::Occupied(slot) => {
                 self.bytes -= slot.get().bytes();
                 slot.into_mut()
             }
             std::collections::hash_map::Entry::Vacant(place) => {
-                let rows = self.overflow.as_mut().map(|it| it.take(key)).transpose().map_err(io::Error::other)?;
+                let rows = self
+                    .overflow
+                    .as_mut()
+                    .map(|it| it.take(key))
+                    .transpose()
+                    .map_err(io::Error::other)?;
                 self.overflow.take_if(|it| it.count == 0);
                 place.insert(Slot { rows: rows.unwrap_or_default(), used_at: 0 })
             }
@@ -142,7 +153,12 @@ impl Rows {
 
     /// The same for the row of `id`, if there is one.
     #[inline]
-    pub fn with<T>(&mut self, key: TraceKey, id: TraceId, change: impl FnOnce(&mut Kept) -> T) -> io::Result<Option<T>> {
+    pub fn with<T>(
+        &mut self,
+        key: TraceKey,
+        id: TraceId,
+        change: impl FnOnce(&mut Kept) -> T,
+    ) -> io::Result<Option<T>> {
         if !self.may_have(key) {
             return Ok(None);
         }
@@ -191,12 +207,19 @@ impl Overflow {
             "PRAGMA journal_mode = OFF; PRAGMA cache_size = -1024;
              CREATE TABLE rows (key INTEGER PRIMARY KEY, rows BLOB); BEGIN",
         )?;
-        Ok(Self { database, count: 0, filter: FingerprintSet::new(u32::MAX.into(), filter_bytes), filtered: (0, filter_bytes) })
+        Ok(Self {
+            database,
+            count: 0,
+            filter: FingerprintSet::new(u32::MAX.into(), filter_bytes),
+            filtered: (0, filter_bytes),
+        })
     }
 
     fn put(&mut self, key: TraceKey, rows: &[Kept]) -> rusqlite::Result<()> {
         let encoded = postcard::to_stdvec(rows).expect("rows are plain data");
-        self.database.prepare_cached("INSERT INTO rows VALUES (?, ?)")?.execute((key.0 as i64, encoded))?;
+        self.database
+            .prepare_cached("INSERT INTO rows VALUES (?, ?)")?
+            .execute((key.0 as i64, encoded))?;
         self.filter.insert(key.fingerprint());
         (self.count, self.filtered.0) = (self.count + 1, self.filtered.0 + 1);
         Ok(())
@@ -210,7 +233,9 @@ impl Overflow {
             Ok(postcard::from_bytes(found.get_ref(0)?.as_blob()?).expect("we encoded it"))
         };
         let mut select = self.database.prepare_cached("SELECT rows FROM rows WHERE key = ?")?;
-        let Some(rows) = select.query_row([key.0 as i64], decode).optional()? else { return Ok(Vec::new()) };
+        let Some(rows) = select.query_row([key.0 as i64], decode).optional()? else {
+            return Ok(Vec::new());
+        };
         self.database.prepare_cached("DELETE FROM rows WHERE key = ?")?.execute([key.0 as i64])?;
         self.count -= 1;
         Ok(rows)
@@ -221,7 +246,11 @@ impl Overflow {
         let (filtered, filter_bytes) = self.filtered;
         if filtered > 2 * self.count && filtered > filter_bytes as u64 / 2 {
             self.filter.clear();
-            for key in self.database.prepare("SELECT key FROM rows")?.query_map([], |it| it.get::<_, i64>(0))? {
+            for key in self
+                .database
+                .prepare("SELECT key FROM rows")?
+                .query_map([], |it| it.get::<_, i64>(0))?
+            {
                 self.filter.insert(TraceKey(key? as u64).fingerprint());
             }
             self.filtered.0 = self.count;

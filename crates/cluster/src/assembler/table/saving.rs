@@ -42,11 +42,20 @@ impl Saver<'_> {
     /// Whether a checkpoint is due.
     pub fn is_due(&self) -> bool {
         let state = self.indexes.state.lock().unwrap();
-        let local_bytes: usize = state.files.iter().filter(|it| !is_stored(it)).map(|it| it.about.index.end as usize).sum();
-        let is_old = self.plan.indexed_until.since(state.checkpoint.saved_until) >= CHECKPOINT_MILLIS;
-        let is_new_sharding = state.checkpoint.below == WindowId(0) && table_of(self.plan).earlier_sharding.is_some();
+        let local_bytes: usize = state
+            .files
+            .iter()
+            .filter(|it| !is_stored(it))
+            .map(|it| it.about.index.end as usize)
+            .sum();
+        let is_old =
+            self.plan.indexed_until.since(state.checkpoint.saved_until) >= CHECKPOINT_MILLIS;
+        let is_new_sharding =
+            state.checkpoint.below == WindowId(0) && table_of(self.plan).earlier_sharding.is_some();
         state.checkpoint.below <= self.plan.window
-            && (is_new_sharding || local_bytes > 0 && is_old || local_bytes > FILES_MERGED * self.file_bytes())
+            && (is_new_sharding
+                || local_bytes > 0 && is_old
+                || local_bytes > FILES_MERGED * self.file_bytes())
     }
 
     fn file_bytes(&self) -> usize {
@@ -68,8 +77,12 @@ impl Saver<'_> {
             unknown_before,
             files: Vec::new(),
         };
-        files.retain(|it| it.about.windows.start < next.below && it.about.windows.end > kept_from(&next, it.about.kind));
-        let (mut stored, unsaved): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| is_stored(it));
+        files.retain(|it| {
+            it.about.windows.start < next.below
+                && it.about.windows.end > kept_from(&next, it.about.kind)
+        });
+        let (mut stored, unsaved): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(|it| is_stored(it));
         let (stored_before, batches) = (stored.len(), self.batches(unsaved));
         for batch in batches {
             let SortedFile { keys, level, .. } = batch[0].about;
@@ -92,7 +105,9 @@ impl Saver<'_> {
     /// Makes `checkpoint` answer for its windows, if it is of any use. Some of its files may be among `known`.
     fn adopt(&self, checkpoint: TableCheckpoint, known: Vec<Arc<File>>) {
         let state = &mut *self.indexes.state.lock().unwrap();
-        if !(state.stored_below.max(WindowId(1))..=self.plan.window.next()).contains(&checkpoint.below) {
+        if !(state.stored_below.max(WindowId(1))..=self.plan.window.next())
+            .contains(&checkpoint.below)
+        {
             // It is damaged, or ahead of this table. The files that are in use stay so, for as long as they last.
             // No checkpoint may list them again, so they count as inherited, and are copied into the next.
             let (folder, below) = (&self.indexes.folder, state.stored_below);
@@ -102,12 +117,22 @@ impl Saver<'_> {
             state.checkpoint = checkpoint;
             return;
         }
-        let known = BTreeMap::from_iter(known.iter().chain(&state.files).filter(|it| is_stored(it)).map(|it| ((it.about.written_for, it.about.checksum), it)));
-        let listed = checkpoint.files.iter().map(|about| match known.get(&(about.written_for, about.checksum)) {
-            Some(&file) if file.about == *about => file.clone(),
-            _ => File::new(about.clone(), Place::Stored),
+        let known = BTreeMap::from_iter(
+            known
+                .iter()
+                .chain(&state.files)
+                .filter(|it| is_stored(it))
+                .map(|it| ((it.about.written_for, it.about.checksum), it)),
+        );
+        let listed = checkpoint.files.iter().map(|about| {
+            match known.get(&(about.written_for, about.checksum)) {
+                Some(&file) if file.about == *about => file.clone(),
+                _ => File::new(about.clone(), Place::Stored),
+            }
         });
-        let later = state.files.iter().filter(|it| matches!(it.place, Place::Local(_)) && it.about.windows.start >= checkpoint.below);
+        let later = state.files.iter().filter(|it| {
+            matches!(it.place, Place::Local(_)) && it.about.windows.start >= checkpoint.below
+        });
         state.files = listed.chain(later.cloned()).collect();
         state.unknown_before = state.unknown_before.max(checkpoint.unknown_before);
         (state.stored_below, state.checkpoint) = (checkpoint.below, checkpoint);
@@ -120,7 +145,9 @@ impl Saver<'_> {
         for file in files {
             let is_local = |it: &File| matches!(it.place, Place::Local(_));
             let fits = bytes < FILES_MERGED * self.file_bytes();
-            match batches.last_mut().filter(|it| fits && it[0].about.kind == file.about.kind && is_local(&it[0]) && is_local(&file)) {
+            match batches.last_mut().filter(|it| {
+                fits && it[0].about.kind == file.about.kind && is_local(&it[0]) && is_local(&file)
+            }) {
                 Some(batch) => batch.push(file.clone()),
                 None => (_, bytes) = (batches.push(vec![file.clone()]), 0),
             }
@@ -146,18 +173,27 @@ impl Saver<'_> {
     }
 
     /// Stores the values of `files`, which all lie in the range `keys`, as files of `level`.
-    async fn merge(&self, files: &[Arc<File>], (keys, level): (KeyRange, u8), number: u64) -> Result<Vec<Arc<File>>, CallError> {
-        let indexes = stream::iter(files).map(|file| self.indexes.index_of(file)).buffered(READS_AT_ONCE);
+    async fn merge(
+        &self,
+        files: &[Arc<File>],
+        (keys, level): (KeyRange, u8),
+        number: u64,
+    ) -> Result<Vec<Arc<File>>, CallError> {
+        let indexes =
+            stream::iter(files).map(|file| self.indexes.index_of(file)).buffered(READS_AT_ONCE);
         let indexes: Vec<_> = indexes.boxed().try_collect().await?;
         let bytes: usize = indexes.iter().map(|index| index.pages_bytes() as usize).sum();
         let ranges = stream::iter(keys.split(bytes.div_ceil(self.file_bytes()) as u64));
         let merged = ranges.then(|keys| self.merge_range(files, &indexes, keys));
-        let stored = merged.try_filter_map(|it| std::future::ready(Ok(it))).map_ok(|(about, bytes, index)| async move {
-            let file = File::new(SortedFile { written_for: number, level, ..about }, Place::Stored);
-            self.indexes.folder.create(&file.about, bytes.into()).await?;
-            self.indexes.keep_index(&file, Arc::new(index));
-            Ok(file)
-        });
+        let stored = merged.try_filter_map(|it| std::future::ready(Ok(it))).map_ok(
+            |(about, bytes, index)| async move {
+                let file =
+                    File::new(SortedFile { written_for: number, level, ..about }, Place::Stored);
+                self.indexes.folder.create(&file.about, bytes.into()).await?;
+                self.indexes.keep_index(&file, Arc::new(index));
+                Ok(file)
+            },
+        );
         stored.try_buffered(WRITES_AT_ONCE).boxed().try_collect().await
     }
 
@@ -167,27 +203,44 @@ impl Saver<'_> {
         indexes: &[Arc<FileIndex>],
         keys: KeyRange,
     ) -> Result<Option<(SortedFile, Vec<u8>, FileIndex)>, CallError> {
-        let ((first, last), kind, mut merged) = (keys.ends(), files[0].about.kind, Additions::default());
-        let shares = files.iter().zip(indexes).map(|(file, index)| (file, index, index.pages_between(first, last)));
-        let reads = Vec::from_iter(shares.filter(|it| !it.2.is_empty()).map(|(file, index, pages)| async move {
-            Ok::<_, CallError>((file, index, self.indexes.read(file, index.bytes_of(&pages)).await?, pages))
-        }));
+        let ((first, last), kind, mut merged) =
+            (keys.ends(), files[0].about.kind, Additions::default());
+        let shares = files
+            .iter()
+            .zip(indexes)
+            .map(|(file, index)| (file, index, index.pages_between(first, last)));
+        let reads = Vec::from_iter(shares.filter(|it| !it.2.is_empty()).map(
+            |(file, index, pages)| async move {
+                Ok::<_, CallError>((
+                    file,
+                    index,
+                    self.indexes.read(file, index.bytes_of(&pages)).await?,
+                    pages,
+                ))
+            },
+        ));
         let mut reads = stream::iter(reads).buffered(READS_AT_ONCE).boxed();
         while let Some((file, index, bytes, pages)) = reads.try_next().await? {
             // An inherited file has the keys of other shards too. Those of late spans do not tell their shard.
-            let is_mixed = matches!(file.place, Place::Inherited(..)) && kind != IndexKind::LateSpans;
+            let is_mixed =
+                matches!(file.place, Place::Inherited(..)) && kind != IndexKind::LateSpans;
             let is_wanted = |key: etg_core::TraceKey| {
-                (first..=last).contains(&key) && (!is_mixed || key.shard(self.plan.shards) == self.shard.index())
+                (first..=last).contains(&key)
+                    && (!is_mixed || key.shard(self.plan.shards) == self.shard.index())
             };
             for page in pages.clone() {
-                let page = index.page(page, pages.start, &bytes).ok_or_else(|| self.indexes.damaged(file))?;
+                let page = index
+                    .page(page, pages.start, &bytes)
+                    .ok_or_else(|| self.indexes.damaged(file))?;
                 for (key, value) in page_records(page).filter(|it| is_wanted(it.0)) {
                     merged.push(key, |encoded| encoded.extend_from_slice(value));
                 }
             }
         }
         tokio::task::yield_now().await;
-        Ok(merged.take_file(kind, windows_of(files)).map(|(about, bytes, index)| (SortedFile { keys, ..about }, bytes, index)))
+        Ok(merged
+            .take_file(kind, windows_of(files))
+            .map(|(about, bytes, index)| (SortedFile { keys, ..about }, bytes, index)))
     }
 }
 

@@ -30,7 +30,11 @@ impl Table<'_> {
     }
 
     /// Completes the rows of `needed`, and all others that wait for it.
-    pub(super) async fn search(&mut self, plan: &Plan, needed: Vec<TraceId>) -> Result<(), CallError> {
+    pub(super) async fn search(
+        &mut self,
+        plan: &Plan,
+        needed: Vec<TraceId>,
+    ) -> Result<(), CallError> {
         self.searched_at = plan.indexed_until;
         let mut ids = std::mem::take(&mut self.unsearched);
         ids.extend(needed);
@@ -39,13 +43,17 @@ impl Table<'_> {
             let mut batch = Vec::new();
             for &id in ids.iter().take(length) {
                 let key = id.key(self.secret);
-                let is_complete = self.rows.with(key, id, |it| it.row.pulled.is_complete).map_err(SpillError::from)?;
+                let is_complete = self
+                    .rows
+                    .with(key, id, |it| it.row.pulled.is_complete)
+                    .map_err(SpillError::from)?;
                 batch.extend((is_complete == Some(false)).then_some((key, id)));
             }
             batch.sort_unstable();
             batch.dedup();
             // Traces that live for minutes have postings in every block, so fewer of them fit a batch.
-            let bytes_max = if batch.len() > 1 { self.assembler.limits.set_bytes } else { usize::MAX };
+            let bytes_max =
+                if batch.len() > 1 { self.assembler.limits.set_bytes } else { usize::MAX };
             let Some(mut found) = self.postings(plan, &batch, bytes_max).await? else {
                 length = length.min(ids.len()).div_ceil(2);
                 continue;
@@ -60,14 +68,23 @@ impl Table<'_> {
     }
 
     /// The postings of `traces`, which are sorted, unless they take more than `bytes_max`.
-    async fn postings(&mut self, plan: &Plan, traces: &[(TraceKey, TraceId)], bytes_max: usize) -> Result<Option<Additions>, CallError> {
+    async fn postings(
+        &mut self,
+        plan: &Plan,
+        traces: &[(TraceKey, TraceId)],
+        bytes_max: usize,
+    ) -> Result<Option<Additions>, CallError> {
         let mut keys = Vec::from_iter(traces.iter().map(|it| it.0));
         keys.dedup();
         let mut found = Additions::default();
         let take = |key, value: &[u8], windows: &Range<WindowId>| {
             let postings = Posting::decode(value).filter(|it| windows.contains(&it.block.window()));
             found.push(key, |kept| postings.for_each(|it| it.encode(kept)));
-            if found.bytes() > bytes_max { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            if found.bytes() > bytes_max {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
         };
         let index = (IndexKind::Postings, plan.first_plan_needed..plan.window.next());
         let is_whole = self.indexes.find(self.assembler, index, &keys, take).await?.is_continue();
@@ -75,10 +92,19 @@ impl Table<'_> {
     }
 
     /// Whether the trace with this key has had so many spans `since` its first error that its ID must have leaked.
-    pub(super) async fn has_leaked(&mut self, plan: &Plan, trace: (TraceKey, TraceId), since: WindowId) -> Result<bool, CallError> {
+    pub(super) async fn has_leaked(
+        &mut self,
+        plan: &Plan,
+        trace: (TraceKey, TraceId),
+        since: WindowId,
+    ) -> Result<bool, CallError> {
         let mut found = self.postings(plan, &[trace], usize::MAX).await?.unwrap_or_default();
         let postings = found.sorted().flat_map(|(_, value)| Posting::decode(value));
-        Ok(postings.filter(|it| it.block.window() >= since).map(|it| u64::from(it.entries)).sum::<u64>() >= LEAKED_SPANS_MIN)
+        Ok(postings
+            .filter(|it| it.block.window() >= since)
+            .map(|it| u64::from(it.entries))
+            .sum::<u64>()
+            >= LEAKED_SPANS_MIN)
     }
 
     /// Adds what the rows of `traces` lack to `wanted`, and counts them as complete.
@@ -91,32 +117,55 @@ impl Table<'_> {
     ) -> Result<(), CallError> {
         let found = Vec::from_iter(found.sorted());
         let postings_of = |key: TraceKey| {
-            let values = found[found.partition_point(|it| it.0 < key)..].iter().take_while(move |it| it.0 == key);
+            let values = found[found.partition_point(|it| it.0 < key)..]
+                .iter()
+                .take_while(move |it| it.0 == key);
             values.flat_map(|(_, value)| Posting::decode(value))
         };
         let (unowned, mut lacking) = (self.unowned.clone(), BTreeSet::new());
-        let is_lacking = |row: &Row, block| !unowned.contains_key(&block) && !row.pulled.blocks.contains(&block) && row.wants(block);
+        let is_lacking = |row: &Row, block| {
+            !unowned.contains_key(&block) && !row.pulled.blocks.contains(&block) && row.wants(block)
+        };
         for &(key, id) in traces {
-            let note = |it: &mut Kept| lacking.extend(postings_of(key).map(|it| it.block).filter(|&block| is_lacking(&it.row, block)));
+            let note = |it: &mut Kept| {
+                lacking.extend(
+                    postings_of(key).map(|it| it.block).filter(|&block| is_lacking(&it.row, block)),
+                )
+            };
             self.rows.with(key, id, note).map_err(SpillError::from)?;
         }
         let blocks = self.describe(plan, &lacking).await?;
-        let (can_hold, unknown_before) = (window_of(plan, &unowned).can_hold(), self.indexes.state.lock().unwrap().unknown_before);
+        let (can_hold, unknown_before) = (
+            window_of(plan, &unowned).can_hold(),
+            self.indexes.state.lock().unwrap().unknown_before,
+        );
         for &(key, id) in traces {
             let complete = |Kept { row, .. }: &mut Kept| {
                 let (mut from, since) = match &row.state {
-                    State::Pending(it) => (self.origins[&it.since].0.needs.looks_back_from, it.since),
+                    State::Pending(it) => {
+                        (self.origins[&it.since].0.needs.looks_back_from, it.since)
+                    }
                     State::Released(_) => (table_of(plan).looks_back_from, WindowId(0)),
                 };
-                let is_in_lookback = |block: BlockId, from| blocks.get(&block).is_none_or(|it| it.entered.end >= from);
+                let is_in_lookback = |block: BlockId, from| {
+                    blocks.get(&block).is_none_or(|it| it.entered.end >= from)
+                };
                 let earlier = || postings_of(key).filter(|it| it.block.window() < since);
-                let earlier_spans: u64 = earlier().filter(|it| is_in_lookback(it.block, from)).map(|it| u64::from(it.entries)).sum();
-                let has_leaked = can_hold && earlier_spans >= LEAKED_SPANS_MIN && self.origins[&since].0.needs.owed_from > from;
+                let earlier_spans: u64 = earlier()
+                    .filter(|it| is_in_lookback(it.block, from))
+                    .map(|it| u64::from(it.entries))
+                    .sum();
+                let has_leaked = can_hold
+                    && earlier_spans >= LEAKED_SPANS_MIN
+                    && self.origins[&since].0.needs.owed_from > from;
                 if has_leaked {
                     from = self.origins[&since].0.needs.owed_from;
                 }
                 let mut has_dropped = from < unknown_before;
-                for block in postings_of(key).map(|it| it.block).filter(|&it| is_lacking(row, it) && is_in_lookback(it, from)) {
+                for block in postings_of(key)
+                    .map(|it| it.block)
+                    .filter(|&it| is_lacking(row, it) && is_in_lookback(it, from))
+                {
                     match &blocks[&block] {
                         entry if self.gaps.has_lost(&entry.indexed.block) => {}
                         entry if entry.entered.end < plan.reads_from => has_dropped = true,
@@ -124,7 +173,11 @@ impl Table<'_> {
                     }
                 }
                 row.set_earlier_ahead(earlier().filter(|it| unowned.contains_key(&it.block)));
-                row.pulled.doubts = row.pulled.doubts.with(Doubt::TooLargeToHold, has_leaked).with(Doubt::LookbackShortened, has_dropped);
+                row.pulled.doubts = row
+                    .pulled
+                    .doubts
+                    .with(Doubt::TooLargeToHold, has_leaked)
+                    .with(Doubt::LookbackShortened, has_dropped);
                 (row.pulled.is_complete, row.pulled.blocks) = (true, Vec::new());
             };
             self.rows.with(key, id, complete).map_err(SpillError::from)?;
@@ -133,13 +186,21 @@ impl Table<'_> {
     }
 
     /// The entries of `blocks` in their plans, without their errors.
-    async fn describe(&mut self, plan: &Plan, blocks: &BTreeSet<BlockId>) -> Result<BTreeMap<BlockId, BlockEntry>, CallError> {
+    async fn describe(
+        &mut self,
+        plan: &Plan,
+        blocks: &BTreeSet<BlockId>,
+    ) -> Result<BTreeMap<BlockId, BlockEntry>, CallError> {
         let windows = BTreeSet::from_iter(blocks.iter().map(|block| block.window()));
-        let (mut listings, mut entries) = (self.assembler.plans.read_all(windows.into_iter()), BTreeMap::new());
+        let (mut listings, mut entries) =
+            (self.assembler.plans.read_all(windows.into_iter()), BTreeMap::new());
         while let Some(listing) = listings.try_next().await? {
             let window = listing.plan.window;
             for &block in blocks.range(BlockId::new(window, 0)..BlockId::new(window.next(), 0)) {
-                entries.insert(block, without_errors(listing.blocks.get(block.place()).ok_or_else(|| at_odds(plan))?));
+                entries.insert(
+                    block,
+                    without_errors(listing.blocks.get(block.place()).ok_or_else(|| at_odds(plan))?),
+                );
             }
         }
         Ok(entries)
@@ -152,6 +213,7 @@ pub fn is_stale(row: &Row, reads_from: LogicalTime) -> bool {
 }
 
 pub fn without_errors(entry: &BlockEntry) -> BlockEntry {
-    let indexed = IndexedBlock { errors: Default::default(), malformed: Vec::new(), ..entry.indexed };
+    let indexed =
+        IndexedBlock { errors: Default::default(), malformed: Vec::new(), ..entry.indexed };
     BlockEntry { indexed, first: entry.first, entered: entry.entered.clone() }
 }

@@ -67,9 +67,20 @@ pub struct Spans {
 
 impl Spans {
     pub fn new(memory_bytes: usize) -> Self {
-        let (window_starts, pool, places, free_places, pool_bytes, window, swept_in) = Default::default();
+        let (window_starts, pool, places, free_places, pool_bytes, window, swept_in) =
+            Default::default();
         let (arena, pool_bytes_max) = (Arena::new(memory_bytes), memory_bytes / POOL_DIVISOR);
-        Self { arena, window_starts, pool, places, free_places, pool_bytes, pool_bytes_max, window, swept_in }
+        Self {
+            arena,
+            window_starts,
+            pool,
+            places,
+            free_places,
+            pool_bytes,
+            pool_bytes_max,
+            window,
+            swept_in,
+        }
     }
 
     pub fn set_memory(&mut self, bytes: usize) {
@@ -105,7 +116,9 @@ impl Spans {
 
     /// Puts `context` into the pool, as far as there is room. The result serves for the current window.
     pub fn intern(&mut self, context: [&[u8]; 3]) -> ContextIds {
-        ContextIds(context.map(|fields| self.place_of(fields).unwrap_or(INLINE | fields.len() as u32)))
+        ContextIds(
+            context.map(|fields| self.place_of(fields).unwrap_or(INLINE | fields.len() as u32)),
+        )
     }
 
     fn place_of(&mut self, fields: &[u8]) -> Option<u32> {
@@ -126,7 +139,12 @@ impl Spans {
 
     /// Adds `span` to the chain whose newest chunk is `chain`.
     #[inline]
-    pub fn push(&mut self, chain: &mut Extent, span: Span, ContextIds(ids): ContextIds) -> io::Result<()> {
+    pub fn push(
+        &mut self,
+        chain: &mut Extent,
+        span: Span,
+        ContextIds(ids): ContextIds,
+    ) -> io::Result<()> {
         let mut header = [0; CHUNK_HEADER_BYTES + SPAN_HEADER_BYTES];
         let (longs, shorts) = header[CHUNK_HEADER_BYTES..].split_at_mut(16);
         longs.copy_from_slice([span.hash.0, span.place.1.0].map(u64::to_le_bytes).as_flattened());
@@ -148,13 +166,20 @@ impl Spans {
 
     /// Appends the newest chunk of `chain` to `out`, and takes it off the chain. Returns where in `out` its spans
     /// start, and where the first of them lies in the arena. That gives the order in which spans were pushed.
-    pub fn pop_chunk(&self, chain: &mut Extent, out: &mut Vec<u8>) -> io::Result<Option<(usize, u64)>> {
+    pub fn pop_chunk(
+        &self,
+        chain: &mut Extent,
+        out: &mut Vec<u8>,
+    ) -> io::Result<Option<(usize, u64)>> {
         if chain.bytes == 0 {
             return Ok(None);
         }
         let (at, start) = (out.len(), chain.start);
         self.arena.read(*chain, out)?;
-        *chain = Extent { start: u64::from_le_bytes(word(&out[at..])), bytes: u32::from_le_bytes(word(&out[at + 8..])) };
+        *chain = Extent {
+            start: u64::from_le_bytes(word(&out[at..])),
+            bytes: u32::from_le_bytes(word(&out[at + 8..])),
+        };
         Ok(Some((at + CHUNK_HEADER_BYTES, start + CHUNK_HEADER_BYTES as u64)))
     }
 
@@ -162,14 +187,18 @@ impl Spans {
     #[inline]
     pub fn parse<'a>(&'a self, bytes: &'a [u8]) -> (Span<'a>, usize) {
         let [hash, position] = [0, 8].map(|at| u64::from_le_bytes(word(&bytes[at..])));
-        let [stream, length, ids @ ..] = [16, 20, 24, 28, 32].map(|at| u32::from_le_bytes(word(&bytes[at..])));
+        let [stream, length, ids @ ..] =
+            [16, 20, 24, 28, 32].map(|at| u32::from_le_bytes(word(&bytes[at..])));
         let mut rest = &bytes[SPAN_HEADER_BYTES..];
         let context = ids.map(|id| match id & INLINE {
             0 => &self.pool[id as usize].as_ref().expect("it is kept while any row has it").0[..],
             _ => rest.split_off(..(id & !INLINE) as usize).expect("it was pushed"),
         });
         let (place, span) = ((StreamId(stream), Position(position)), &rest[..length as usize]);
-        (Span { hash: EntryHash(hash), place, context, bytes: span }, bytes.len() - rest.len() + span.len())
+        (
+            Span { hash: EntryHash(hash), place, context, bytes: span },
+            bytes.len() - rest.len() + span.len(),
+        )
     }
 }
 

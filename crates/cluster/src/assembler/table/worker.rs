@@ -66,7 +66,11 @@ struct Worker {
 
 /// What the publisher is to do next, and who waits for it.
 enum Publish<'a> {
-    Part { part: Box<PartWriter<'a>>, published: Published, reply: Option<Reply> },
+    Part {
+        part: Box<PartWriter<'a>>,
+        published: Published,
+        reply: Option<Reply>,
+    },
     /// Answer from the store, as the table has passed this window.
     Existing(WindowId, Reply),
 }
@@ -81,14 +85,23 @@ impl Tables {
     }
 
     /// Has the part of `shard` written, and all before it.
-    pub async fn request(&self, plan: StoredPlan, shard: Shard, gaps: Gaps) -> Result<PartSummary, CallError> {
+    pub async fn request(
+        &self,
+        plan: StoredPlan,
+        shard: Shard,
+        gaps: Gaps,
+    ) -> Result<PartSummary, CallError> {
         let (reply, answer) = oneshot::channel();
         let failure = {
             let mut queues = self.queues.lock().unwrap();
             let (table, window) = (table_of(&plan), plan.window);
             let queue = queues.entry((table.sharding, shard.index())).or_insert_with(|| {
-                let ((requests, queued), failure) = (mpsc::unbounded_channel(), Arc::<Mutex<_>>::default());
-                self.unstarted.lock().unwrap().push((Worker { shard, failure: failure.clone() }, queued));
+                let ((requests, queued), failure) =
+                    (mpsc::unbounded_channel(), Arc::<Mutex<_>>::default());
+                self.unstarted
+                    .lock()
+                    .unwrap()
+                    .push((Worker { shard, failure: failure.clone() }, queued));
                 self.has_unstarted.notify_one();
                 Queue { requests, window, failure }
             });
@@ -109,7 +122,8 @@ impl Assembler {
         let mut workers = FuturesUnordered::new();
         loop {
             let unstarted = std::mem::take(&mut *self.tables.unstarted.lock().unwrap());
-            workers.extend(unstarted.into_iter().map(|(worker, requests)| worker.run(self, requests)));
+            workers
+                .extend(unstarted.into_iter().map(|(worker, requests)| worker.run(self, requests)));
             tokio::select! {
                 biased;
                 () = self.tables.has_unstarted.notified() => {}
@@ -123,7 +137,8 @@ impl Worker {
     async fn run(self, assembler: &Assembler, mut requests: mpsc::UnboundedReceiver<Request>) {
         let damaged_in = Mutex::default();
         loop {
-            let ((to_publish, queued), published) = (mpsc::channel(1), (Mutex::default(), Notify::new()));
+            let ((to_publish, queued), published) =
+                (mpsc::channel(1), (Mutex::default(), Notify::new()));
             let work = async {
                 let steps = self.step_all(assembler, &mut requests, to_publish, &damaged_in);
                 futures::try_join!(steps, self.publish_all(assembler, queued, &published)).map(drop)
@@ -161,7 +176,10 @@ impl Worker {
                     Some(table) => table,
                     None => {
                         let damaged_in = *damaged_in.lock().unwrap();
-                        table.insert(Table::open(assembler, &plan, self.shard, gaps.clone(), damaged_in).await?)
+                        table.insert(
+                            Table::open(assembler, &plan, self.shard, gaps.clone(), damaged_in)
+                                .await?,
+                        )
                     }
                 };
                 let step = async {
@@ -173,7 +191,13 @@ impl Worker {
                 let part = step.await.inspect_err(|_| note_damage(&table.indexes, damaged_in))?;
                 drop(_permit);
                 let reply = reply.take_if(|_| newest.window == window);
-                _ = to_publish.send(Publish::Part { part: Box::new(part), published: Published(table.indexes.clone(), newest), reply }).await;
+                _ = to_publish
+                    .send(Publish::Part {
+                        part: Box::new(part),
+                        published: Published(table.indexes.clone(), newest),
+                        reply,
+                    })
+                    .await;
             }
             if let Some(reply) = reply {
                 _ = to_publish.send(Publish::Existing(window, reply)).await;
@@ -184,12 +208,19 @@ impl Worker {
 
     /// The plans, up to `plan`, whose parts of the shard are yet to be made. `table` is dropped unless the first of
     /// them is the next that it needs.
-    async fn unwritten(&self, assembler: &Assembler, plan: StoredPlan, table: &mut Option<Table<'_>>) -> Result<Vec<StoredPlan>, CallError> {
-        let (Assembler { store, watchdog, .. }, next) = (assembler, table.as_ref().map(|it| it.next));
+    async fn unwritten(
+        &self,
+        assembler: &Assembler,
+        plan: StoredPlan,
+        table: &mut Option<Table<'_>>,
+    ) -> Result<Vec<StoredPlan>, CallError> {
+        let (Assembler { store, watchdog, .. }, next) =
+            (assembler, table.as_ref().map(|it| it.next));
         if next > Some(plan.window) {
             return Ok(Vec::new());
         }
-        let oldest = plan.finished_below.max(table_of(&plan).sharding.since).max(next.unwrap_or_default());
+        let oldest =
+            plan.finished_below.max(table_of(&plan).sharding.since).max(next.unwrap_or_default());
         let mut plans = vec![plan];
         while table_of(&plans[0]).follows > oldest {
             let before = WindowId(table_of(&plans[0]).follows.0 - 1);
@@ -197,7 +228,8 @@ impl Worker {
         }
         table.take_if(|table| table.next < table_of(&plans[0]).follows);
         if table.is_none() {
-            let exist = try_join_all(plans.iter().map(|plan| store.has_part(plan.window, self.shard)));
+            let exist =
+                try_join_all(plans.iter().map(|plan| store.has_part(plan.window, self.shard)));
             plans.drain(..watchdog.during(exist).await?.into_iter().take_while(|&it| it).count());
         }
         Ok(plans)
@@ -217,15 +249,23 @@ impl Worker {
                     let summary = watchdog.during(part.finish()).await?;
                     reply.map(|reply| reply.send(summary));
                     if summary.digest != digest {
-                        return Err(CallError::Declined("its part differs from the one that was published".into()));
+                        return Err(CallError::Declined(
+                            "its part differs from the one that was published".into(),
+                        ));
                     }
                     *newest.lock().unwrap() = Some(published);
                     has_changed.notify_one();
                 }
-                Publish::Existing(window, reply) => match watchdog.during(store.part_status(window, self.shard)).await? {
-                    PartStatus::Written(summary) => _ = reply.send(summary),
-                    _ => return Err(CallError::Declined(format!("the part of window {window} is gone, or is damaged"))),
-                },
+                Publish::Existing(window, reply) => {
+                    match watchdog.during(store.part_status(window, self.shard)).await? {
+                        PartStatus::Written(summary) => _ = reply.send(summary),
+                        _ => {
+                            return Err(CallError::Declined(format!(
+                                "the part of window {window} is gone, or is damaged"
+                            )));
+                        }
+                    }
+                }
             }
         }
         Ok(())
@@ -238,11 +278,18 @@ impl Worker {
         (newest, has_changed): &(Mutex<Option<Published>>, Notify),
         damaged_in: &Mutex<Option<u64>>,
     ) -> CallError {
-        let (mut earlier, mut has_swept, warnings) = (None::<Arc<Plan>>, false, Throttle::new(1, Duration::from_secs(60)));
+        let (mut earlier, mut has_swept, warnings) =
+            (None::<Arc<Plan>>, false, Throttle::new(1, Duration::from_secs(60)));
         loop {
             has_changed.notified().await;
             let Some(Published(indexes, plan)) = newest.lock().unwrap().take() else { continue };
-            let saver = Saver { assembler, indexes: &indexes, shard: self.shard, plan: &plan, earlier: earlier.get_or_insert(plan.clone()) };
+            let saver = Saver {
+                assembler,
+                indexes: &indexes,
+                shard: self.shard,
+                plan: &plan,
+                earlier: earlier.get_or_insert(plan.clone()),
+            };
             if !saver.is_due() {
                 continue;
             }
@@ -252,12 +299,16 @@ impl Worker {
                     note_damage(&indexes, damaged_in);
                     return error;
                 }
-                Err(error) if warnings.allows() => warn!("cannot save the table of shard {}, so a takeover would take longer: {error}", self.shard.index()),
+                Err(error) if warnings.allows() => warn!(
+                    "cannot save the table of shard {}, so a takeover would take longer: {error}",
+                    self.shard.index()
+                ),
                 Err(_) => {}
             }
             let table = table_of(&plan);
             if !has_swept && self.shard.index() == 0 && table.earlier_sharding.is_none() {
-                has_swept = assembler.store.delete_tables_before(table.sharding.since).await.is_ok();
+                has_swept =
+                    assembler.store.delete_tables_before(table.sharding.since).await.is_ok();
             }
         }
     }

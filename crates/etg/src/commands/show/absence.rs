@@ -102,7 +102,9 @@ pub async fn explain(
     };
     let (state, sentence) = match (pending, found) {
         (Some(PendingError::Held), _) => held(&status),
-        (Some(PendingError::Waiting(stream, position)), _) => waiting(&place(&name(stream), position.0), &status),
+        (Some(PendingError::Waiting(stream, position)), _) => {
+            waiting(&place(&name(stream), position.0), &status)
+        }
         (None, Some(found)) if found.errors.is_empty() => without_error(&found, progress),
         (None, Some(found)) => with_error(&found, &kept_from, progress, &status, name),
         (None, None) => unsearched(low_watermark.0, progress),

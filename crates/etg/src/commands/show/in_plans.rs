@@ -26,18 +26,25 @@ pub async fn find_pending_error(
 ) -> Result<Option<PendingError>, StoreError> {
     let Some(newest) = progress.windows.checked_sub(1) else { return Ok(None) };
     // The oldest unfinished window reaches furthest back.
-    let oldest = store.existing_plan(WindowId(newest.min(progress.windows - progress.windows_open))).await?;
-    let first = oldest.table.as_ref().map_or(oldest.first_plan_needed, |it| it.pending_from.min(it.unowned_from));
+    let oldest =
+        store.existing_plan(WindowId(newest.min(progress.windows - progress.windows_open))).await?;
+    let first = oldest
+        .table
+        .as_ref()
+        .map_or(oldest.first_plan_needed, |it| it.pending_from.min(it.unowned_from));
     let find = |entry: &BlockEntry| {
         let stream = entry.indexed.block.stream;
         let output_until = progress.output_until.get(stream.index()).copied().unwrap_or_default();
-        let mut errors = entry.indexed.errors.iter().filter(|error| ids.contains(&error.trace_id()));
+        let mut errors =
+            entry.indexed.errors.iter().filter(|error| ids.contains(&error.trace_id()));
         errors.find_map(|error| match entry.first + u64::from(error.line) {
             position if position >= output_until => Some(PendingError::Waiting(stream, position)),
             _ => (progress.held > 0).then_some(PendingError::Held),
         })
     };
-    let mut plans = stream::iter(first.0..=newest).map(|window| store.plan(WindowId(window))).buffered(PLANS_AT_ONCE);
+    let mut plans = stream::iter(first.0..=newest)
+        .map(|window| store.plan(WindowId(window)))
+        .buffered(PLANS_AT_ONCE);
     // Retention may delete a plan while we search, but only once its errors are output.
     while let Some(plan) = plans.try_next().await? {
         let blocks = plan.map(|plan| plan.blocks()).transpose()?;

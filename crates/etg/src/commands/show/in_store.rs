@@ -92,8 +92,9 @@ impl Search {
         window: WindowId,
     ) -> Result<(), StoreError> {
         let plan = store.existing_plan(window).await?;
-        let holds_trace =
-            |&shard: &_| ids.iter().any(|id| plan.shard_of_trace(*id, manifest.secret()) == Some(shard));
+        let holds_trace = |&shard: &_| {
+            ids.iter().any(|id| plan.shard_of_trace(*id, manifest.secret()) == Some(shard))
+        };
         for shard in plan.shards().filter(holds_trace) {
             let from = Checkpoint { window, shard: shard.index(), spans: 0 };
             let traces = Traces::of_part(store.clone(), manifest.input, from);

@@ -5,9 +5,11 @@ use std::ops::ControlFlow;
 
 use anyhow::{Context, Result};
 use etg_cluster::CollectorLimits;
-use etg_core::planner::IndexRequest;
 use etg_core::otlp::Facts;
-use etg_core::{Frame, PendingFrame, Block, Cursor, Filter, Format, Interval, Offset, Rules, StreamId, TraceId};
+use etg_core::planner::IndexRequest;
+use etg_core::{
+    Block, Cursor, Filter, Format, Frame, Interval, Offset, PendingFrame, Rules, StreamId, TraceId,
+};
 use etg_source::{BlockReader, CachedBlock, NewBlock, Stop, check_cursor};
 use etg_status::StoredProgress;
 use etg_store::{Location, Manifest, Store};
@@ -177,9 +179,13 @@ impl Search<'_> {
         }
         let (records, _) = self.reader.open_records(block, &[line]).await?;
         let first = block.index.entries_in(&(line..line + 1)).start;
-        let wanted = candidates.iter().map(|&(_, number)| (number - first, block.index.entry(&block.block, number)));
+        let wanted = candidates
+            .iter()
+            .map(|&(_, number)| (number - first, block.index.entry(&block.block, number)));
         let is_match = |frame: &PendingFrame| match frame.frame() {
-            Frame::Entry(_, span) => Facts::of(self.format, span, None).is_some_and(|it| self.ids.contains(&it.trace_id)),
+            Frame::Entry(_, span) => {
+                Facts::of(self.format, span, None).is_some_and(|it| self.ids.contains(&it.trace_id))
+            }
             Frame::Context(..) => false,
         };
         Ok(records[0].frames(wanted).flatten().filter(is_match).count() as u64)
