@@ -10,7 +10,6 @@
 //!   and measures latency, CPU time, memory and network traffic.
 //! - `promises` is a second checker, written from the documents alone. It has its own traffic and
 //!   its own idea of the right answer, and injects faults at random.
-//! - `receive` measures the CPU time of a span that is sent straight to the receivers.
 //! - `versus` measures `etg` beside the OpenTelemetry Collector's tail sampler.
 //! - `fleet` checks and measures a run that is spread over many machines.
 //! - `shop`, `replay` and `hold-model` measure how whole the traces of real OpenTelemetry SDKs come
@@ -22,7 +21,6 @@
 mod bench;
 mod fleet;
 mod promises;
-mod receive;
 mod versus;
 
 use std::io::Write;
@@ -44,9 +42,8 @@ pub struct Cli {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    Bench(bench::Args),
+    Bench(Box<bench::Args>),
     Promises(promises::Args),
-    Receive(receive::Args),
     Versus(versus::Args),
     #[command(subcommand)]
     Fleet(fleet::Command),
@@ -56,15 +53,12 @@ enum Command {
 }
 
 impl Cli {
-    /// Runs the subcommand. `bench`, `receive` and the shop's commands write their figures to `figures`, so that
+    /// Runs the subcommand. `bench` and the shop's commands write their figures to `figures`, so that
     /// a test can read them; the other subcommands print to the standard output.
     pub fn run(self, figures: &mut dyn Write) -> Result<()> {
         match self.command {
             Command::Bench(args) => bench::run(&args, &find_etg(self.etg)?, figures),
             Command::Promises(args) => promises::run(&args, &find_etg(self.etg)?),
-            Command::Receive(args) => {
-                interrupt::guard(|| receive::run(&args, &find_etg(self.etg)?, figures))
-            }
             Command::Versus(args) => versus::run(&args, &find_etg(self.etg)?),
             Command::Fleet(command) => fleet::run(command),
             Command::Shop(args) => {

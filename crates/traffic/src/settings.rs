@@ -7,10 +7,11 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Command, FromArgMatches, ValueEnum};
 
 use crate::encoding::Encoding;
+use crate::traces::{LEAKED_TRACE_NUMBER, long_lived_trace_number, otlp_trace_id};
 
 /// A tile of text lines is laid out in memory, and can have a quarter of this many spans.
 const REACH_TIMES_STREAMS_MAX: u64 = 200_000_000;
-/// The limit of `--reach-time` and `--resent-after`. Spans wait in memory for that long.
+/// The limit of `--reach-time` and of the delays. Spans wait in memory for that long.
 const DELAY_MAX: Duration = Duration::from_secs(3600);
 /// The size of a span that `--fat-spans` chooses.
 pub const FAT_SPAN_BYTES: usize = 8_000;
@@ -98,6 +99,14 @@ pub struct Settings {
     /// thread pool, from 0 to 1. That trace never ends, so it breaks any reach
     #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
     pub leaked: f64,
+    /// OTLP: number of failing traces that last as long as the traffic, as those of long jobs do.
+    /// Each gains a span every second and an error every minute, so they break any reach
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub long_lived: u32,
+    /// OTLP: error spans end this much later than they otherwise would, as when a gateway gives up
+    /// long after the services behind it have finished. This breaks a shorter reach
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
+    pub errors_after: Option<Duration>,
 }
 
 /// How trace IDs are chosen. No two traces share one.
@@ -165,6 +174,14 @@ impl Settings {
         (elapsed.as_secs_f64() * self.rate as f64 / self.streams as f64) as u64
     }
 
+    /// The IDs of the traces that go on for as long as the traffic: those of `--long-lived` and
+    /// `--leaked`.
+    pub fn endless_trace_ids(&self) -> impl Iterator<Item = u128> {
+        let leaked = (self.leaked > 0.0).then_some(LEAKED_TRACE_NUMBER);
+        let numbers = (0..self.long_lived).map(long_lived_trace_number).chain(leaked);
+        numbers.map(|number| otlp_trace_id(self, number))
+    }
+
     /// Says what is wrong with these settings, if anything.
     pub fn validate(&self) -> Result<()> {
         ensure!((1..=1000).contains(&self.streams), "there must be 1 to 1000 streams");
@@ -180,14 +197,22 @@ impl Settings {
         );
         ensure!((1.0..=1000.0).contains(&self.stream_skew), "--stream-skew must be 1 to 1000");
         ensure!(
-            self.reach_time.max(self.resent_after) <= Some(DELAY_MAX),
-            "--reach-time and --resent-after may be an hour at most"
+            self.reach_time.max(self.resent_after).max(self.errors_after) <= Some(DELAY_MAX),
+            "--reach-time, --resent-after and --errors-after may be an hour at most"
         );
         let otlp_shares = [self.overrunning, self.resent, self.leaked];
         let needs_otlp = self.reach_time.is_some() || otlp_shares.iter().any(|&share| share > 0.0);
         ensure!(
             !needs_otlp || self.format != Encoding::Lines,
             "--reach-time, --overrunning, --resent and --leaked need --format otlp-proto or otlp-json"
+        );
+        ensure!(
+            self.long_lived == 0 && self.errors_after.is_none() || self.format != Encoding::Lines,
+            "--long-lived and --errors-after need --format otlp-proto or otlp-json"
+        );
+        ensure!(
+            u64::from(self.long_lived) <= self.rate,
+            "--long-lived may be at most the rate, as each such trace gains a span a second"
         );
         let in_burst = self.burst.map_or(0.0, |burst| burst.share);
         for share in [self.failing, self.fat_spans, in_burst].into_iter().chain(otlp_shares) {

@@ -7,6 +7,8 @@ use crate::settings::{Ids, Settings};
 pub const TREE_COUNT: u32 = 4096;
 /// The spans in a trace that `--giant-traces` asks for, if there is room for them.
 pub const GIANT_SPANS: u16 = 50_000;
+/// The number of the trace that `--leaked` puts requests into. No run has that many spans.
+pub const LEAKED_TRACE_NUMBER: u64 = 1 << 60;
 
 /// The number of spans in each call tree, largest first. Unless the settings fix it, these are the
 /// quantiles of a Pareto distribution with a median of 9, a mean of 20 and a maximum of about
@@ -28,4 +30,15 @@ pub fn trace_id(settings: &Settings, number: u64) -> (u64, u64) {
         Ids::Sequential => (0, number + 1),
         Ids::Similar => (scatter(common), common ^ number.rotate_left(20)),
     }
+}
+
+/// The whole ID of a trace.
+pub fn otlp_trace_id(settings: &Settings, number: u64) -> u128 {
+    let (high, low) = trace_id(settings, number);
+    u128::from(high) << 64 | u128::from(low)
+}
+
+/// The number of one of the traces of `--long-lived`, which are counted from 0.
+pub fn long_lived_trace_number(index: u32) -> u64 {
+    LEAKED_TRACE_NUMBER + 1 + u64::from(index)
 }

@@ -10,7 +10,7 @@ use rdkafka::ClientConfig;
 
 use crate::bench::figures::Figures;
 
-const TOPIC: &str = "spans";
+pub const TOPIC: &str = "spans";
 
 pub struct Broker {
     kafka: Kafka,
@@ -41,9 +41,20 @@ impl Broker {
     /// Notes the topic's size, and how much was fetched. Nothing but the cluster may have read it.
     pub fn measure(&self, figures: &mut Figures) -> Result<()> {
         figures.stream_bytes = self.kafka.topic_bytes(TOPIC)?;
-        let fetched_bytes = self.kafka.written_bytes()?.saturating_sub(figures.stream_bytes);
-        figures.fetched_times = Some(fetched_bytes as f64 / figures.stream_bytes.max(1) as f64);
+        figures.fetched_times = Some(self.fetched_times()?);
         Ok(())
+    }
+
+    /// What has been fetched, as a multiple of the topic.
+    pub fn fetched_times(&self) -> Result<f64> {
+        let topic_bytes = self.kafka.topic_bytes(TOPIC)?;
+        let fetched_bytes = self.kafka.written_bytes()?.saturating_sub(topic_bytes);
+        Ok(fetched_bytes as f64 / topic_bytes.max(1) as f64)
+    }
+
+    /// The broker's `HOST:PORT`.
+    pub fn socket(&self) -> String {
+        self.kafka.bootstrap()
     }
 
     pub fn expected(&self, input: Input, rules: &Rules) -> Result<Expected> {

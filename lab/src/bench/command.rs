@@ -15,7 +15,7 @@ use crate::bench::bucket::Choice;
 use crate::bench::faults::{FAULTS, SOAK};
 use crate::bench::scenario::{SCENARIOS, Scenario};
 use crate::bench::setup::{Load, Setup};
-use crate::bench::{report, trial};
+use crate::bench::{real, report, trial};
 
 /// Stands for all of [`FAULTS`].
 const ALL_FAULTS: Scenario =
@@ -75,6 +75,8 @@ pub struct Args {
     /// Let the cluster log to the terminal
     #[arg(long)]
     show_log: bool,
+    #[command(flatten)]
+    real: real::Flags,
     /// Further arguments for `etg up`
     #[arg(last = true, value_name = "UP_ARGS")]
     up_args: Vec<String>,
@@ -84,12 +86,24 @@ pub struct Args {
 pub fn run(args: &Args, program: &Path, out: &mut dyn Write) -> Result<()> {
     let seed = args.seed.unwrap_or_else(|| fastrand::u64(..1_000_000_000));
 
-    let mut results = Vec::new();
+    let (mut results, mut verdicts) = (Vec::new(), Vec::new());
     let scenarios = args.scenarios.iter().flat_map(|scenario| {
         if scenario.name == ALL_FAULTS.name { FAULTS } else { std::slice::from_ref(scenario) }
     });
     for scenario in scenarios {
         let setup = args.set_up(scenario, program.into(), seed);
+        if let Some(demands) = setup.real {
+            let flags = real::Flags { collectors: args.collectors, ..args.real.clone() };
+            let summary = interrupt::guard(|| real::run(&setup, demands, &flags))
+                .with_context(|| format!("{} with seed {seed}", scenario.name))?;
+            match args.json {
+                true => writeln!(out, "{}", serde_json::to_string(&summary)?)?,
+                false => writeln!(out, "{summary}")?,
+            }
+            verdicts.push(summary.failures.is_empty());
+            continue;
+        }
+        ensure!(args.real == real::Flags::default(), "{} takes no flags of real-*", scenario.name);
         let figures = match interrupt::guard(|| trial::run(&setup, scenario.script)) {
             Err(error) if error.is::<NotPermitted>() => {
                 writeln!(out, "{}", report::skipped(scenario.name, &error, args.json))?;
@@ -102,13 +116,14 @@ pub fn run(args: &Args, program: &Path, out: &mut dyn Write) -> Result<()> {
         } else {
             writeln!(out, "{}", report::in_full(&figures))?;
         }
+        verdicts.push(figures.failures().is_empty());
         results.push(figures);
     }
     if !args.json {
         results.iter().try_for_each(|figures| writeln!(out, "{}", report::in_one_line(figures)))?;
     }
-    let failed = results.iter().filter(|figures| !figures.failures().is_empty()).count();
-    ensure!(failed == 0, "{failed} of {} scenarios failed, with seed {seed}", results.len());
+    let failed = verdicts.iter().filter(|&&has_passed| !has_passed).count();
+    ensure!(failed == 0, "{failed} of {} scenarios failed, with seed {seed}", verdicts.len());
     Ok(())
 }
 
@@ -151,7 +166,7 @@ impl Args {
 impl ValueEnum for Scenario {
     fn value_variants<'a>() -> &'a [Self] {
         static ALL: LazyLock<Vec<Scenario>> =
-            LazyLock::new(|| [SCENARIOS, &[SOAK, ALL_FAULTS], FAULTS].concat());
+            LazyLock::new(|| [SCENARIOS, real::SCENARIOS, &[SOAK, ALL_FAULTS], FAULTS].concat());
         &ALL
     }
 

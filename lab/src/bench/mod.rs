@@ -6,6 +6,8 @@
 //!   scenario needs one. `running` has `launch` start the cluster, feeds the streams and lets the
 //!   script act. At the end, `output` compares the store with the naive reference.
 //! - `figures` holds the measurements and judges them against the limits, and `report` prints them.
+//! - `real` runs the scenarios that send OTLP over the network, as SDKs do. They have too many spans
+//!   for the naive reference, so it keeps a digest of each trace.
 //!
 //! To add a scenario, add a row to a table. To add a fault, give the row a script: it gets a
 //! `Running`, through which it can let time pass, find nodes to signal, and stall streams.
@@ -20,6 +22,7 @@ mod figures;
 mod launch;
 mod output;
 mod progress;
+mod real;
 mod report;
 mod running;
 mod scenario;

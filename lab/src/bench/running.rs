@@ -165,23 +165,11 @@ impl<'a> Running<'a> {
         let id = match (self.setup.fault.victim, self.victim_assembler) {
             (Victim::Collector(id), _) => return self.node(COLLECTOR, id),
             (_, Some(id)) => id,
-            (Victim::Leader, None) => self.first_assembler_in_state("planning")?,
-            (Victim::FirstStandby, None) => self.first_assembler_in_state("standing_by")?,
+            (Victim::Leader, None) => first_assembler_in_state(&self.cluster, "planning")?,
+            (Victim::FirstStandby, None) => first_assembler_in_state(&self.cluster, "standing_by")?,
         };
         self.victim_assembler = Some(id);
         self.node(ASSEMBLER, id)
-    }
-
-    /// The ID of the first assembler that `etg status` shows in `state`.
-    fn first_assembler_in_state(&self, state: &str) -> Result<u32> {
-        // Its exit code tells of the cluster's health, which is not the question here.
-        let output = self.cluster.command(&["status", "--json"])?.output()?;
-        let status: Value =
-            serde_json::from_slice(&output.stdout).context("`etg status` failed")?;
-        let mut nodes = status["nodes"].as_array().into_iter().flatten();
-        let node = nodes.find(|node| node["role"] == ASSEMBLER && node["state"] == state);
-        let id = node.and_then(|node| node["id"].as_u64());
-        Ok(id.with_context(|| format!("`etg status` shows no assembler that is {state}"))? as u32)
     }
 
     /// Runs `fault`, during which no output can be expected.
@@ -255,4 +243,15 @@ impl<'a> Running<'a> {
         };
         Ok((figures, followed, timeline))
     }
+}
+
+/// The ID of the first assembler that `etg status` shows in `state`.
+pub fn first_assembler_in_state(cluster: &Cluster, state: &str) -> Result<u32> {
+    // Its exit code tells of the cluster's health, which is not the question here.
+    let output = cluster.command(&["status", "--json"])?.output()?;
+    let status: Value = serde_json::from_slice(&output.stdout).context("`etg status` failed")?;
+    let mut nodes = status["nodes"].as_array().into_iter().flatten();
+    let node = nodes.find(|node| node["role"] == ASSEMBLER && node["state"] == state);
+    let id = node.and_then(|node| node["id"].as_u64());
+    Ok(id.with_context(|| format!("`etg status` shows no assembler that is {state}"))? as u32)
 }

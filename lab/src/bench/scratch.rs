@@ -58,6 +58,11 @@ impl Scratch {
         Ok(())
     }
 
+    /// Leaves the folder in place when this is dropped.
+    pub fn keep(&mut self) {
+        self.dir.disable_cleanup(true);
+    }
+
     pub fn path(&self) -> &Path {
         self.dir.path()
     }

@@ -95,6 +95,8 @@ pub struct Setup {
     pub shows_progress: bool,
     /// In place of a folder.
     pub bucket: Option<crate::bench::bucket::Choice>,
+    /// Set in the scenarios that `real` runs.
+    pub real: Option<crate::bench::real::Demands>,
 }
 
 impl Setup {
@@ -122,6 +124,7 @@ impl Setup {
             show_log: false,
             shows_progress: true,
             bucket: None,
+            real: None,
         }
     }
 

@@ -131,7 +131,10 @@ fn drain_ns(model: &Model) -> u64 {
     } else {
         timing.reach_ns.min(request_ns + timing.stall_ns().end() + timing.schedule_delay_ns())
     };
-    exported_ns + settings.resent_after.map_or(0, |delay| delay.as_nanos() as u64)
+    // A late error that ends beyond the reach has a whole reach from its end to be exported.
+    let late_errors_ns =
+        settings.errors_after.map_or(0, |delay| delay.as_nanos() as u64 + timing.reach_ns);
+    exported_ns + late_errors_ns + settings.resent_after.map_or(0, |delay| delay.as_nanos() as u64)
 }
 
 impl StreamState {

@@ -15,7 +15,7 @@ use super::trees::Node;
 use crate::random::{derive, pick};
 use crate::services::clock_skew_us;
 use crate::settings::{FAT_SPAN_BYTES, LONG_SPAN_FACTOR};
-use crate::traces::trace_id;
+use crate::traces::otlp_trace_id;
 
 /// One request in so many continues a trace that a browser or a partner began. The parent of its
 /// first span never arrives.
@@ -83,10 +83,8 @@ impl Renderer {
         let (SpanRef { request, index }, node) = (span, node(model, span));
         let (template, seed) = (&model.templates[node.template as usize], request.seed(model));
         let span_id = |index: u16| derive(seed, index.into());
-        let trace_id_of = |node: &Node| {
-            let (high, low) = trace_id(&model.settings, request.trace_number(model, node));
-            u128::from(high) << 64 | u128::from(low)
-        };
+        let trace_id_of =
+            |node: &Node| otlp_trace_id(&model.settings, request.trace_number(model, node));
         let mut draw = Draw { shared_seed: seed, rng: Rng::with_seed(span_id(index)) };
         let times = request.schedule(model).times_ns(index);
         let times = sender.clock_ns(times.start)..sender.clock_ns(times.end);
@@ -103,7 +101,8 @@ impl Renderer {
         };
         self.add_padding(sender, &mut draw.rng);
 
-        let has_outside_caller = index == 0 && (seed >> 40) % OUTSIDE_CALLER_ONE_IN == 0;
+        let has_outside_caller =
+            index == 0 && !request.is_long_lived() && (seed >> 40) % OUTSIDE_CALLER_ONE_IN == 0;
         let parent_span_id = match index == node.trace_root {
             true => has_outside_caller.then(|| span_id(u16::MAX)),
             false => Some(span_id(node.parent)),

@@ -12,14 +12,14 @@ use super::instances::InstanceId;
 use super::model::{Model, TreeId};
 use super::trees::{Node, Tree};
 use crate::random::{derive, pick};
-use crate::traces::TREE_COUNT;
+use crate::traces::{LEAKED_TRACE_NUMBER, TREE_COUNT, long_lived_trace_number};
 
 /// Of the failures outside a burst, this share are timeouts, if the request has a remote call.
 const TIMEOUT_SHARE: f64 = 0.25;
 /// Large trees make the same query many times, and would otherwise make up most of a burst with one cause.
 const CAUSE_TREE_SPANS_MAX: usize = 40;
-/// The number of the trace that `--leaked` puts requests into. No run has that many spans.
-const LEAKED_TRACE_NUMBER: u64 = 1 << 60;
+/// A long-lived trace gains a span each second, and one in so many of those is an error.
+const LONG_LIVED_ERROR_ONE_IN: u64 = 60;
 
 /// One request from outside, with all the work that it causes. That is one trace, and one more for
 /// each consumer that starts a linked trace. It is small because every queued span has a copy.
@@ -30,6 +30,8 @@ pub struct Request {
     pub first_span: u64,
     pub tree: TreeId,
     failure: Option<Failure>,
+    /// The long-lived trace that it is a step of, if any.
+    long_lived: Option<u32>,
 }
 
 /// An error that begins in one span, and fails some of that span's ancestors.
@@ -50,11 +52,18 @@ impl Request {
 
     /// The number from which the ID of the trace is made that the span `node` belongs to.
     pub fn trace_number(&self, model: &Model, node: &Node) -> u64 {
+        if let Some(index) = self.long_lived {
+            return long_lived_trace_number(index);
+        }
         let leaked = model.settings.leaked;
         if leaked > 0.0 && Rng::with_seed(!self.seed(model)).f64() < leaked {
             return LEAKED_TRACE_NUMBER;
         }
         self.first_span + u64::from(node.trace_root)
+    }
+
+    pub fn is_long_lived(&self) -> bool {
+        self.long_lived.is_some()
     }
 
     pub fn start_ns(&self, model: &Model) -> u64 {
@@ -88,16 +97,20 @@ impl Request {
             Timeout { client: failure.origin, waited_ns: timing.timeout_ns(), stall_ns }
         });
         let ns_per_tree_us = length_ns as f64 / f64::from(tree.end_us);
-        Schedule { tree, start_ns: self.start_ns(model), ns_per_tree_us, timeout }
+        let errors_after_ns = model.settings.errors_after.map(|delay| delay.as_nanos() as u64);
+        let start_ns = self.start_ns(model);
+        Schedule { request: *self, tree, start_ns, ns_per_tree_us, timeout, errors_after_ns }
     }
 }
 
 /// When the spans of one request run.
 pub struct Schedule<'a> {
+    request: Request,
     tree: &'a Tree,
     pub start_ns: u64,
     ns_per_tree_us: f64,
     timeout: Option<Timeout>,
+    errors_after_ns: Option<u64>,
 }
 
 /// A callee is stuck for `stall_ns` before it begins its work. Its client gives up after
@@ -113,6 +126,17 @@ struct Timeout {
 impl Schedule<'_> {
     /// The start and end of the span at `index`.
     pub fn times_ns(&self, index: u16) -> Range<u64> {
+        let Range { start, end } = self.times_without_late_errors_ns(index);
+        let Some(delay_ns) = self.errors_after_ns else { return start..end };
+        match self.request.problem(index, &self.tree.nodes[usize::from(index)]) {
+            None => start..end,
+            // A refusal is quick. A long call without an answer would promise a span of the callee.
+            Some(Problem::ConnectionRefused) => start + delay_ns..end + delay_ns,
+            Some(_) => start..end + delay_ns,
+        }
+    }
+
+    fn times_without_late_errors_ns(&self, index: u16) -> Range<u64> {
         let node = &self.tree.nodes[usize::from(index)];
         let at = |time_us: u32| self.start_ns + (f64::from(time_us) * self.ns_per_tree_us) as u64;
         let (start, end) = (at(node.start_us), at(node.end_us));
@@ -138,6 +162,7 @@ pub struct Requests {
     spans_started: u64,
     spans_total: u64,
     giants_started: u64,
+    long_lived_steps: u64,
     /// The usual trees in which a call can time out.
     trees_with_remote_calls: Vec<TreeId>,
     /// With `--one-cause`, every place in the usual trees where the query that fails in a burst is made.
@@ -169,6 +194,7 @@ impl Requests {
             spans_started: 0,
             spans_total: model.settings.lines_per_stream() * model.settings.streams as u64,
             giants_started: 0,
+            long_lived_steps: 0,
             trees_with_remote_calls: usual.filter(has_remote_calls).collect(),
             places_of_cause: match model.settings.one_cause {
                 true => places_of_common_query(model),
@@ -183,6 +209,9 @@ impl Requests {
         let start_ns = model.timing.after_spans(first_span);
         if first_span == self.spans_total || start_ns >= time_ns {
             return None;
+        }
+        if let Some(step) = self.long_lived_step(model) {
+            return Some(step);
         }
         let mut burst = settings.burst.filter(|burst| burst.covers(Duration::from_nanos(start_ns)));
         if let Some(burst) = burst.take_if(|_| !self.places_of_cause.is_empty())
@@ -200,7 +229,24 @@ impl Requests {
         self.giants_started += u64::from(is_giant);
         self.spans_started += tree.nodes.len() as u64;
         let failure = fails.then(|| self.draw_failure(&tree.nodes, burst.is_some(), overruns));
-        Some(Request { first_span, tree: tree_id, failure })
+        Some(Request { first_span, tree: tree_id, failure, long_lived: None })
+    }
+
+    /// The next span of a long-lived trace, if one is due. The traces take turns, once a second.
+    fn long_lived_step(&mut self, model: &Model) -> Option<Request> {
+        let (traces, first_span) = (u64::from(model.settings.long_lived), self.spans_started);
+        let second = self.long_lived_steps.checked_div(traces)?;
+        let index = self.long_lived_steps % traces;
+        let rate = model.settings.rate;
+        if first_span < second * rate + index * rate / traces {
+            return None;
+        }
+        self.long_lived_steps += 1;
+        self.spans_started += 1;
+        let failure = Failure { problem: Problem::Bug, origin: 0, outermost: 0, overruns: false };
+        let failure = (second % LONG_LIVED_ERROR_ONE_IN == 0).then_some(failure);
+        let long_lived = Some(index as u32);
+        Some(Request { first_span, tree: TreeId::SINGLE_SPAN, failure, long_lived })
     }
 
     /// A request that makes the failing query, unless the run has too few spans left for it.
@@ -213,7 +259,7 @@ impl Requests {
         self.spans_started += nodes.len() as u64;
         let (problem, outermost) = (Problem::PoolExhausted, self.propagate(nodes, origin));
         let failure = Some(Failure { problem, origin, outermost, overruns: false });
-        Some(Request { first_span, tree, failure })
+        Some(Request { first_span, tree, failure, long_lived: None })
     }
 
     /// Giants are spread evenly over the run, starting with the first request.
