@@ -242,6 +242,38 @@ fn a_leaked_trace_id_is_on_its_share_of_all_spans() {
 }
 
 #[test]
+fn long_lived_traces_fail_and_gain_a_span_every_second() {
+    let settings = Settings { long_lived: 30, ..with_reach_in_time() };
+    let records = generate(&settings, 100);
+    let spans = spans(&records);
+    let traces = group_by(&spans, |found| found.span.trace_id.clone());
+    assert_eq!(settings.endless_trace_ids().count(), 30);
+    for id in settings.endless_trace_ids() {
+        let trace = &traces[&id.to_be_bytes()[..]];
+        assert!(trace.iter().any(|found| found.is_error()));
+        assert!((trace.len() as u64).abs_diff(settings.spans / settings.rate) <= 1);
+    }
+}
+
+#[test]
+fn late_errors_are_exported_long_after_the_other_spans_of_their_traces() {
+    let errors_after = Some(Duration::from_secs(30));
+    let settings = Settings { errors_after, failing: 0.2, ..with_reach_in_time() };
+    let records = generate(&settings, 100);
+    let spans = spans(&records);
+    let mut gaps = Vec::new();
+    for trace in group_by(&spans, |found| &found.span.trace_id).values() {
+        let times = |of_errors| {
+            let spans = trace.iter().filter(move |found| found.is_error() == of_errors);
+            spans.map(|found| found.record.time)
+        };
+        gaps.extend(times(true).min().zip(times(false).max()).map(|(error, other)| error - other));
+    }
+    assert!(gaps.len() > 100);
+    assert!(gaps.iter().all(|gap| (20..40).contains(&gap.as_secs())), "{gaps:?}");
+}
+
+#[test]
 fn an_instance_exports_when_its_batch_is_full_or_five_seconds_have_passed() {
     let records = generate(&with_reach_in_time(), 25);
     let spans = spans(&records);

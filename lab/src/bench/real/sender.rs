@@ -4,6 +4,7 @@
 //! whenever all are busy, and retries a request until it is accepted. It also measures the *floor*
 //! on a sample of the requests: the CPU time of inflating a request once and walking its spans once.
 
+use std::hint::black_box;
 use std::sync::mpsc;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
@@ -28,6 +29,8 @@ const KAFKA_CONNECTIONS_MAX: usize = 64;
 const UNANSWERED_MAX: usize = 200_000;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const FLOOR_SAMPLE_ONE_IN: usize = 16;
+/// The samples are timed in batches, as a thread that has just woken up is slower.
+const FLOOR_BATCH: usize = 128;
 
 /// The moment from which all times of a run are counted.
 #[derive(Clone, Copy)]
@@ -90,7 +93,7 @@ impl Sender {
             let (idle, connections) = (Mutex::default(), Semaphore::new(connections));
             Arc::new(Server { address, packing, opening, idle, connections, tally: tally.clone() })
         }));
-        let (samples, to_measure) = mpsc::sync_channel(64);
+        let (samples, to_measure) = mpsc::sync_channel(4 * FLOOR_BATCH);
         let shared = tally.clone();
         thread::spawn(move || measure_floor(to_measure, packing, &shared));
 
@@ -185,15 +188,18 @@ impl Server {
 fn measure_floor(samples: mpsc::Receiver<Arc<Request>>, packing: Packing, tally: &Mutex<Tally>) {
     let cpu = || ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).unwrap_or_default();
     let (mut decompressor, mut buffer) = (Decompressor::new(), Vec::new());
-    for request in samples {
+    let mut samples = samples.into_iter().peekable();
+    while samples.peek().is_some() {
+        let batch = Vec::from_iter(samples.by_ref().take(FLOOR_BATCH));
         let before = cpu();
-        let plain = packing.unpack(&request.body, &mut decompressor, &mut buffer);
-        let walked =
-            plain.and_then(|plain| walk::spans(plain, |span| _ = std::hint::black_box(span)));
-        walked.expect("the tape has walked and packed this request");
+        for request in &batch {
+            let plain = packing.unpack(&request.body, &mut decompressor, &mut buffer);
+            let walked = plain.and_then(|plain| walk::spans(plain, |span| _ = black_box(span)));
+            walked.expect("the tape has walked and packed this request");
+        }
         let spent = cpu() - before;
         let mut tally = tally.lock().unwrap();
         tally.floor_cpu += spent;
-        tally.floor_spans += request.spans;
+        tally.floor_spans += batch.iter().map(|request| request.spans).sum::<u64>();
     }
 }

@@ -120,7 +120,7 @@ impl Summary {
             printed_spans: printed().map(|it| it.digest.spans).sum(),
             printed_bytes: printed().map(|it| it.bytes).sum(),
             late_spans: output.late_records.iter().map(|it| it.digest.spans).sum(),
-            marks: output.marked.len(),
+            marks: BTreeSet::from_iter(output.marked).len(),
             waits_s: has_waits.then(|| [0.5, 0.99, 1.0].map(quantile)),
             caught_up_spans_per_second: released_at.map(pace),
             fetched_times: observed.fetched_times,
@@ -309,11 +309,13 @@ impl Summary {
         let folders =
             Vec::from_iter(folders.map(|(name, &bytes)| format!("{name} {}", megabytes(bytes))));
         let output = self.stored_bytes.iter().filter(|(name, _)| *name != "log");
-        let share = output.map(|(_, bytes)| bytes).sum::<u64>() as f64 / self.printed_bytes as f64;
+        let stored = output.map(|(_, bytes)| bytes).sum::<u64>() as f64;
         writeln!(
             f,
-            "Stored   {share:.3} times what was printed, without the log; {}",
-            folders.join(", ")
+            "Stored   {:.0} bytes a printed span, or {:.3} of its items, without the log; {}",
+            stored / self.printed_spans as f64,
+            stored / self.printed_bytes as f64,
+            folders.join(", "),
         )
     }
 

@@ -1,9 +1,9 @@
 //! Finds the spans in an OTLP request in protobuf, without copying or allocating.
 //!
+//! This walk is part of the floor against which `etg` is measured, so a slow one would flatter `etg`.
 //! The field numbers are those of `opentelemetry/proto/trace/v1/trace.proto`.
 
-use anyhow::{Context, Result, bail};
-use prost::encoding::decode_varint;
+use anyhow::{Result, bail};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const RESOURCE_SPANS: u64 = 1;
@@ -76,6 +76,7 @@ fn decode(bytes: &[u8]) -> Result<Span<'_>> {
 }
 
 /// The generator writes an attribute's key first, so the value of any other key need not be read.
+#[inline(always)]
 fn is_error_attribute(attribute: &[u8]) -> Result<bool> {
     let Some(rest) = attribute.strip_prefix(b"\x0a\x05error") else { return Ok(false) };
     let mut is_true = false;
@@ -120,27 +121,43 @@ fn children<'a>(
     })
 }
 
-#[inline]
+#[inline(always)]
 fn fields<'a>(
     mut message: &'a [u8],
     mut visit: impl FnMut(u64, Value<'a>) -> Result<()>,
 ) -> Result<()> {
-    let take = |message: &mut &'a [u8], length: u64| {
-        message.split_off(..length as usize).context("a protobuf field is cut short")
-    };
     while !message.is_empty() {
-        let key = decode_varint(&mut message)?;
-        let value = match key & 7 {
-            0 => Value::Number(decode_varint(&mut message)?),
-            1 => Value::Number(u64::from_le_bytes(take(&mut message, 8)?.try_into()?)),
-            2 => {
-                let length = decode_varint(&mut message)?;
-                Value::Bytes(take(&mut message, length)?)
-            }
-            5 => Value::Number(u32::from_le_bytes(take(&mut message, 4)?.try_into()?).into()),
-            other => bail!("a protobuf field has the wire type {other}"),
-        };
-        visit(key >> 3, value)?;
+        let Some((number, value)) = next_field(&mut message) else { bail!("malformed protobuf") };
+        visit(number, value)?;
     }
     Ok(())
+}
+
+#[inline(always)]
+fn next_field<'a>(message: &mut &'a [u8]) -> Option<(u64, Value<'a>)> {
+    let key = varint(message)?;
+    let value = match key & 7 {
+        0 => Value::Number(varint(message)?),
+        1 => Value::Number(u64::from_le_bytes(*message.split_off(..8)?.as_array()?)),
+        2 => {
+            let length = varint(message)? as usize;
+            Value::Bytes(message.split_off(..length)?)
+        }
+        5 => Value::Number(u32::from_le_bytes(*message.split_off(..4)?.as_array()?).into()),
+        _ => return None,
+    };
+    Some((key >> 3, value))
+}
+
+#[inline(always)]
+fn varint(bytes: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
 }
