@@ -53,9 +53,9 @@ impl<'a> Reply<'a> {
     ) -> Result<bool, SourceError> {
         let (bytes, places) = (self.bytes, self.places.len());
         let found = cached.index.find(&self.pull.slices[slice].lines, &self.filter);
-        // More than this cannot fit, however short the lines. A record's entries are needed all together.
+        // More than this cannot fit, however short the lines, even if the caller has the first already. A record's entries are needed all together.
         let found = Vec::from_iter(found.take(if reader.format() == Format::Lines {
-            self.bytes_max + 1
+            self.bytes_max + 2
         } else {
             usize::MAX
         }));

@@ -8,7 +8,7 @@ use etg_core::planner::{Cause, Event, Failure, Task};
 use etg_core::{BlockEntry, Format, PartSummary, Plan, Shard, WindowId};
 use etg_store::PartStatus;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use super::driver::{Driver, Outcome, Performed};
@@ -19,6 +19,8 @@ use crate::protocol::{Answer, Call, CallError};
 
 /// While a part is slow to be made, the leader looks this often whether an operator has given it up.
 const PLACEHOLDER_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// At the end, the saved tables are deleted if that takes no longer than this.
+const TIDYING_TIME_MAX: Duration = Duration::from_secs(10);
 
 impl Driver<'_> {
     pub async fn create_plan(&self, plan: Arc<Plan>, entries: Vec<BlockEntry>) -> Performed {
@@ -141,7 +143,7 @@ impl Driver<'_> {
         // Best effort, and before the end is recorded, at which the nodes stop.
         _ = watchdog.during(self.retainer.enforce(store)).await;
         if manifest.settings.bounds.reach.millis.is_some() {
-            _ = watchdog.during(store.delete_tables_before(last.next())).await;
+            _ = timeout(TIDYING_TIME_MAX, store.delete_tables_before(last.next())).await;
         }
         self.with_store(Task::CreatePlan, || store.end(last, &part_summaries)).await?;
         Ok(Some(Outcome::AllDone))

@@ -38,8 +38,7 @@ impl Planner {
 
     /// Whether the next window needs parts although it lists and owns nothing.
     pub(super) fn has_work_for_tables(&self, has_ended: bool) -> bool {
-        let follows = self.follows();
-        let is_unsaved = self.table.saved_below < follows
+        let is_unsaved = self.table.has_unsaved
             && self.open_windows.is_empty()
             && self.cuts.indexed_until.logical >= self.parts_planned_at.plus(SAVE_AFTER_MILLIS);
         let is_reconfigured =
@@ -75,10 +74,7 @@ impl Planner {
         let wanted_from = needs.owed_from.minus(lookback).max(needs.looks_back_from);
         let affordable_from = self.affordable_from(windows, wanted_from);
         // A dropped block is known only by its postings, so those must be safe first.
-        let is_saved = self.table.saved_below >= self.follows();
-        let saved_until =
-            if is_saved { self.cuts.indexed_until.logical } else { self.table.saved_until };
-        let droppable_until = needs.owed_from.min(saved_until).max(needs.looks_back_from);
+        let droppable_until = needs.owed_from.min(self.table.saved_until).max(needs.looks_back_from);
         let reads_from = affordable_from.unwrap_or(wanted_from).min(droppable_until);
 
         let (sharding, earlier_sharding) = self.sharding(&last, has_parts);

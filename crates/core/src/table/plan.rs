@@ -59,6 +59,8 @@ pub struct TableSummary {
     pub saved_below: WindowId,
     /// So are the postings of all that entered before this time.
     pub saved_until: LogicalTime,
+    /// A later window than those has listed a block or made a record.
+    pub has_unsaved: bool,
 }
 
 /// How far back some rows reach. Each field is the least of that field in the plans that made them.
@@ -97,6 +99,7 @@ impl TableSummary {
             needs: self.needs.into_iter().chain(more.needs).reduce(Needs::and),
             saved_below: self.saved_below.min(more.saved_below),
             saved_until: self.saved_until.min(more.saved_until),
+            has_unsaved: self.has_unsaved || more.has_unsaved,
         }
     }
 }

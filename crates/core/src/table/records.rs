@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{EntryHash, TraceId, TraceKey, WindowId};
+use crate::{EntryHash, Plan, TraceId, TraceKey, WindowId};
 
 /// The three indexes of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -168,6 +168,12 @@ pub struct Past {
 }
 
 impl Past {
+    /// Whether late spans of it are output. Without a lookback they are only near a further error.
+    pub fn is_watched(&self, plan: &Plan) -> bool {
+        let released_in = self.release.map(|it| it.0).filter(|_| plan.settings.bounds.lookback.is_none());
+        self.failed_in > released_in
+    }
+
     /// Takes in a record of the trace, if it is of one of `windows`.
     pub fn add(&mut self, record: Record, windows: &Range<WindowId>) {
         let window = Some(record.window);

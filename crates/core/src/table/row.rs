@@ -121,8 +121,6 @@ pub struct Pending {
     pub first_error: (LogicalTime, BlockId),
     /// After when its first error entered.
     pub first_error_after: LogicalTime,
-    /// The last plan that lists a span of it.
-    pub grown_in: WindowId,
     /// As [`Past::shown`].
     pub shown: Option<(WindowId, u32)>,
 }
@@ -234,7 +232,6 @@ impl Row {
             since,
             first_error,
             first_error_after: entered.start,
-            grown_in: since,
             shown: None,
         };
         Self::new(id, State::Pending(pending))
@@ -255,8 +252,7 @@ impl Row {
     pub fn failed_again(id: TraceId, past: Past, plan: &Plan) -> Self {
         let is_leak = past.release.is_some_and(|(_, has_all_listed)| !has_all_listed);
         let is_complete = past.failed_in >= Some(plan.first_plan_needed)
-            || is_leak
-            || plan.settings.bounds.lookback.is_none();
+            || is_leak;
         let released = Released { past, may_be_old: true, has_failed_again: true };
         let pulled = Pulled { is_complete, ..Pulled::default() };
         Self { pulled, ..Self::new(id, State::Released(Box::new(released))) }
@@ -314,9 +310,8 @@ impl Row {
     /// Takes in an entry of a block that is not owned yet.
     #[inline]
     pub fn add_ahead(&mut self, block: BlockId, hash: EntryHash) {
-        let State::Pending(pending) = &mut self.state else { return };
-        if hash.kind() == EntryKind::Span {
-            pending.grown_in = pending.grown_in.max(block.window());
+        if self.as_pending().is_none() {
+            return;
         }
         self.ahead.push((block, hash));
         if self.ahead.len() > HASHES_MAX {
@@ -351,6 +346,15 @@ impl Row {
         }
     }
 
+    fn blocks_ahead(&self) -> impl Iterator<Item = BlockId> {
+        self.ahead.iter().map(|it| it.0).chain(self.unread.iter().map(|it| it.block))
+    }
+
+    /// The last plan that lists something of it that is ahead.
+    fn grown_in(&self) -> Option<WindowId> {
+        self.blocks_ahead().map(BlockId::window).max()
+    }
+
     /// How many entries are ahead.
     pub fn entries_ahead(&self) -> u64 {
         self.ahead.len() as u64 + self.unread.iter().map(|it| u64::from(it.entries)).sum::<u64>()
@@ -365,10 +369,8 @@ impl Row {
     /// Whether a reach has passed since the first error, and every block that is as old has been pulled. The
     /// second can be false only in a backlog, which is owned a piece at a time.
     pub fn is_ready(&self, window: &Window) -> bool {
-        let mut blocks =
-            self.ahead.iter().map(|it| it.0).chain(self.unread.iter().map(|it| it.block));
         self.as_pending().is_some_and(|it| !window.unowned.contains_key(&it.first_error.1))
-            && !blocks.any(|block| window.is_ripe(block))
+            && !self.blocks_ahead().any(|block| window.is_ripe(block))
     }
 
     /// The spans ahead that are not copies of a pulled one.
@@ -383,14 +385,14 @@ impl Row {
     /// The larger its last snapshot, the longer a trace waits for the next.
     pub fn wants_snapshot(&self, window: &Window, is_error_new: bool) -> bool {
         const SPANS_PER_WINDOW_WAITED: u32 = 16;
-        let Some(Pending { grown_in, shown, .. }) = self.as_pending() else { return false };
+        let Some((Pending { shown, .. }, grown_in)) = self.as_pending().zip(self.grown_in()) else { return false };
         let may_follow = |(last, spans): (WindowId, u32)| {
-            last < *grown_in
+            last < grown_in
                 && last.0 + u64::from(spans / SPANS_PER_WINDOW_WAITED) <= window.plan.window.0
         };
         window.can_hold()
-            && (1..=HASHES_MAX as u64).contains(&self.entries_ahead())
-            && shown.map_or(is_error_new || *grown_in == window.plan.window, may_follow)
+            && self.entries_ahead() <= HASHES_MAX as u64
+            && shown.map_or(is_error_new || grown_in == window.plan.window, may_follow)
     }
 
     /// Whether it cannot be held any longer, however many spans may still come.
@@ -449,7 +451,7 @@ impl Row {
         // each would double what is stored.
         let is_awaited = has_open_ends
             || pending.shown.is_some()
-            || pending.grown_in == window.plan.window
+            || self.grown_in() == Some(window.plan.window)
                 && window.has_come(pending.first_error.0.plus(2 * reach));
         let has_more = pending.shown.is_none_or(|(_, spans)| spans < findings.spans);
         match (is_chosen || last_arrival.is_none()) && is_awaited && has_more && !findings.is_large

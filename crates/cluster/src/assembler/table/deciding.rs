@@ -27,6 +27,8 @@ const CHOSEN_MAX: [u32; 2] = [8, 4];
 pub struct Due {
     pub key: TraceKey,
     pub id: TraceId,
+    /// The window owns its first error.
+    is_error_new: bool,
     /// It is pulled ahead for the sake of a snapshot.
     pub is_chosen: bool,
     /// It has all that is listed, if it is released.
@@ -54,14 +56,14 @@ impl<'a> Table<'a> {
             while batch.len() < self.batch_length()
                 && let Some(id) = sorted.next()?.map(|(key, _)| key.trace_id())
             {
-                batch.extend(self.due(&window, id, owned, &mut chosen)?);
+                batch.extend(self.due(&window, id, owned)?);
                 yield_now_and_then(&mut steps).await;
             }
             if batch.is_empty() {
                 break;
             }
             self.complete(&window, &mut batch).await?;
-            self.pull_ahead(&window, &mut batch).await?;
+            self.pull_ahead(&window, &mut batch, &mut chosen).await?;
             let copies = self.late_copies(plan, &batch).await?;
             for due in batch {
                 self.conclude(&window, due, &copies, &mut examiner).await?;
@@ -104,29 +106,18 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
-    /// The row of `id`, unless it is sure to wait. `chosen` counts down the snapshots that may be pulled ahead for.
-    fn due(
-        &mut self,
-        window: &Window,
-        id: TraceId,
-        owned: &[BlockId],
-        chosen: &mut [u32; 2],
-    ) -> Result<Option<Due>, SpillError> {
+    /// The row of `id`, unless it is sure to wait.
+    fn due(&mut self, window: &Window, id: TraceId, owned: &[BlockId]) -> Result<Option<Due>, SpillError> {
         let key = id.key(self.secret);
         let look = |Kept { row, .. }: &mut Kept| {
             row.pass_owned(window);
             let Some(pending) = row.as_pending() else { return Some(false) };
             let is_error_new = owned.binary_search(&pending.first_error.1).is_ok();
-            let left = &mut chosen[usize::from(!is_error_new)];
-            let is_ready = row.is_ready(window);
-            let is_chosen = is_ready && *left > 0 && row.wants_snapshot(window, is_error_new);
-            *left -= u32::from(is_chosen);
-            let waits =
-                row.pulled.is_complete && !is_chosen && row.next_step(window) == NextStep::Wait;
-            (is_ready && !waits).then_some(is_chosen)
+            let may_act = || !row.pulled.is_complete || row.next_step(window) != NextStep::Wait || row.wants_snapshot(window, is_error_new);
+            (row.is_ready(window) && may_act()).then_some(is_error_new)
         };
-        let is_chosen = self.rows.with(key, id, look)?.flatten();
-        Ok(is_chosen.map(|is_chosen| Due { key, id, is_chosen, has_all_listed: true }))
+        let is_error_new = self.rows.with(key, id, look)?.flatten();
+        Ok(is_error_new.map(|is_error_new| Due { key, id, is_error_new, is_chosen: false, has_all_listed: true }))
     }
 
     /// Sees to it that the rows of `batch` have just what a search would give them now.
@@ -145,21 +136,26 @@ impl<'a> Table<'a> {
     }
 
     /// Takes the rows that turn out to wait out of `batch`, and pulls what is ahead for those that need it.
+    /// `chosen` counts down the snapshots that may be pulled ahead for.
     async fn pull_ahead(
         &mut self,
         window: &Window<'_>,
         batch: &mut Vec<Due>,
+        chosen: &mut [u32; 2],
     ) -> Result<(), CallError> {
         let (mut wanted, mut kept) = (Wanted::default(), Vec::with_capacity(batch.len()));
-        for mut due in batch.drain(..) {
+        for mut due @ Due { key, id, .. } in batch.drain(..) {
             let look = |Kept { row, .. }: &mut Kept| {
                 let is_ready = row.as_pending().is_none() || row.is_ready(window);
+                let left = &mut chosen[usize::from(!due.is_error_new)];
+                due.is_chosen = is_ready && *left > 0 && row.wants_snapshot(window, due.is_error_new);
+                *left -= u32::from(due.is_chosen);
                 let may_have_leaked =
                     row.as_pending().filter(|_| row.pulled.is_large() && window.can_hold());
                 is_ready.then(|| (row.next_step(window), may_have_leaked.map(|it| it.since)))
             };
             let Some((step, large_since)) =
-                self.rows.with(due.key, due.id, look).map_err(SpillError::from)?.flatten()
+                self.rows.with(key, id, look).map_err(SpillError::from)?.flatten()
             else {
                 continue;
             };

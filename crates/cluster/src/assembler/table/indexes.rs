@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use bytes::Bytes;
-use etg_core::table::{FileIndex, IndexKind, SortedFileWriter, page_records};
-use etg_core::{LogicalTime, Plan, TraceKey, WindowId};
+use etg_core::table::{FileIndex, IndexKind, SortedFileWriter, TableSummary, page_records};
+use etg_core::{LogicalTime, TraceKey, WindowId};
 use etg_store::{KeyRange, SortedFile, TableCheckpoint, TableFolder};
 use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::xxh3_64;
@@ -164,15 +164,11 @@ impl Indexes {
         self.index_bytes.load(Relaxed) + self.state.lock().unwrap().arena.bytes()
     }
 
-    /// The [`saved_below`](etg_core::table::TableSummary::saved_below) and `saved_until` after the window of `plan`.
-    pub fn saved(&self, plan: &Plan) -> (WindowId, LogicalTime) {
+    /// What is saved, as a summary without rows. `listed_below` follows the last window that has listed a block.
+    pub fn saved(&self, listed_below: WindowId) -> TableSummary {
         let State { checkpoint, files, .. } = &*self.state.lock().unwrap();
-        let is_settled =
-            checkpoint.below > WindowId(0) || super::table_of(plan).earlier_sharding.is_none();
-        match is_settled && files.iter().all(|file| matches!(file.place, Place::Stored)) {
-            true => (plan.window.next(), plan.indexed_until),
-            false => (checkpoint.below, checkpoint.saved_until),
-        }
+        let has_unsaved = checkpoint.below < listed_below || files.iter().any(|file| !matches!(file.place, Place::Stored));
+        TableSummary { saved_below: checkpoint.below, saved_until: checkpoint.saved_until, has_unsaved, ..TableSummary::default() }
     }
 
     /// Makes a local file of `additions`, which are all of `window`.

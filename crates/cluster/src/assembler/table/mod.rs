@@ -58,6 +58,8 @@ pub struct Table<'a> {
     gaps: Gaps,
     /// It has taken in all windows before this one.
     next: WindowId,
+    /// No later window than those before this one has listed a block, as far as it knows.
+    listed_below: WindowId,
     /// The first windows whose postings and whose records its stored files lacked when it was opened.
     unsaved_from: (WindowId, WindowId),
     rows: Rows,
@@ -122,6 +124,9 @@ impl<'a> Table<'a> {
         self.decide_touched(plan, &owned, &mut part).await?;
 
         self.next = plan.window.next();
+        if !listing.blocks.is_empty() {
+            self.listed_below = self.next;
+        }
         let first_listed = self.listed.keys().next().map(|block| block.window());
         let oldest = self.origins.keys().copied().take(1).chain(first_listed).min();
         self.spans.forget_before(oldest.unwrap_or(self.next));
@@ -165,15 +170,13 @@ impl<'a> Table<'a> {
     fn summary(&self, plan: &Plan) -> TableSummary {
         let held =
             || self.first_errors.iter().filter(|((_, block), _)| !self.unowned.contains_key(block));
-        let (saved_below, saved_until) = self.indexes.saved(plan);
         TableSummary {
             held: held().map(|(_, rows)| rows).sum(),
             next_due: held()
                 .next()
                 .map(|(&(time, _), _)| window_of(plan, &self.unowned).hold_limit(time)),
             needs: self.origins.values().map(|(origin, _)| origin.needs).reduce(|a, b| a.and(b)),
-            saved_below,
-            saved_until,
+            ..self.indexes.saved(self.listed_below)
         }
     }
 }

@@ -74,10 +74,8 @@ impl<'a> Table<'a> {
         owned: &[BlockId],
     ) -> Result<(), CallError> {
         // Every released trace that is wanted gets its row first, or it would matter in what order blocks come.
-        if plan.settings.bounds.lookback.is_some() {
-            self.make_late_rows(plan, owned, false).await?;
-            self.make_late_rows(plan, owned, true).await?;
-        }
+        self.make_late_rows(plan, owned, false).await?;
+        self.make_late_rows(plan, owned, true).await?;
         let mut wanted = Wanted::default();
         for &block in owned {
             let listed = self.listed.remove(&block).expect("it was listed");
@@ -126,7 +124,8 @@ impl<'a> Table<'a> {
         is_old: bool,
     ) -> Result<(), CallError> {
         let all = table_of(plan).records_from..plan.window;
-        let windows = if is_old { all.clone() } else { plan.first_plan_needed..plan.window };
+        let has_lookback = plan.settings.bounds.lookback.is_some();
+        let windows = if is_old && has_lookback { all.clone() } else { plan.first_plan_needed..plan.window };
         if !self.indexes.has_any(IndexKind::Records, &windows) {
             return Ok(());
         }
@@ -146,9 +145,9 @@ impl<'a> Table<'a> {
                 keys.extend_from_slice(&batch[batch.len() - 1].1);
             }
             let mut pasts = self.pasts(keys, windows.clone()).await?;
-            pasts.retain(|_, past| past.failed_in.is_some());
+            pasts.retain(|_, past| past.is_watched(plan));
             let unreleased = Vec::from_iter(
-                pasts.iter().filter(|it| !is_old && it.1.release.is_none()).map(|it| it.0.0),
+                pasts.iter().filter(|it| windows != all && it.1.release.is_none()).map(|it| it.0.0),
             );
             pasts.extend(self.pasts(unreleased, all.clone()).await?);
             for ((key, id), past) in pasts {

@@ -92,6 +92,7 @@ impl<'a> Table<'a> {
             secret: assembler.manifest.secret(),
             gaps,
             next: plan.window,
+            listed_below: plan.window.next(),
             unsaved_from,
             rows,
             spans: Spans::new(limits.table_bytes),

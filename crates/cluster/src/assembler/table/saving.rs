@@ -54,7 +54,7 @@ impl Saver<'_> {
             state.checkpoint.below == WindowId(0) && table_of(self.plan).earlier_sharding.is_some();
         state.checkpoint.below <= self.plan.window
             && (is_new_sharding
-                || local_bytes > 0 && is_old
+                || is_old
                 || local_bytes > FILES_MERGED * self.file_bytes())
     }
 

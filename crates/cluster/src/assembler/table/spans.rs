@@ -95,13 +95,11 @@ impl Spans {
 
     /// Forgets all that was added before `window` began.
     pub fn forget_before(&mut self, window: WindowId) {
-        let passed = self.window_starts.partition_point(|&(began, _)| began < window);
-        if passed == 0 {
-            // What a rebuilt table began with is of earlier windows than the first that it knows.
-            return;
+        // A rebuilt table has added all that it began with at once, so one start can stand for many windows.
+        while self.window_starts.get(1).is_some_and(|&(began, _)| began <= window) {
+            self.window_starts.pop_front();
         }
-        self.window_starts.drain(..passed);
-        self.arena.forget_before(self.window_starts.front().map_or(self.arena.end(), |it| it.1));
+        self.arena.forget_before(self.window_starts[0].1);
         if self.window.0 >= self.swept_in.0 + POOL_SWEEP_WINDOWS {
             self.swept_in = self.window;
             for (place, pooled) in (0..).zip(&mut self.pool) {
