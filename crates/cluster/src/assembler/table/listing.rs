@@ -189,11 +189,12 @@ impl<'a> Table<'a> {
         Ok(pasts)
     }
 
-    /// Fetches the shard's entries in those blocks of `self.listed` that `plan` lists.
+    /// Fetches the shard's entries in the wanted blocks of `self.listed` that `plan` lists.
     pub(super) async fn add_entries(
         &mut self,
         plan: &Plan,
         has_postings: bool,
+        is_wanted: impl Fn(&BlockEntry) -> bool + Send + Sync,
     ) -> Result<(), CallError> {
         let (assembler, collectors) = (self.assembler, self.assembler.collectors());
         let (fetcher, shard) =
@@ -202,7 +203,7 @@ impl<'a> Table<'a> {
         let old_millis = OLD_MILLIS.min(plan.settings.bounds.behind().millis.unwrap_or(0) / 2);
         let blocks =
             self.listed.range(BlockId::new(listed_in, 0)..BlockId::new(listed_in.next(), 0));
-        let targets = blocks.map(|(&block, Listed { entry, .. })| {
+        let targets = blocks.filter(|it| is_wanted(&it.1.entry)).map(|(&block, Listed { entry, .. })| {
             Target::new(
                 entry,
                 listed_in,

@@ -119,7 +119,7 @@ impl<'a> Table<'a> {
         self.add_blocks(&listing);
         let owned = self.pass_owned(plan);
         self.add_errors(plan, std::slice::from_ref(&listing)).await?;
-        self.add_entries(plan, true).await?;
+        self.add_entries(plan, true, |_| true).await?;
         self.pull_owned(plan, &owned).await?;
         self.decide_touched(plan, &owned, &mut part).await?;
 

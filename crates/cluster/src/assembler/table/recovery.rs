@@ -11,7 +11,7 @@
 use std::sync::Arc;
 
 use etg_core::table::IndexKind;
-use etg_core::{Gaps, Plan, Shard, WindowId};
+use etg_core::{BlockEntry, Gaps, Plan, Shard, WindowId};
 use etg_store::{PartWriter, StoredPlan, TableCheckpoint, TableFolder};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,6 +23,7 @@ use super::spans::Spans;
 use super::{Table, table_of};
 use crate::assembler::Assembler;
 use crate::assembler::sorter::Sorter;
+use crate::plan_log::Listing;
 use crate::protocol::CallError;
 
 const PARTS_AT_ONCE: usize = 16;
@@ -135,25 +136,7 @@ impl<'a> Table<'a> {
             .plans
             .read_all((postings_from.min(table.unowned_from).0..plan.window.0).map(WindowId));
         while let Some(listing) = listings.try_next().await? {
-            let has_postings = listing.plan.window >= postings_from;
-            self.add_blocks(&listing);
-            let mut owned = Vec::new();
-            for (block, entry) in blocks_of(&listing).filter(|(_, it)| {
-                it.first < plan.streams[it.indexed.block.stream.index()].owned.start
-            }) {
-                let is_dropped = entry.entered.end < plan.reads_from;
-                if is_dropped && has_postings && entry.entered.end >= table.remembers_from {
-                    let unknown_before = &mut self.indexes.state.lock().unwrap().unknown_before;
-                    *unknown_before = entry.entered.end.plus(1).max(*unknown_before);
-                }
-                Arc::make_mut(&mut self.unowned).remove(&block);
-                owned.push(block);
-                if is_dropped || !has_postings {
-                    self.listed.remove(&block);
-                }
-            }
-            self.add_entries(&listing.plan, has_postings).await?;
-            owned.iter().for_each(|block| _ = self.listed.remove(block));
+            self.list_again(plan, &listing, listing.plan.window >= postings_from).await?;
             self.divide_memory();
         }
         if plan.window > WindowId(0) {
@@ -165,6 +148,33 @@ impl<'a> Table<'a> {
                 started.elapsed()
             );
         }
+        Ok(())
+    }
+
+    /// Takes in the entries of the blocks of `listing`, as they stand before the window of `plan`. Those of
+    /// blocks that are owned by then matter only if the table `lacks_postings` of them.
+    async fn list_again(&mut self, plan: &Plan, listing: &Listing, lacks_postings: bool) -> Result<(), CallError> {
+        let is_owned = |it: &BlockEntry| it.first < plan.streams[it.indexed.block.stream.index()].owned.start;
+        let is_dropped = |it: &BlockEntry| is_owned(it) && it.entered.end < plan.reads_from;
+        let is_remembered = |it: &BlockEntry| is_dropped(it) && it.entered.end >= table_of(plan).remembers_from;
+        let owned = Vec::from_iter(blocks_of(listing).filter(|it| is_owned(it.1)).map(|it| it.0));
+        self.add_blocks(listing);
+        owned.iter().for_each(|block| _ = Arc::make_mut(&mut self.unowned).remove(block));
+        self.add_entries(&listing.plan, lacks_postings, |it| !is_owned(it) || lacks_postings && !is_dropped(it)).await?;
+
+        // No block is dropped before its postings are saved, so this happens only if a checkpoint was lost.
+        // Unless the streams still have such a block, any trace may have had a span in it.
+        let dropped_until = listing.blocks.iter().filter(|it| is_remembered(it)).map(|it| it.entered.end).max();
+        if let Some(dropped_until) = dropped_until.filter(|_| lacks_postings) {
+            match self.add_entries(&listing.plan, true, is_remembered).await {
+                Err(CallError::StreamChanged(_)) => {
+                    let unknown_before = &mut self.indexes.state.lock().unwrap().unknown_before;
+                    *unknown_before = dropped_until.plus(1).max(*unknown_before);
+                }
+                result => result?,
+            }
+        }
+        owned.iter().for_each(|block| _ = self.listed.remove(block));
         Ok(())
     }
 
