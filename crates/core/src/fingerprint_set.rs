@@ -91,7 +91,9 @@ mod tests {
     use super::*;
 
     fn fingerprints(range: std::ops::Range<u32>) -> impl Iterator<Item = Fingerprint> {
-        range.map(|number| Fingerprint::of(&number.to_le_bytes()))
+        range.map(|number| {
+            crate::TraceKey::of(&number.to_le_bytes(), crate::Secret::NONE).fingerprint()
+        })
     }
 
     #[test]

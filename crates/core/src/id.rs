@@ -212,7 +212,7 @@ mod tests {
         fn an_id_keeps_its_text(text in "0{0,8}[0-9a-f]{1,24}") {
             let id = TraceId::parse(text.as_bytes()).unwrap();
             prop_assert_eq!(id.to_string(), text.clone());
-            prop_assert_eq!(id.fingerprint(), Fingerprint::of(text.as_bytes()));
+            prop_assert_eq!(id.key(Secret(7)), TraceKey::of(text.as_bytes(), Secret(7)));
         }
     }
 

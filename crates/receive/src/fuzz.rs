@@ -159,7 +159,7 @@ async fn index(log: &Log) -> BlockIndex {
             break;
         }
     }
-    let mut index = BlockIndex::new(Format::OtlpProto, Framing::LineStart);
+    let mut index = BlockIndex::new(Format::OtlpProto, etg_core::Secret::NONE, Framing::LineStart);
     assert_eq!(index.feed(&records, &Rules::new(&[])), records.len());
     index
 }

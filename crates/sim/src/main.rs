@@ -66,7 +66,7 @@ fn main() -> ExitCode {
         return conclude(freeze(seed, name));
     }
     if args.seed.is_some() || args.frozen.is_some() {
-        let level = if args.verbose { tracing::Level::TRACE } else { tracing::Level::INFO };
+        let level = if args.verbose { tracing::Level::DEBUG } else { tracing::Level::INFO };
         let timer: fn(&mut Writer) -> fmt::Result = simulated_time;
         tracing_subscriber::fmt().with_max_level(level).with_timer(timer).with_ansi(false).init();
     }

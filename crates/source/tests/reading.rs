@@ -25,8 +25,8 @@ impl Rig {
     fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
         let files = Box::new(Files::new(dir.path(), &["a.log".into()], true));
-        let limits = ReaderLimits { readers: 1, cached_bytes: 0, item_bytes: 0 };
-        Self { dir, reader: BlockReader::new(files, Format::Lines, limits) }
+        let limits = ReaderLimits { readers: 1, cached_bytes: 0, open_bytes: 0 };
+        Self { dir, reader: BlockReader::new(files, Format::Lines, etg_core::Secret::NONE, limits) }
     }
 
     fn append(&self, name: &str, bytes: &[u8]) {
@@ -52,10 +52,7 @@ impl Rig {
             };
             self.reader.index(&[request], &Rules::new(&[]), take).await;
             let etg_source::NewBlock { cached, stop, .. } = new.unwrap();
-            assert_eq!(
-                self.reader.index_again(cached.block, true).await.unwrap().index,
-                cached.index
-            );
+            assert_eq!(self.reader.index_again(cached.block).await.unwrap().index, cached.index);
             from = cached.block.end;
             totals += cached.block.counts;
             if stop == Stop::IntervalEnd {

@@ -285,6 +285,7 @@ mod tests {
         let manifest = &Manifest::new(0, vec!["a".into(), "b".into()], settings.clone());
         let progress = &Progress {
             held: 0,
+            shortened_lookback: None,
             settings,
             streams: streams.into(),
             output_until: None,

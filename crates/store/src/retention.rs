@@ -76,7 +76,8 @@ impl Store {
     pub async fn raise_low_watermark(&self, plan: &StoredPlan) -> Result<LowWatermark, StoreError> {
         // A takeover reads the records of the parts that no checkpoint has yet.
         let newest = self.latest_plan().await?;
-        let saved_below = newest.as_ref().and_then(|it| Some(it.table.as_ref()?.finished.saved_below));
+        let saved_below =
+            newest.as_ref().and_then(|it| Some(it.table.as_ref()?.finished.saved_below));
         let window = plan.finished_below.min(plan.window).min(saved_below.unwrap_or(plan.window));
         if window <= self.low_watermark().await?.window {
             return self.low_watermark().await;

@@ -74,7 +74,8 @@ impl Planner {
         let wanted_from = needs.owed_from.minus(lookback).max(needs.looks_back_from);
         let affordable_from = self.affordable_from(windows, wanted_from);
         // A dropped block is known only by its postings, so those must be safe first.
-        let droppable_until = needs.owed_from.min(self.table.saved_until).max(needs.looks_back_from);
+        let droppable_until =
+            needs.owed_from.min(self.table.saved_until).max(needs.looks_back_from);
         let reads_from = affordable_from.unwrap_or(wanted_from).min(droppable_until);
 
         let (sharding, earlier_sharding) = self.sharding(&last, has_parts);

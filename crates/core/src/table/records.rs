@@ -170,7 +170,8 @@ pub struct Past {
 impl Past {
     /// Whether late spans of it are output. Without a lookback they are only near a further error.
     pub fn is_watched(&self, plan: &Plan) -> bool {
-        let released_in = self.release.map(|it| it.0).filter(|_| plan.settings.bounds.lookback.is_none());
+        let released_in =
+            self.release.map(|it| it.0).filter(|_| plan.settings.bounds.lookback.is_none());
         self.failed_in > released_in
     }
 

@@ -228,12 +228,7 @@ impl Row {
     /// The row for an error of `id` in `block`, which entered at these times.
     pub fn pending(id: TraceId, block: BlockId, entered: &Range<LogicalTime>) -> Self {
         let (since, first_error) = (block.window(), (entered.end, block));
-        let pending = Pending {
-            since,
-            first_error,
-            first_error_after: entered.start,
-            shown: None,
-        };
+        let pending = Pending { since, first_error, first_error_after: entered.start, shown: None };
         Self::new(id, State::Pending(pending))
     }
 
@@ -251,8 +246,7 @@ impl Row {
     /// last error, so if that has passed, the lookback of this one must be searched.
     pub fn failed_again(id: TraceId, past: Past, plan: &Plan) -> Self {
         let is_leak = past.release.is_some_and(|(_, has_all_listed)| !has_all_listed);
-        let is_complete = past.failed_in >= Some(plan.first_plan_needed)
-            || is_leak;
+        let is_complete = past.failed_in >= Some(plan.first_plan_needed) || is_leak;
         let released = Released { past, may_be_old: true, has_failed_again: true };
         let pulled = Pulled { is_complete, ..Pulled::default() };
         Self { pulled, ..Self::new(id, State::Released(Box::new(released))) }
@@ -385,7 +379,9 @@ impl Row {
     /// The larger its last snapshot, the longer a trace waits for the next.
     pub fn wants_snapshot(&self, window: &Window, is_error_new: bool) -> bool {
         const SPANS_PER_WINDOW_WAITED: u32 = 16;
-        let Some((Pending { shown, .. }, grown_in)) = self.as_pending().zip(self.grown_in()) else { return false };
+        let Some((Pending { shown, .. }, grown_in)) = self.as_pending().zip(self.grown_in()) else {
+            return false;
+        };
         let may_follow = |(last, spans): (WindowId, u32)| {
             last < grown_in
                 && last.0 + u64::from(spans / SPANS_PER_WINDOW_WAITED) <= window.plan.window.0

@@ -78,7 +78,7 @@ async fn whatever_a_reader_is_asked_first_it_gets_right_in_the_end_and_never_wro
         assert_eq!(block.counts.positions, 2);
         // From beyond the end of the old leader's log, which must not pass for one that has shrunk.
         assert_eq!(read(block.end).await.end, block.end);
-        site.first_answer(async |reader| reader.index_again(block, true).await).await;
+        site.first_answer(async |reader| reader.index_again(block).await).await;
     }
 }
 

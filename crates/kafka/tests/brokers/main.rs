@@ -76,8 +76,8 @@ fn client_of(brokers: &str, properties: &Properties) -> Client {
 
 fn reader_of(client: Client, topic_id: String, ending: Ending) -> BlockReader {
     let topic = Topic::new(client, topic_id, Delimiter::Newline, ending, 8 << 20);
-    let limits = ReaderLimits { readers: 4, cached_bytes: 24 << 20, item_bytes: 0 };
-    BlockReader::new(Box::new(topic), Format::Lines, limits)
+    let limits = ReaderLimits { readers: 4, cached_bytes: 24 << 20, open_bytes: 0 };
+    BlockReader::new(Box::new(topic), Format::Lines, etg_core::Secret::NONE, limits)
 }
 
 /// A span of about 250 bytes, without a newline, that compresses to about a quarter.

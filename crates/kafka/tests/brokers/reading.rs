@@ -55,7 +55,7 @@ async fn intervals_start_and_stop_within_batches_of_every_compression() {
                 (block.end.offset, block.end.skip_bytes, stop),
                 (until, 0, Stop::IntervalEnd)
             );
-            reader.index_again(block, true).await.unwrap();
+            reader.index_again(block).await.unwrap();
         }
     }
 }
@@ -139,7 +139,7 @@ async fn a_backlog_is_fetched_about_once_for_each_time_that_it_is_read() {
         for until in (25_000..=300_000).step_by(25_000) {
             // As a planner splits a backlog: at offsets that have nothing to do with batches.
             for block in catch_up(&reader, &mut cursors, until).await {
-                bytes += 2 * reader.index_again(block, true).await.unwrap().block.counts.bytes;
+                bytes += 2 * reader.index_again(block).await.unwrap().block.counts.bytes;
             }
         }
         let speed = bytes as f64 / 1e6 / started.elapsed().as_secs_f64();

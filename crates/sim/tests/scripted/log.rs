@@ -80,7 +80,7 @@ fn a_held_trace_keeps_its_segments_beyond_the_lookback() {
     let script = Script::receivers(2).lookback_seconds(10.0).exports(3.0..60.0, 6.0);
     let uncached = script.layout(|layout| {
         for limits in &mut layout.collectors {
-            (limits.reading.cached_bytes, limits.reading.item_bytes) = (2_048, 0);
+            (limits.reading.cached_bytes, limits.reading.open_bytes) = (2_048, 0);
         }
     });
     uncached.sdk_trace(&[call, callee]).keeps_traces_whole().check();
@@ -104,7 +104,7 @@ fn a_bucket_that_takes_100_ms_keeps_the_waits() {
 fn a_burst_on_a_slow_bucket_keeps_the_waits_and_is_not_read_again() {
     let script = Script::receivers(3).bucket_takes(0.05).layout(|layout| {
         for limits in &mut layout.collectors {
-            (limits.reading.cached_bytes, limits.reading.item_bytes) = (64 << 10, 16 << 10);
+            (limits.reading.cached_bytes, limits.reading.open_bytes) = (64 << 10, 16 << 10);
         }
     });
     script.one_trace_fails_in(5).exports(3.0..63.0, 200.0).as_if_healthy().check();

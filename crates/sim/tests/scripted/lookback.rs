@@ -32,7 +32,6 @@ fn a_stand_in_reads_only_the_pieces_of_old_blocks_that_have_wanted_spans() {
         let script = Script::topic(1).format(format).nodes(2, 1).reach_seconds(1.0);
         let mut script = script.lookback_seconds(300.0).one_trace_fails_in(50).layout(|layout| {
             layout.pace.block_bytes = 1 << 20;
-            layout.assemblers[0].segment_plans = 4;
         });
         for _ in 0..4 {
             script = script.backlog(8_000).trace(&[span(0, 0.0), error(0, 50.0)]).backlog(8_000);
@@ -91,7 +90,7 @@ fn spans_that_were_pulled_before_are_not_fetched_again() {
     let script = script.lookback_seconds(300.0).one_trace_fails_in(10_000).layout(|layout| {
         layout.pace.block_bytes = 4 << 10;
         layout.collectors[0].reading.cached_bytes = 16 << 10;
-        layout.collectors[0].reading.item_bytes = 1 << 20;
+        layout.collectors[0].reading.open_bytes = 1 << 20;
     });
     let spans = (1..60).map(|second| span(0, f64::from(second))).chain([error(0, 0.0)]);
     script.traffic(0.0..60.0).trace(&Vec::from_iter(spans)).reads_at_most(1.1).check();

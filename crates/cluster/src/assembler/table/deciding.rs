@@ -107,17 +107,32 @@ impl<'a> Table<'a> {
     }
 
     /// The row of `id`, unless it is sure to wait.
-    fn due(&mut self, window: &Window, id: TraceId, owned: &[BlockId]) -> Result<Option<Due>, SpillError> {
+    fn due(
+        &mut self,
+        window: &Window,
+        id: TraceId,
+        owned: &[BlockId],
+    ) -> Result<Option<Due>, SpillError> {
         let key = id.key(self.secret);
         let look = |Kept { row, .. }: &mut Kept| {
             row.pass_owned(window);
             let Some(pending) = row.as_pending() else { return Some(false) };
             let is_error_new = owned.binary_search(&pending.first_error.1).is_ok();
-            let may_act = || !row.pulled.is_complete || row.next_step(window) != NextStep::Wait || row.wants_snapshot(window, is_error_new);
+            let may_act = || {
+                !row.pulled.is_complete
+                    || row.next_step(window) != NextStep::Wait
+                    || row.wants_snapshot(window, is_error_new)
+            };
             (row.is_ready(window) && may_act()).then_some(is_error_new)
         };
         let is_error_new = self.rows.with(key, id, look)?.flatten();
-        Ok(is_error_new.map(|is_error_new| Due { key, id, is_error_new, is_chosen: false, has_all_listed: true }))
+        Ok(is_error_new.map(|is_error_new| Due {
+            key,
+            id,
+            is_error_new,
+            is_chosen: false,
+            has_all_listed: true,
+        }))
     }
 
     /// Sees to it that the rows of `batch` have just what a search would give them now.
@@ -148,7 +163,8 @@ impl<'a> Table<'a> {
             let look = |Kept { row, .. }: &mut Kept| {
                 let is_ready = row.as_pending().is_none() || row.is_ready(window);
                 let left = &mut chosen[usize::from(!due.is_error_new)];
-                due.is_chosen = is_ready && *left > 0 && row.wants_snapshot(window, due.is_error_new);
+                due.is_chosen =
+                    is_ready && *left > 0 && row.wants_snapshot(window, due.is_error_new);
                 *left -= u32::from(due.is_chosen);
                 let may_have_leaked =
                     row.as_pending().filter(|_| row.pulled.is_large() && window.can_hold());

@@ -136,7 +136,6 @@ impl<'p, 'a> Examiner<'p, 'a> {
             false => return Ok(false),
         };
         let (key, number) = (due.key, window.plan.window);
-        tracing::trace!("DBG w{} {} {:?} chosen={} {:?} {:?}", number, due.id, kept.row.decide(window, &findings, due.is_chosen), due.is_chosen, findings, kept.row);
         match kept.row.decide(window, &findings, due.is_chosen) {
             Decision::Release(doubts) => {
                 let mut hashes = self.write(spans, Section::Traces, (due.id, doubts)).await?;
@@ -204,7 +203,6 @@ impl<'p, 'a> Examiner<'p, 'a> {
             self.sort_large(spans, kept, Survey::new(id, None), is_new).await?;
         }
         let hashes = self.write(spans, Section::Late, (id, kept.row.late_doubts())).await?;
-        tracing::trace!("DBG w{} {} late {:?} {:?}", number, id, hashes.len(), kept.row);
         if !kept.row.pulled.has_overflowed {
             self.remember(indexes, number, key, &hashes).await?;
         }

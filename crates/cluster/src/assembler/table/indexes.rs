@@ -167,8 +167,14 @@ impl Indexes {
     /// What is saved, as a summary without rows. `listed_below` follows the last window that has listed a block.
     pub fn saved(&self, listed_below: WindowId) -> TableSummary {
         let State { checkpoint, files, .. } = &*self.state.lock().unwrap();
-        let has_unsaved = checkpoint.below < listed_below || files.iter().any(|file| !matches!(file.place, Place::Stored));
-        TableSummary { saved_below: checkpoint.below, saved_until: checkpoint.saved_until, has_unsaved, ..TableSummary::default() }
+        let has_unsaved = checkpoint.below < listed_below
+            || files.iter().any(|file| !matches!(file.place, Place::Stored));
+        TableSummary {
+            saved_below: checkpoint.below,
+            saved_until: checkpoint.saved_until,
+            has_unsaved,
+            ..TableSummary::default()
+        }
     }
 
     /// Makes a local file of `additions`, which are all of `window`.

@@ -203,13 +203,14 @@ impl<'a> Table<'a> {
         let old_millis = OLD_MILLIS.min(plan.settings.bounds.behind().millis.unwrap_or(0) / 2);
         let blocks =
             self.listed.range(BlockId::new(listed_in, 0)..BlockId::new(listed_in.next(), 0));
-        let targets = blocks.filter(|it| is_wanted(&it.1.entry)).map(|(&block, Listed { entry, .. })| {
-            Target::new(
-                entry,
-                listed_in,
-                (block, entry.indexed.indexed_at_millis.saturating_sub(old_millis)),
-            )
-        });
+        let targets =
+            blocks.filter(|it| is_wanted(&it.1.entry)).map(|(&block, Listed { entry, .. })| {
+                Target::new(
+                    entry,
+                    listed_in,
+                    (block, entry.indexed.indexed_at_millis.saturating_sub(old_millis)),
+                )
+            });
         let jobs = fetcher.jobs(targets, 1);
         let intake = Mutex::new(Intake {
             table: self,

@@ -125,7 +125,8 @@ impl<'a> Table<'a> {
     ) -> Result<(), CallError> {
         let all = table_of(plan).records_from..plan.window;
         let has_lookback = plan.settings.bounds.lookback.is_some();
-        let windows = if is_old && has_lookback { all.clone() } else { plan.first_plan_needed..plan.window };
+        let windows =
+            if is_old && has_lookback { all.clone() } else { plan.first_plan_needed..plan.window };
         if !self.indexes.has_any(IndexKind::Records, &windows) {
             return Ok(());
         }

@@ -153,18 +153,29 @@ impl<'a> Table<'a> {
 
     /// Takes in the entries of the blocks of `listing`, as they stand before the window of `plan`. Those of
     /// blocks that are owned by then matter only if the table `lacks_postings` of them.
-    async fn list_again(&mut self, plan: &Plan, listing: &Listing, lacks_postings: bool) -> Result<(), CallError> {
-        let is_owned = |it: &BlockEntry| it.first < plan.streams[it.indexed.block.stream.index()].owned.start;
+    async fn list_again(
+        &mut self,
+        plan: &Plan,
+        listing: &Listing,
+        lacks_postings: bool,
+    ) -> Result<(), CallError> {
+        let is_owned =
+            |it: &BlockEntry| it.first < plan.streams[it.indexed.block.stream.index()].owned.start;
         let is_dropped = |it: &BlockEntry| is_owned(it) && it.entered.end < plan.reads_from;
-        let is_remembered = |it: &BlockEntry| is_dropped(it) && it.entered.end >= table_of(plan).remembers_from;
+        let is_remembered =
+            |it: &BlockEntry| is_dropped(it) && it.entered.end >= table_of(plan).remembers_from;
         let owned = Vec::from_iter(blocks_of(listing).filter(|it| is_owned(it.1)).map(|it| it.0));
         self.add_blocks(listing);
         owned.iter().for_each(|block| _ = Arc::make_mut(&mut self.unowned).remove(block));
-        self.add_entries(&listing.plan, lacks_postings, |it| !is_owned(it) || lacks_postings && !is_dropped(it)).await?;
+        self.add_entries(&listing.plan, lacks_postings, |it| {
+            !is_owned(it) || lacks_postings && !is_dropped(it)
+        })
+        .await?;
 
         // No block is dropped before its postings are saved, so this happens only if a checkpoint was lost.
         // Unless the streams still have such a block, any trace may have had a span in it.
-        let dropped_until = listing.blocks.iter().filter(|it| is_remembered(it)).map(|it| it.entered.end).max();
+        let dropped_until =
+            listing.blocks.iter().filter(|it| is_remembered(it)).map(|it| it.entered.end).max();
         if let Some(dropped_until) = dropped_until.filter(|_| lacks_postings) {
             match self.add_entries(&listing.plan, true, is_remembered).await {
                 Err(CallError::StreamChanged(_)) => {

@@ -53,9 +53,7 @@ impl Saver<'_> {
         let is_new_sharding =
             state.checkpoint.below == WindowId(0) && table_of(self.plan).earlier_sharding.is_some();
         state.checkpoint.below <= self.plan.window
-            && (is_new_sharding
-                || is_old
-                || local_bytes > FILES_MERGED * self.file_bytes())
+            && (is_new_sharding || is_old || local_bytes > FILES_MERGED * self.file_bytes())
     }
 
     fn file_bytes(&self) -> usize {

@@ -38,6 +38,7 @@ impl Rig {
             fault_millis: 0,
             refused_requests: 0,
             behind_millis: 0,
+            log_limit_bytes: 0,
         };
         self.processes.push((report, true));
     }
