@@ -81,6 +81,42 @@ pub enum Fault {
     LogErratic(Vec<Host>, u32),
     /// This receiver gets requests, but nothing gets from it to a sender.
     RepliesLost(Host),
+    /// The cluster has only so many of its assemblers. Each restarts when it sees that number change.
+    Assemblers(usize),
+    /// This happens to the saved table of every shard when the fault starts.
+    Tables(TableDamage),
+}
+
+/// What can happen to a saved table of traces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TableDamage {
+    /// Its newest checkpoint is deleted.
+    CheckpointLost,
+    /// A bit of its newest checkpoint flips.
+    CheckpointDamaged,
+    /// Its sorted files are deleted.
+    FilesLost,
+    /// A bit flips in the first page of each.
+    FilesDamaged,
+    /// Each loses its last byte.
+    FilesCutShort,
+    /// All of it is deleted.
+    AllLost,
+    /// When the fault ends, it is restored from a backup of the fault's start.
+    RolledBack,
+}
+
+impl TableDamage {
+    /// All kinds of damage.
+    pub const ALL: [Self; 7] = [
+        Self::CheckpointLost,
+        Self::CheckpointDamaged,
+        Self::FilesLost,
+        Self::FilesDamaged,
+        Self::FilesCutShort,
+        Self::AllLost,
+        Self::RolledBack,
+    ];
 }
 
 /// A fault and its time.
@@ -153,5 +189,6 @@ impl Fault {
     /// Whether it keeps the host's process from existing.
     pub(crate) fn kills(&self, host: Host) -> bool {
         matches!(self, Self::Crash(victim) | Self::Vanish(victim) if *victim == host)
+            || matches!((self, host), (Self::Assemblers(count), Host::Assembler(id)) if id >= *count)
     }
 }

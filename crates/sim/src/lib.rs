@@ -39,7 +39,7 @@ mod store_away;
 mod world;
 
 pub use checkers::{Violation, check, longest_wait};
-pub use fault::{Episode, Fault, Host, Moment, Operation, Step, Trap};
+pub use fault::{Episode, Fault, Host, Moment, Operation, Step, TableDamage, Trap};
 pub use generate::{Kind, Weather, draw};
 pub use log_record::{LogRecord, Outcome, RequestId, Segment, SegmentId, Try};
 pub use record::{CallKind, CallRecord, Deletions, Record};

@@ -31,7 +31,8 @@ struct Args {
     verbose: bool,
     /// The first seed. Each billion is another kind of scenario: 0 has a reach in lines, 1000000000 a
     /// reach in time or a lookback, 2000000000 retention, 3000000000 Kafka, 4000000000 OTLP, 5000000000
-    /// OTLP traces that are held, 6000000000 receivers, and 7000000000 receivers with the default settings
+    /// OTLP traces that are held, 6000000000 receivers, 7000000000 receivers with the default settings,
+    /// 8000000000 held traces with clocks and faults of the tables, and 9000000000 the same with receivers
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// How many seeds to try

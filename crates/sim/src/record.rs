@@ -20,6 +20,8 @@ pub struct Record {
     pub output: Vec<u8>,
     /// When it had read how many bytes.
     pub progress: Vec<(Duration, usize)>,
+    /// After each page of traces: its window, and how many bytes it had read.
+    pub windows: Vec<(WindowId, usize)>,
     /// How many bytes it had read whenever it was told that there is no more for now.
     pub rests: Vec<usize>,
     /// The late records that it read.
@@ -30,6 +32,8 @@ pub struct Record {
     pub marked: Vec<Range<usize>>,
     /// Each line of `output` whose trace was marked: where the line ends, and the reasons.
     pub doubts: BTreeMap<usize, Doubts>,
+    /// The same for `late`.
+    pub late_doubts: BTreeMap<usize, Doubts>,
     /// The snapshots of held traces that it read.
     pub snapshots: Vec<u8>,
     /// After each page of them: when that was, and how many bytes of snapshots and of traces it had read.
@@ -52,6 +56,10 @@ pub struct Record {
     pub changed_objects: Vec<String>,
     /// The objects that someone tried to create when they existed.
     pub lost_races: Vec<String>,
+    /// The objects of the saved tables, when the last checkpoint was created.
+    pub saved_tables: Vec<String>,
+    /// How many such objects a fault has hit.
+    pub tables_damaged: usize,
     /// What retention did.
     pub deletions: Deletions,
     /// Why planners gave up.
@@ -103,6 +111,12 @@ impl Record {
     /// When the follower had read all that it ever got.
     pub fn last_output_at(&self) -> Duration {
         self.progress.last().expect("there is some output").0
+    }
+
+    /// When the store ceased to keep the trace that ends at this byte of the output, if it did.
+    pub(crate) fn given_up_at(&self, end: usize) -> Option<Duration> {
+        let (window, _) = self.windows[self.windows.partition_point(|it| it.1 < end)];
+        self.deletions.low_watermarks.iter().find(|it| it.0 > window).map(|it| it.1)
     }
 
     /// The calls of one kind that were made at the times `during`, in seconds.
@@ -164,6 +178,8 @@ pub struct Deletions {
     pub plans_recreated: usize,
     /// How often the slow reader had to skip.
     pub skips: usize,
+    /// Each low watermark, and when it was set.
+    pub(crate) low_watermarks: Vec<(WindowId, Duration)>,
     /// When each object was first created.
     pub(crate) created: BTreeMap<Path, Duration>,
     /// The plan that a host was last told it had created, if that was its second creation.

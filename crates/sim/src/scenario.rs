@@ -66,8 +66,6 @@ pub struct Limits {
     pub wholeness: Wholeness,
     /// No receiver may refuse a request, or cease to be ready while it runs.
     pub refuses_nothing: bool,
-    /// A request that is stored long after its sender has given that try up makes no second trace.
-    pub recognises_late_copies: bool,
 }
 
 impl Limits {

@@ -61,6 +61,12 @@ impl SdkSpan {
         self
     }
 
+    /// Its host's clock shows the time `at` when it ends.
+    pub fn ended_at(mut self, at: f64) -> Self {
+        self.set_end((at * 1000.0).round() as i64);
+        self
+    }
+
     /// Its parent is the span at this place in its trace.
     pub fn child_of(self, parent: usize) -> Self {
         Self { parent: Some(parent), ..self }
@@ -233,6 +239,21 @@ impl Script {
     pub fn sdk_trace(mut self, spans: &[SdkSpan]) -> Self {
         self.sdk_traffic.get_or_insert_default().traces.push(spans.to_vec());
         self
+    }
+
+    /// Each span that was added so far ends as it first enters, unless [it says](SdkSpan::ended_at) otherwise. Its
+    /// host's clock is `ahead` by so much. Without this, the hosts' clocks show 1970, so every span looks late.
+    pub fn clocks_ahead_by(mut self, ahead: f64) -> Self {
+        let spans = self.sdk_traffic.iter_mut().flat_map(|it| it.traces.iter_mut().flatten());
+        for span in spans.filter(|span| !span.has_clock()) {
+            *span = span.clone().ended_at(span.entered().unwrap_or_default().as_secs_f64() + ahead);
+        }
+        self
+    }
+
+    /// The same with clocks that are right.
+    pub fn true_clocks(self) -> Self {
+        self.clocks_ahead_by(0.0)
     }
 
     /// A record that cannot be decoded enters `stream` among the traces from SDKs.

@@ -98,6 +98,7 @@ fn no_needless_mark(Evidence { scenario, record }: &Evidence) -> Result<(), Stri
     let has_cause = |doubt: Doubt| match doubt {
         Doubt::NearGap => has_gap,
         Doubt::UndecodableSpan => world.sdk_traffic.iter().any(|it| !it.undecodable.is_empty()),
+        Doubt::ReceiverOutage => world.has_log(),
         _ => world.sdk_traffic.is_some(),
     };
     let is_needless = |doubt| record.counts.by_doubt[doubt as usize] > 0 && !has_cause(doubt);

@@ -66,7 +66,10 @@ impl<'a> History<'a> {
         for (trace, spans, end) in entries(&record.late, &places)? {
             let pages = &record.late_progress;
             let (_, output_bytes) = pages[pages.partition_point(|it| it.0 < end)];
-            histories[trace].late.push(entry(spans, Duration::ZERO, output_bytes));
+            let doubts = record.late_doubts.get(&(end - 1)).copied().unwrap_or_default();
+            histories[trace]
+                .late
+                .push(Entry { doubts, ..entry(spans, Duration::ZERO, output_bytes) });
         }
         for (trace, spans, end) in entries(&record.snapshots, &places)? {
             let pages = &record.snapshot_progress;
@@ -103,6 +106,16 @@ impl<'a> History<'a> {
         let times =
             arrivals.chain(starts).chain(others).chain(self.traces.iter().map(|it| it.read_at));
         times.clone().min().unwrap_or_default()..=times.max().unwrap_or_default()
+    }
+
+    /// Whether the span is in a trace or a late record.
+    pub fn has_output(&self, span: usize) -> bool {
+        self.traces.iter().chain(&self.late).any(|entry| entry.spans.contains(&span))
+    }
+
+    /// Whether a trace or a late record has this mark.
+    pub fn has_mark(&self, doubt: Doubt) -> bool {
+        self.traces.iter().chain(&self.late).any(|entry| entry.is_marked(doubt))
     }
 
     /// When the last of the spans of `entry` first entered.
@@ -151,9 +164,10 @@ impl fmt::Display for History<'_> {
             let error = if span.is_error { ", an error" } else { "" };
             let silent = if span.has_silent_peer { ", silent peer" } else { "" };
             let times = Vec::from_iter(span.arrivals.iter().map(|it| (it.stream, it.at)));
+            let ended = span.has_clock().then(|| span.clock_times().end);
             writeln!(
                 f,
-                "  {number}: {role:?} of {parent:?}, {duration:?}{error}{silent}, {times:?}"
+                "  {number}: {role:?} of {parent:?}, {duration:?} until {ended:?}{error}{silent}, {times:?}"
             )?;
         }
         let kinds = [("trace", &self.traces), ("late", &self.late), ("snapshot", &self.snapshots)];

@@ -215,9 +215,9 @@ fn no_acknowledged_span_is_lost(evidence: &Evidence) -> Result<(), String> {
     })
 }
 
-/// Errors that were due within the lookback of each other make one trace, however late a fault lets them
-/// enter. A copy is recognized only within the lookback, unless the scenario demands more. So a second
-/// trace is excused if an error entered twice, or without being acknowledged, and those lie further apart.
+/// A trace that the store keeps is not output again, however late a fault lets an error or a copy of one enter. Once
+/// retention has deleted it, that still holds for errors that were due within the lookback of each other, unless
+/// one entered twice, or without being acknowledged, and those lie further apart.
 fn no_trace_is_split_or_doubled(evidence: &Evidence) -> Result<(), String> {
     evidence.each(|trace| {
         let errors = trace.history.errors();
@@ -229,9 +229,9 @@ fn no_trace_is_split_or_doubled(evidence: &Evidence) -> Result<(), String> {
         let has_late_copy = errors
             .windows(2)
             .any(|pair| pair[1].0 - pair[0].0 > evidence.lookback && pair.iter().any(is_stray));
-        trace.history.traces.len() <= 1
-            || dues_apart + ENTRY_JITTER > evidence.lookback
-            || has_late_copy && !evidence.scenario.limits.recognises_late_copies
+        let [first, second, ..] = &trace.history.traces[..] else { return true };
+        evidence.record.given_up_at(first.output_bytes).is_some_and(|at| at <= second.read_at)
+            && (dues_apart + ENTRY_JITTER > evidence.lookback || has_late_copy)
     })
 }
 

@@ -10,7 +10,7 @@ use fastrand::Rng;
 
 use super::exports::{self, Load};
 use super::weather::{Kind, Weather};
-use super::{faults, layouts};
+use super::{clocks, faults, layouts};
 use crate::fault::{Episode, Fault, Host};
 use crate::random::{chance, millis, pick};
 use crate::scenario::{
@@ -22,9 +22,9 @@ use crate::world::{Sender, TRY_TIMEOUT};
 /// Traffic begins once the receivers have had time to start.
 const START_MILLIS: u64 = 3_000;
 
-pub fn draw(rng: &mut Rng, kind: Kind, weather: Weather) -> Scenario {
+pub fn draw(rng: &mut Rng, kind: Kind, weather: Weather, has_clocks: bool) -> Scenario {
     if weather == Weather::FullLog {
-        return full_log(rng);
+        return full_log(rng, has_clocks);
     }
     let (bounds, hold, load) = settings_and_load(rng, kind, weather);
     let layout = layout(rng, kind, weather);
@@ -32,7 +32,11 @@ pub fn draw(rng: &mut Rng, kind: Kind, weather: Weather) -> Scenario {
     let patience = if is_patient { Sender::PATIENT } else { Sender::IMPATIENT };
     let count = rng.usize(3..=6);
     let senders = exports::senders(rng, count, layout.receivers.len(), patience);
-    let world = exports::world(bounds, hold, senders, exports::traces(rng, &load, count));
+    let mut traces = exports::traces(rng, &load, count);
+    if has_clocks {
+        clocks::set(rng, &mut traces, load.export_interval, 0);
+    }
+    let world = exports::world(bounds, hold, senders, traces);
     let mut scenario = Scenario::new(rng.u64(..), world, layout);
     let (layout, during) = (&scenario.layout, load.during);
     let lost_receiver = Limits {
@@ -247,7 +251,7 @@ fn storm(rng: &mut Rng, layout: &Layout, during: Range<u64>) -> Vec<Episode> {
 /// The log's own protocol at its limits. Receivers share two slots, are idle for longer than segments
 /// are kept, and are replaced, as is the leader. Collectors have next to no cache, so they pull spans from
 /// the log itself. Senders never give up.
-fn full_log(rng: &mut Rng) -> Scenario {
+fn full_log(rng: &mut Rng, has_clocks: bool) -> Scenario {
     const SENDERS: usize = 4;
     let (reach, lookback) = (Distance::millis(1_000), Some(Distance::millis(20_000)));
     let mut layout = Layout::with_receivers(SENDERS, 2, rng.usize(1..=2));
@@ -286,6 +290,9 @@ fn full_log(rng: &mut Rng) -> Scenario {
         let (fault, lasts) =
             (Fault::LogErratic(hosts.to_vec(), one_in), Some(end + millis(120_000)));
         episodes.push(Episode { fault, at: Duration::ZERO, lasts });
+    }
+    if has_clocks {
+        clocks::set(rng, &mut traces, 0, 0);
     }
     let senders = exports::senders(rng, SENDERS, SENDERS, Duration::from_secs(3_600));
     let world = exports::world(Bounds { reach, lookback }, Duration::ZERO, senders, traces);

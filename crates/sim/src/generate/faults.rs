@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::fault::{Episode, Fault, Host};
+use crate::fault::{Episode, Fault, Host, TableDamage};
 use crate::random::{chance, millis, pick};
 use crate::scenario::Layout;
 
@@ -108,6 +108,30 @@ pub fn deletion(rng: &mut Rng, layout: &Layout, during: Duration) -> Vec<Episode
         lasts: Some(Duration::ZERO),
     });
     crashes.chain(deletions).collect()
+}
+
+/// Adds damage to the saved tables, and changes in the number of assemblers. Half of them are soon followed by
+/// the loss of an assembler, so that a takeover meets what they have left.
+pub fn add_those_of_tables(
+    rng: &mut Rng,
+    layout: &Layout,
+    during: Duration,
+    episodes: &mut Vec<Episode>,
+) {
+    for _ in 0..pick(rng, &[1, 2, 4]) {
+        let (at, lasts) = ((during + millis(5_000)).mul_f64(rng.f64()), millis(rng.u64(..15_000)));
+        // The parts that retention has deleted have left their records nowhere but in the saved tables.
+        let fault = match layout.retains() || rng.bool() {
+            true => Fault::Assemblers(rng.usize(1..=layout.assemblers.len())),
+            false => Fault::Tables(pick(rng, &TableDamage::ALL)),
+        };
+        episodes.push(Episode { fault, at, lasts: Some(lasts) });
+        if rng.bool() {
+            let fault = pick(rng, &[Fault::Crash, Fault::Pause])(any_assembler(rng, layout));
+            let at = at + pick(rng, &[Duration::ZERO, lasts]) + millis(rng.u64(..3_000));
+            episodes.push(Episode { fault, at, lasts: Some(millis(rng.u64(..10_000))) });
+        }
+    }
 }
 
 /// Turns each lagging copy into a pause. A partition has no copies, and a file's copy that lags breaks

@@ -5,6 +5,7 @@
 
 mod by_lines;
 mod by_time;
+mod clocks;
 mod deployment;
 mod exports;
 mod faults;

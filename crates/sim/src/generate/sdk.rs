@@ -8,6 +8,7 @@ use std::time::Duration;
 use etg_core::{Bounds, Distance, Format};
 use fastrand::Rng;
 
+use super::clocks;
 use super::weather::Weather;
 use crate::random::{chance, millis, pick};
 use crate::world::{Arrival, Outage, Reconfiguration, Role, SdkSpan, SdkTraffic, Timing, World};
@@ -30,7 +31,13 @@ fn draw_settings(rng: &mut Rng, weather: Weather) -> (Bounds, Duration) {
     (Bounds { reach: Distance::millis(reach), lookback }, millis(pick(rng, &holds)))
 }
 
-pub fn draw(rng: &mut Rng, weather: Weather, streams: usize, format: Format) -> World {
+pub fn draw(
+    rng: &mut Rng,
+    weather: Weather,
+    streams: usize,
+    format: Format,
+    has_clocks: bool,
+) -> World {
     let (bounds, hold) = draw_settings(rng, weather);
     let busy_millis = pick(rng, &[500, 5_000, 15_000]);
     let idle_millis = if chance(rng, 3) { 100_000 } else { pick(rng, &[0, 0, 25_000]) };
@@ -54,6 +61,11 @@ pub fn draw(rng: &mut Rng, weather: Weather, streams: usize, format: Format) -> 
         let start = services.rng.u64(..busy_millis) + pick(services.rng, &[0, idle_millis]);
         let is_failing = chance(services.rng, failing_percent);
         services.add_trace(start, is_failing);
+    }
+    if has_clocks {
+        services.add_stragglers();
+        let delay_max = pick(services.rng, &[0, reach]);
+        clocks::set(services.rng, &mut services.traces, delay_max, 15);
     }
     let garbage = (0..pick(services.rng, &[0, 0, 0, 2])).map(|_| {
         let due = services.rng.u64(..2 * busy_millis);
@@ -121,6 +133,27 @@ impl Services<'_> {
         self.traces[trace][work].is_error = is_failing;
         for _ in 0..pick(self.rng, &[0, 1, 1, 2, 4]) {
             self.add_step(trace, server, start);
+        }
+    }
+
+    /// Gives some traces copies, further errors and healthy spans that come after their lookback has passed.
+    fn add_stragglers(&mut self) {
+        self.error_percent = 50;
+        for trace in 0..self.traces.len() {
+            let arrivals = self.traces[trace].iter().flat_map(|span| &span.arrivals);
+            let mut due = arrivals.map(|it| it.at.as_millis() as u64).max().unwrap_or(0);
+            for _ in 0..pick(self.rng, &[0, 0, 0, 1, 2, 4]) {
+                let beyond = self.lookback + 2 * self.reach + pick(self.rng, &[500, 12_000]);
+                due += pick(self.rng, &[self.reach, beyond]);
+                let (arrival, span) =
+                    (self.arrival(due), self.rng.usize(..self.traces[trace].len()));
+                let arrivals = &mut self.traces[trace][span].arrivals;
+                if !arrivals.is_empty() && self.rng.bool() {
+                    arrivals.insert(arrivals.partition_point(|it| it.at <= arrival.at), arrival);
+                } else {
+                    self.add(trace, Role::Internal, Some(0), Some(due));
+                }
+            }
         }
     }
 

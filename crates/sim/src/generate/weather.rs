@@ -24,11 +24,16 @@ pub enum Kind {
     /// The same with the default settings, requests of hundreds of spans, and traffic that goes on for
     /// longer than the lookback.
     Defaults,
+    /// As [`Self::Hold`], but the hosts have clocks, some spans come long after the lookback, saved tables are
+    /// damaged, and the number of assemblers changes. One seed in five has lines and a reach in time instead.
+    Tables,
+    /// As [`Self::Receivers`], with such clocks and such faults.
+    ReceiversAndTables,
 }
 
 impl Kind {
     /// All kinds, in the order of their seeds.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::Lines,
         Self::Time,
         Self::Retention,
@@ -37,11 +42,22 @@ impl Kind {
         Self::Hold,
         Self::Receivers,
         Self::Defaults,
+        Self::Tables,
+        Self::ReceiversAndTables,
     ];
 
     /// The kind that a seed stands for.
     pub fn of(seed: u64) -> Self {
         Self::ALL[(seed / SEEDS_PER_KIND) as usize % Self::ALL.len()]
+    }
+
+    /// The kind whose worlds and faults it builds on.
+    pub(super) fn base(self) -> Self {
+        match self {
+            Self::Tables => Self::Hold,
+            Self::ReceiversAndTables => Self::Receivers,
+            _ => self,
+        }
     }
 
     /// The first seed of this kind.
@@ -87,7 +103,7 @@ pub enum Weather {
 impl Weather {
     /// The weather that a seed stands for.
     pub fn of(seed: u64) -> Self {
-        match (Kind::of(seed), seed % 10, seed % 100) {
+        match (Kind::of(seed).base(), seed % 10, seed % 100) {
             (_, 0, _) => Self::Calm,
             (_, 1 | 2, _) => Self::OneFault,
             (Kind::Receivers | Kind::Defaults, 3 | 4, _) => Self::ReceiverLost,

@@ -15,6 +15,7 @@ mod retention;
 mod run;
 mod senders;
 mod sim;
+mod tables;
 mod topic;
 
 pub use self::run::{HALTS_MAX, STANDSTILL_MAX, on_simulated_time, run};

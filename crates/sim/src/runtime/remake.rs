@@ -17,6 +17,8 @@ use super::sim::{Sim, start_offsets};
 use crate::fault::Host;
 
 pub const BUDGET_BYTES: usize = 512_000_000;
+/// Each part takes a table of its own. So where no traces are held, only about so many windows are made again.
+const WINDOWS_SAMPLED: u64 = 12;
 
 /// Stops the cluster, and describes each part that does not come out as it was stored.
 pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
@@ -36,8 +38,11 @@ pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
     let assembler = Assembler::new(store.clone(), manifest, vec![(collector, None)], limits);
 
     let (mut window, mut differing) = (WindowId(0), Vec::new());
+    let windows = store.latest_plan().await.ok().flatten().map_or(0, |last| last.window.0);
+    let holds_traces = sim.scenario.world.sdk_traffic.is_some();
+    let step = if holds_traces { 1 } else { windows / WINDOWS_SAMPLED + 1 };
     while let Ok(Some(plan)) = store.plan(window).await {
-        for shard in plan.shards() {
+        for shard in plan.shards().filter(|_| window.0 % step == step - 1) {
             let Ok(PartStatus::Written(stored)) = store.part_status(window, shard).await else {
                 differing.push(format!("{window}-{} is not there", shard.index()));
                 continue;

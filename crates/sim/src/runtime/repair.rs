@@ -1,7 +1,7 @@
 //! Tries `etg repair` on copies of the store and of the log, as they are at some moments of a run.
 //!
 //! The copy of the log is as trimmed as the log itself, so older parts may be beyond repair. The newest
-//! finished window must not be, because the next window cannot be made without its list of held traces.
+//! finished window must not be, because a takeover cannot do without its records.
 //! No part may come out differently, although the limits are the opposite of those that it was made with.
 
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use super::remake::{BUDGET_BYTES, opposite_of};
 use super::sim::Sim;
 use crate::record::window_of;
 
-/// So many windows are damaged. They are every other one, as each needs the list of the one before.
+/// So many windows are damaged. They are every other one, as each may need the records of the one before.
 const WINDOWS_DAMAGED: u64 = 8;
 
 /// Tries a repair ever more rarely: by the clock, and at the worst moment, when a floor has just risen.
@@ -48,7 +48,7 @@ async fn try_once(sim: &Sim) -> Result<(), StoreError> {
     log.trim(&[]).await?;
     let store = Store::new(Arc::new(objects.clone()));
     let Some(newest) = newest_finished(&store).await? else { return Ok(()) };
-    // The oldest window that retention has kept lacks the list of the one before.
+    // The oldest window that retention has kept lacks the records of the one before.
     if newest.window.0 > 0 && newest.window <= store.low_watermark().await?.window {
         return Ok(());
     }

@@ -4,13 +4,13 @@ use std::hash::Hasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use etg_core::{TraceId, WindowId};
+use etg_core::{Doubts, TraceId, WindowId};
 use etg_store::{Next, Output, Sections, Store, StoreError};
 use tokio::time::sleep;
 
 use super::sim::Sim;
-use super::{bucket, log, log_bucket, nodes, operator, remake, repair, retention};
-use crate::fault::Host;
+use super::{bucket, log, log_bucket, nodes, operator, remake, repair, retention, tables};
+use crate::fault::{Fault, Host};
 use crate::record::Record;
 use crate::scenario::Scenario;
 use crate::world::to_lines;
@@ -55,7 +55,10 @@ async fn play(scenario: Scenario) -> Record {
         let sim = sim.clone();
         tokio::spawn(async move {
             sleep(episode.at).await;
-            sim.inflict(episode.fault, episode.lasts);
+            sim.inflict(episode.fault.clone(), episode.lasts);
+            if let Fault::Tables(damage) = episode.fault {
+                tables::damage(sim, damage, episode.lasts).await;
+            }
         });
     }
     let follower = tokio::spawn(follow(sim.clone()));
@@ -95,8 +98,8 @@ async fn play(scenario: Scenario) -> Record {
     }
     let (took, history) = (sim.now(), sim.state().history.finish());
     let record = sim.state().record.clone();
-    let holds_traces = sim.scenario.world.sdk_traffic.is_some();
-    let irreproducible = match store_has_ended && holds_traces && !has_log {
+    let has_table = sim.scenario.world.bounds.reach.millis.is_some();
+    let irreproducible = match store_has_ended && has_table && !has_log {
         true => remake::parts_that_differ(&sim).await,
         false => Vec::new(),
     };
@@ -125,7 +128,9 @@ async fn follow(sim: Arc<Sim>) {
         let step = match output.next().await {
             Ok(Next::Page(page)) if output.is_late() => {
                 let record = &mut sim.state().record;
+                let start = record.late.len();
                 record.late.extend(to_lines(format, &page.0));
+                record.late_doubts.extend(doubts_in(&record.late, start, &output));
                 record.late_progress.push((record.late.len(), record.output.len()));
                 continue;
             }
@@ -144,8 +149,9 @@ async fn follow(sim: Arc<Sim>) {
                 }
                 if output.has_doubts() {
                     record.marked.push(start..record.output.len());
-                    note_doubts(record, start, &output);
+                    record.doubts.extend(doubts_in(&record.output, start, &output));
                 }
+                record.windows.push((output.current_part().0.window, record.output.len()));
                 record.progress.push((now, record.output.len()));
                 continue;
             }
@@ -169,13 +175,13 @@ async fn follow(sim: Arc<Sim>) {
     }
 }
 
-/// Records the doubts about the traces in the page that was just read, which begins at `start`.
-fn note_doubts(record: &mut Record, start: usize, output: &Output) {
+/// The doubts about the page that was just read, which begins at `start` of `text`, by the ends of its lines.
+fn doubts_in(text: &[u8], start: usize, output: &Output) -> Vec<(usize, Doubts)> {
     let mut end = start;
-    for line in record.output[start..].split_inclusive(|&byte| byte == b'\n') {
+    let lines = text[start..].split_inclusive(|&byte| byte == b'\n').filter_map(|line| {
         end += line.len();
-        let id = line.split(|&byte| byte == b'|').next().and_then(TraceId::parse);
-        let doubts = id.map(|id| output.doubts(id)).filter(|doubts| !doubts.is_empty());
-        record.doubts.extend(doubts.map(|doubts| (end, doubts)));
-    }
+        let id = line.split(|&byte| byte == b'|').next().and_then(TraceId::parse)?;
+        Some((end, output.doubts(id))).filter(|(_, doubts)| !doubts.is_empty())
+    });
+    lines.collect()
 }

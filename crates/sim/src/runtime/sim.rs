@@ -154,6 +154,15 @@ impl Sim {
         factor.unwrap_or(1)
     }
 
+    /// How many assemblers the cluster is meant to have now.
+    pub fn assemblers(&self) -> usize {
+        let counts = self.state().faults.clone().into_iter().filter_map(|(fault, _)| match fault {
+            Fault::Assemblers(count) => Some(count),
+            _ => None,
+        });
+        counts.fold(self.scenario.layout.assemblers.len(), Ord::min)
+    }
+
     pub fn up_to(&self, longest: Duration) -> Duration {
         millis(self.state().rng.u64(..=longest.as_millis() as u64))
     }

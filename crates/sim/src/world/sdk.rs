@@ -4,6 +4,7 @@
 //! share neither code nor conventions with the engine's rule for open ends.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use etg_core::{Bounds, Format, Hold, Settings};
@@ -55,7 +56,8 @@ pub struct SdkSpan {
     pub(crate) link: Option<(usize, usize)>,
     pub(crate) is_error: bool,
     pub(crate) has_silent_peer: bool,
-    /// Spans often share this, as the search for copies compares only those that do.
+    /// In nanoseconds on its host's clock. Unless that clock [is set](Self::set_end), spans often share this, as
+    /// the search for copies compares only those that do.
     pub(crate) start_time: u64,
     pub(crate) duration: Duration,
     /// The size of an attribute that only makes the span large.
@@ -108,6 +110,23 @@ impl SdkSpan {
     /// When it first entered any stream.
     pub(crate) fn entered(&self) -> Option<Duration> {
         self.arrivals.first().map(|arrival| arrival.at)
+    }
+
+    /// Makes it end when its host's clock shows so many milliseconds since the start of the run.
+    pub(crate) fn set_end(&mut self, millis: i64) {
+        let end_nanos = WALL_CLOCK_MILLIS.strict_add_signed(millis) * 1_000_000;
+        self.start_time = end_nanos - self.duration.as_nanos() as u64;
+    }
+
+    /// When it began and ended on its host's clock, in milliseconds since the start of the run.
+    pub(crate) fn clock_times(&self) -> Range<i64> {
+        let start = (self.start_time / 1_000_000) as i64 - WALL_CLOCK_MILLIS as i64;
+        start..start + self.duration.as_millis() as i64
+    }
+
+    /// Whether its host's clock was set. If not, that shows the first second of 1970.
+    pub(crate) fn has_clock(&self) -> bool {
+        self.start_time >= 1_000_000_000
     }
 
     /// The span as a line of text, whose tags [`super::otlp`] turns into fields and attributes.

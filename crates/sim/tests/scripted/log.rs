@@ -119,8 +119,7 @@ fn a_log_that_is_too_small_for_the_lookback_refuses_nothing() {
 #[test]
 fn a_copy_that_a_paused_receiver_stores_after_the_lookback_makes_no_second_trace() {
     let script = short(2).sdk_trace(&failure(0, 5.0)).sdk_trace(&failure(0, 21.0));
-    let script = script.fault(20.0..120.0, Fault::Pause(Receiver(0)));
-    script.limits(|limits| limits.recognises_late_copies = true).check();
+    script.fault(20.0..120.0, Fault::Pause(Receiver(0))).check();
 }
 
 /// The same request, but its sender has given up. The trace's other span is out of the lookback by then.
