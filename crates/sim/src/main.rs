@@ -1,16 +1,13 @@
 //! Tries a range of seeds on many cores, or tells the story of one.
 
-use std::fmt;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{LazyLock, Mutex};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use clap::Parser;
-use etg_sim::{Weather, check_frozen, check_seed, draw, frozen, longest_wait};
-use tokio::time::Instant;
-use tracing_subscriber::fmt::format::Writer;
+use etg_sim::{Weather, check_frozen, check_seed, draw, frozen, longest_wait, show_logs};
 
 const SLOW_SEED: Duration = Duration::from_secs(10);
 
@@ -67,8 +64,7 @@ fn main() -> ExitCode {
     }
     if args.seed.is_some() || args.frozen.is_some() {
         let level = if args.verbose { tracing::Level::DEBUG } else { tracing::Level::INFO };
-        let timer: fn(&mut Writer) -> fmt::Result = simulated_time;
-        tracing_subscriber::fmt().with_max_level(level).with_timer(timer).with_ansi(false).init();
+        show_logs(level);
     }
     if let Some(name) = &args.frozen {
         return conclude(check_frozen(name));
@@ -162,9 +158,4 @@ fn report(mut totals: Totals) -> ExitCode {
         }
     }
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
-}
-
-fn simulated_time(log: &mut Writer) -> fmt::Result {
-    static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
-    write!(log, "{:8.3}", STARTED.elapsed().as_secs_f64())
 }

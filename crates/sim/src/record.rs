@@ -137,6 +137,8 @@ pub enum CallKind {
     Ends,
     /// New blocks.
     Index,
+    /// The entries of blocks.
+    Entries,
     /// Spans, or their fingerprints.
     Pull,
     /// A part.
@@ -149,7 +151,8 @@ impl CallKind {
             Call::Probe { .. } | Call::Report { .. } | Call::Ping(_) => Self::Probe,
             Call::Ends(_) => Self::Ends,
             Call::Index(_) => Self::Index,
-            Call::ListEntries(_) | Call::ListSpans(_) | Call::Pull(_) => Self::Pull,
+            Call::ListEntries(_) => Self::Entries,
+            Call::ListSpans(_) | Call::Pull(_) => Self::Pull,
             Call::Assemble { .. } => Self::Assemble,
         }
     }

@@ -364,13 +364,16 @@ impl Script {
         self
     }
 
-    /// Plays the script, and returns the record.
+    /// Plays the script, and returns the record. With `ETG_SIM_LOG` set, it prints the nodes' logs and messages.
     ///
     /// # Panics
     ///
     /// If the run breaks any promise.
     #[track_caller]
     pub fn check(&self) -> Record {
+        if std::env::var_os("ETG_SIM_LOG").is_some() {
+            crate::show_logs(tracing::Level::DEBUG);
+        }
         let scenario = self.scenario();
         let record = run(&scenario);
         if let Err(violation) = check(&scenario, &record) {

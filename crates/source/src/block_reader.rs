@@ -1,6 +1,6 @@
 //! Indexes blocks of any source, and copies spans out of them, within a memory budget.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -263,12 +263,40 @@ impl BlockReader {
         }
     }
 
+    /// A server sends whole batches, so what comes with the wanted records is kept for the next pull.
+    async fn read_through_cache(&self, block: &CachedBlock, lines: &[u32], ranges: &[Range<u32>]) -> Result<Vec<Arc<OpenRecord>>, SourceError> {
+        let mut end = 0;
+        let copy = |from: &Range<u32>| {
+            end += from.len();
+            Copy { from: from.clone(), to: end - from.len() }
+        };
+        let mut copies = Vec::from_iter(ranges.iter().map(copy));
+        let mut all = vec![0; end];
+        self.copy(block, &mut copies, &mut all).await?;
+        let mut rest = &all[..];
+        let open = |(&line, range): (&u32, &Range<u32>)| {
+            let mut bytes = self.open_records.lock().unwrap().make_room(range.len());
+            bytes.copy_from_slice(rest.split_off(..range.len()).expect("it was copied"));
+            self.keep_open(block, line, bytes)
+        };
+        lines.iter().zip(ranges).map(open).collect()
+    }
+
+    fn keep_open(&self, block: &CachedBlock, line: u32, bytes: Vec<u8>) -> Result<Arc<OpenRecord>, SourceError> {
+        let record = Arc::new(OpenRecord::new(self.format, bytes).ok_or(Change::Replaced)?);
+        self.open_records.lock().unwrap().insert(&block.block, line, record.clone());
+        Ok(record)
+    }
+
     async fn read_records(
         &self,
         block: &CachedBlock,
         lines: &[u32],
     ) -> Result<Vec<Arc<OpenRecord>>, SourceError> {
         let ranges = Vec::from_iter(lines.iter().map(|&line| block.index.bytes_of(line)));
+        if self.cache.as_ref().is_some_and(|cache| ranges[0].len() <= cache.capacity().min(GIANT_BYTES_MIN)) {
+            return self.read_through_cache(block, lines, &ranges).await;
+        }
         let (start, end) = (ranges[0].start, ranges[ranges.len() - 1].end);
         let (from, mut next) = block.restart_before(start);
         let interval = [Interval { from, ..block.block.interval() }];

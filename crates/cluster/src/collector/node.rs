@@ -224,7 +224,7 @@ impl Collector {
                 let cached = self.reader.index_again(slice.block).await;
                 let cached =
                     Arc::new(cached.map_err(|error| CallError::Source(slice.block.stream, error))?);
-                self.cache.lock().unwrap().insert_again(slice.listed_in, cached.clone());
+                self.cache.lock().unwrap().insert(slice.listed_in, cached.clone());
                 cached
             }
         };

@@ -158,7 +158,7 @@ impl Planner {
     /// The plan of the next window for the table of traces, if the blocks up to `ripe_end` are ripe.
     fn plan_by_time(&self, ripe_end: Vec<Position>, has_ended: bool, now: Instant) -> Plan {
         let windows = self.windows();
-        let end = windows.piece(ripe_end, self.setup.pace.window_spans_max, self.next_window());
+        let end = windows.piece(ripe_end, self.window_spans(), self.next_window());
         let has_parts = !self.unplanned.entries.is_empty()
             || end != windows.start()
             || self.has_work_for_tables(has_ended);

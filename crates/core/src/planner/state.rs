@@ -216,10 +216,7 @@ impl Planner {
         let Unplanned { entries, spans, error_bytes, .. } = &self.unplanned;
         // The table of traces fetches the entries of each plan's blocks, which collectors should still have.
         let spans_max = match self.setup.settings.bounds.reach.millis {
-            Some(_) => {
-                let most = self.setup.pace.window_spans_max;
-                (self.capacity.searchable_spans / 8).clamp(most.div_ceil(32), most)
-            }
+            Some(_) => (self.capacity.searchable_spans / 8).clamp(1, self.setup.pace.window_spans_max),
             None => self.window_spans(),
         };
         *spans >= spans_max

@@ -92,6 +92,7 @@ impl Planner {
             remembers_from: needs.looks_back_from,
             forgotten_until_millis: forgotten.fold(last.forgotten_until_millis, Ord::max),
             kept_millis: affordable_from.map(|from| self.cuts.indexed_until.logical.since(from)),
+            is_catching_up: self.is_plan_full(),
             finished: self.table,
         };
         (table, reads_from.max(self.stored.as_ref().map(|it| it.reads_from).unwrap_or_default()))

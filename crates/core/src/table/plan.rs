@@ -32,6 +32,8 @@ pub struct TablePlan {
     /// Set while the log of requests is too small for the lookback: how far back it reaches.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_millis: Option<u64>,
+    /// The plan lists a piece of a backlog.
+    pub is_catching_up: bool,
     /// What the newest finished window had left in the table.
     pub finished: TableSummary,
 }

@@ -387,6 +387,7 @@ impl Row {
                 && last.0 + u64::from(spans / SPANS_PER_WINDOW_WAITED) <= window.plan.window.0
         };
         window.can_hold()
+            && !window.table.is_catching_up
             && self.entries_ahead() <= HASHES_MAX as u64
             && shown.map_or(is_error_new || grown_in == window.plan.window, may_follow)
     }
@@ -434,7 +435,7 @@ impl Row {
         let may_be_in_time = last_arrival.is_some_and(|(_, after)| after.plus(reach) < limit);
         let is_over = match window.has_come(limit) {
             true => has_open_ends || findings.is_large || !may_be_in_time || !window.can_hold(),
-            false => self.pulled.is_large() || !has_open_ends && last_arrival.is_none(),
+            false => findings.is_large || !has_open_ends && last_arrival.is_none(),
         };
         if is_over {
             let is_cut_short = has_open_ends || last_arrival.is_some() && window.can_hold();

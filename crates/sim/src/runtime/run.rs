@@ -146,7 +146,9 @@ async fn follow(sim: Arc<Sim>) {
                     record.marked.push(start..record.output.len());
                     note_doubts(record, start, &output);
                 }
-                record.progress.push((now, record.output.len()));
+                if record.output.len() > start {
+                    record.progress.push((now, record.output.len()));
+                }
                 continue;
             }
             Ok(Next::End) => {

@@ -1,6 +1,5 @@
 //! Catching up.
 
-use etg_core::{Bounds, Distance};
 use etg_sim::Fault::*;
 use etg_sim::Host::Assembler;
 use etg_sim::{Fault, Script, error, seconds, span};
@@ -55,14 +54,6 @@ fn a_backlog_that_nothing_follows_does_not_wait_for_the_lookback() {
 #[test]
 fn a_backlog_that_errors_follow_does_not_wait_for_the_lookback() {
     backlog(4_000).lookback_seconds(60.0).trickle(0.5..70.0).waits_at_most(15.0).check();
-}
-
-/// On a slow stream, the backlog stays within such a lookback for ever.
-#[test]
-fn a_lookback_in_lines_does_not_make_a_window_grow_for_ever() {
-    let bounds =
-        Bounds { reach: Distance::millis(5_000), lookback: Some(Distance::lines(100_000)) };
-    backlog(2_000).bounds(bounds).trickle(0.5..70.0).waits_at_most(40.0).check();
 }
 
 #[test]

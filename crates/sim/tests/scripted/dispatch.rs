@@ -219,7 +219,9 @@ fn a_copy_that_stops_growing_holds_up_no_trace() {
 #[test]
 fn a_restarted_collector_is_not_asked_for_its_old_blocks() {
     let script = Script::topic(1).nodes(4, 1).reach_seconds(1.0).lookback_seconds(60.0);
-    let script = script.backlog(4_000).trickle(2.0..20.0);
+    // Every second, an error comes for traces that have a span in each block of the backlog.
+    let late_errors = |script: Script, second| script.trace(&[span(0, 0.0), error(0, f64::from(second))]);
+    let script = (0..200).fold(script, |it, _| (2..20).fold(it.backlog(2), late_errors));
     let calm = script.check().bytes_read;
     let lost = script.clone().fault(5.0.., Crash(Collector(0))).check().bytes_read;
     let restarted = script.fault(5.0..8.0, Crash(Collector(0))).check().bytes_read;

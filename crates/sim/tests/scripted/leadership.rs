@@ -117,7 +117,8 @@ fn an_assembler_that_shuts_down_finishes_its_part() {
         .layout(|layout| layout.assemblers.iter_mut().for_each(|limits| limits.page_bytes = 1))
         .check();
     assert!(record.trap_has_sprung);
-    assert_eq!(record.calls_of(CallKind::Assemble, 0.0..20.0).count(), 1);
+    // The shard that has the trace is stepped once for that window, so the span is pulled once.
+    assert_eq!(record.calls_of(CallKind::Pull, 0.0..20.0).count(), 1);
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use etg_cluster::Retention;
 use etg_cluster::protocol::Call;
-use etg_core::{Bounds, Distance};
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::{Fault, Script, Step, Trap, error, seconds, span};
@@ -44,13 +43,6 @@ fn a_cut_that_takes_long_cuts_no_trace_short() {
 fn a_cut_is_made_just_when_the_reach_has_passed() {
     let script = Script::files(1).reach_seconds(4.9).trace(&[error(0, 1.19)]);
     script.waits_at_most(5.05).check();
-}
-
-#[test]
-fn a_reach_in_lines_does_not_delay_what_time_has_proven() {
-    let reach = Distance { lines: Some(1_000), millis: Some(1_000) };
-    let script = Script::files(2).bounds(Bounds { reach, lookback: None });
-    script.traffic(0.0..6.0).waits_at_most(1.5).check();
 }
 
 #[test]
@@ -148,10 +140,9 @@ fn retention_counts_a_windows_age_from_when_it_was_finished() {
 /// The copy that had the most is lost for good, so what it alone held has never entered the stream.
 #[test]
 fn an_end_that_no_copy_reaches_any_more_is_taken_back() {
-    let reach = Distance { lines: Some(1_000), millis: Some(1_000) };
     let record = Script::files(1)
         .nodes(2, 1)
-        .bounds(Bounds { reach, lookback: None })
+        .reach_seconds(1.0)
         .trace(&[error(0, 1.5)])
         .trace(&[span(0, 2.1)])
         .fault(2.0..15.0, CopyLags(Collector(1), 0))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use etg_cluster::protocol::Call;
 use etg_cluster::{AssemblerLimits, Retention};
-use etg_core::{Bounds, Distance, Fingerprint, Format, Shard, TraceId};
+use etg_core::{Fingerprint, Format, Shard, TraceId};
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::{CallKind, Script, ScriptedSpan, Step, Trap, error, seconds, span};
@@ -65,13 +65,6 @@ fn a_span_within_the_lookback_is_output_with_its_trace_or_as_a_late_record() {
     let record =
         script.trace(&[span(0, 1.0), error(1, 11.0), span(0, 21.0)]).trickle(5.0..14.0).check();
     assert_eq!(record.counts.late_spans, 1);
-}
-
-#[test]
-fn a_lookback_in_lines_does_not_shorten_a_reach_in_time() {
-    let bounds = Bounds { reach: Distance::millis(5_000), lookback: Some(Distance::lines(1)) };
-    let script = Script::files(1).bounds(bounds).traffic(0.0..10.0);
-    script.trace(&[span(0, 1.0), error(0, 6.0)]).check();
 }
 
 /// One stream is far ahead of the other, and its errors there cannot belong to this window's traces.

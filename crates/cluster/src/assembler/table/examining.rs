@@ -130,7 +130,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 survey(),
                 window.plan.settings.hold.as_ref().map(|hold| (kept as &_, &hold.silent_peers[..])),
             ),
-            false if kept.row.must_go(window) => {
+            false if due.is_chosen || kept.row.must_go(window) => {
                 self.sort_large(spans, kept, survey(), |_| true).await?
             }
             false => return Ok(false),
