@@ -61,6 +61,42 @@ Only the last was built. A wait ends at the later of the outage and the absence,
 when one with its ID starts, or when its report is deleted after 10 minutes. A unit test had demanded that later traces neither wait for a lost receiver nor
 are marked. It could not hold together with the script, and now demands that from the time of the replacement.
 
+It is unsatisfying that an absence marks every trace, so we weighed that again. A span that a quiet sender drops leaves no evidence: its trace
+has no open end, and the dead receiver cannot say whose connections it had. `a_quiet_sender_drops_its_span_long_after_the_outage` is such a trace.
+Any narrower mark would let it out partial and unmarked, so the rule stays. The status now states the cost, and that a replacement ends it.
+
+## A failover is shorter than an outage
+
+**Problem.** On real machines, a receiver that lost power made waits of 35.3 to 35.8 s, where 35 s are allowed. A trace whose last span entered
+almost a reach before the fault waited for that reach, the 20 s and another reach. That is 32 s before any work is done.
+
+| Option | Longest wait by the rules (s) | Against |
+|---|---|---|
+| An outage of 17 s | 29 | It takes 3 s from the spans that are sent last, which need them most |
+| No reach after the outage | 26 | The same, with 6 s |
+| **Each trace waits at most 20 s longer than usual** | 26 | Plans need another list |
+
+The last takes time only from traces that had more than they need. A span that is due at the end of its trace's reach still has 20 s, which is
+two timeouts, or one and a Collector's first delay. If no receiver is left, senders do have to wait for the end, so the failover then becomes
+a full outage again. Only that option was built. The frozen scenarios of a flapping receiver and of a slow bucket now pass.
+
+## Replies that are lost
+
+**Problem.** A cut that dropped only a receiver's packets to its senders left 62 traces partial and unmarked. A request larger than TCP's window
+never arrives whole then, and its retry comes after 10 s. The simulator had missed this, because its requests always arrive whole.
+
+| Option | Against |
+|---|---|
+| `TCP_USER_TIMEOUT`, or replies that stay unacknowledged | Every client that vanishes would begin an outage, and half a request gets no reply |
+| Uploads that stall | The same, and a slow client would too |
+| **Senders that retransmit what has already arrived, while no client acknowledges anything** | It needs Linux's `TCP_INFO`, for each connection five times a second |
+
+A retransmission shows that the sender is alive and does not hear us. `receive/src/lost_replies.rs` has the rule. From the first one, the receiver
+holds time back, and the third begins an outage. A single stray one delays traces by at most 2 s, and only on an otherwise idle receiver.
+There, one client that has delivered before and then goes deaf does begin an outage, but its spans are really late.
+
+A sender without a connection stays invisible. So does a span that is sent in the last half second of its trace's reach, just as the cut begins.
+
 ## Refusing within 2 s
 
 A limit of 2 s on each write was the obvious way, and is wrong twice. A large segment on a slow link would fail for ever, and one slow request to a bucket,

@@ -39,3 +39,16 @@ the export. So does a trace that the backend always answers with 503. The status
 - Retention counts each object in blocks of 4 KiB, in a bucket too, so that a plan means the same everywhere.
 - Low watermarks can never be deleted, because their numbers must have no gaps. In a folder the old ones are now emptied.
 - The index has a limit of its own, and drops its oldest traces at five eighths of it. Making it smaller is the better cure, and is still to be done.
+
+## Naming the right culprit
+
+A second check found the status silent about a dead or cut-off collector or assembler, and saying "No fault is present now" while the leader was
+cut off. The verdict comes from one planner, which knows only what delays its own tasks. So the observer, which asks every node, now adds a
+warning for each faulty one, and supplies the cause of overdue output. The tick stays while others do the work, since traces are then on time.
+
+A node without work never finds its way to the bucket cut. Each assembler therefore tries the store every 2 s, which costs about 2 cents a day on
+Amazon S3 and also shows a slow store. Collectors are too many for that, and are pinged only when someone asks for the status. A node counts as cut
+off only if another one succeeds.
+
+Receivers were blamed for every outage, also for those that the planner records when collectors cannot read the log. Those are now `source_outage`.
+A new leader does not know which kind it has inherited, and still names the receivers for the rest of that outage.

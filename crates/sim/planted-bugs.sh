@@ -57,7 +57,7 @@ plant outage-extends-no-wait a_span_that_is_retried \
 plant every-outage-restarts-the-wait 'keep_recurring a_receiver_that_flaps' \
     'it.start < entered.plus(reach_millis)' 'true'
 plant retry-looks-back-no-further 'an_error_that_is_retried use_up_the_lookback' \
-    'outage.start.min(entered)' 'entered'
+    'recent.map(|outage| outage.start).fold(entered, Ord::min)' 'entered'
 
 file=core/src/planner/machine.rs
 plant any-delay-is-an-outage records_no_outage \
@@ -436,7 +436,7 @@ file=core/src/planner/receivers/mod.rs
 plant receivers-are-not-awaited the_last_moment_of_a_reach \
     'accepting.map(|it| it.confirmed).fold(times.requested, Ord::min)' 'times.requested'
 plant failed-receiver-is-no-outage before_its_senders_notice \
-    'outages.record(since..end)' '()'
+    'outages.record_failover(since)' '()'
 plant silent-receiver-is-awaited-for-ever 'a_receiver_is_cut_from a_receiver_is_killed a_receiver_is_paused_for_longer
     a_receiver_loses_power machine_is_destroyed was_replaced_returns just_after_a_receiver
     all_receivers_lose_power all_nodes_lose_power a_folder_loses_power' \
@@ -461,6 +461,8 @@ plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_r
 file=core/src/time.rs
 plant no-fault-extends-a-wait less_than_a_senders_timeout \
     'after_outages.max(retried.unwrap_or_default())' 'entered'
+plant failover-is-a-full-outage five_seconds_to_spare \
+    'delayed(&self.failovers, FAILOVER_MILLIS)' 'delayed(&self.failovers, 2 * FAILOVER_MILLIS)'
 plant absence-extends-no-wait a_quiet_sender_meets \
     'retried.unwrap_or_default()' 'entered'
 plant absence-looks-back-no-further a_quiet_senders_timeout \

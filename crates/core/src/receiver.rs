@@ -25,7 +25,8 @@ pub struct ReceiverReport {
     pub fault_millis: u64,
     /// How many requests it has told their senders to retry, through no fault of theirs.
     pub refused_requests: u64,
-    /// How much longer than usual its oldest unanswered request has been waiting for the log.
+    /// How much longer than usual its oldest unanswered request has been waiting for the log, or for how
+    /// long its replies may have been lost.
     pub behind_millis: u64,
 }
 
@@ -38,6 +39,8 @@ pub enum ReceiverState {
     LogFull,
     /// It refuses them because it cannot write to the log.
     LogUnavailable,
+    /// It takes them, but its senders get no packets back.
+    RepliesLost,
     /// It has answered all its requests and stopped. This is its last report.
     Stopped,
 }

@@ -8,6 +8,9 @@ use crate::StreamEnd;
 
 /// OTLP senders wait this long for an answer by default.
 pub(crate) const SENDER_TIMEOUT_MILLIS: u64 = 10_000;
+/// Senders go on using a failed receiver until their first request to it has timed out. The last request
+/// that they sent before then takes as long again.
+pub(crate) const FAILOVER_MILLIS: u64 = 2 * SENDER_TIMEOUT_MILLIS;
 
 /// A reading of the store's clock, in milliseconds.
 ///
@@ -56,6 +59,10 @@ pub struct Cut {
 /// that keep recurring slow output down, but cannot stop it. Outages may overlap, and that of a
 /// receiver is recorded when it begins, with an end in the future.
 ///
+/// While some other receiver is accepting, a receiver's outage is only a *failover*. No span has to wait
+/// for its end, since each gets through once its own sender has timed out. So a failover adds no more than
+/// its length to a wait, also for a trace whose last span entered almost a reach before it began.
+///
 /// A receiver's outage ends although the receiver may stay away. A sender that had nothing to send in the
 /// meantime still finds that out only by a timeout. So during such an *absence*, each span may be
 /// one timeout late: traces wait that much longer, and look back that much further.
@@ -63,6 +70,9 @@ pub struct Cut {
 pub struct Outages {
     /// In the order of their starts.
     outages: Vec<Range<LogicalTime>>,
+    /// Likewise.
+    #[serde(default)]
+    failovers: Vec<Range<LogicalTime>>,
     /// The times during which senders may have given up on spans, in order and disjoint. They delay nothing.
     losses: Vec<Range<LogicalTime>>,
     /// In order and disjoint. Each ends when the last request to the absent receiver has timed out.
@@ -70,11 +80,26 @@ pub struct Outages {
 }
 
 impl Outages {
-    /// Beyond this many outages, losses or absences, two are treated as one.
+    /// Beyond this many outages, failovers, losses or absences, two are treated as one.
     const COUNT_MAX: usize = 64;
 
     pub(crate) fn record(&mut self, outage: Range<LogicalTime>) {
         Self::insert(&mut self.outages, outage);
+    }
+
+    pub(crate) fn record_failover(&mut self, since: LogicalTime) {
+        Self::insert(&mut self.failovers, since..since.plus(FAILOVER_MILLIS));
+    }
+
+    /// Senders have nowhere left to go, so the failovers that are not over by `time` become full outages.
+    pub(crate) fn fail_failovers(&mut self, time: LogicalTime) {
+        for failover in self.failovers.extract_if(.., |failover| time < failover.end) {
+            Self::insert(&mut self.outages, failover);
+        }
+    }
+
+    fn outages_and_failovers(&self) -> impl Iterator<Item = &Range<LogicalTime>> {
+        self.outages.iter().chain(&self.failovers)
     }
 
     pub(crate) fn record_loss(&mut self, loss: Range<LogicalTime>) {
@@ -112,24 +137,24 @@ impl Outages {
 
     /// Forgets what has no bearing on what entered at `time` or later.
     pub(crate) fn forget_before(&mut self, time: LogicalTime, reach_millis: u64) {
-        for list in [&mut self.outages, &mut self.losses, &mut self.absences] {
+        for list in [&mut self.outages, &mut self.failovers, &mut self.losses, &mut self.absences] {
             list.retain(|range| time <= range.end.plus(reach_millis));
         }
     }
 
     /// Whether one outage includes all of `times`.
     pub(crate) fn covers(&self, times: Range<LogicalTime>) -> bool {
-        self.outages.iter().any(|outage| outage.start <= times.start && times.end <= outage.end)
+        self.outages_and_failovers().any(|it| it.start <= times.start && times.end <= it.end)
     }
 
     /// When the last outage ends, or 0 if there is none.
     pub fn end(&self) -> LogicalTime {
-        self.outages.iter().map(|outage| outage.end).max().unwrap_or_default()
+        self.outages_and_failovers().map(|outage| outage.end).max().unwrap_or_default()
     }
 
     /// The time from which nothing that enters is delayed or marked because of these outages.
     pub(crate) fn over_at(&self, reach_millis: u64) -> Option<LogicalTime> {
-        let ends = self.outages.iter().chain(&self.losses).map(|range| range.end);
+        let ends = self.outages_and_failovers().chain(&self.losses).map(|range| range.end);
         ends.max().map(|end| end.plus(reach_millis))
     }
 
@@ -137,8 +162,12 @@ impl Outages {
     pub fn deadline(&self, entered: LogicalTime, reach_millis: u64) -> LogicalTime {
         let begun = self.outages.iter().take_while(|it| it.start < entered.plus(reach_millis));
         let after_outages = begun.map(|outage| outage.end).fold(entered, Ord::max);
-        let absence = self.absences.iter().rfind(|it| it.start < entered.plus(reach_millis));
-        let retried = absence.map(|it| it.end.min(entered.plus(SENDER_TIMEOUT_MILLIS)));
+        let delayed = |list: &[Range<LogicalTime>], millis_max| {
+            let last = list.iter().rfind(|it| it.start < entered.plus(reach_millis));
+            last.map(|it| it.end.min(entered.plus(millis_max)))
+        };
+        let failed_over = delayed(&self.failovers, FAILOVER_MILLIS);
+        let retried = delayed(&self.absences, SENDER_TIMEOUT_MILLIS).max(failed_over);
         after_outages.max(retried.unwrap_or_default()).plus(reach_millis)
     }
 
@@ -148,8 +177,8 @@ impl Outages {
         entered: LogicalTime,
         reach_millis: u64,
     ) -> LogicalTime {
-        let first = self.outages.iter().find(|outage| entered <= outage.end.plus(reach_millis));
-        let before_outages = first.map_or(entered, |outage| outage.start.min(entered));
+        let recent = self.outages_and_failovers().filter(|it| entered <= it.end.plus(reach_millis));
+        let before_outages = recent.map(|outage| outage.start).fold(entered, Ord::min);
         let absence = self.absences.iter().find(|it| entered <= it.end.plus(reach_millis));
         let first_tried = LogicalTime(entered.0.saturating_sub(SENDER_TIMEOUT_MILLIS));
         absence.map_or(before_outages, |it| it.start.max(first_tried).min(before_outages))

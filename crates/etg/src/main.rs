@@ -29,9 +29,11 @@ fn main() -> ExitCode {
         Ok(code) => code,
         Err(ref error) if let Some(error) = error.downcast_ref() => usage::report(error),
         Err(error) => {
-            log::fatal(&format!("error: {error:#}"));
             let halt = error.downcast_ref::<etg_cluster::Halt>();
-            halt.inspect(|halt| node::supervised::tell_supervisor(halt));
+            // Several assemblers may halt for one reason, so `etg up` prints it for them.
+            if !halt.is_some_and(node::supervised::tell_supervisor) {
+                log::fatal(&format!("error: {error:#}"));
+            }
             ExitCode::from(if halt.is_some() { EXIT_HALTED } else { 1 })
         }
     }

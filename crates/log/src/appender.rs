@@ -9,7 +9,7 @@ use etg_core::otlp::RECORD_BYTES_MAX;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::health::Health;
+use crate::health::{Health, Replies};
 use crate::log::Log;
 use crate::objects::blocking;
 use crate::segment::{Compression, REQUESTS_MAX, Request};
@@ -137,6 +137,11 @@ impl Appender {
     /// memory. Traces then wait for that retry, as they do after an append has failed.
     pub fn count_refusal(&self) {
         self.health.count_refusal();
+    }
+
+    /// Notes what becomes of the receiver's replies, for its reports.
+    pub fn set_replies(&self, replies: Replies) {
+        self.health.set_replies(replies);
     }
 
     /// Why senders should go to another receiver, or `None` if this one is ready.

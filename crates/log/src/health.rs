@@ -23,6 +23,20 @@ pub struct Health {
     report_error: Mutex<Option<AppendError>>,
 }
 
+/// What becomes of the packets that a receiver sends to its senders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Replies {
+    /// They arrive, as far as it can tell.
+    Arriving,
+    /// They may be getting lost. Traces are held back until that is known.
+    InDoubt {
+        /// When the first request was sent that may be affected.
+        since: Instant,
+    },
+    /// They are lost, so senders will time out. That begins an outage.
+    Lost,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Notes {
     /// What became of the last attempt to write a segment.
@@ -32,6 +46,7 @@ pub struct Notes {
     /// When the oldest request came that is not yet answered.
     pub waiting_since: Option<Instant>,
     pub refused_requests: u64,
+    pub replies: Replies,
     /// How long this process has been running since a write last succeeded.
     without_success: Duration,
 }
@@ -43,6 +58,7 @@ impl Health {
             has_reached_log: false,
             waiting_since: None,
             refused_requests: 0,
+            replies: Replies::Arriving,
             without_success: Duration::ZERO,
         };
         let (became_unreachable, report_error) = (Notify::new(), Mutex::default());
@@ -122,6 +138,10 @@ impl Health {
 
     pub fn set_waiting_since(&self, since: Option<Instant>) {
         self.notes.lock().unwrap().waiting_since = since;
+    }
+
+    pub fn set_replies(&self, replies: Replies) {
+        self.notes.lock().unwrap().replies = replies;
     }
 
     pub fn count_refusal(&self) {

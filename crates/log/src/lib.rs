@@ -52,6 +52,7 @@ mod writer;
 pub use appender::{AppendLimits, Appender};
 pub use damage::SlotDamage;
 pub use floors::SLOTS_MAX;
+pub use health::Replies;
 pub use log::Log;
 pub use segment::{Compression, Request};
 pub use source::LogSource;

@@ -50,6 +50,11 @@ impl Log {
         Self { shares_disk, ..self }
     }
 
+    /// The folder that has its segments, unless it is in a bucket.
+    pub fn segments_folder(&self) -> Option<PathBuf> {
+        Some(self.objects.folder.as_ref()?.join(segment::DIRECTORY))
+    }
+
     /// Whether each request costs money, as in a bucket.
     pub fn is_billed(&self) -> bool {
         self.objects.folder.is_none()

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use crate::appender::Appender;
+use crate::health::Replies;
 
 /// In a folder a report is made at every tick. In a bucket, where each costs money, at every other.
 const TICK: Duration = Duration::from_millis(250);
@@ -118,6 +119,11 @@ impl<'a> Reporter<'a> {
         }
         // A receiver that has never been ready has kept no sender waiting, unless it had to refuse one.
         let state = if notes.has_reached_log { notes.state } else { ReceiverState::Ready };
+        let (state, in_doubt) = match (state, notes.replies) {
+            (ReceiverState::Ready, Replies::Lost) => (ReceiverState::RepliesLost, Duration::ZERO),
+            (_, Replies::InDoubt { since }) => (state, now - since),
+            _ => (state, Duration::ZERO),
+        };
         let had_fault = period >= STALL_MIN
             || notes.refused_requests > last.refused_requests
             || [state, last.state] != [ReceiverState::Ready; 2];
@@ -127,7 +133,9 @@ impl<'a> Reporter<'a> {
             state,
             fault_millis: last.fault_millis + if had_fault { millis(period).max(1) } else { 0 },
             refused_requests: notes.refused_requests,
-            behind_millis: millis(waited.saturating_sub(self.appender.write_interval)),
+            behind_millis: millis(
+                waited.saturating_sub(self.appender.write_interval).max(in_doubt),
+            ),
             ..last
         };
         period

@@ -18,10 +18,11 @@ const DIRECTORY: &str = "receivers";
 const ALL: &str = "~";
 /// A report that is this much older than the newest of its process was left behind by a failed request.
 const STRAY_MILLIS: u64 = 5_000;
-const STATES: [(ReceiverState, &str); 4] = [
+const STATES: [(ReceiverState, &str); 5] = [
     (ReceiverState::Ready, "ready"),
     (ReceiverState::LogFull, "full"),
     (ReceiverState::LogUnavailable, "unavailable"),
+    (ReceiverState::RepliesLost, "unheard"),
     (ReceiverState::Stopped, "stopped"),
 ];
 

@@ -78,8 +78,10 @@ pub struct Header {
     pub entries: Vec<Entry>,
 }
 
+pub const DIRECTORY: &str = "segments";
+
 pub fn directory(slot: u32) -> String {
-    format!("segments/{slot:03}")
+    format!("{DIRECTORY}/{slot:03}")
 }
 
 pub fn file_name(segment: Offset) -> String {

@@ -22,6 +22,7 @@ const TONES = {
   current: 'good',
   log_full: 'bad',
   log_unavailable: 'bad',
+  replies_lost: 'bad',
   absent: 'bad',
   failing: 'bad',
 };

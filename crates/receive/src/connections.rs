@@ -11,7 +11,8 @@
 //! of them then cannot displace the clients that are at work, while a new client still gets a place.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::os::fd::RawFd;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use tokio::sync::Notify;
@@ -39,6 +40,8 @@ struct Table {
 pub struct Connection {
     activity: Mutex<Activity>,
     evicted: Notify,
+    /// Only for reading the kernel's counters.
+    pub socket: OnceLock<RawFd>,
 }
 
 #[derive(Clone, Copy)]
@@ -70,6 +73,13 @@ impl Connections {
 
     pub fn count(&self) -> usize {
         self.table.lock().unwrap().open.len()
+    }
+
+    /// The ID and the socket of each connection that has had a request accepted.
+    pub fn proven_sockets(&self) -> Vec<(u64, RawFd)> {
+        let table = self.table.lock().unwrap();
+        let proven = table.open.iter().filter(|(_, connection)| connection.is_proven());
+        proven.filter_map(|(&id, connection)| Some((id, *connection.socket.get()?))).collect()
     }
 
     /// Waits for a place for a new connection. `on_evicted` is told how many others must close.
@@ -137,7 +147,7 @@ impl Connection {
             appends: 0,
             is_evicted: false,
         };
-        Self { activity: Mutex::new(activity), evicted: Notify::new() }
+        Self { activity: Mutex::new(activity), evicted: Notify::new(), socket: OnceLock::new() }
     }
 
     /// Asks the connection to close, once it has answered the requests that it has begun.

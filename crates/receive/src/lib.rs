@@ -14,7 +14,8 @@
 //!
 //! A receiver keeps no state of its own. If it dies, the requests that it has not yet acknowledged
 //! are retried by their senders, at this receiver or at any other. Traces wait for those retries,
-//! provided that its appender is [reported on](etg_log::Appender::report_until).
+//! provided that its appender is [reported on](etg_log::Appender::report_until). They also wait if
+//! `lost_replies` finds that its packets do not reach the senders.
 
 mod access;
 mod allocator;
@@ -25,6 +26,7 @@ mod decompress;
 mod fuzz;
 mod host;
 mod limits;
+mod lost_replies;
 mod metrics;
 mod pool;
 mod receiver;

@@ -24,7 +24,7 @@ use crate::validate::{self, Rejected, Valid};
 
 /// What all of a receiver's ports and connections share.
 pub struct Receiver {
-    appender: Appender,
+    pub(crate) appender: Appender,
     limits: Limits,
     pub(crate) pool: Pool,
     /// There is only one, as the memory budget has room for one decompressed request.

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::connections::{Connection, GRACE, Place};
 use crate::limits::{CONNECTION_BUFFER_BYTES, HEADER_BYTES_MAX, STREAMS_PER_CONNECTION};
+use crate::lost_replies;
 use crate::receiver::Receiver;
 
 const BACKLOG: u32 = 1024;
@@ -65,6 +67,7 @@ pub async fn serve(receiver: Arc<Receiver>, listeners: Vec<Listener>, stop: impl
     tokio::select! {
         _ = join_all(accepting) => {}
         _ = stop => {}
+        never = lost_replies::watch(&receiver.connections, &receiver.appender) => match never {},
     }
     stopping.send_replace(true);
     receiver.connections.all_closed().await;
@@ -91,6 +94,7 @@ async fn serve_socket(
 ) {
     _ = socket.set_nodelay(true);
     let connection = &place.connection;
+    _ = connection.socket.set(socket.as_raw_fd());
     // Completes when the connection has to close, with the time that it gets to do so.
     let mut closing = pin!(async {
         tokio::select! {

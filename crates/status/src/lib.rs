@@ -24,6 +24,7 @@ mod followers;
 mod http;
 mod metrics;
 mod monitor;
+mod nodes;
 mod observer;
 mod readers;
 mod receivers;

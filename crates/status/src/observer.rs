@@ -11,15 +11,17 @@ use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::receivers;
-use crate::report::{self, Addresses, ClusterInfo, Detail, NodeReport, Overview, now_millis};
+use crate::report::{
+    self, Addresses, ClusterInfo, Detail, NodeReport, Overview, Ping, REPORT_TIMEOUT, now_millis,
+};
 use crate::snapshot::{
     ClusterStatus, Condition, Counts, NodeState, NodeStatus, ReaderStatus, Role, Verdict,
     unread_unit,
 };
 use crate::stored::StoredProgress;
 use crate::verdict::malformed_input;
-use crate::words::sanitize;
+use crate::words::{bytes, sanitize};
+use crate::{nodes, receivers};
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 /// However many people are looking, the assemblers are asked no more often than this.
@@ -45,6 +47,8 @@ struct State {
     remotes: BTreeMap<String, Arc<dyn Node>>,
     addresses: Addresses,
     collectors: Option<(Instant, Answers)>,
+    /// One for each of those answers. The leader finds a collector cut off only once it has work for it.
+    pings: Vec<Ping>,
     /// The latest snapshot, and when it expires.
     last: Option<(Instant, ClusterStatus)>,
 }
@@ -52,9 +56,9 @@ struct State {
 impl Observer {
     /// For `store`, whose nodes are called with `tls` if they use it.
     pub fn new(store: Store, manifest: Manifest, tls: Option<Tls>) -> Self {
-        let (remotes, addresses, collectors, last) = Default::default();
+        let (remotes, addresses, collectors, pings, last) = Default::default();
         let credentials = Credentials { store_id: manifest.id, tls };
-        let state = Mutex::new(State { credentials, remotes, addresses, collectors, last });
+        let state = Mutex::new(State { credentials, remotes, addresses, collectors, pings, last });
         Self { store, manifest, asks_collectors: true, state }
     }
 
@@ -107,9 +111,12 @@ impl Observer {
         }
         let no_detail = Detail::default();
         let detail = planner.map_or(&no_detail, |planner| &planner.detail);
+        let of_disk = timeout(REPORT_TIMEOUT, self.disk_warnings()).await.unwrap_or_default();
         let warnings = assemblers.iter().flatten().filter_map(|report| report.warning.clone());
         let warnings = warnings
             .chain(receivers::warning(&detail.receivers))
+            .chain(nodes::store_warning(detail.store_seconds))
+            .chain(of_disk)
             .chain(detail.readers.iter().filter_map(ReaderStatus::warning));
         let mut status = ClusterStatus {
             warnings: Vec::from_iter(BTreeSet::from_iter(warnings)),
@@ -131,7 +138,29 @@ impl Observer {
             let lacks_tls = state.addresses.uses_tls && state.credentials.tls.is_none();
             self.fill_from_store(&mut status, info, lacks_tls).await;
         }
+        let faults = nodes::faults(&status.nodes);
+        nodes::explain(&mut status.verdict, &faults, detail.store_seconds);
+        status.warnings.extend(faults);
         status
+    }
+
+    /// Sentences about a store in a folder: whether its disk is nearly full, and what that has cost.
+    async fn disk_warnings(&self) -> Vec<String> {
+        let Ok(Some(disk)) = self.store.disk().await else { return Vec::new() };
+        let is_nearly_full = disk.free_bytes < disk.reserve_bytes() / 2 * 3;
+        let nearly_full = is_nearly_full.then(|| {
+            let free = bytes(disk.free_bytes);
+            format!("The store's disk is nearly full, with {free} free. Free some space.")
+        });
+        let low_watermark = self.store.low_watermark().await.ok().filter(|it| it.is_early);
+        let deleted_early = low_watermark.map(|it| {
+            format!(
+                "Traces before window {} were deleted before they reached --retain-size, because \
+                 etg had filled the store's disk. Free some space, or lower that limit.",
+                it.window
+            )
+        });
+        nearly_full.into_iter().chain(deleted_early).collect()
     }
 
     /// Completes a snapshot from the store, when no leader has answered.
@@ -250,8 +279,13 @@ impl State {
     async fn refresh_collectors(&mut self) {
         if self.collectors.as_ref().is_none_or(|(at, _)| at.elapsed() >= COLLECTORS_TTL) {
             let addresses = self.addresses.collectors.clone();
-            let answers = self.ask(addresses).await;
-            self.collectors = Some((Instant::now(), answers));
+            let remotes = Vec::from_iter(addresses.iter().map(|it| self.remote(it.clone()).ok()));
+            let pings = join_all(remotes.into_iter().map(|remote| async {
+                let Some(remote) = remote else { return Ping::Inconclusive };
+                report::ping(&*remote).await
+            }));
+            let (answers, pings) = tokio::join!(self.ask(addresses), pings);
+            (self.collectors, self.pings) = (Some((Instant::now(), answers)), pings);
         }
     }
 
@@ -282,13 +316,26 @@ impl State {
             &self.addresses;
         let mut collectors =
             describe(Role::Collector, collectors_at, collectors, &detail.suspected_collectors);
-        for collector in collectors.iter_mut().filter(|it| it.state == NodeState::Avoided) {
-            if detail.cut_off_collectors.contains(&collector.id) {
+        let is_source_well = self.pings.contains(&Ping::Quick);
+        for collector in collectors.iter_mut().filter(|it| it.problem.is_none()) {
+            let has_failed = is_source_well && self.pings[collector.id] == Ping::Failed;
+            if has_failed || detail.cut_off_collectors.contains(&collector.id) {
                 collector.state = NodeState::CutOff;
             }
         }
-        let assemblers =
+        let has_lost_store = |answer: &Result<NodeReport, String>| {
+            Some(answer.as_ref().ok()?.overview.as_ref()?.detail.has_lost_store)
+        };
+        let has_lost_store = Vec::from_iter(assemblers.iter().map(has_lost_store));
+        let mut assemblers =
             describe(Role::Assembler, assemblers_at, assemblers, &detail.suspected_assemblers);
+        // If none reaches the store, it is the store that has the fault.
+        if has_lost_store.contains(&Some(false)) {
+            for assembler in assemblers.iter_mut().filter(|it| has_lost_store[it.id] == Some(true))
+            {
+                assembler.state = NodeState::CutOff;
+            }
+        }
         [assemblers, collectors].concat()
     }
 }

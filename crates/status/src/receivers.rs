@@ -1,17 +1,20 @@
 //! The receivers' part of the status: whether spans can get in.
 
-use etg_core::planner::{Progress, ReceiverProgress};
-use etg_core::{ReceiverHealth, ReceiverState as Reported};
+use etg_core::planner::{Progress, ReceiverProgress, Task};
+use etg_core::{ReceiverHealth, ReceiverReport, ReceiverState as Reported};
+use tokio::time::Instant;
 
 use crate::snapshot::{Condition, ReceiverState, ReceiverStatus, Verdict};
 use crate::words::seconds;
 
 impl ReceiverStatus {
-    fn of(progress: &ReceiverProgress) -> Self {
+    fn of(progress: &ReceiverProgress, is_stale: bool) -> Self {
         let report = progress.report;
         let state = match (progress.health, report.state, progress.silent_for) {
             (ReceiverHealth::Stopped, ..) | (_, Reported::Stopped, _) => ReceiverState::Stopped,
             (.., Some(_)) => ReceiverState::Absent,
+            _ if is_stale => ReceiverState::Unknown,
+            (_, Reported::RepliesLost, _) => ReceiverState::RepliesLost,
             (_, Reported::LogFull, _) => ReceiverState::LogFull,
             (_, Reported::LogUnavailable, _) => ReceiverState::LogUnavailable,
             (_, Reported::Ready, _) => ReceiverState::Accepting,
@@ -30,7 +33,10 @@ impl ReceiverStatus {
     /// A clause that says what is wrong with it, if anything is.
     fn problem(&self) -> Option<String> {
         let what = match self.state {
-            ReceiverState::Accepting | ReceiverState::Stopped => return None,
+            ReceiverState::Accepting | ReceiverState::Stopped | ReceiverState::Unknown => {
+                return None;
+            }
+            ReceiverState::RepliesLost => "gets requests, but its replies do not reach the senders",
             ReceiverState::LogFull => {
                 "refuses requests, because the log of requests or its disk is full"
             }
@@ -45,8 +51,14 @@ impl ReceiverStatus {
 
 /// All receivers by their ID, without the processes that were replaced.
 pub fn statuses(progress: &Progress) -> Vec<ReceiverStatus> {
+    // The reports come with the streams' ends.
+    let is_stale = progress.waits.iter().any(|wait| {
+        let waited = Instant::from_std(wait.since).elapsed();
+        wait.task == Task::QueryEnds
+            && waited.as_millis() as u64 >= ReceiverReport::SILENCE_MILLIS_MAX
+    });
     let current = progress.receivers.iter().filter(|it| !it.is_replaced);
-    let mut statuses = Vec::from_iter(current.map(ReceiverStatus::of));
+    let mut statuses = Vec::from_iter(current.map(|it| ReceiverStatus::of(it, is_stale)));
     statuses.sort_by_key(|it| it.id);
     statuses
 }
@@ -61,32 +73,45 @@ fn problems<'a>(receivers: impl Iterator<Item = &'a ReceiverStatus>) -> Option<S
     })
 }
 
-/// The verdict, if receivers keep spans out or hold traces back.
+/// The verdict, if receivers keep spans out, or if an outage holds traces back.
 pub fn verdict(progress: &Progress) -> Option<Verdict> {
+    const SLOW_LOG: &str = "collectors have found the log of requests slow or out of reach";
     let receivers = statuses(progress);
+    let is_in_outage = !progress.outage_left.is_zero() && !progress.receivers.is_empty();
+    let is_log_suspect = is_in_outage && progress.is_source_outage;
+    let hint = if is_log_suspect { format!(", and {SLOW_LOG} too") } else { String::new() };
     if progress.awaits_receiver {
-        let cause = problems(receivers.iter()).unwrap_or("all have stopped".into());
+        let have_stopped = receivers.iter().all(|it| it.state == ReceiverState::Stopped);
+        let otherwise = if have_stopped { "all have stopped" } else { "none has reported lately" };
+        let cause = problems(receivers.iter()).unwrap_or(otherwise.into());
         return Some(Condition::NoReceiver.because(format!(
-            "No receiver is accepting spans, and traces wait until one is: {cause}."
+            "No receiver is accepting spans, and traces wait until one is: {cause}{hint}."
         )));
     }
-    let is_in_outage = !progress.outage_left.is_zero() && !progress.receivers.is_empty();
     let wait = format!(
         "Traces wait another {} for senders to retry",
         seconds(progress.outage_left.as_secs_f64())
     );
     // After its outage, an absent receiver adds only 10 s to each wait. It then only gets a warning.
-    let failing = receivers.iter().filter(|it| is_in_outage || it.state != ReceiverState::Absent);
+    let is_awaited = is_in_outage && !is_log_suspect;
+    let failing = receivers.iter().filter(|it| is_awaited || it.state != ReceiverState::Absent);
     if let Some(problem) = problems(failing) {
         let effect = if is_in_outage { &wait } else { "Senders may be dropping spans" };
-        return Some(Condition::ReceiverFailing.because(format!("{effect}: {problem}.")));
+        return Some(Condition::ReceiverFailing.because(format!("{effect}: {problem}{hint}.")));
     }
-    let cause = "a receiver has just stalled, refused requests or been restarted";
+    if is_log_suspect {
+        return Some(Condition::SourceOutage.because(format!("{wait}, because {SLOW_LOG}.")));
+    }
+    let cause = "a receiver has just stalled, refused requests, lost replies or been restarted";
     is_in_outage.then(|| Condition::ReceiverOutage.because(format!("{wait}, because {cause}.")))
 }
 
 /// A sentence about the receivers that are absent.
 pub fn warning(receivers: &[ReceiverStatus]) -> Option<String> {
     let absent = receivers.iter().filter(|it| it.state == ReceiverState::Absent);
-    Some(format!("Senders must go elsewhere: {}.", problems(absent)?))
+    Some(format!(
+        "Senders must go elsewhere: {}. Until one with its ID starts, and for at most 10 minutes, \
+         traces wait 10 s longer and are marked.",
+        problems(absent)?
+    ))
 }

@@ -4,11 +4,11 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use etg_cluster::Node;
 use etg_cluster::protocol::{Answer, Call};
+use etg_cluster::{CallError, Node};
 use etg_core::Distance;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::snapshot::{Counts, ReaderStatus, ReceiverStatus, Sample, StreamStatus, Usage, Verdict};
 
@@ -53,6 +53,10 @@ pub struct Detail {
     /// Those of them that are cut off from the streams or the store.
     pub cut_off_collectors: Vec<usize>,
     pub suspected_assemblers: Vec<usize>,
+    /// How long the quicker of its last two requests to the store has taken. Every assembler knows this.
+    pub store_seconds: f64,
+    /// Whether the last has failed, or has had no answer for seconds.
+    pub has_lost_store: bool,
     pub streams: Vec<StreamStatus>,
     pub receivers: Vec<ReceiverStatus>,
     pub readers: Vec<ReaderStatus>,
@@ -96,6 +100,25 @@ pub async fn ask(node: &dyn Node, is_brief: bool) -> Result<NodeReport, String> 
         Err(error) => return Err(error.to_string()),
     };
     report.ok_or_else(|| "its report is malformed".into())
+}
+
+/// What comes of asking a collector to try its streams and the store.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ping {
+    /// It has reached them in a fraction of the time allowed, so they are not slow for everyone.
+    Quick,
+    /// It says that it cannot reach them.
+    Failed,
+    Inconclusive,
+}
+
+pub async fn ping(collector: &dyn Node) -> Ping {
+    let asked_at = Instant::now();
+    match timeout(REPORT_TIMEOUT * 3 / 2, collector.call(Call::Ping(REPORT_TIMEOUT))).await {
+        Ok(Ok(_)) if asked_at.elapsed() < REPORT_TIMEOUT / 4 => Ping::Quick,
+        Ok(Err(CallError::TimedOut | CallError::Declined(_))) => Ping::Failed,
+        _ => Ping::Inconclusive,
+    }
 }
 
 pub fn now_millis() -> u64 {

@@ -13,7 +13,7 @@ pub struct ClusterStatus {
     pub time_millis: u64,
     /// What is holding output up, if anything is.
     pub verdict: Verdict,
-    /// A sentence for each thing that may have lost spans, or may do so, although it delays nothing now.
+    /// A sentence for each fault that delays nothing now, and for what has lost spans or may do so.
     #[serde(default)]
     pub warnings: Vec<String>,
     /// An upper bound on the age of the oldest error span that is not yet output, whether or not it
@@ -94,6 +94,8 @@ pub enum Condition {
     ReceiverFailing,
     /// A receiver's fault is over, and traces wait for its senders to retry.
     ReceiverOutage,
+    /// Collectors have found the log of requests slow or out of reach, and traces wait for senders to retry.
+    SourceOutage,
     /// An exporter or an index is some seconds behind the store.
     ReaderBehind,
     /// An exporter or an index reports an error, or has stopped reporting.
@@ -125,6 +127,7 @@ impl Condition {
                 | Assembling
                 | Overdue
                 | ReceiverOutage
+                | SourceOutage
                 | ReaderBehind
         )
     }
@@ -360,7 +363,7 @@ pub enum NodeState {
     Serving,
     /// It answers, but the planner has found it slow or silent and asks others first.
     Avoided,
-    /// A collector that answers, but cannot reach the streams or the store although others can.
+    /// It answers, but cannot reach the streams or the store although others can.
     CutOff,
     /// It is handing over its work and will exit.
     Leaving,
@@ -419,8 +422,12 @@ pub enum ReceiverState {
     LogFull,
     /// It refuses requests because it cannot write to the log.
     LogUnavailable,
+    /// Requests reach it, but its senders get nothing back.
+    RepliesLost,
     /// It makes no reports: it is dead, paused, or cut off from the log.
     Absent,
+    /// The leader cannot read the reports at present.
+    Unknown,
     /// It has drained and stopped.
     Stopped,
 }

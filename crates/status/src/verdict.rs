@@ -189,7 +189,7 @@ impl Situation<'_> {
         }))
     }
 
-    /// The verdict if output is late although nothing is failing.
+    /// The verdict if output is late although no task is failing. An observer adds what it knows of the nodes.
     fn delay(&self) -> Option<Verdict> {
         let bounds = self.progress.settings.bounds;
         let reach_seconds = bounds.reach.millis.unwrap_or(0) as f64 / 1e3;
@@ -207,8 +207,7 @@ impl Situation<'_> {
                     .because(format!("Catching up on {behind}, with {unread} unread."))
             }
             _ if is_overdue => Condition::Overdue.because(format!(
-                "Output is overdue: the oldest error has waited {}, and the reach is {}. No fault \
-                 is present now, so the cluster is recovering from one or is overloaded.",
+                "Output is overdue: the oldest error has waited {}, and the reach is {}.",
                 seconds(self.oldest_error_seconds),
                 bounds.reach,
             )),
@@ -294,6 +293,7 @@ mod tests {
             output: Default::default(),
             receivers: Vec::new(),
             outage_left: Default::default(),
+            is_source_outage: false,
             awaits_receiver: false,
         };
         let (streams, counts) = (&stream_statuses(manifest, progress, age), Counts::default());

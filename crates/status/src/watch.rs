@@ -28,6 +28,9 @@ const LEADER_VERDICT_TTL: Duration = Duration::from_secs(3);
 /// How often the cluster info is written while the totals change, and while they do not.
 const INFO_INTERVAL_BUSY: Duration = Duration::from_secs(10);
 const INFO_INTERVAL_IDLE: Duration = Duration::from_secs(300);
+/// How often the store is tried, and how long it is given. A standby would otherwise never find it lost.
+const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A leader that works without a fault for this many ticks shows that an earlier halt was put right.
 const TICKS_TO_CLEAR_HALT: u32 = 5;
@@ -59,6 +62,9 @@ struct State {
     /// The last verdict of another assembler that was the leader, and when it was asked.
     leader_verdict: Option<(Instant, Verdict)>,
     has_led: bool,
+    /// How long the last two tries of the store have taken, newest first.
+    store_seconds: [f64; 2],
+    has_lost_store: bool,
     /// Empty unless this node is the leader.
     readers: Readers,
 }
@@ -94,7 +100,20 @@ impl Watch {
             sleep(TICK).await;
         }
         let (history, readers) = (self.record_history(coordinator), self.poll_readers());
-        tokio::join!(history, readers, self.poll_peers(), self.update_store()).0
+        tokio::join!(history, readers, self.poll_peers(), self.update_store(), self.check_store()).0
+    }
+
+    async fn check_store(&self) -> Infallible {
+        loop {
+            let asked_at = Instant::now();
+            let answer = timeout(STORE_CHECK_TIMEOUT, self.store.has_ended()).await;
+            {
+                let state = &mut *self.state.lock().unwrap();
+                state.has_lost_store = !matches!(answer, Ok(Ok(_)));
+                state.store_seconds = [asked_at.elapsed().as_secs_f64(), state.store_seconds[0]];
+            }
+            sleep(STORE_CHECK_INTERVAL).await;
+        }
     }
 
     /// While this node leads, it reads the readers' reports. If the store fails, the verdict says that.
@@ -262,6 +281,8 @@ impl Watch {
             suspected_collectors: self.assembler.suspected_collectors(),
             cut_off_collectors: state.cut_off_collectors.clone(),
             suspected_assemblers: state.suspected_assemblers.clone(),
+            store_seconds: state.store_seconds[0].min(state.store_seconds[1]),
+            has_lost_store: state.has_lost_store,
             streams,
             receivers: progress.as_ref().map(receivers::statuses).unwrap_or_default(),
             readers,

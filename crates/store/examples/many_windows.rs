@@ -34,7 +34,10 @@ async fn main() -> Result<(), Box<dyn Error>> {
     stream::iter(creations).buffer_unordered(32).try_for_each(async |_| Ok(())).await?;
     if let [low_watermark] = low_watermark {
         store
-            .raise_low_watermark(&store.existing_plan(WindowId(low_watermark.parse()?)).await?)
+            .raise_low_watermark(
+                &store.existing_plan(WindowId(low_watermark.parse()?)).await?,
+                false,
+            )
             .await?;
         println!("{} objects deleted", store.sweep().await?);
     }

@@ -6,7 +6,7 @@
 //!
 //! | Free space below | What happens |
 //! |---|---|
-//! | Twice the reserve | With a limit by size, retention deletes the oldest traces early |
+//! | Twice the reserve | With a limit by size, retention deletes the oldest traces early, as far as `etg` has taken the space itself |
 //! | One and a half times the reserve | The page's index stops growing |
 //! | The reserve, plus the size of the log | Receivers refuse requests |
 //! | [`Disk::LAST_BYTES`] | Windows wait. What is left is for low watermarks and floors |
@@ -53,7 +53,7 @@ impl Disk {
         (self.total_bytes / RESERVE_DIVISOR).clamp(RESERVE_BYTES_MIN, RESERVE_BYTES_MAX)
     }
 
-    /// How much retention should free early, if it has a limit by size.
+    /// How much more should be free. See [`Store::own_shortage_bytes`](crate::Store::own_shortage_bytes).
     pub fn shortage_bytes(self) -> u64 {
         (2 * self.reserve_bytes()).saturating_sub(self.free_bytes)
     }

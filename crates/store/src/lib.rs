@@ -14,6 +14,7 @@
 //! | `exports/NAME/...` | An exporter's [`CheckpointLog`] |
 //! | `cluster-info`, `halt` | The cluster info and the reason for a halt. These are replaced, and no output depends on them |
 //! | `readers/NAME` | The [`ReaderReport`] of an exporter or an index. It is replaced too, and is only for `etg status` |
+//! | `room`, `own-folders/HASH` | The most space that the store has had on its disk, and the other folders that `etg` fills. They tell who has filled the disk |
 //! | `end` | Says that the streams have ended and every part is there |
 //!
 //! Each object is a zstd file with a checksum. There are two readers, and both return the output in
@@ -42,6 +43,7 @@ mod part_writer;
 mod prefetch;
 mod readers;
 mod retention;
+mod room;
 mod settings_log;
 mod store;
 mod sweep;

@@ -10,4 +10,7 @@ pub struct LowWatermark {
     pub window: WindowId,
     /// Plans are kept from this window on, because retained plans may refer to earlier ones.
     pub plans_from: WindowId,
+    /// Whether it was raised for lack of space on the disk, before a limit was reached.
+    #[serde(default)]
+    pub is_early: bool,
 }

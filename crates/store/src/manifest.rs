@@ -1,7 +1,9 @@
 //! What a store is made with, and keeps for life.
 
-use etg_core::{Format, Offset, Rules, Settings, StreamId};
+use etg_core::{Format, Offset, Plan, Rules, Settings, StreamId};
 use serde::{Deserialize, Serialize};
+
+use crate::StoreError;
 
 /// Which streams a store belongs to, and the settings with which it began.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +81,19 @@ impl Manifest {
     /// Whether streams may be added after the store was made.
     pub fn may_gain_streams(&self) -> bool {
         self.topic.is_some() || self.log.is_some()
+    }
+
+    /// Fails if `plan` cannot have been made for this store's streams.
+    pub fn check_plan(&self, plan: &Plan) -> Result<(), StoreError> {
+        let has_added = plan.streams.len() > self.streams.len() && !self.may_gain_streams();
+        if plan.streams.len() < self.streams.len() || has_added {
+            let object = format!("the plan of window {}", plan.window);
+            return Err(StoreError::Damaged {
+                object,
+                defect: "for other streams than the store's",
+            });
+        }
+        Ok(())
     }
 
     /// Whether reading a span again means fetching or decompressing it again, so that collectors cache bytes.

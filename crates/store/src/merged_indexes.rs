@@ -10,7 +10,7 @@ use crate::envelope::Envelope;
 use crate::names::window_of;
 use crate::{Store, StoreError};
 
-const FOLDER: &str = "merged-indexes";
+pub(crate) const FOLDER: &str = "merged-indexes";
 
 fn name(last_plan: WindowId, digest: u128) -> Path {
     format!("{FOLDER}/{:010}-{digest:032x}", last_plan.0).into()

@@ -73,7 +73,11 @@ impl Store {
     /// resulting low watermark. It therefore never passes an unfinished window, nor the newest one.
     ///
     /// This call deletes nothing. [`Self::sweep`] does that afterwards.
-    pub async fn raise_low_watermark(&self, plan: &StoredPlan) -> Result<LowWatermark, StoreError> {
+    pub async fn raise_low_watermark(
+        &self,
+        plan: &StoredPlan,
+        is_early: bool,
+    ) -> Result<LowWatermark, StoreError> {
         let mut window = plan.finished_below.min(plan.window);
         let mut oldest = self.existing_plan(window).await?;
         if oldest.carried_parts > 0 {
@@ -83,7 +87,7 @@ impl Store {
         }
         // No later window needs an earlier plan than this one does.
         let plans_from = oldest.first_plan_needed;
-        let wanted = LowWatermark { window, plans_from };
+        let wanted = LowWatermark { window, plans_from, is_early };
         loop {
             // A plan from below the low watermark may be stale. This check also rejects such a
             // plan.

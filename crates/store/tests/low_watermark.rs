@@ -16,7 +16,7 @@ async fn a_plan_below_the_low_watermark_counts_neither_for_its_writer_nor_for_a_
 
     store.create_plan(plan(0, 0), &[]).await.unwrap().unwrap();
     let finishing_plan = store.create_plan(plan(1, 0), &[]).await.unwrap().unwrap();
-    store.raise_low_watermark(&finishing_plan).await.unwrap();
+    store.raise_low_watermark(&finishing_plan, false).await.unwrap();
     assert_eq!(store.sweep().await.unwrap(), 1);
 
     assert!(sleeper.create_plan(plan(0, 0), &[]).await.unwrap().is_none());

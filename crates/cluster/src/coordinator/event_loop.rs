@@ -92,18 +92,7 @@ impl Driver<'_> {
             pace,
         };
         *self.gaps.lock().unwrap() = Arc::new(gaps);
-        let is_foreign = |plan: &Plan| {
-            let has_added =
-                plan.streams.len() > manifest.streams.len() && !manifest.may_gain_streams();
-            plan.streams.len() < manifest.streams.len() || has_added
-        };
-        if let Some((plan, _)) = latest.as_ref().filter(|(plan, _)| is_foreign(plan)) {
-            let object = format!("the plan of window {}", plan.window);
-            return Err(StoreError::Damaged {
-                object,
-                defect: "for other streams than the store's",
-            });
-        }
+        latest.iter().try_for_each(|(plan, _)| manifest.check_plan(plan))?;
         let mut planner = Planner::new(setup, latest.clone(), Instant::now().into_std());
         if let Some((revision, settings)) = requested {
             planner.handle(Instant::now().into_std(), Event::Settings { revision, settings });

@@ -19,6 +19,8 @@ use crate::throttle::Throttle;
 
 /// How often the merged indexes that are no longer needed are deleted.
 const MERGED_INDEXES_INTERVAL: Duration = Duration::from_secs(30);
+/// How often a disk that has enough free space is measured. That visits every file of the store.
+const ROOM_INTERVAL: Duration = Duration::from_secs(300);
 /// The low watermark moves in steps of this share of a limit, as every low watermark is kept for good.
 const STEP_DIVISOR: u32 = 32;
 
@@ -58,7 +60,13 @@ impl Retainer {
         if self.is_off() {
             return std::future::pending().await;
         }
+        let mut room_due = Instant::now();
         loop {
+            if self.retention.bytes.is_some() && Instant::now() >= room_due {
+                // This records the room, by which a later shortage is judged.
+                _ = store.own_shortage_bytes().await;
+                room_due = Instant::now() + ROOM_INTERVAL;
+            }
             sleep(self.retention.interval).await;
             match self.enforce(store).await {
                 // Another node was at it too.
@@ -74,10 +82,10 @@ impl Retainer {
             return Ok(());
         }
         let mut low_watermark = store.low_watermark().await?;
-        if let Some(witness) = self.find_witness(store, low_watermark.window).await?
+        if let Some((witness, is_early)) = self.find_witness(store, low_watermark.window).await?
             && witness.finished_below > low_watermark.window
         {
-            low_watermark = store.raise_low_watermark(&witness).await?;
+            low_watermark = store.raise_low_watermark(&witness, is_early).await?;
         }
         if *self.swept.lock().unwrap() != low_watermark {
             let deleted = store.sweep().await?;
@@ -90,19 +98,19 @@ impl Retainer {
         Ok(())
     }
 
-    /// If a step is due: a plan whose finished windows are those that should go.
+    /// If a step is due: a plan whose finished windows are those that should go, and whether that is early.
     async fn find_witness(
         &self,
         store: &Store,
         low_watermark: WindowId,
-    ) -> Result<Option<StoredPlan>, StoreError> {
+    ) -> Result<Option<(StoredPlan, bool)>, StoreError> {
         let Some(latest) = store.latest_plan().await? else { return Ok(None) };
         let idle = self.idle_since(latest.window).elapsed();
         let age =
             |plan: &Plan| Duration::from_millis(latest.time.since(plan.time)).saturating_add(idle);
         let bytes_since = |plan: &Plan| latest.stored_bytes.saturating_sub(plan.stored_bytes);
         let oldest = store.existing_plan(low_watermark).await?;
-        let mut witness = None;
+        let (mut witness, mut is_early) = (None, false);
         // Nothing goes before its age, and a size is not exceeded for long: so the step is taken
         // late for the one, and in advance for the other.
         if let Some(limit) = self.retention.age
@@ -117,10 +125,12 @@ impl Retainer {
             let aim = limit - limit / u64::from(STEP_DIVISOR);
             let too_much =
                 last(store, low_watermark, latest.window, |plan| bytes_since(plan) > aim).await?;
-            witness = witness.max(Some(too_much.next().min(latest.window)));
+            let by_size = Some(too_much.next().min(latest.window));
+            is_early = by_size > witness && Some(limit) < self.retention.bytes;
+            witness = witness.max(by_size);
         }
         match witness {
-            Some(witness) => store.existing_plan(witness).await.map(Some),
+            Some(witness) => Ok(Some((store.existing_plan(witness).await?, is_early))),
             None => Ok(None),
         }
     }
@@ -128,8 +138,9 @@ impl Retainer {
     /// The limit on the output's size, given that it is `stored_bytes` now.
     ///
     /// A user who limits the size has chosen new traces over old ones. So if the disk is smaller than the
-    /// limit has assumed, the limit is lowered until receivers have room again. But it is never lowered by
-    /// more than half of what was once stored, or another program that fills the disk would wipe the store.
+    /// limit has assumed, the limit is lowered until receivers have room again. It is not lowered for space
+    /// that another program has taken. Nor is it lowered by more than half of what was once stored, or a log
+    /// that grows for a while would wipe the store.
     async fn size_limit(
         &self,
         store: &Store,
@@ -138,7 +149,10 @@ impl Retainer {
         let Some(limit) = self.retention.bytes else { return Ok(None) };
         let within_limit = stored_bytes.min(limit);
         let peak_bytes = self.peak_bytes.fetch_max(within_limit, Relaxed).max(within_limit);
-        let shortage_bytes = store.disk().await?.map_or(0, Disk::shortage_bytes);
+        let shortage_bytes = match store.disk().await?.map_or(0, Disk::shortage_bytes) {
+            0 => 0,
+            _ => store.own_shortage_bytes().await?,
+        };
         let lowered = stored_bytes.saturating_sub(shortage_bytes).max(peak_bytes / 2);
         if lowered >= within_limit {
             return Ok(Some(limit));

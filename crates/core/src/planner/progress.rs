@@ -31,6 +31,8 @@ pub struct Progress {
     pub receivers: Vec<ReceiverProgress>,
     /// How much longer an outage holds traces back, once some receiver is accepting.
     pub outage_left: Duration,
+    /// Whether collectors could not read the streams in that outage.
+    pub is_source_outage: bool,
     /// Whether the clock stands still, or soon will, because no receiver is accepting.
     pub awaits_receiver: bool,
 }
@@ -82,6 +84,7 @@ impl Planner {
             output: self.output.plus(&self.finished_parts),
             receivers: self.cuts.receivers.progress(),
             outage_left: self.cuts.outage_left(self.setup.settings.bounds.reach.millis),
+            is_source_outage: self.cuts.is_source_outage(),
             awaits_receiver: self.cuts.receivers.is_none_accepting(),
         }
     }

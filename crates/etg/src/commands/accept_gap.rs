@@ -27,7 +27,8 @@ const WINDOW_TIMEOUT: Duration = Duration::from_secs(60);
 #[command(
     after_help = "It finds deleted records of a topic, damaged or deleted segments of a log of \
     requests, parts that cannot be rebuilt, and a window that cannot be made. It says what will be \
-    lost, and asks first if it runs in a terminal. Parts that can be rebuilt or made are written \
+    lost, and asks first if it runs in a terminal. Without one, a log that is gone altogether takes \
+    --yes. Parts that can be rebuilt or made are written \
     instead, even in a dry run. It is safe beside a running cluster."
 )]
 pub struct Args {
@@ -104,8 +105,14 @@ impl Search {
             "the store's log of requests is kept elsewhere; give its folder or bucket as --streams"
         );
         let location = log_location(source, store)?;
-        if location.open()?.is_none() {
+        let is_gone =
+            location.open()?.is_none() || matches!(Log::open(&location)?.id().await, Ok(None));
+        if is_gone {
             println!("{location} is gone; if it is only not mounted, mount it and give nothing up");
+            ensure!(
+                self.args.dry_run || self.args.yes || io::stdin().is_terminal(),
+                "nothing was given up; if the log of requests is gone for good, add --yes"
+            );
             // An empty folder is no more of a log than a missing one, and can be searched.
             location.create()?;
         }
@@ -132,7 +139,9 @@ impl Search {
             format!("{} has lost {segments}", self.manifest.stream_name(slot))
         };
         let has_gap = self.give_up_ranges(missing.collect(), describe).await?;
-        if !self.args.dry_run {
+        // A log is not begun anew without asking, even if the plans need nothing of the old one.
+        let must_ask = is_gone && !has_gap;
+        if !self.args.dry_run && (!must_ask || self.is_confirmed()?) {
             log.mend(origin.id, &damage).await?;
         }
         Ok(has_gap)

@@ -7,6 +7,7 @@ use anyhow::Result;
 use etg_cluster::grpc::CallLimits;
 use etg_cluster::{Assembler, AssemblerLimits, Coordinator};
 use etg_core::planner::Pace;
+use etg_log::Log;
 use etg_status::{Monitor, Role, Watch};
 use etg_store::{Store, StoreError};
 use futures::future::OptionFuture;
@@ -66,6 +67,10 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         }
         None => None,
     };
+    if let Some(folder) = log.as_ref().and_then(Log::segments_folder) {
+        // It fails on a full disk, which must not keep the cluster from starting.
+        _ = store.add_own_folder(&folder).await;
+    }
     let watch = Arc::new(Watch::new(assembler.clone(), store.clone(), manifest.clone()));
     monitor.set_watch(watch.clone());
     let mut terminated = std::pin::pin!(terminated(&monitor)?);

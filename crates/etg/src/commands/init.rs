@@ -260,6 +260,7 @@ async fn check_streams(
     source: &dyn etg_source::Source,
 ) -> Result<()> {
     let Some(plan) = store.latest_plan().await? else { return Ok(()) };
+    manifest.check_plan(&plan)?;
     let gaps = store.gaps(manifest).await?;
     let cursors = (0..).map(StreamId).zip(plan.streams.iter().map(|stream| stream.indexed));
     let is_given_up = |id, cursor: Cursor| gaps.skip(id, cursor.offset) > cursor.offset;

@@ -65,7 +65,7 @@ pub async fn run(args: Args) -> Result<()> {
     let cluster_tls = args.tls.as_deref().map(TlsFlags::read).transpose()?;
     let access = Access { tls: args.tls_cert.zip(args.tls_key), token_file: args.token_file };
     let listener = Listener::bind(args.listen, &access).await?;
-    let name = name_for_status(&index_folder);
+    let (name, own_folder) = (name_for_status(&index_folder), index_folder.clone());
     let server = Server::start(Options {
         store: args.store.location.clone(),
         index_folder,
@@ -75,7 +75,14 @@ pub async fn run(args: Args) -> Result<()> {
         otlp_endpoint: args.otlp_endpoint,
     })?;
     let watched = server.clone();
-    let check = async move |_: &Store| (!args.no_report).then(|| watched.health());
+    let check = async move |store: &Store| {
+        if args.no_report {
+            return None;
+        }
+        // If this fails, the report does too, and both are tried again.
+        _ = store.add_own_folder(&own_folder).await;
+        Some(watched.health())
+    };
     let reporting = Reporting::start(&args.store.location, ReaderKind::Index, name, check)?;
     // This is the only line on standard output, so that a script can ask for port 0 and read the
     // URL.

@@ -6,7 +6,7 @@ use etg_harness::{Signal, free_address};
 use etg_otlp::proto::trace::v1::Span;
 use etg_otlp::proto::trace::v1::span::SpanKind;
 
-use crate::harness::{Process, Sender, World, noise, wait_for};
+use crate::harness::{Process, Sender, World, linger, noise, wait_for};
 use crate::hold::{cat, exception, span};
 use crate::storage::Tmpfs;
 
@@ -56,6 +56,15 @@ fn traces_and_their_index_make_room_for_new_ones_if_their_size_is_limited() {
         (1..=250).for_each(|trace| sender.send(&[padded(exception(trace))]));
         await_trace(world, &mut up, 250);
         assert!(up.stderr().contains("traces are deleted before they reach --retain-size"));
+        world.await_warning("deleted before they reached --retain-size");
+        up.signal(Signal::KILL);
+        world.kill_everything();
+        world.await_warning("deleted before they reached --retain-size");
+
+        // The next run knows that it was etg that filled the disk.
+        let mut up = world.up_receiving(sender, &flags);
+        (251..=400).for_each(|trace| sender.send(&[padded(exception(trace))]));
+        await_trace(world, &mut up, 400);
     });
 }
 
@@ -106,5 +115,41 @@ fn a_disk_that_another_program_has_filled_is_named_and_survived_also_through_a_r
         await_trace(world, &mut up, 6);
         assert_eq!(cat(world, "").0.len(), 6);
         up.runs_until("nodes.json", || world.path("store/run/nodes.json").exists());
+    });
+}
+
+/// The other program leaves room to record a deletion, as one does that fills the disk bit by bit.
+#[test]
+fn no_trace_is_deleted_to_make_room_for_another_program() {
+    on_a_small_disk(|world, sender| {
+        let flags = format!("{FLAGS} --lookback 1s --retain-size 100MB");
+        let mut up = world.up_receiving(sender, &flags);
+        for trace in 1..=12 {
+            sender.send(&[padded(exception(trace))]);
+            await_trace(world, &mut up, trace);
+        }
+        let fill = |name: &str, left_bytes: u64| {
+            let free_bytes = etg_store::Disk::of(&world.path("store")).unwrap().free_bytes;
+            fs::write(world.path(name), vec![1; (free_bytes - left_bytes) as usize]).unwrap();
+            linger(3);
+        };
+        fill("store/other", 6_000_000);
+        sender.send(&[padded(exception(13))]);
+        await_trace(world, &mut up, 13);
+        fill("store/more", 2_000_000);
+        assert!(!sender.try_send(&[exception(14)]));
+        assert_eq!(cat(world, "").0.len(), 13);
+        world.await_warning("disk is nearly full");
+
+        up.signal(Signal::KILL);
+        world.kill_everything();
+        let mut up = world.up_receiving(sender, &flags);
+        linger(4);
+        ["store/other", "store/more"]
+            .iter()
+            .for_each(|it| fs::remove_file(world.path(it)).unwrap());
+        sender.send(&[exception(14)]);
+        await_trace(world, &mut up, 14);
+        assert_eq!(cat(world, "").0.len(), 14);
     });
 }

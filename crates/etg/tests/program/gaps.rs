@@ -232,7 +232,7 @@ fn a_deleted_log_is_begun_anew_under_a_running_receiver_or_before_a_restart() {
     world.await_status("the remedy", |status| {
         status["verdict"]["sentence"].as_str().unwrap().contains("`etg accept-gap`")
     });
-    assert!(accept_gap(&world, "").contains("slot-0 has lost all segments from"));
+    assert!(accept_gap(&world, "--yes").contains("slot-0 has lost all segments from"));
     assert_eq!(send_and_await(&world, &mut up, &sender, 2), ["1:1", "2:1"]);
 
     stop(&world, up);
@@ -240,7 +240,14 @@ fn a_deleted_log_is_begun_anew_under_a_running_receiver_or_before_a_restart() {
     assert!(world.up_receiving(&sender, SHORT).fails().contains("`etg accept-gap`"));
     accept_gap(&world, "--dry-run");
     assert!(world.up_receiving(&sender, SHORT).fails().contains("`etg accept-gap`"));
-    accept_gap(&world, "");
+    // An empty folder is what a volume leaves that is not mounted.
+    for _ in ["empty", "missing"] {
+        assert!(world.etg("accept-gap --store store").fails().contains("--yes"));
+        assert!(
+            fs::remove_dir(world.path("store/log")).is_ok() || !world.path("store/log").exists()
+        );
+    }
+    accept_gap(&world, "--yes");
     let mut up = world.up_receiving(&sender, SHORT);
     assert_eq!(send_and_await(&world, &mut up, &sender, 3), ["1:1", "2:1", "3:1"]);
 }

@@ -9,6 +9,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use etg_harness::Signal;
+use socket2::{SockFilter, SockRef};
 
 use crate::harness::{Node, Process, World, http_get, linger, wait_for};
 use crate::up_receiving::{agent, assert_exactly_once, deliver, receivers, request, up};
@@ -42,6 +43,27 @@ fn comes_out_whole(world: &World, up: &mut Process) -> bool {
     world.etg("cat --store store").succeeds().stderr().contains("a receiver was unavailable")
 }
 
+fn post(body: &[u8]) -> Vec<u8> {
+    let head =
+        "POST /v1/traces HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/x-protobuf";
+    [format!("{head}\r\ncontent-length: {}\r\n\r\n", body.len()).as_bytes(), body].concat()
+}
+
+/// A connection on which `receiver` has acknowledged a request with a healthy span.
+fn working_connection(receiver: &Node) -> TcpStream {
+    let mut socket = TcpStream::connect(&receiver.addr).unwrap();
+    socket.write_all(&post(&request(99, 1))).unwrap();
+    let mut reply = [0; 1024];
+    assert!(socket.read(&mut reply).unwrap() > 0 && reply.starts_with(b"HTTP/1.1 200"));
+    socket
+}
+
+/// Has the kernel drop every packet that comes for `socket`, TCP's acknowledgements among them.
+fn drop_incoming(socket: &TcpStream) {
+    const BPF_RETURN: u16 = 6;
+    SockRef::from(socket).attach_filter(&[SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
+}
+
 /// Whether some receiver has told the leader that it stopped in good order.
 fn has_reported_stop(world: &World) -> bool {
     let mut reports = fs::read_dir(world.path("store/log/receivers")).unwrap().flatten();
@@ -64,6 +86,55 @@ fn a_span_that_is_retried_at_another_receiver_after_a_timeout_is_waited_for() {
         assert!(status["warnings"][0].as_str().unwrap().contains("receiver 0"), "{status}");
         assert_eq!(status["receivers"][0]["state"], "absent");
     }
+}
+
+/// The receiver gets only the beginning of the request, as it does of any that exceeds TCP's window.
+#[test]
+fn a_span_that_is_retried_because_a_receivers_replies_are_lost_is_waited_for() {
+    let world = World::new(0);
+    let (mut up, [unheard, other]) = start(&world, TWO_RECEIVERS);
+    let mut socket = working_connection(&unheard);
+    drop_incoming(&socket);
+    socket.write_all(&post(&request(0, 1))[..1000]).unwrap();
+    send_error(&other);
+    let status = world.await_status("a fault, or the trace", |status| {
+        status["verdict"]["condition"] == "receiver_failing" || status["counts"]["traces"] == 1
+    });
+    linger(9);
+    send_other_span(&other);
+    assert!(comes_out_whole(&world, &mut up), "an SDK would have dropped that span");
+    assert_eq!(status["receivers"][0]["state"], "replies_lost");
+    world.await_condition("flowing");
+}
+
+#[test]
+fn a_client_that_vanishes_or_alone_hears_nothing_begins_no_outage() {
+    let world = World::new(0);
+    let (mut up, [receiver]) = start(&world, ONE_RECEIVER);
+    // The kernel acknowledges this request, and the client is gone by the time of the reply.
+    let mut vanishing = working_connection(&receiver);
+    receiver.signal(Signal::STOP);
+    vanishing.write_all(&post(&request(98, 1))).unwrap();
+    std::thread::sleep(Duration::from_millis(300));
+    drop_incoming(&vanishing);
+    receiver.signal(Signal::CONT);
+    // This one has never delivered anything.
+    let mut stranger = TcpStream::connect(&receiver.addr).unwrap();
+    drop_incoming(&stranger);
+    stranger.write_all(b"POST").unwrap();
+    linger(5);
+
+    let mut deaf = working_connection(&receiver);
+    drop_incoming(&deaf);
+    deaf.write_all(b"POST").unwrap();
+    let (agent, until) = (agent(), std::time::Instant::now() + Duration::from_secs(5));
+    while std::time::Instant::now() < until {
+        deliver(&agent, &receiver.addr, &request(97, 1));
+    }
+    send_other_span(&receiver);
+    send_error(&receiver);
+    assert!(!comes_out_whole(&world, &mut up));
+    assert_eq!(world.json("status")["receivers"][0]["fault_seconds"], 0.0);
 }
 
 #[test]
@@ -101,16 +172,15 @@ fn a_receiver_without_its_log_refuses_and_is_not_ready_until_the_log_is_back() {
     fs::rename(world.path("requests"), world.path("elsewhere")).unwrap();
     // It finds out by itself, before any request comes.
     up.runs_until("the receiver not to be ready", || !is_ready(&receiver));
-    let (mut socket, body) = (TcpStream::connect(&receiver.addr).unwrap(), request(0, 1));
-    let head =
-        "POST /v1/traces HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/x-protobuf";
-    let head = format!("{head}\r\ncontent-length: {}\r\n\r\n", body.len());
-    socket.write_all(&[head.as_bytes(), &body].concat()).unwrap();
+    let mut socket = TcpStream::connect(&receiver.addr).unwrap();
+    socket.write_all(&post(&request(0, 1))).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     let mut reply = Vec::new();
     socket.read_to_end(&mut reply).expect("it should hang up, so that the sender goes elsewhere");
     assert!(reply.starts_with(b"HTTP/1.1 503"), "{}", String::from_utf8_lossy(&reply));
     linger(8);
+    let status = world.await_condition("source_unavailable");
+    assert_eq!(status["receivers"][0]["state"], "unknown", "its reports cannot be read");
 
     fs::rename(world.path("elsewhere"), world.path("requests")).unwrap();
     up.runs_until("readiness", || is_ready(&receiver));

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{Process, Traffic, World, span};
+use crate::harness::{Process, Traffic, World, span, wait_for};
 
 const FLAGS: &str = "--collectors 2 --reach 100 --error-rule code>=500";
 
@@ -131,6 +131,22 @@ fn the_plans_of_a_store_with_other_streams_are_refused() {
     world.etg("init --streams streams --store store --reach 100 --error-rule code>=500").succeeds();
     fs::rename(used.path("store/windows"), world.path("store/windows")).unwrap();
     assert_refused(world.up(FLAGS), "other streams");
+}
+
+/// Each assembler runs into the same problem, and any number of them may get that far.
+#[test]
+fn the_reason_for_a_halt_is_printed_once() {
+    let world = World::new(2);
+    Traffic::SMALL.append(&world, 0..1000);
+    let mut up = world.up_live("--collectors 1 --assemblers 2 --reach 100");
+    world.await_traces(&mut up, 1);
+    up.signal(etg_harness::Signal::STOP);
+    world.truncate(1, 10);
+    wait_for("both to halt", || world.assemblers().iter().all(|it| !it.is_alive()).then_some(()));
+    up.signal(etg_harness::Signal::CONT);
+    let stderr = up.fails();
+    let errors = Vec::from_iter(stderr.lines().filter(|line| line.starts_with("error:")));
+    assert!(matches!(errors[..], [line] if line.contains("s01.log")), "{stderr}");
 }
 
 #[test]

@@ -151,6 +151,8 @@ fn dead_and_paused_nodes_show_and_so_does_what_they_hold_up() {
     assemblers[0].signal(Signal::STOP);
     collectors[1].kill();
     await_states(["unreachable", "planning", "serving", "unreachable", "serving"]);
+    world.await_warning("Assembler 0 is dead, paused or out of reach");
+    world.await_warning("Collector 1 is dead, paused or out of reach");
 
     collectors.iter().for_each(|node| node.signal(Signal::STOP));
     let status = world.await_condition("no_collector");

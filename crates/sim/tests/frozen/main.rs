@@ -35,7 +35,7 @@ frozen! {
     stand_in_rereads_a_slow_bucket,
     // A bucket takes 100 ms, and that comes on top of the outage of a receiver.
     receiver_is_lost_on_a_slow_bucket,
-    // The bucket is fast, and a trace waits 35.3 s.
+    // The bucket is fast, and a trace waited 35.3 s when it had to wait for the end of a failover.
     receiver_flaps_every_two_seconds,
     // A receiver stores a minute's requests at once, and the collectors have no room for them.
     uncached_backlog_on_a_slow_bucket,

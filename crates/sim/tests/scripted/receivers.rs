@@ -138,6 +138,13 @@ fn a_receiver_is_lost_in_the_last_moment_of_a_reach() {
     one_is_lost(script.fault(19.0.., Fault::Vanish(Receiver(0))));
 }
 
+/// The 35 s must also cover a busy machine and a slow bucket, so the rules alone take no more than 30 s.
+#[test]
+fn a_lost_receiver_leaves_five_seconds_to_spare() {
+    let script = defaults(60.0).fault(20.0..35.0, Fault::Vanish(Receiver(0)));
+    script.keeps_traces_whole().waits_at_most(30.0).check();
+}
+
 /// The second receiver is the replacement. The request that was sent to the first still has to time out.
 #[test]
 fn a_receiver_is_replaced_before_its_senders_notice() {

@@ -13,6 +13,7 @@
 //!    The outage begins at the last time that the receiver has confirmed, so no trace that could have
 //!    lost a span to the fault has been released by then. It lasts [`OUTAGE_MILLIS`], however long the
 //!    fault does. A receiver that is gone for good, or that fails again and again, cannot stop the output.
+//!    While another receiver is accepting, the outage is a failover, and adds only its length to any wait.
 //! 3. **While no receiver is accepting, the clock stands still**, at a time within an outage. Nothing can
 //!    enter, so no reach, hold or lookback is used up. The exception is a full log, which drains only
 //!    as the lookback passes.
@@ -25,9 +26,10 @@
 //!
 //! For example, one of three receivers loses power at 100 s, having confirmed 99.5 s. Nothing that would
 //! fall due after 99.5 s is released. At 103 s the receiver has been silent for too long, and an outage
-//! from 99.5 s to 119.5 s is recorded. Its senders time out at 110 s and retry elsewhere. At 125.5 s, one
-//! reach after the outage, the waiting traces are released. They are marked, because an SDK would have
-//! dropped its batch at 110 s where a Collector retries it, and we cannot know which it was.
+//! from 99.5 s to 119.5 s is recorded. Its senders time out at 110 s and retry elsewhere. A trace whose last
+//! span entered at 95 s is released at 121 s. The last that wait are released at 125.5 s, one reach after the
+//! outage. They are marked, because an SDK would have dropped its batch at 110 s where a Collector retries it,
+//! and we cannot know which it was.
 //!
 //! Fault counters only grow and are recorded in the plans, so a new planner also notices the faults that
 //! came and went while no planner ran.
@@ -35,15 +37,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::time::SENDER_TIMEOUT_MILLIS;
+use crate::time::{FAILOVER_MILLIS, SENDER_TIMEOUT_MILLIS};
 use crate::{
     KnownReceiver, KnownReceivers, LogicalTime, Outages, ReceiverHealth, ReceiverReport,
     ReceiverState,
 };
 
-/// Senders go on using a failed receiver until their first request to it has timed out. The last request
-/// that they sent before then takes as long again.
-const OUTAGE_MILLIS: u64 = 2 * SENDER_TIMEOUT_MILLIS;
+/// The length of a receiver's outage.
+const OUTAGE_MILLIS: u64 = FAILOVER_MILLIS;
 /// A fault that begins within this time after an outage did is covered by that outage.
 const OUTAGE_STEP_MILLIS: u64 = 4_000;
 /// After a time in which no receiver ran, an outage goes on for this long. No request was left hanging, so
@@ -128,10 +129,10 @@ impl Receiver {
 
     fn fail(&mut self, outages: &mut Outages) {
         if self.is_accepting() {
-            let (since, end) = (self.confirmed, self.confirmed.plus(OUTAGE_MILLIS));
+            let since = self.confirmed;
             self.health = ReceiverHealth::Failed { since };
             if !outages.covers(since..since.plus(OUTAGE_MILLIS - OUTAGE_STEP_MILLIS)) {
-                outages.record(since..end);
+                outages.record_failover(since);
             }
         }
     }
@@ -295,8 +296,11 @@ impl Receivers {
         self.all_stopped_at = self.all_stopped_at.max(stopped_at);
 
         let until_return = self.confirmed..times.answered.plus(RETURN_MILLIS);
-        if (stopped_at.is_some() || self.is_none_accepting()) && outages.end() < until_return.end {
-            outages.record(until_return.clone());
+        if stopped_at.is_some() || self.is_none_accepting() {
+            outages.fail_failovers(self.confirmed);
+            if outages.end() < until_return.end {
+                outages.record(until_return.clone());
+            }
         }
         if let Some(started_at) = accepting.iter().map(|it| it.started_at).min()
             && let Some(stopped_at) = self.all_stopped_at.take()

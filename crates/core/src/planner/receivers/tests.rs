@@ -112,7 +112,18 @@ fn healthy_receivers_cost_one_cut() {
 fn a_receiver_that_is_lost_in_the_last_moment_of_the_reach_holds_the_trace_and_marks_it() {
     let mut rig = Rig::new(3);
     let (wait, is_marked) = rig.release(after(5_600, |rig| rig.kill(0)));
-    assert!((31_000..33_000).contains(&wait) && is_marked, "{wait}");
+    assert!((26_000..27_000).contains(&wait) && is_marked, "{wait}");
+}
+
+#[test]
+fn the_only_receiver_holds_such_a_trace_until_a_reach_after_its_outage() {
+    let mut rig = Rig::new(1);
+    let (wait, _) = rig.release(|rig, waited| match waited {
+        5_600 => rig.kill(0),
+        10_000 => rig.start(0),
+        _ => {}
+    });
+    assert!((31_000..33_000).contains(&wait), "{wait}");
 }
 
 #[test]

@@ -143,7 +143,9 @@ pub fn receivers(status: &ClusterStatus) -> Table {
             ReceiverState::Accepting => ("accepting", Tone::Plain),
             ReceiverState::LogFull => ("log full", Tone::Bad),
             ReceiverState::LogUnavailable => ("log unavailable", Tone::Bad),
+            ReceiverState::RepliesLost => ("replies lost", Tone::Bad),
             ReceiverState::Absent => ("absent", Tone::Bad),
+            ReceiverState::Unknown => ("unknown", Tone::Warning),
             ReceiverState::Stopped => ("stopped", Tone::Faint),
         };
         let cells = vec![

@@ -143,7 +143,6 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
             _ = timeout(PLAN_CHECK_TIMEOUT, audit).await;
             report_totals(&store, manifest.input).await.map(|()| ExitCode::SUCCESS)
         }
-        // The node has logged the reason already, but other nodes may have logged since.
         Outcome::Halted(reason) => bail!("the cluster has halted: {reason}"),
         Outcome::Signal(kind) => {
             info!("stopped; the same command resumes from here");

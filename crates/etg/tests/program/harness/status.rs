@@ -33,6 +33,12 @@ impl World {
         self.await_status(condition, |status| status["verdict"]["condition"] == condition)
     }
 
+    /// The first snapshot with a warning that contains `text`.
+    #[track_caller]
+    pub fn await_warning(&self, text: &str) -> Value {
+        self.await_status(text, |status| status["warnings"].to_string().contains(text))
+    }
+
     pub fn assemblers(&self) -> Vec<Node> {
         self.nodes().into_iter().filter(|node| !node.is_collector()).collect()
     }

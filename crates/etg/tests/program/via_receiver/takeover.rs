@@ -1,20 +1,30 @@
 //! Nodes that answer, but cannot get on with their work.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use etg_harness::{Direction, Fate, Relay, Signal};
+use etg_harness::{Direction, Fate, Proxy, Relay, Signal};
 use serde_json::Value;
 
 use super::{Shop, ending_now};
 use crate::bucket::serve;
-use crate::harness::World;
+use crate::harness::{Node, Process, World};
 use crate::hold::exception;
 
 /// The IDs of the nodes that `etg status` shows in this state.
 fn in_state(status: &Value, state: &str) -> Vec<u32> {
     let nodes = status["nodes"].as_array().into_iter().flatten().filter(|it| it["state"] == state);
     nodes.map(|node| node["id"].as_u64().unwrap() as u32).collect()
+}
+
+/// Starts `node` again, with a link of its own to the bucket.
+fn move_behind_a_link(world: &World, node: &Node, bucket: &Proxy) -> (Relay, Process) {
+    let link = Relay::to(([127, 0, 0, 1], bucket.port).into()).unwrap();
+    let endpoint = format!("http://{}", link.address);
+    node.kill();
+    (link, world.etg_with(&node.argv[1..].join(" "), &[("AWS_ENDPOINT_URL_S3", &endpoint)]))
 }
 
 /// Its successor has deleted what it is about to read, and dies together with one of the two collectors
@@ -48,11 +58,8 @@ fn a_collector_that_is_cut_off_from_the_bucket_is_named_and_replaced() {
     let mut world = World::new(0);
     let (_server, proxy) = serve(&mut world, |_, _| Fate::Pass);
     let mut shop = Shop::start(&world, "--collectors 3 --assemblers 1 --no-restart");
-    let link = Relay::to(([127, 0, 0, 1], proxy.port).into()).unwrap();
-    let (collector, endpoint) = (world.collectors().remove(0), format!("http://{}", link.address));
-    collector.kill();
-    let _behind_the_link =
-        world.etg_with(&collector.argv[1..].join(" "), &[("AWS_ENDPOINT_URL_S3", &endpoint)]);
+    let collector = world.collectors().remove(0);
+    let (link, _process) = move_behind_a_link(&world, &collector, &proxy);
     shop.await_marker();
     world.await_status("all collectors", |it| in_state(it, "serving").len() == 3);
 
@@ -60,8 +67,79 @@ fn a_collector_that_is_cut_off_from_the_bucket_is_named_and_replaced() {
     world.await_status("it to be named", |it| in_state(it, "cut_off") == [collector.id]);
     assert!(world.status_text().contains("cut off from its source"));
     assert!(shop.up.stderr().contains("collector 0 is cut off"), "{}", shop.up.stderr());
+    world.await_warning("Collector 0 is cut off");
     shop.await_marker();
 
     link.stall(Direction::Requests, Duration::ZERO);
     world.await_status("it to be back", |it| in_state(it, "serving").len() == 3);
+}
+
+/// Of eight collectors, the leader asks only every other one where the streams end.
+#[test]
+fn a_collector_that_is_cut_off_is_named_although_it_has_no_work() {
+    let mut world = World::new(0);
+    let (_server, proxy) = serve(&mut world, |_, _| Fate::Pass);
+    let _shop = Shop::start(&world, "--collectors 8 --assemblers 1 --no-restart");
+    let (link, _process) = move_behind_a_link(&world, &world.collectors()[7], &proxy);
+    world.await_status("all collectors", |it| in_state(it, "serving").len() == 8);
+    link.stall(Direction::Requests, Duration::from_secs(3_600));
+    world.await_status("it to be named", |it| in_state(it, "cut_off") == [7]);
+}
+
+#[test]
+fn an_assembler_that_is_cut_off_from_the_bucket_is_named_whether_or_not_it_leads() {
+    let mut world = World::new(0);
+    let (_server, proxy) = serve(&mut world, |_, _| Fate::Pass);
+    let mut shop = Shop::start(&world, "--collectors 1 --assemblers 2 --no-restart");
+    let assemblers = world.nodes().into_iter().filter(|node| node.role == "assembler");
+    let links = Vec::from_iter(assemblers.map(|it| move_behind_a_link(&world, &it, &proxy)));
+    for state in ["standing_by", "planning"] {
+        shop.await_marker();
+        let status = world.await_status("a healthy cluster", |it| {
+            ["standing_by", "planning"].map(|state| in_state(it, state).len()) == [1, 1]
+        });
+        let id = in_state(&status, state)[0];
+        links[id as usize].0.stall(Direction::Requests, Duration::from_secs(3_600));
+        shop.await_marker();
+        world.await_warning(&format!("Assembler {id} is cut off"));
+        links[id as usize].0.stall(Direction::Requests, Duration::ZERO);
+    }
+}
+
+#[test]
+fn receivers_are_not_blamed_when_the_collectors_were_cut_off() {
+    let mut world = World::new(0);
+    let (_server, proxy) = serve(&mut world, |_, _| Fate::Pass);
+    let flags = "--collectors 1 --assemblers 1 --no-restart";
+    let mut shop = Shop::start(&world, flags);
+    world.etg("reconfigure --store store --reach-time 6s").succeeds();
+    let (link, _process) = move_behind_a_link(&world, &world.collectors()[0], &proxy);
+    shop.await_marker();
+    world.await_condition("flowing");
+    link.stall(Direction::Requests, Duration::from_secs(3_600));
+    world.await_condition("source_unavailable");
+    link.stall(Direction::Requests, Duration::ZERO);
+    let status = world.await_status("the wait after the fault", |status| {
+        status["verdict"]["sentence"].as_str().unwrap().contains("Traces wait another")
+    });
+    assert_eq!(status["verdict"]["condition"], "source_outage", "{status}");
+}
+
+#[test]
+fn a_slow_bucket_is_named() {
+    let (mut world, latency_millis) = (World::new(0), Arc::new(AtomicU64::new(0)));
+    let latency = latency_millis.clone();
+    let _bucket = serve(&mut world, move |_, _| {
+        std::thread::sleep(Duration::from_millis(latency.load(Relaxed)));
+        Fate::Pass
+    });
+    let mut shop = Shop::start(&world, "--collectors 1 --assemblers 1");
+    shop.await_marker();
+    world.await_condition("flowing");
+    latency_millis.store(700, Relaxed);
+    world.await_warning("The store is slow");
+    let status = world.await_status("a wait for senders", |status| {
+        status["verdict"]["sentence"].as_str().unwrap().contains("Traces wait another")
+    });
+    assert_eq!(status["verdict"]["condition"], "source_outage", "{status}");
 }

@@ -1,0 +1,81 @@
+//! The part of the status that names collectors and assemblers with a fault.
+//!
+//! Others take over such a node's work, so output may well be flowing. The fault is a warning then.
+
+use crate::snapshot::{Condition, NodeState, NodeStatus, Role, Verdict};
+use crate::words::seconds;
+
+/// A store that takes this long to answer is worth a warning.
+const STORE_SLOW_SECONDS: f64 = 0.5;
+/// One that takes this long may explain why output is overdue.
+const STORE_SUSPECT_SECONDS: f64 = 0.03;
+
+/// A sentence for each kind of fault that some node has.
+pub fn faults(nodes: &[NodeStatus]) -> Vec<String> {
+    let mut faults = Vec::new();
+    for (role, name, source) in [
+        (Role::Assembler, "Assembler", "the store"),
+        (Role::Collector, "Collector", "the streams or the store"),
+    ] {
+        for (state, problem) in [
+            (NodeState::Unreachable, "is dead, paused or out of reach".into()),
+            (NodeState::CutOff, format!("is cut off from {source}")),
+            (NodeState::Avoided, "is stuck, or cut off from other nodes".into()),
+        ] {
+            let mut faulty = nodes.iter().filter(|node| node.role == role && node.state == state);
+            let Some(first) = faulty.next() else { continue };
+            faults.push(match faulty.count() {
+                0 => format!("{name} {} {problem}.", first.id),
+                more => format!("{name} {} {problem}, like {more} more.", first.id),
+            });
+        }
+    }
+    let mut leaders = nodes.iter().filter(|node| node.state == NodeState::Planning);
+    faults.extend(leaders.next().zip(leaders.next()).map(|(first, second)| {
+        let (first, second) = (first.id, second.id);
+        format!("Assemblers {first} and {second} both plan, so they are cut off from each other.")
+    }));
+    faults
+}
+
+fn slow_store(store_seconds: f64) -> String {
+    let time = match store_seconds {
+        ..1.0 => format!("{:.0} ms", store_seconds * 1e3),
+        _ => seconds(store_seconds),
+    };
+    format!("The store is slow: a request takes {time}.")
+}
+
+/// A sentence about the store, if a request to it takes as long as `store_seconds`.
+pub fn store_warning(store_seconds: f64) -> Option<String> {
+    (store_seconds >= STORE_SLOW_SECONDS).then(|| slow_store(store_seconds))
+}
+
+/// Adds the likely cause to a verdict for which the leader has found none.
+pub fn explain(verdict: &mut Verdict, faults: &[String], store_seconds: f64) {
+    if verdict.condition == Condition::Overdue {
+        let store = (store_seconds >= STORE_SUSPECT_SECONDS).then(|| slow_store(store_seconds));
+        let cause = faults.first().cloned().or(store);
+        let guess = "The cluster is recovering from a fault, or is overloaded.";
+        verdict.sentence += &format!(" {}", cause.as_deref().unwrap_or(guess));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overdue_output_is_put_down_to_a_node_or_the_store_before_anything_else() {
+        let cause = |state, store_seconds| {
+            let (address, problem, usage) = Default::default();
+            let node = NodeStatus { role: Role::Assembler, id: 1, address, state, problem, usage };
+            let mut verdict = Condition::Overdue.because("");
+            explain(&mut verdict, &faults(&[node]), store_seconds);
+            verdict.sentence
+        };
+        assert_eq!(cause(NodeState::CutOff, 0.1), " Assembler 1 is cut off from the store.");
+        assert_eq!(cause(NodeState::Planning, 0.1), " The store is slow: a request takes 100 ms.");
+        assert!(cause(NodeState::Planning, 0.0).contains("overloaded"));
+    }
+}
