@@ -54,7 +54,7 @@ plant lost-end-stays-in-cuts is_taken_back \
 file=core/src/time.rs
 plant outage-extends-no-wait a_span_that_is_retried \
     'begun.map(|outage| outage.end).fold(entered, Ord::max)' 'entered'
-plant every-outage-restarts-the-wait 'keep_recurring a_receiver_that_flaps' \
+plant every-outage-restarts-the-wait keep_recurring \
     'it.start < entered.plus(reach_millis)' 'true'
 plant retry-looks-back-no-further 'an_error_that_is_retried use_up_the_lookback' \
     'recent.map(|outage| outage.start).fold(entered, Ord::min)' 'entered'
@@ -461,6 +461,8 @@ plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_r
 file=core/src/time.rs
 plant no-fault-extends-a-wait less_than_a_senders_timeout \
     'after_outages.max(retried.unwrap_or_default())' 'entered'
+plant every-failover-restarts-the-wait a_receiver_that_flaps \
+    'delayed(&self.failovers, FAILOVER_MILLIS)' 'self.failovers.last().map(|it| it.end)'
 plant failover-is-a-full-outage five_seconds_to_spare \
     'delayed(&self.failovers, FAILOVER_MILLIS)' 'delayed(&self.failovers, 2 * FAILOVER_MILLIS)'
 plant absence-extends-no-wait a_quiet_sender_meets \
