@@ -1,5 +1,8 @@
 //! The fields of an OTLP span that the reference decodes.
 
+/// The children of a message, and the runs of other bytes between them.
+pub type Pieces<'a> = (Vec<&'a [u8]>, Vec<Vec<u8>>);
+
 /// An OTLP span, as both encodings decode it.
 pub struct Decoded<'a> {
     pub bytes: &'a [u8],

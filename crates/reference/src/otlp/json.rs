@@ -6,7 +6,7 @@ use std::fmt;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use crate::decoded::{Decoded, Value};
+use crate::decoded::{Decoded, Pieces, Value};
 
 const DEPTH_MAX: i32 = 100;
 const CHILDREN: [&[&str]; 3] = [
@@ -91,7 +91,7 @@ pub fn readable(record: &[u8]) -> Option<Cow<'_, str>> {
 
 /// An item keeps the white space within a run of other members, and spans are copies only if their
 /// items are the same bytes. So the other members are returned with that white space.
-pub fn split(message: &[u8], depth: usize) -> Option<super::Pieces<'_>> {
+pub fn split(message: &[u8], depth: usize) -> Option<Pieces<'_>> {
     let offset = |part: &RawValue| part.get().as_ptr().addr() - message.as_ptr().addr();
     let holds_children = |key| is_one_of(key, CHILDREN[depth]);
     let (mut children, mut others) = (Vec::new(), Vec::new());

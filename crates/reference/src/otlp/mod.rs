@@ -4,7 +4,7 @@ mod json;
 mod protobuf;
 
 use crate::Rules;
-use crate::decoded::Decoded;
+use crate::decoded::{Decoded, Pieces};
 use crate::entry::{Entry, Span};
 use crate::line::{Digest, TraceId, digest};
 
@@ -16,7 +16,6 @@ const UNUSUAL_RUN_BYTES: usize = 1024;
 /// How a request, a resource or a scope is decoded: into its children, and the runs of other bytes
 /// between them.
 type Split = for<'a> fn(&'a [u8], usize) -> Option<Pieces<'a>>;
-type Pieces<'a> = (Vec<&'a [u8]>, Vec<Vec<u8>>);
 
 pub fn protobuf(record: &[u8], rules: Option<&Rules>, visit: impl FnMut(Entry<'_>)) {
     visit_all(spans(record, protobuf::split), protobuf::span, rules, visit);

@@ -1,7 +1,7 @@
 //! OTLP protobuf. It does not use generated types, because those drop the unknown fields that the
 //! output must preserve.
 
-use crate::decoded::{Decoded, Value};
+use crate::decoded::{Decoded, Pieces, Value};
 
 const VARINT: u64 = 0;
 const FIXED64: u64 = 1;
@@ -73,7 +73,7 @@ fn merged<'a>(outer: &[Field<'a>], number: u64) -> Option<Vec<Field<'a>>> {
     })
 }
 
-pub fn split(message: &[u8], depth: usize) -> Option<super::Pieces<'_>> {
+pub fn split(message: &[u8], depth: usize) -> Option<Pieces<'_>> {
     let (mut children, mut others) = (Vec::new(), Vec::new());
     let is_child = |field: &Field| field.kind.1 == BYTES && CHILDREN[depth].contains(&field.kind.0);
     for run in fields(message)?.chunk_by(|a, b| !is_child(a) && !is_child(b)) {

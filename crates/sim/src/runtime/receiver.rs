@@ -5,17 +5,15 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use etg_log::{AppendLimits, Appender};
+use etg_log::{AppendLimits, Appender, Log};
 use etg_receive::{Access, Limits, Receiver};
 use http::StatusCode;
 use http::header::RETRY_AFTER;
 use http_body_util::Full;
 use tokio::sync::RwLock;
 
-use super::log_bucket;
-use super::sim::Sim;
-use crate::fault::Host;
 use crate::log_record::Outcome;
+use crate::scenario::ReceiverFlags;
 
 const BUDGET_BYTES: u64 = 512_000_000;
 
@@ -29,14 +27,13 @@ pub struct Server {
 
 impl Server {
     /// Also returns the appender's work, which must run in the server's process.
-    pub fn new(sim: &Arc<Sim>, id: usize) -> (Self, impl Future<Output = ()> + Send + use<>) {
-        let (flags, limits) = (sim.scenario.layout.receivers[id], Limits::within(BUDGET_BYTES));
+    pub fn new(log: Log, flags: ReceiverFlags) -> (Self, impl Future<Output = ()> + Send + use<>) {
+        let limits = Limits::within(BUDGET_BYTES);
         let append_limits = AppendLimits {
             log_bytes_max: flags.log_bytes_max,
             queued_bytes_max: limits.bodies_bytes,
             write_interval: flags.write_interval,
         };
-        let log = log_bucket::log(sim, Host::Receiver(id));
         let (appender, writing) = log.unstarted_appender(flags.slot, append_limits);
         let receiver = Receiver::new(appender.clone(), limits, Access::default());
         let (is_draining, requests) = Default::default();
