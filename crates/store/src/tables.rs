@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use crate::envelope::Envelope;
 use crate::{Store, StoreError};
 
-const TABLES: &str = "tables";
+pub(crate) const TABLES: &str = "tables";
 
 /// The files that hold one shard's indexes, up to some window.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
