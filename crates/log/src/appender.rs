@@ -95,7 +95,7 @@ impl Log {
             false => FOLDER_WRITE_INTERVAL,
         });
         let queued_bytes_max = limits.queued_bytes_max.clamp(1, 1 << 30);
-        let health = Arc::new(Health::new());
+        let health = Arc::new(Health::new(limits.log_bytes_max));
         let writing = write_all(writer, queued, health.clone(), interval, queued_bytes_max / 2);
         let appender = Appender {
             queue,
@@ -160,6 +160,7 @@ async fn write_all(
 ) {
     let (mut due, mut has_failed) = (Instant::now(), false);
     loop {
+        health.set_log_limit(writer.limit_bytes);
         let first = tokio::select! {
             biased;
             first = queue.recv() => first,

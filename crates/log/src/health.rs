@@ -27,6 +27,8 @@ pub struct Health {
 pub struct Notes {
     /// What became of the last attempt to write a segment.
     pub state: ReceiverState,
+    /// As in [`ReceiverReport`](etg_core::ReceiverReport).
+    pub log_limit_bytes: u64,
     /// Whether any write has succeeded yet.
     pub has_reached_log: bool,
     /// When the oldest request came that is not yet answered.
@@ -37,9 +39,10 @@ pub struct Notes {
 }
 
 impl Health {
-    pub fn new() -> Self {
+    pub fn new(log_limit_bytes: u64) -> Self {
         let notes = Notes {
             state: ReceiverState::Ready,
+            log_limit_bytes,
             has_reached_log: false,
             waiting_since: None,
             refused_requests: 0,
@@ -118,6 +121,10 @@ impl Health {
         if outcome.is_ok() {
             self.on_success();
         }
+    }
+
+    pub fn set_log_limit(&self, bytes: u64) {
+        self.notes.lock().unwrap().log_limit_bytes = bytes;
     }
 
     pub fn set_waiting_since(&self, since: Option<Instant>) {

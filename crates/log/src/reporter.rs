@@ -103,7 +103,7 @@ impl<'a> Reporter<'a> {
             fault_millis: 0,
             refused_requests: 0,
             behind_millis: 0,
-            log_limit_bytes: 0,
+            log_limit_bytes: appender.health.notes().log_limit_bytes,
         };
         Self { appender, started: Instant::now(), report, ticked: Instant::now() }
     }
@@ -126,6 +126,7 @@ impl<'a> Reporter<'a> {
         self.report = ReceiverReport {
             uptime_millis: millis(now - self.started).max(last.uptime_millis + 1),
             state,
+            log_limit_bytes: notes.log_limit_bytes,
             fault_millis: last.fault_millis + if had_fault { millis(period).max(1) } else { 0 },
             refused_requests: notes.refused_requests,
             behind_millis: millis(waited.saturating_sub(self.appender.write_interval)),

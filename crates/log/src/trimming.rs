@@ -3,8 +3,9 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use etg_core::ReceiverState;
 use etg_core::planner::Progress;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use crate::log::Log;
@@ -13,20 +14,34 @@ use crate::log::Log;
 const FOLDER_INTERVAL: Duration = Duration::from_secs(3);
 /// Longer, because each round takes a few requests for each slot, which cost money.
 const BUCKET_INTERVAL: Duration = Duration::from_secs(10);
+/// How often the planner is asked whether the log is short of room. It is then trimmed after every plan.
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// The log is also trimmed early whenever it has grown by its limit divided by this.
+const ROUNDS_PER_LIMIT: u64 = 32;
 
 impl Log {
     /// Trims the log whenever `progress` returns that of a planner, as it does on the leader.
     ///
     /// The offsets come from stored plans, and no later plan reads anything before them. So they are safe
     /// even if this leader has been replaced. The planner stores plans as time passes even if no request
-    /// comes, so a log that is full, and therefore idle, drains once the lookback has passed.
+    /// comes, so a log that is full, and therefore idle, drains too.
     pub async fn keep_trimmed(&self, progress: impl Fn() -> Option<Progress>) -> Infallible {
+        let interval = if self.is_billed() { BUCKET_INTERVAL } else { FOLDER_INTERVAL };
         let (mut trimmed, mut was_failing) = (Vec::new(), false);
+        let (mut due, mut written_when_trimmed) = (Instant::now() + interval, 0);
         loop {
-            sleep(if self.is_billed() { BUCKET_INTERVAL } else { FOLDER_INTERVAL }).await;
+            sleep(LOOK_INTERVAL).await;
             let Some(progress) = progress() else { continue };
-            // If this fails, so does the trimming below, which says why.
-            _ = self.prune_reports(&progress.receivers).await;
+            let written: u64 = progress.streams.iter().map(|it| it.totals.stored_bytes).sum();
+            if Instant::now() >= due {
+                due = Instant::now() + interval;
+                // If this fails, so does the trimming below, which says why.
+                _ = self.prune_reports(&progress.receivers).await;
+            } else if was_failing
+                || !is_short_of_room(&progress, written.saturating_sub(written_when_trimmed))
+            {
+                continue;
+            }
             let needed = Vec::from_iter(progress.streams.iter().map(|stream| stream.needed_offset));
             if needed == trimmed {
                 continue;
@@ -41,8 +56,18 @@ impl Log {
             }
             was_failing = result.is_err();
             if result.is_ok() {
-                trimmed = needed;
+                (trimmed, written_when_trimmed) = (needed, written);
             }
         }
     }
+}
+
+/// Whether the log cannot wait for the next regular round, given that it has grown by `grown_bytes`.
+fn is_short_of_room(progress: &Progress, grown_bytes: u64) -> bool {
+    let mut reports = progress.receivers.iter().map(|it| it.report);
+    progress.shortened_lookback.is_some()
+        || reports.any(|it| {
+            it.state == ReceiverState::LogFull
+                || grown_bytes > it.log_limit_bytes / ROUNDS_PER_LIMIT
+        })
 }

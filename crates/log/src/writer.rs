@@ -73,6 +73,8 @@ pub struct Writer {
     unmeasured_bytes: u64,
     /// The size of the last segment that it tried to write.
     last_bytes: u64,
+    /// The size of the log at which it would refuse a segment, as of its last look at the disk.
+    pub limit_bytes: u64,
 }
 
 impl Writer {
@@ -88,6 +90,7 @@ impl Writer {
             measured_at: None,
             unmeasured_bytes: 0,
             last_bytes: 0,
+            limit_bytes: log_bytes_max,
         }
     }
 
@@ -228,7 +231,14 @@ impl Writer {
         if is_due {
             self.measure().await?;
         }
+        self.limit_bytes = self.log_bytes_max.min(disk.map_or(u64::MAX, |it| self.share_of(it)));
         self.room_for(bytes, disk)
+    }
+
+    /// The size of the log at which [`Self::room_for`] finds too little left of `disk`. It is never 0.
+    fn share_of(&self, disk: Disk) -> u64 {
+        let bytes = disk.free_bytes.saturating_add(self.size()).saturating_sub(disk.reserve_bytes());
+        (if self.log.shares_disk { bytes / 2 } else { bytes }).max(1)
     }
 
     /// An empty log takes any segment, so that a limit below the size of a request cannot refuse it for
