@@ -99,6 +99,7 @@ fn parse_i64(text: &[u8]) -> Option<i64> {
 pub struct Rules {
     keys: Vec<KeyRules>,
     added: Vec<Rule>,
+    hash: u64,
     /// A prefilter for OTLP keys. For each first byte, bit `length % 64` is set if some rule has a
     /// key with that first byte and length.
     key_lengths: Box<[u64; 256]>,
@@ -134,7 +135,14 @@ impl Rules {
         for key in rules.iter().map(|rule| rule.key.as_bytes()) {
             key_lengths[usize::from(key[0])] |= 1 << (key.len() % 64);
         }
-        Self { keys: keys.collect(), added: added.into(), key_lengths }
+        let text = String::from_iter(rules.iter().map(|rule| format!("{rule}\n")));
+        let hash = xxhash_rust::xxh3::xxh3_64(text.as_bytes());
+        Self { keys: keys.collect(), added: added.into(), hash, key_lengths }
+    }
+
+    /// Tells these rules from others. A stored index has that of the rules under which it was made.
+    pub fn hash(&self) -> u64 {
+        self.hash
     }
 
     /// The rules that were added to the built-in ones.

@@ -124,7 +124,7 @@ impl Appender {
 
     async fn enqueue(&self, request: Request) -> Result<(), AppendError> {
         let since = Instant::now();
-        let bytes = (request.body.len() + QUEUED_OVERHEAD_BYTES).min(self.queued_bytes_max);
+        let bytes = (request.stored_bytes() + QUEUED_OVERHEAD_BYTES).min(self.queued_bytes_max);
         let room = self.room.clone().acquire_many_owned(bytes as u32).await;
         let (outcome, answer) = oneshot::channel();
         let _room = room.expect("the semaphore is never closed");
@@ -219,7 +219,7 @@ async fn gather(
     let (mut batch, mut next) = (Vec::new(), Some(first));
     let (mut stored_bytes, mut decompressed_bytes) = (0, 0);
     while let Some(queued) = next.take() {
-        stored_bytes += queued.request.body.len();
+        stored_bytes += queued.request.stored_bytes();
         decompressed_bytes += queued.request.decompressed_bytes;
         batch.push(queued);
         let is_full = batch.len() == REQUESTS_MAX

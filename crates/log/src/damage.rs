@@ -16,9 +16,10 @@ use etg_source::{More, Reader, SourceError};
 use etg_store::StoreError;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::cache::{FETCH_BYTES_MAX, SegmentCache};
 use crate::floors::{Floors, Mark};
 use crate::log::Log;
-use crate::reader::{FETCH_BYTES_MAX, SlotReader};
+use crate::reader::SlotReader;
 use crate::segment;
 
 /// No slot gets this far ahead of the plans: that takes two months of the fastest writing.
@@ -87,9 +88,16 @@ impl Log {
         let (from, until) = (Cursor::at(segment), StreamEnd::at(segment + 1));
         let read_all = async {
             let interval = Interval { stream: StreamId(slot), from, until };
-            let mut reader = SlotReader::open(self, interval, FETCH_BYTES_MAX).await?;
+            let cache = SegmentCache::new(self.clone(), 0);
+            let mut reader = SlotReader::open(&cache, interval, 0, FETCH_BYTES_MAX).await?;
             let mut buffer = vec![0; CHECK_BUFFER_BYTES];
-            while reader.read(&mut buffer, FETCH_BYTES_MAX).await?.more != More::None {}
+            while reader.read(&mut buffer, usize::MAX).await?.more != More::None {}
+            reader.seek(from, 0);
+            while reader.cursor(0)?.offset == segment {
+                if reader.take_index(None).await?.is_none() {
+                    reader.read(&mut buffer, usize::MAX).await?;
+                }
+            }
             Ok(())
         };
         match read_all.await {

@@ -6,7 +6,8 @@
 //!
 //! The log consists of numbered *slots*, which are to the engine what a topic's partitions are. A slot
 //! is a series of immutable *segments*, numbered from 0 without gaps, and a segment holds the requests
-//! of one write, still compressed. A slot's *floor* is the lowest segment number that is still in use.
+//! of one write, compressed and each with its index. A slot's *floor* is the lowest segment number that is
+//! still in use.
 //!
 //! | Object | Holds |
 //! |---|---|
@@ -35,8 +36,10 @@
 //! the hole and stop, until an operator gives it up ([`Log::find_damage`], [`Log::mend`]).
 
 mod appender;
+mod cache;
 mod damage;
 mod floors;
+mod gzip;
 mod health;
 mod log;
 mod objects;
@@ -52,8 +55,9 @@ mod writer;
 pub use appender::{AppendLimits, Appender};
 pub use damage::SlotDamage;
 pub use floors::SLOTS_MAX;
+pub use gzip::{GzipError, SMALL_GZIP_BYTES_MAX, gunzip, is_small_gzip};
 pub use log::Log;
-pub use segment::{Compression, Request};
+pub use segment::{Compression, Request, encode_index};
 pub use source::LogSource;
 pub use unpack::zstd_window_bytes;
 pub use writer::AppendError;

@@ -89,6 +89,7 @@ impl Objects {
             let mut file = File::open(path)?;
             file.seek(SeekFrom::Start(range.start))?;
             file.take(length).read_to_end(&mut bytes)?;
+            bytes.shrink_to_fit();
             Ok(bytes.into())
         };
         match blocking(read).await {

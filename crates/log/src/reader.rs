@@ -1,205 +1,219 @@
-//! Reads an interval of one slot as the records that a file of OTLP would hold.
+//! Reads an interval of one slot as the records that a file of OTLP would hold, or as their indexes.
 //!
 //! A cursor's offset is a segment's number, and its `skip_bytes` count the decompressed records before it
 //! in that segment. The header turns those into a range of the object, so a single request is read again
 //! without the others in its segment.
+//!
+//! A reader takes what it can from the [`SegmentCache`]. It holds on to what it has fetched itself, so it
+//! fetches nothing twice even if the cache has no room.
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
-use bytes::{Buf, Bytes};
-use etg_core::{Cursor, Interval, Offset};
-use etg_source::{Change, Filled, More, Reader, SourceError};
-use etg_store::StoreError;
+use bytes::Bytes;
+use etg_core::{Cursor, Interval, Offset, Rules};
+use etg_source::{Change, Filled, IndexedRecord, More, Reader, SourceError};
 use futures::future::try_join_all;
 
-use crate::floors::Floors;
-use crate::log::Log;
+use crate::cache::{
+    Extent, FETCH_BYTES_MAX, SEGMENTS_AT_ONCE, SegmentCache, SegmentId, first_piece, unavailable,
+};
 use crate::segment::{self, Entry, HEADER_BYTES_MAX, Header};
-use crate::unpack::{Unpacker, record_bytes};
-
-/// The most that a reader fetches at once. It holds at most two such fetches.
-pub const FETCH_BYTES_MAX: usize = 2 << 20;
-/// A quiet slot has many small segments, and a request to a bucket takes long whatever its size. So a
-/// reader fetches the starts of several segments at once, as many as can each have this much.
-const START_BYTES_MIN: usize = 128 << 10;
+use crate::unpack::Unpacker;
 
 pub struct SlotReader<'a> {
-    log: &'a Log,
+    cache: &'a SegmentCache,
     slot: u32,
     until: Offset,
     /// The place of the next byte.
     cursor: Cursor,
-    /// The segment at the cursor, once its header was read.
-    open: Option<OpenSegment>,
-    /// The first bytes of the next segments to be opened, in order.
-    starts: VecDeque<Bytes>,
-}
-
-struct OpenSegment {
-    /// The requests that were not begun yet.
-    entries: VecDeque<Entry>,
+    /// About how much the caller has said that it will read, and the most that is fetched ahead of that.
+    wanted_bytes: usize,
+    ahead_bytes_max: usize,
+    /// The headers from that of the segment at the cursor on, each with its start if that was fetched.
+    headers: VecDeque<(Arc<Header>, Option<Arc<Extent>>)>,
+    /// What the last fetch of indexes or bodies has brought.
+    fetched: Vec<Arc<Extent>>,
+    /// The request at the cursor, once it was begun. It is behind the cursor after a seek.
     request: Option<Unpacker>,
-    /// How many bytes of records were produced or passed over. It is behind the cursor after a seek.
-    passed_bytes: usize,
-    /// Stored bytes that were fetched and not yet used, and where in the object they start.
-    fetched: Bytes,
-    fetched_at: u64,
+    stored_bytes: u64,
 }
 
-impl OpenSegment {
-    fn pass_stored(&mut self, bytes: usize) {
-        self.fetched.advance(bytes.min(self.fetched.len()));
-        self.fetched_at += bytes as u64;
+/// What is wanted of the requests.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Want {
+    Indexes,
+    Bodies,
+}
+
+impl Want {
+    fn of(self, entry: &Entry) -> Range<u32> {
+        if self == Self::Indexes { entry.index.clone() } else { first_piece(entry) }
     }
 }
 
 impl<'a> SlotReader<'a> {
-    /// Opens a reader, and makes its first fetch.
+    /// Opens a reader, and reads its first header.
     pub async fn open(
-        log: &'a Log,
-        interval: Interval,
+        cache: &'a SegmentCache,
+        Interval { stream, from, until }: Interval,
         wanted_bytes: usize,
+        ahead_bytes_max: usize,
     ) -> Result<Self, SourceError> {
-        let Interval { stream, from, until } = interval;
-        let (slot, until, cursor) = (stream.0, until.offset, from);
-        let mut reader = Self { log, slot, until, cursor, open: None, starts: VecDeque::new() };
+        let (slot, until, objects) = (stream.0, until.offset, &cache.log.objects);
+        let (headers, fetched, request, stored_bytes) = Default::default();
+        let mut reader = Self {
+            cache,
+            slot,
+            until,
+            cursor: from,
+            wanted_bytes,
+            ahead_bytes_max,
+            headers,
+            fetched,
+            request,
+            stored_bytes,
+        };
         if from.offset < until {
-            reader.fetch_starts(wanted_bytes).await?;
+            reader.read_headers().await?;
         } else if let Some(last) = from.offset.checked_sub(1)
-            && !log.objects.exists(&segment::name(slot, last)).await.map_err(unavailable)?
+            && !objects.exists(&segment::name(slot, last)).await.map_err(unavailable)?
         {
-            return Err(reader.explain_missing(from.offset).await);
+            return Err(cache.explain_missing(reader.segment()).await);
         }
         Ok(reader)
     }
 
-    /// Says why `segment`, which is known to have existed, cannot be read.
-    async fn explain_missing(&self, segment: Offset) -> SourceError {
-        match Floors::read(&self.log.objects).await.map(|floors| floors.of(self.slot).segment) {
-            Ok(floor) if segment < floor => Change::Trimmed(segment..floor).into(),
-            Ok(_) => Change::Shrunk.into(),
-            Err(error) => unavailable(error),
-        }
+    fn segment(&self) -> SegmentId {
+        (self.slot, self.cursor.offset)
     }
 
-    async fn fetch(&self, segment: Offset, at: u64, bytes: usize) -> Result<Bytes, SourceError> {
-        let name = segment::name(self.slot, segment);
-        match self.log.objects.read(&name, at..at + bytes as u64).await.map_err(unavailable)? {
-            Some(bytes) if bytes.is_empty() => Err(Change::Shrunk.into()),
-            Some(bytes) => Ok(bytes),
-            None => Err(self.explain_missing(segment).await),
+    /// Finds the header at the cursor and the next ones, either all in the cache or all by one round of requests.
+    async fn read_headers(&mut self) -> Result<(), SourceError> {
+        let (cache, slot) = (self.cache, self.slot);
+        let segments = (self.cursor.offset..self.until).take(SEGMENTS_AT_ONCE).map(|it| (slot, it));
+        self.headers.extend(segments.clone().map_while(|it| Some((cache.header(it)?, None))));
+        if self.headers.is_empty() {
+            let bytes = cache.usual_start_bytes(slot).min(self.ahead_bytes_max);
+            let fitting = self.ahead_bytes_max / bytes.max(HEADER_BYTES_MAX);
+            let read = async |segment| {
+                let start = cache.start(segment, bytes);
+                cache.read_header(&start).await.map(|header| (header, Some(start)))
+            };
+            let segments = segments.take(fitting.min(self.wanted_bytes / bytes).max(1));
+            self.headers = try_join_all(segments.map(read)).await?.into();
         }
-    }
-
-    /// Fetches the start of the segment at the cursor, and of some that follow if much is wanted.
-    async fn fetch_starts(&mut self, wanted_bytes: usize) -> Result<(), SourceError> {
-        let (first, bytes) = (self.cursor.offset, wanted_bytes.min(FETCH_BYTES_MAX));
-        let count = ((bytes / START_BYTES_MIN) as u64).clamp(1, self.until - first);
-        let fetch = |segment| {
-            let is_start_wanted = segment > first || self.cursor.skip_bytes == 0;
-            let body_bytes = if is_start_wanted { bytes / count as usize } else { 0 };
-            self.fetch(segment, 0, HEADER_BYTES_MAX + body_bytes)
-        };
-        self.starts = try_join_all((first..first + count).map(fetch)).await?.into();
         Ok(())
     }
 
-    async fn open_segment(&mut self, wanted_bytes: usize) -> Result<OpenSegment, SourceError> {
-        if self.starts.is_empty() {
-            self.fetch_starts(wanted_bytes).await?;
+    /// The request at the cursor.
+    async fn entry(&mut self) -> Result<Entry, SourceError> {
+        if self.headers.is_empty() {
+            self.read_headers().await?;
         }
-        let fetched = self.starts.pop_front().expect("at least one start was fetched");
-        let entries = VecDeque::from(Header::decode(&fetched).ok_or(Change::Replaced)?.entries);
-        let header_bytes = segment::header_bytes(entries.len());
-        let mut open =
-            OpenSegment { entries, request: None, passed_bytes: 0, fetched, fetched_at: 0 };
-        open.pass_stored(header_bytes);
-        Ok(open)
+        Ok(self
+            .ahead()
+            .next()
+            .filter(|it| it.0 == self.segment())
+            .ok_or(Change::Replaced)?
+            .1
+            .clone())
     }
 
-    /// Begins the request at the cursor. Those before it are passed over without being fetched.
-    fn begin_request(&self, open: &mut OpenSegment) -> Result<Unpacker, SourceError> {
-        loop {
-            let entry = open.entries.pop_front().ok_or(Change::Replaced)?;
-            if open.passed_bytes + record_bytes(&entry) > self.cursor.skip_bytes as usize {
-                return Ok(Unpacker::new(entry)?);
-            }
-            open.passed_bytes += record_bytes(&entry);
-            open.pass_stored(entry.stored_bytes as usize);
-        }
+    /// The requests from that at the cursor on, as far as their headers are known.
+    fn ahead(&self) -> impl Iterator<Item = (SegmentId, &Entry)> {
+        let headers = (self.cursor.offset..).zip(&self.headers);
+        headers.flat_map(move |(number, (header, _))| {
+            let skip_bytes = if number == self.cursor.offset { self.cursor.skip_bytes } else { 0 };
+            header.entries_from(skip_bytes).iter().map(move |it| ((self.slot, number), it))
+        })
     }
 
-    /// Gives `request` its next stored bytes. A fetch takes in later requests too, until they decompress
-    /// to `wanted_bytes`.
-    async fn feed(
-        &self,
-        open: &mut OpenSegment,
-        request: &mut Unpacker,
-        wanted_bytes: usize,
-    ) -> Result<(), SourceError> {
-        if open.fetched.is_empty() {
-            let (mut bytes, mut covered_bytes) = (request.missing_bytes(), 0);
-            for entry in &open.entries {
-                covered_bytes += record_bytes(entry);
-                if covered_bytes > wanted_bytes {
-                    break;
-                }
-                bytes += entry.stored_bytes as usize;
-            }
-            let bytes = bytes.min(FETCH_BYTES_MAX);
-            open.fetched = self.fetch(self.cursor.offset, open.fetched_at, bytes).await?;
-        }
-        let piece = open.fetched.slice(..request.missing_bytes().min(open.fetched.len()));
-        open.pass_stored(piece.len());
-        request.feed(piece);
-        Ok(())
+    fn held(&self, segment: SegmentId, range: &Range<u32>) -> Option<&Arc<Extent>> {
+        let start = self.headers.get((segment.1 - self.cursor.offset) as usize);
+        let mut held = start.and_then(|it| it.1.as_ref()).into_iter().chain(&self.fetched);
+        held.find(|it| it.contains(segment, range))
     }
 
-    /// Fills some of `buffer` from the request at the cursor. The last bytes of a record are returned
-    /// only once its checksum was verified, so that nothing damaged is ever indexed.
-    async fn read_request(
-        &mut self,
-        buffer: &mut [u8],
-        wanted_bytes: usize,
-    ) -> Result<usize, SourceError> {
-        let mut open = match self.open.take() {
-            Some(open) => open,
-            None => self.open_segment(wanted_bytes).await?,
-        };
-        let mut request = match open.request.take() {
-            Some(request) => request,
-            None => self.begin_request(&mut open)?,
-        };
-        let unwanted_bytes = self.cursor.skip_bytes as usize - open.passed_bytes;
-        let room = if unwanted_bytes > 0 { unwanted_bytes.min(buffer.len()) } else { buffer.len() };
-        let bytes = request.read(&mut buffer[..room]);
-        open.passed_bytes += bytes;
-        if request.is_exhausted() {
-            while request.missing_bytes() > 0 {
-                self.feed(&mut open, &mut request, wanted_bytes).await?;
-            }
-            request.finish()?;
-        } else {
-            if bytes == 0 {
-                self.feed(&mut open, &mut request, wanted_bytes).await?;
-            }
-            open.request = Some(request);
+    /// The bytes in `range` of the segment at the cursor. If they must be fetched, so is what is wanted of the
+    /// later requests.
+    async fn bytes(&mut self, range: Range<u32>, want: Want) -> Result<Bytes, SourceError> {
+        let (cache, segment) = (self.cache, self.segment());
+        if range.is_empty() {
+            return Ok(Bytes::new());
         }
-        if open.request.is_none() && open.entries.is_empty() {
+        let found = self.held(segment, &range).cloned().or_else(|| cache.find(segment, &range));
+        if let Some(extent) = found {
+            return cache.read(&extent, &range).await;
+        }
+        self.fetched.clear();
+        let mut record_bytes = 0;
+        let later = self.ahead().take_while(|(_, entry)| {
+            record_bytes += entry.record.len();
+            want == Want::Indexes || record_bytes <= self.wanted_bytes
+        });
+        let later = later.skip(1).map(|(segment, entry)| (segment, want.of(entry)));
+        let later = later.filter(|(segment, range)| self.held(*segment, range).is_none());
+        let wanted = std::iter::once((segment, range.clone())).chain(later);
+        self.fetched = cache.extents(wanted, self.ahead_bytes_max.min(FETCH_BYTES_MAX));
+        try_join_all(self.fetched.iter().map(|extent| cache.load(extent))).await?;
+        cache.read(&self.fetched[0], &range).await
+    }
+
+    /// Moves the cursor past `entry`, which is the request at it.
+    fn pass(&mut self, entry: &Entry) {
+        self.cursor.skip_bytes = entry.record.end;
+        if let Some((header, _)) =
+            self.headers.pop_front_if(|it| it.0.entries_from(entry.record.end).is_empty())
+        {
+            self.stored_bytes += header.size();
             self.cursor = Cursor::at(self.cursor.offset + 1);
-        } else {
-            self.cursor.skip_bytes = self.cursor.skip_bytes.max(open.passed_bytes as u32);
-            self.open = Some(open);
         }
-        Ok(if unwanted_bytes > 0 { 0 } else { bytes })
     }
 
-    fn more(&self) -> More {
-        match &self.open {
+    /// Fills `buffer` from the request at the cursor, but not beyond its end. The last bytes of a record are
+    /// returned only once its checksum was verified, so that nothing damaged is ever indexed.
+    async fn read_request(&mut self, buffer: &mut [u8]) -> Result<usize, SourceError> {
+        let (entry, mut filled) = (self.entry().await?, 0);
+        let mut request = self.request.take().map_or_else(|| Unpacker::new(&entry), Ok)?;
+        let skipped_bytes = (self.cursor.skip_bytes - entry.record.start) as usize;
+        while filled < buffer.len() && !request.is_exhausted() {
+            let bytes = match skipped_bytes.saturating_sub(request.produced_bytes()) {
+                0 => request.read(&mut buffer[filled..]).inspect(|bytes| filled += bytes),
+                unwanted => request.read(buffer.chunks_mut(unwanted).next().expect("it has room")),
+            };
+            if bytes.is_none() && !request.is_exhausted() {
+                self.feed(&mut request, &entry).await?;
+            }
+        }
+        if !request.is_exhausted() {
+            self.cursor.skip_bytes += filled as u32;
+            self.request = Some(request);
+            return Ok(filled);
+        }
+        while request.missing_bytes() > 0 {
+            self.feed(&mut request, &entry).await?;
+        }
+        request.finish().inspect_err(|_| _ = self.cache.damaged(self.segment()))?;
+        self.pass(&entry);
+        Ok(filled)
+    }
+
+    /// Gives `request` its next stored bytes.
+    async fn feed(&mut self, request: &mut Unpacker, entry: &Entry) -> Result<(), SourceError> {
+        let body = entry.body.end - request.missing_bytes() as u32..entry.body.end;
+        let piece = first_piece(&Entry { body, ..entry.clone() });
+        request.feed(self.bytes(piece, Want::Bodies).await?);
+        Ok(())
+    }
+
+    fn more(&self, want: Want) -> More {
+        match self.ahead().next() {
             _ if self.cursor.offset >= self.until => More::None,
-            Some(open) if open.request.is_some() || !open.fetched.is_empty() => More::Buffered,
-            None if !self.starts.is_empty() => More::Buffered,
+            _ if self.request.is_some() => More::Buffered,
+            Some((segment, it)) if self.held(segment, &want.of(it)).is_some() => More::Buffered,
             _ => More::Unbuffered,
         }
     }
@@ -207,22 +221,41 @@ impl<'a> SlotReader<'a> {
 
 #[async_trait]
 impl Reader for SlotReader<'_> {
+    /// It stops at the end of each record, so that the caller can take the next one's index or note its cursor.
     async fn read(
         &mut self,
         buffer: &mut [u8],
         wanted_bytes: usize,
     ) -> Result<Filled, SourceError> {
-        let mut bytes = 0;
-        while bytes < buffer.len() {
-            match self.more() {
-                More::None => break,
-                More::Unbuffered if bytes > 0 => break,
-                _ => {}
-            }
-            let wanted_bytes = wanted_bytes.saturating_sub(bytes);
-            bytes += self.read_request(&mut buffer[bytes..], wanted_bytes).await?;
+        self.wanted_bytes = wanted_bytes;
+        let is_over = self.cursor.offset >= self.until;
+        let bytes = if is_over { 0 } else { self.read_request(buffer).await? };
+        Ok(Filled { bytes, more: self.more(Want::Bodies) })
+    }
+
+    async fn take_index(
+        &mut self,
+        rules: Option<&Rules>,
+    ) -> Result<Option<IndexedRecord>, SourceError> {
+        if self.cursor.offset >= self.until {
+            return Ok(None);
         }
-        Ok(Filled { bytes, more: self.more() })
+        let entry = self.entry().await?;
+        if entry.index.is_empty() || entry.record.start != self.cursor.skip_bytes {
+            return Ok(None);
+        }
+        let encoded = self.bytes(entry.index.clone(), Want::Indexes).await?;
+        let decoded = segment::decode_index(&encoded);
+        let (index, made_under) = decoded.ok_or_else(|| self.cache.damaged(self.segment()))?;
+        if rules.is_some_and(|rules| rules.hash() != made_under) {
+            return Ok(None);
+        }
+        self.pass(&entry);
+        Ok(Some(IndexedRecord { index, bytes: entry.record.len(), more: self.more(Want::Indexes) }))
+    }
+
+    fn stored_bytes(&self) -> u64 {
+        self.stored_bytes
     }
 
     fn cursor(&self, unused_bytes: usize) -> Result<Cursor, SourceError> {
@@ -233,16 +266,10 @@ impl Reader for SlotReader<'_> {
 
     fn seek(&mut self, from: Cursor, skip_bytes: u64) {
         assert_eq!(skip_bytes, 0, "a remote source is given no bytes to skip");
-        if (from.offset, from.skip_bytes) < (self.cursor.offset, self.cursor.skip_bytes) {
-            (self.open, self.starts) = Default::default();
-        } else if from.offset > self.cursor.offset {
-            let first_start = self.cursor.offset + u64::from(self.open.take().is_some());
-            self.starts.drain(..self.starts.len().min((from.offset - first_start) as usize));
+        if from != self.cursor {
+            let passed = from.offset.checked_sub(self.cursor.offset).unwrap_or(u64::MAX);
+            self.headers.drain(..passed.min(self.headers.len() as u64) as usize);
+            (self.cursor, self.request) = (from, None);
         }
-        self.cursor = from;
     }
-}
-
-pub fn unavailable(error: StoreError) -> SourceError {
-    SourceError::Unavailable(error.to_string())
 }

@@ -1,25 +1,27 @@
 //! A log as a [`Source`], whose streams are its slots and whose offsets are segment numbers.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_core::{Interval, Offset, StreamEnd, StreamId};
-use etg_source::{Ending, Ends, Reader, Readers, Source, SourceError};
+use etg_core::{Cursor, Interval, Offset, StreamEnd, StreamId};
+use etg_source::{Ending, Ends, Reader, Readers, Source, SourceError, Upcoming};
 use etg_store::StoreError;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 
-use crate::floors::SLOTS_MAX;
+use crate::cache::{SegmentCache, unavailable};
+use crate::floors::{Floors, SLOTS_MAX};
 use crate::log::Log;
 use crate::objects::ID;
-use crate::reader::{FETCH_BYTES_MAX, SlotReader, unavailable};
+use crate::reader::SlotReader;
 use crate::segment;
 
 /// How many readers one [`Source::open`] prepares at once. They share the memory of one fetch.
-const OPENED_AT_ONCE: usize = 8;
+const OPENED_AT_ONCE: usize = 16;
 /// A slot that has not grown for this long is listed, in case its seeming end is a hole. That is less
 /// than the usual reach, so the hole is found before a trace is output for lack of news.
 const FOLDER_IDLE_MAX: Duration = Duration::from_secs(2);
@@ -30,11 +32,18 @@ const BUCKET_IDLE_MAX: Duration = Duration::from_secs(4);
 #[derive(Debug)]
 pub struct LogSource {
     log: Log,
+    cache: SegmentCache,
     ending: Ending,
     /// For each slot, an end up to which its segments are known to be durable.
     known_ends: Vec<AtomicU64>,
-    /// For each slot, when it was last listed or seen to grow.
-    confirmed_at: Mutex<Vec<Option<Instant>>>,
+    seen: Mutex<Vec<Seen>>,
+}
+
+/// When a slot was last listed, and when it was last seen to grow.
+#[derive(Clone, Copy, Debug, Default)]
+struct Seen {
+    listed: Option<Instant>,
+    grown: Option<Instant>,
 }
 
 impl Log {
@@ -42,32 +51,69 @@ impl Log {
     /// whatever is appended afterwards is never read.
     pub fn source(&self, ending: Ending) -> LogSource {
         let known_ends = (0..SLOTS_MAX).map(|_| AtomicU64::new(0)).collect();
-        let confirmed_at = Mutex::new(vec![None; SLOTS_MAX as usize]);
-        LogSource { log: self.clone(), ending, known_ends, confirmed_at }
+        let seen = Mutex::new(vec![Seen::default(); SLOTS_MAX as usize]);
+        let cache = SegmentCache::new(self.clone(), 0);
+        LogSource { log: self.clone(), cache, ending, known_ends, seen }
     }
 }
 
 impl LogSource {
-    /// Where the search for the end of `slot` is to start, given that it has reached `known`.
-    async fn start_of_search(&self, slot: u32, known: Offset) -> Result<(u32, Offset), StoreError> {
-        let idle_max = if self.log.is_billed() { BUCKET_IDLE_MAX } else { FOLDER_IDLE_MAX };
-        let confirmed_at = self.confirmed_at.lock().unwrap()[slot as usize];
-        if confirmed_at.is_some_and(|at| at.elapsed() < idle_max) {
-            return Ok((slot, known));
+    /// Whether the end of `slot` is to be found by a listing. In a bucket that is so for every busy slot, as
+    /// a search takes several requests one after another.
+    fn is_listing_due(&self, slot: u32) -> bool {
+        let Seen { listed, grown } = self.seen.lock().unwrap()[slot as usize];
+        let is_within = |at: Option<Instant>, time| at.is_some_and(|at| at.elapsed() < time);
+        match self.log.is_billed() {
+            true => is_within(grown, BUCKET_IDLE_MAX) || !is_within(listed, BUCKET_IDLE_MAX),
+            false => !is_within(grown.max(listed), FOLDER_IDLE_MAX),
         }
-        self.log.pass_holes(slot, known).await.inspect(|_| self.confirm(slot))
     }
 
-    fn confirm(&self, slot: u32) {
-        self.confirmed_at.lock().unwrap()[slot as usize] = Some(Instant::now());
+    /// As [`Log::find_ends`].
+    ///
+    /// A bucket lists in ascending order, and a segment is deleted only once a later one exists. So its
+    /// listing cannot end too early, and need not be followed by a look at the floors. That of a folder can.
+    async fn find_ends(
+        &self,
+        known: &[(u32, Offset)],
+    ) -> Result<(Vec<Offset>, Floors), StoreError> {
+        let (due, mut searched): (Vec<_>, Vec<_>) =
+            known.iter().partition(|&&(slot, _)| self.is_listing_due(slot));
+        let list = async |(slot, known)| {
+            let end = self.log.pass_holes(slot, known).await?;
+            self.seen.lock().unwrap()[slot as usize].listed = Some(Instant::now());
+            Ok::<_, StoreError>(end)
+        };
+        let listings = try_join_all(due.into_iter().map(list));
+        let (listed, (ends, floors)) = if self.log.is_billed() {
+            futures::try_join!(listings, self.log.find_ends(searched.clone()))?
+        } else {
+            searched.extend(listings.await?);
+            (Vec::new(), self.log.find_ends(searched.clone()).await?)
+        };
+        let ends = BTreeMap::from_iter(searched.iter().map(|it| it.0).zip(ends).chain(listed));
+        let end = |(slot, _): &(u32, Offset)| ends[slot].max(floors.of(*slot).segment);
+        Ok((known.iter().map(end).collect(), floors))
     }
 }
 
 #[async_trait]
 impl Source for LogSource {
-    /// Even in a folder, reading again means decompressing again, so the bytes are worth caching.
+    /// Even in a folder, a record is found by its cursor and not by a number of bytes.
     fn is_remote(&self) -> bool {
         true
+    }
+
+    fn set_cache_bytes(&mut self, bytes: usize) {
+        self.cache = SegmentCache::new(self.log.clone(), bytes);
+    }
+
+    async fn prefetch_indexes(&self, intervals: &[Interval]) -> usize {
+        self.cache.prefetch_indexes(intervals).await
+    }
+
+    async fn prefetch_records(&self, next: &[(StreamId, Cursor)], later: Upcoming<'_>) {
+        self.cache.prefetch_records(next, later).await;
     }
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
@@ -78,11 +124,7 @@ impl Source for LogSource {
             None => Err(SourceError::Unavailable(format!("a log has no slot {}", stream.0))),
         };
         let known = streams.iter().map(known).collect::<Result<Vec<_>, _>>()?;
-        let find_ends = async {
-            let starts = known.iter().map(|&(slot, known)| self.start_of_search(slot, known));
-            self.log.find_ends(try_join_all(starts).await?).await
-        };
-        let found = futures::try_join!(find_ends, self.log.reports());
+        let found = futures::try_join!(self.find_ends(&known), self.log.reports());
         let ((ends, floors), receivers) = found.map_err(unavailable)?;
         for ((slot, known), &end) in known.into_iter().zip(&ends) {
             if end > known {
@@ -90,7 +132,7 @@ impl Source for LogSource {
                 let newest = segment::name(slot, end - 1);
                 self.log.objects.make_durable(&newest).await.map_err(unavailable)?;
                 self.known_ends[slot as usize].fetch_max(end, Relaxed);
-                self.confirm(slot);
+                self.seen.lock().unwrap()[slot as usize].grown = Some(Instant::now());
             }
         }
         let ends = ends.into_iter().map(|offset| Ok(StreamEnd { offset, is_final })).collect();
@@ -103,9 +145,10 @@ impl Source for LogSource {
 
     fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a> {
         let at_once = intervals.len().clamp(1, OPENED_AT_ONCE);
-        let wanted_bytes = wanted_bytes.min(FETCH_BYTES_MAX / at_once);
+        let ahead_bytes = self.cache.read_ahead_bytes() / at_once;
         let open = move |place: usize| async move {
-            let reader = SlotReader::open(&self.log, intervals[place], wanted_bytes).await;
+            let reader =
+                SlotReader::open(&self.cache, intervals[place], wanted_bytes, ahead_bytes).await;
             (place, reader.map(|reader| Box::new(reader) as Box<dyn Reader>))
         };
         stream::iter(0..intervals.len()).map(open).buffer_unordered(at_once).boxed()

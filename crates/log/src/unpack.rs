@@ -1,4 +1,4 @@
-//! Turns one stored request into a record, piece by piece, so that neither is ever held whole.
+//! Turns one stored request into a record, piece by piece, so that a large one is never held twice.
 
 use std::io::{self, BufRead, Read};
 
@@ -6,6 +6,7 @@ use bytes::{Buf, Bytes};
 use etg_source::{Change, SourceError};
 use flate2::bufread::MultiGzDecoder;
 
+use crate::gzip::{gunzip, is_small_gzip};
 use crate::segment::{Compression, Entry, LENGTH_BYTES};
 
 /// A zstd decoder touches its window only as far as it has decompressed. So a request of up to this size
@@ -59,8 +60,33 @@ impl Read for Input {
     }
 }
 
+/// A request for [`gunzip`], whose body comes in one piece.
+struct SmallGzip {
+    input: Input,
+    decompressed_bytes: usize,
+    /// What is left of its content, if the first buffer was too small for that.
+    content: Option<Bytes>,
+}
+
+impl Read for SmallGzip {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.content.is_none() {
+            let body = self.input.fill_buf()?;
+            if buffer.len() == self.decompressed_bytes {
+                self.content = Some(Bytes::new());
+                return gunzip(body, buffer).map_err(io::Error::other);
+            }
+            let mut content = vec![0; self.decompressed_bytes];
+            let length = gunzip(body, &mut content).map_err(io::Error::other)?;
+            self.content = Some(Bytes::from(content).slice(..length));
+        }
+        self.content.get_or_insert_default().reader().read(buffer)
+    }
+}
+
 enum Decoder {
     Plain(Input),
+    SmallGzip(SmallGzip),
     Gzip(Box<MultiGzDecoder<Input>>),
     Zstd(zstd::Decoder<'static, Input>),
 }
@@ -78,10 +104,14 @@ pub struct Unpacker {
 }
 
 impl Unpacker {
-    pub fn new(entry: Entry) -> io::Result<Self> {
-        let input = Input { piece: Bytes::new(), missing_bytes: entry.stored_bytes as usize };
+    pub fn new(entry: &Entry) -> io::Result<Self> {
+        let input = Input { piece: Bytes::new(), missing_bytes: entry.body.len() };
+        let decompressed_bytes = entry.record.len() - LENGTH_BYTES;
         let decoder = match entry.compression {
             Compression::None => Decoder::Plain(input),
+            Compression::Gzip if is_small_gzip(entry.body.len(), decompressed_bytes) => {
+                Decoder::SmallGzip(SmallGzip { input, decompressed_bytes, content: None })
+            }
             Compression::Gzip => Decoder::Gzip(Box::new(MultiGzDecoder::new(input))),
             Compression::Zstd => {
                 let mut decoder = zstd::Decoder::with_buffer(input)?;
@@ -89,12 +119,12 @@ impl Unpacker {
                 Decoder::Zstd(decoder)
             }
         };
-        Ok(Self { entry, decoder, checksum: 0, produced_bytes: 0, failure: None })
+        Ok(Self { entry: entry.clone(), decoder, checksum: 0, produced_bytes: 0, failure: None })
     }
 
     fn input(&mut self) -> &mut Input {
         match &mut self.decoder {
-            Decoder::Plain(input) => input,
+            Decoder::Plain(input) | Decoder::SmallGzip(SmallGzip { input, .. }) => input,
             Decoder::Gzip(decoder) => decoder.get_mut(),
             Decoder::Zstd(decoder) => decoder.get_mut(),
         }
@@ -105,7 +135,11 @@ impl Unpacker {
         self.input().missing_bytes
     }
 
-    /// Takes the next stored bytes of the request. Call it only after [`Self::read`] has returned 0.
+    pub fn produced_bytes(&self) -> usize {
+        self.produced_bytes
+    }
+
+    /// Takes the next stored bytes of the request. Call it only after [`Self::read`] has returned `None`.
     pub fn feed(&mut self, piece: Bytes) {
         self.checksum = crc32c::crc32c_append(self.checksum, &piece);
         let input = self.input();
@@ -115,21 +149,20 @@ impl Unpacker {
 
     /// Whether the decoder has nothing more to give, so that only [`Self::finish`] is left.
     pub fn is_exhausted(&self) -> bool {
-        self.failure.is_some() || self.produced_bytes == record_bytes(&self.entry)
+        self.failure.is_some() || self.produced_bytes == self.entry.record.len()
     }
 
-    /// Fills the start of `buffer`, which is not empty. Returns 0 if it must be fed first, or is exhausted.
-    pub fn read(&mut self, buffer: &mut [u8]) -> usize {
-        if self.is_exhausted() {
-            return 0;
-        }
-        let room = buffer.len().min(record_bytes(&self.entry) - self.produced_bytes);
-        let (buffer, length) = (&mut buffer[..room], self.entry.decompressed_bytes.to_be_bytes());
+    /// Fills the start of `buffer`, which is not empty. Returns `None` if it must be fed first, or has failed.
+    pub fn read(&mut self, buffer: &mut [u8]) -> Option<usize> {
+        let room = buffer.len().min(self.entry.record.len() - self.produced_bytes);
+        let length = ((self.entry.record.len() - LENGTH_BYTES) as u32).to_be_bytes();
+        let buffer = &mut buffer[..room];
         let result = match &mut self.decoder {
             _ if self.produced_bytes < LENGTH_BYTES => {
                 (&length[self.produced_bytes..]).read(buffer)
             }
             Decoder::Plain(input) => input.read(buffer),
+            Decoder::SmallGzip(decoder) => decoder.read(buffer),
             Decoder::Gzip(decoder) => decoder.read(buffer),
             Decoder::Zstd(decoder) => decoder.read(buffer),
         };
@@ -137,12 +170,12 @@ impl Unpacker {
             Ok(0) => self.failure = Some(io::ErrorKind::UnexpectedEof.into()),
             Ok(bytes) => {
                 self.produced_bytes += bytes;
-                return bytes;
+                return Some(bytes);
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             Err(error) => self.failure = Some(error),
         }
-        0
+        None
     }
 
     /// Says whether the record was right. All stored bytes must have been fed.
@@ -155,9 +188,4 @@ impl Unpacker {
             None => Ok(()),
         }
     }
-}
-
-/// The size of a request as a record.
-pub fn record_bytes(entry: &Entry) -> usize {
-    LENGTH_BYTES + entry.decompressed_bytes as usize
 }

@@ -237,7 +237,8 @@ impl Writer {
 
     /// The size of the log at which [`Self::room_for`] finds too little left of `disk`. It is never 0.
     fn share_of(&self, disk: Disk) -> u64 {
-        let bytes = disk.free_bytes.saturating_add(self.size()).saturating_sub(disk.reserve_bytes());
+        let bytes =
+            disk.free_bytes.saturating_add(self.size()).saturating_sub(disk.reserve_bytes());
         (if self.log.shares_disk { bytes / 2 } else { bytes }).max(1)
     }
 

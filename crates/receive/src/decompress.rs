@@ -5,7 +5,7 @@
 //!
 //! The log stores a body still compressed, and a collector that cannot decompress it later would
 //! hold up all output. Decoders disagree on invalid input: faster ones leave out checks. So a body
-//! is stored as it came only if the streaming decoder that collectors use has accepted it here. For
+//! is stored as it came only if the decoder that collectors will use for it has accepted it here. For
 //! zstd, the content must also fit the frame's window. Otherwise the frame could refer to data that
 //! has left the window, which decoders notice or not, depending on how they are fed. Other zstd
 //! bodies are decoded in one step, which needs no memory for a window, and are compressed anew.
@@ -14,7 +14,9 @@ use std::io::{self, Read};
 use std::ops::Deref;
 
 use etg_core::otlp::RECORD_BYTES_MAX;
-use etg_log::{Compression, zstd_window_bytes};
+use etg_log::{
+    Compression, GzipError, SMALL_GZIP_BYTES_MAX, gunzip, is_small_gzip, zstd_window_bytes,
+};
 use flate2::bufread::MultiGzDecoder;
 use zstd::zstd_safe::zstd_sys::ZSTD_ErrorCode;
 use zstd::zstd_safe::{DCtx, ResetDirective};
@@ -65,9 +67,7 @@ impl Decompressor {
         }
         let out = &mut buffer[..bytes_max];
         let length = if compression == Compression::Gzip {
-            read_all(MultiGzDecoder::new(body), out)
-                .or(Err(Refusal::Malformed("the body is not valid gzip")))?
-                .ok_or(Refusal::TooLarge { bytes_max })?
+            decode_gzip(body, out)?
         } else if let Some(length) = self.stream_zstd(body, out) {
             length
         } else {
@@ -103,6 +103,23 @@ impl Decompressor {
             OUT_IS_FULL => Refusal::TooLarge { bytes_max: out.len() },
             _ => Refusal::Malformed("the body is not valid zstd"),
         })
+    }
+}
+
+/// Returns the decompressed length, as the decoder has found it that is right for a request of that size.
+fn decode_gzip(body: &[u8], out: &mut [u8]) -> Result<usize, Refusal> {
+    const NOT_GZIP: Refusal = Refusal::Malformed("the body is not valid gzip");
+    let bytes_max = out.len();
+    if is_small_gzip(body.len(), 0) {
+        match gunzip(body, &mut out[..bytes_max.min(SMALL_GZIP_BYTES_MAX)]) {
+            Err(GzipError::TooLarge) => {}
+            result => return result.or(Err(NOT_GZIP)),
+        }
+    }
+    match read_all(MultiGzDecoder::new(body), out) {
+        Ok(Some(length)) if !is_small_gzip(body.len(), length) => Ok(length),
+        Ok(None) => Err(Refusal::TooLarge { bytes_max }),
+        _ => Err(NOT_GZIP),
     }
 }
 

@@ -9,11 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use etg_core::{BlockIndex, Cursor, Format, Framing, Interval, Malformed, Rules, StreamId};
+use etg_core::{
+    BlockIndex, Bounds, Cursor, Distance, Format, Framing, Interval, Malformed, Rules, Secret,
+    Settings, StreamId,
+};
 use etg_log::{AppendLimits, Log};
 use etg_otlp::ExportTraceServiceRequest;
 use etg_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, span::Link};
 use etg_source::{Ending, More, Source, open_one};
+use etg_store::Manifest;
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use proptest::collection::vec;
@@ -145,9 +149,9 @@ impl Case {
     }
 }
 
-/// Reads and indexes the whole log, as a collector does.
-async fn index(log: &Log) -> BlockIndex {
-    let (source, stream) = (log.source(Ending::Now), StreamId(0));
+/// Indexes the whole log as a collector does, by decompressing it and by its stored indexes, which must agree.
+async fn index(log: &Log, secret: Secret) -> BlockIndex {
+    let (source, stream, rules) = (log.source(Ending::Now), StreamId(0), Rules::new(&[]));
     let until = source.ends(&[stream]).await.unwrap().ends.remove(0).unwrap();
     let interval = [Interval { stream, from: Cursor::at(0), until }];
     let mut reader = open_one(&source, &interval, 100).await.unwrap();
@@ -159,9 +163,15 @@ async fn index(log: &Log) -> BlockIndex {
             break;
         }
     }
-    let mut index = BlockIndex::new(Format::OtlpProto, Framing::LineStart);
-    assert_eq!(index.feed(&records, &Rules::new(&[])), records.len());
-    index
+    let [mut walked, mut stored] =
+        [(); 2].map(|()| BlockIndex::new(Format::OtlpProto, secret, Framing::LineStart));
+    assert_eq!(walked.feed(&records, &rules), records.len());
+    reader.seek(Cursor::at(0), 0);
+    while let Some(record) = reader.take_index(Some(&rules)).await.unwrap() {
+        stored.push_indexed(&record.index, record.bytes);
+    }
+    assert_eq!(stored, walked);
+    walked
 }
 
 fn metric(receiver: &Receiver, name: &str) -> u64 {
@@ -175,8 +185,14 @@ fn metric(receiver: &Receiver, name: &str) -> u64 {
 async fn check(cases: &[Case]) {
     let log = Log::new(Arc::new(object_store::memory::InMemory::new()));
     log.initialise(1).await.unwrap();
-    let receiver =
-        Receiver::new(log.appender(0, AppendLimits::default()), LIMITS, Access::default());
+    let bounds = Bounds { reach: Distance::millis(1000), lookback: None };
+    let manifest = Manifest::new(1, Vec::new(), Settings::new(bounds, Vec::new()));
+    let receiver = Receiver::new(
+        log.appender(0, AppendLimits::default()),
+        &manifest,
+        LIMITS,
+        Access::default(),
+    );
     for case in cases {
         let (body, spans_before) =
             (Bytes::from(case.body()), metric(&receiver, "accepted_spans_total"));
@@ -196,7 +212,7 @@ async fn check(cases: &[Case]) {
             assert_eq!(spans, u64::from(case.spans), "a valid request was refused");
         }
     }
-    let mut index = index(&log).await;
+    let mut index = index(&log, manifest.secret()).await;
     assert_eq!(index.counts().spans, metric(&receiver, "accepted_spans_total"));
     for skipped in index.finish().1 {
         assert!(matches!(skipped.defect, Malformed::Span | Malformed::SpanTraceId), "{skipped:?}");

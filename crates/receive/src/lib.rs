@@ -8,7 +8,7 @@
 //! 2. `access` checks the client's certificate or token. Without those, `host` keeps web sites out.
 //! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
 //! 4. `body` reads the body into memory that `pool` accounts for.
-//! 5. `decompress` and `validate` check that a collector will be able to index the body.
+//! 5. `decompress` and `validate` check that a collector will be able to read the body, and index it.
 //! 6. `receiver` appends the body to the log as it came, and waits until it is durable.
 //! 7. `reply` encodes the acknowledgement, or the `refusal` that any step gave.
 //!

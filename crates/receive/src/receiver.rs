@@ -1,51 +1,75 @@
 //! Handles one request, from its headers to its reply.
 
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
+use etg_core::Rules;
 use etg_log::{AppendError, Appender, Compression};
+use etg_store::{Manifest, Store};
 use http::Request;
 use hyper::body::Body;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::access::Access;
 use crate::body;
 use crate::connections::{Connection, Connections};
-use crate::decompress::Decompressor;
 use crate::limits::Limits;
 use crate::metrics::Metrics;
 use crate::pool::Pool;
 use crate::refusal::Refusal;
 use crate::reply::{self, Reply};
 use crate::route::{Protocol, Route};
-use crate::validate::{self, Rejected, Valid};
+use crate::validate::{Rejected, Valid, Validator};
+
+/// How often the store is asked whether `etg reconfigure` has changed the error rules.
+const RULES_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What all of a receiver's ports and connections share.
 pub struct Receiver {
     appender: Appender,
     limits: Limits,
     pub(crate) pool: Pool,
-    /// There is only one, as the memory budget has room for one decompressed request.
-    decompressor: Mutex<Decompressor>,
+    validator: Mutex<Validator>,
     pub(crate) access: Access,
     pub(crate) connections: Arc<Connections>,
     pub(crate) metrics: Metrics,
 }
 
 impl Receiver {
-    /// A receiver that appends to the log through `appender`.
-    pub fn new(appender: Appender, limits: Limits, access: Access) -> Arc<Self> {
+    /// A receiver that appends through `appender` to the log of the store that has this `manifest`.
+    pub fn new(
+        appender: Appender,
+        manifest: &Manifest,
+        limits: Limits,
+        access: Access,
+    ) -> Arc<Self> {
+        let rules = Rules::new(&manifest.settings.error_rules);
         Arc::new(Self {
             appender,
             limits,
             pool: Pool::new(limits.bodies_bytes),
-            decompressor: Mutex::new(Decompressor::new()),
+            validator: Mutex::new(Validator::new(manifest.secret(), rules)),
             access,
             connections: Connections::new(limits.connections),
             metrics: Metrics::new(),
         })
+    }
+
+    /// Indexes requests under the newest error rules of `store`. Being late with that costs collectors some
+    /// work, and changes no output.
+    pub async fn follow_error_rules(&self, store: &Store) -> Infallible {
+        let mut next_revision = 1;
+        loop {
+            if let Ok(Some((revision, settings))) = store.newest_settings(next_revision).await {
+                self.validator.lock().unwrap().rules = Rules::new(&settings.error_rules);
+                next_revision = revision + 1;
+            }
+            sleep(RULES_INTERVAL).await;
+        }
     }
 
     /// Adds the receiver's metrics to the registry of one scrape.
@@ -124,14 +148,13 @@ impl Receiver {
         compression: Compression,
         connection: &Connection,
     ) -> Result<Rejected, Refusal> {
-        let (bytes_max, validate): (_, validate::Validator) = match protocol {
-            Protocol::HttpJson => (self.limits.json_bytes, validate::json),
-            _ => (self.limits.protobuf_bytes, validate::protobuf),
-        };
+        let is_json = protocol == Protocol::HttpJson;
+        let bytes_max = if is_json { self.limits.json_bytes } else { self.limits.protobuf_bytes };
+        let validate = if is_json { Validator::json } else { Validator::protobuf };
         let destination = body::Destination { pool: &self.pool, bytes_max, connection };
         let payload = body::read(body, protocol, compression, destination).await?;
         let Valid { request, spans, rejected } =
-            validate(payload, bytes_max, &mut self.decompressor.lock().unwrap(), &self.pool)?;
+            validate(&mut self.validator.lock().unwrap(), payload, bytes_max, &self.pool)?;
         // Rejected spans are appended too, so that they mark their traces and show in the status.
         if spans + rejected.spans > 0 {
             let (_appending, started) = (connection.begin_append(), Instant::now());

@@ -1,7 +1,8 @@
-//! Checks that a collector will be able to index a request, before the request is acknowledged.
+//! Checks that a collector will be able to index a request, before the request is acknowledged. The
+//! same walk makes the index, so that the collector need not decompress the request for that.
 
-use etg_core::{Format, Malformed, SpanCounts};
-use etg_log::{Compression, Request};
+use etg_core::{Format, Malformed, RecordIndex, Rules, Secret, SpanCounts};
+use etg_log::{Compression, Request, encode_index};
 use etg_otlp::{InvalidValue, JsonError};
 
 use crate::body::Payload;
@@ -13,6 +14,17 @@ const NOT_PROTOBUF: Refusal =
     Refusal::Malformed("the body is not an ExportTraceServiceRequest in protobuf");
 const NOT_JSON: Refusal =
     Refusal::Malformed("the body is not an ExportTraceServiceRequest in OTLP JSON");
+
+/// A larger request gets no index, as there may be no memory for both.
+const INDEXED_BYTES_MAX: usize = 8 << 20;
+
+/// What validating needs. A receiver has only one, as its memory budget has room for one decompressed request.
+pub struct Validator {
+    decompressor: Decompressor,
+    secret: Secret,
+    /// If these are not the rules in force, collectors make their own indexes.
+    pub rules: Rules,
+}
 
 /// A request that a collector can index.
 pub struct Valid {
@@ -55,53 +67,65 @@ impl Valid {
     }
 }
 
-/// [`protobuf`] or [`json`].
-pub type Validator = fn(Payload, usize, &mut Decompressor, &Pool) -> Result<Valid, Refusal>;
+impl Validator {
+    pub fn new(secret: Secret, rules: Rules) -> Self {
+        Self { decompressor: Decompressor::new(), secret, rules }
+    }
 
-/// Validates a request in protobuf, which may take `bytes_max` after decompression.
-pub fn protobuf(
-    payload: Payload,
-    bytes_max: usize,
-    decompressor: &mut Decompressor,
-    pool: &Pool,
-) -> Result<Valid, Refusal> {
-    let Payload { bytes, compression } = payload;
-    let record = decompressor.decompress(&bytes, compression, bytes_max)?;
-    let (spans, decompressed_bytes) = (count_protobuf(&record)?, record.len());
-    let request = match record {
-        Decompressed::Unportable(record) => {
-            drop(bytes);
-            let (body, compression) = recompress(record);
-            Request { body: pool.adopt(body)?, compression, decompressed_bytes }
-        }
-        _ => Request { body: bytes, compression, decompressed_bytes },
+    /// Validates a request in protobuf, which may take `bytes_max` after decompression.
+    pub fn protobuf(
+        &mut self,
+        Payload { bytes, compression }: Payload,
+        bytes_max: usize,
+        pool: &Pool,
+    ) -> Result<Valid, Refusal> {
+        let record = self.decompressor.decompress(&bytes, compression, bytes_max)?;
+        let (spans, index) = index(&record, &self.rules, self.secret)?;
+        let decompressed_bytes = record.len();
+        let (body, compression) = match record {
+            Decompressed::Unportable(record) => {
+                drop(bytes);
+                let (body, compression) = recompress(record);
+                (pool.adopt(body)?, compression)
+            }
+            _ => (bytes, compression),
+        };
+        let request = Request { body, compression, decompressed_bytes, index: pool.adopt(index)? };
+        Ok(Valid::new(request, spans, None))
+    }
+
+    /// Validates a request in JSON, which may take `bytes_max` after decompression, and converts it.
+    pub fn json(
+        &mut self,
+        payload: Payload,
+        bytes_max: usize,
+        pool: &Pool,
+    ) -> Result<Valid, Refusal> {
+        let json = self.decompressor.decompress(&payload.bytes, payload.compression, bytes_max)?;
+        let (record, invalid_value) =
+            etg_otlp::request_from_json(&json).map_err(|error| match error {
+                JsonError::Syntax => NOT_JSON,
+                JsonError::OutsideSpans(value) => Refusal::InvalidValue(value),
+            })?;
+        drop(json);
+        drop(payload);
+        let (spans, index) = index(&record, &self.rules, self.secret)?;
+        let (body, index, compression) =
+            (pool.adopt(record)?, pool.adopt(index)?, Compression::None);
+        let request = Request { decompressed_bytes: body.len(), body, compression, index };
+        Ok(Valid::new(request, spans, invalid_value))
+    }
+}
+
+/// The spans of `record`, and its index as the log stores it.
+fn index(record: &[u8], rules: &Rules, secret: Secret) -> Result<(SpanCounts, Vec<u8>), Refusal> {
+    let indexed = if record.len() <= INDEXED_BYTES_MAX {
+        let index = RecordIndex::of(Format::OtlpProto, record, rules, secret);
+        index.map(|index| (index.counts(), encode_index(&index, rules)))
+    } else {
+        SpanCounts::of(Format::OtlpProto, record).map(|counts| (counts, Vec::new()))
     };
-    Ok(Valid::new(request, spans, None))
-}
-
-/// Validates a request in JSON, which may take `bytes_max` after decompression, and converts it.
-pub fn json(
-    payload: Payload,
-    bytes_max: usize,
-    decompressor: &mut Decompressor,
-    pool: &Pool,
-) -> Result<Valid, Refusal> {
-    let json = decompressor.decompress(&payload.bytes, payload.compression, bytes_max)?;
-    let (record, invalid_value) =
-        etg_otlp::request_from_json(&json).map_err(|error| match error {
-            JsonError::Syntax => NOT_JSON,
-            JsonError::OutsideSpans(value) => Refusal::InvalidValue(value),
-        })?;
-    drop(json);
-    drop(payload);
-    let spans = count_protobuf(&record)?;
-    let body = pool.adopt(record)?;
-    let request = Request { decompressed_bytes: body.len(), body, compression: Compression::None };
-    Ok(Valid::new(request, spans, invalid_value))
-}
-
-fn count_protobuf(record: &[u8]) -> Result<SpanCounts, Refusal> {
-    SpanCounts::of(Format::OtlpProto, record).map_err(|defect| match defect {
+    indexed.map_err(|defect| match defect {
         Malformed::RecordTooLong => {
             Refusal::TooLarge { bytes_max: Format::OtlpProto.record_bytes_max() }
         }

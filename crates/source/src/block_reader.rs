@@ -16,7 +16,7 @@ use crate::byte_cache::ByteCache;
 use crate::cached_block::{CachedBlock, Copy};
 use crate::indexer::{GIANT_BYTES_MIN, Indexer, Tools};
 use crate::open_records::OpenRecords;
-use crate::source::{Change, Source, SourceError, open_one};
+use crate::source::{Change, Source, SourceError, Upcoming, open_one};
 
 /// Once it has one block, [`BlockReader::index`] starts on no other after this long. A slow server, or
 /// a long backlog of one stream, then delays nothing else.
@@ -238,11 +238,12 @@ impl BlockReader {
     }
 
     /// Opens the first few of these OTLP records of `block`, which are in order, and at least one. Also
-    /// returns whether any had to be read.
+    /// returns whether any had to be read. The caller means to go on with the `later` records of other blocks.
     pub async fn open_records(
         &self,
         block: &CachedBlock,
         lines: &[u32],
+        later: Upcoming<'_>,
     ) -> Result<(Vec<Arc<OpenRecord>>, bool), SourceError> {
         let held = |&line: &u32| self.open_records.lock().unwrap().get(&block.block, line);
         let _one_at_a_time = match held(&lines[0]) {
@@ -257,10 +258,13 @@ impl BlockReader {
             has_room && held(line).is_some() == is_held
         };
         let group = &lines[..lines.iter().take_while(in_group).count()];
-        match is_held {
-            true => Ok((group.iter().filter_map(held).collect(), false)),
-            false => Ok((self.read_records(block, group).await.map_err(shrunk_if_short)?, true)),
+        if is_held {
+            return Ok((group.iter().filter_map(held).collect(), false));
         }
+        let next = Vec::from_iter(group.iter().map(|&line| block.cursor_of(line)));
+        let rest = lines[group.len()..].iter().map(|&line| block.cursor_of(line));
+        self.source.prefetch_records(&next, &mut rest.chain(later)).await;
+        Ok((self.read_records(block, group).await.map_err(shrunk_if_short)?, true))
     }
 
     async fn read_records(

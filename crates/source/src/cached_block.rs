@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use etg_core::{Block, BlockIndex, Cursor};
+use etg_core::{Block, BlockIndex, Cursor, StreamId};
 
 use crate::byte_cache::ByteCache;
 use crate::source::{Change, Filled, More, Reader, SourceError};
@@ -84,6 +84,11 @@ impl CachedBlock {
             Some(chunk) => (chunk.cursor, chunk.bytes.start),
             None => (self.block.start, 0),
         }
+    }
+
+    /// Where a remote source has the record `line`, or the nearest place before it.
+    pub fn cursor_of(&self, line: u32) -> (StreamId, Cursor) {
+        (self.block.stream, self.restart_before(self.index.bytes_of(line).start).0)
     }
 
     /// Fills `record` with the block's bytes from `at` on. `reader` stands at byte `next`, which is not

@@ -22,5 +22,5 @@ pub use etg_core::planner::Stop;
 pub use files::{Files, TAIL_CHECKSUM_BYTES};
 pub use source::{
     Change, Ending, Ends, Filled, IndexedRecord, More, Reader, Readers, Source, SourceError,
-    check_cursor, open_one,
+    Upcoming, check_cursor, open_one,
 };

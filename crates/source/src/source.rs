@@ -37,6 +37,18 @@ pub trait Source: Send + Sync {
         Ok(())
     }
 
+    /// Lets a log of requests keep so much of what it has fetched. Without that, it prefetches nothing.
+    fn set_cache_bytes(&mut self, _bytes: usize) {}
+
+    /// Fetches at once the stored indexes of the first few of `intervals`, and returns of how many.
+    async fn prefetch_indexes(&self, _intervals: &[Interval]) -> usize {
+        0
+    }
+
+    /// The records at the `next` cursors are about to be read, and probably the `later` ones. If any of the
+    /// former must be fetched, this fetches at once as many of them all as the source can keep.
+    async fn prefetch_records(&self, _next: &[(StreamId, Cursor)], _later: Upcoming<'_>) {}
+
     /// Opens a reader for each interval, and yields each with its place in `intervals` as soon as it
     /// is ready. No two intervals are of one stream.
     ///
@@ -67,6 +79,9 @@ impl Ending {
         }
     }
 }
+
+/// Where the records are that will be read, in that order.
+pub type Upcoming<'a> = &'a mut (dyn Iterator<Item = (StreamId, Cursor)> + Send);
 
 /// What [`Source::open`] returns.
 pub type Readers<'a> = BoxStream<'a, (usize, Result<Box<dyn Reader + 'a>, SourceError>)>;

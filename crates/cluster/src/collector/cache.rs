@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use etg_core::{Block, Offset, StreamId, WindowId};
+use etg_core::{Block, Entry, Offset, StreamId, WindowId};
 use etg_source::CachedBlock;
 
 /// About what the cache's own structures take for each block.
@@ -39,6 +39,12 @@ impl Cache {
     /// The memory that `cached` takes in the cache.
     pub fn bytes_of(cached: &CachedBlock) -> usize {
         cached.heap_bytes() + OVERHEAD_BYTES
+    }
+
+    /// About the memory that the index of a block of records will take.
+    pub fn estimate(block: &Block) -> usize {
+        (Entry::BYTES as u64 * (block.counts.spans + 4 * block.counts.positions)) as usize
+            + OVERHEAD_BYTES
     }
 
     /// The index of `block`, if it is held. The caller knows which plan lists the block, which was

@@ -12,7 +12,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use etg_core::planner::{Capacity, IndexOutcome};
 use etg_core::{
-    Counts, DecodeError, Entry, Filter, IndexedBlock, NodeIncarnation, Rules, Shard, StreamId,
+    Counts, Cursor, DecodeError, Entry, Filter, IndexedBlock, NodeIncarnation, Rules, Shard, StreamId,
     WindowId,
 };
 use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError};
@@ -33,6 +33,8 @@ const DAY_MILLIS: u64 = 24 * 3_600_000;
 /// A call that makes the collector read again is answered in part after this long. If the collector is
 /// only standing in, the caller can then spread the rest over others.
 const REREAD_TIME_MAX: Duration = Duration::from_millis(50);
+/// The blocks that are read again together take no more than the memory for indexes divided by this.
+const REREAD_DIVISOR: usize = 8;
 /// A leaving collector is no longer needed after this long without a question. That is longer than the
 /// time between two windows.
 const UNASKED_FOR: Duration = Duration::from_millis(1500);
@@ -61,11 +63,12 @@ impl Collector {
     /// A collector for the store of `manifest` that has read nothing yet. `started_millis` is the present time
     /// on the wall clock. It should be greater than that of any earlier run of this collector.
     pub fn new(
-        source: Box<dyn Source>,
+        mut source: Box<dyn Source>,
         manifest: &Manifest,
         limits: CollectorLimits,
         started_millis: u64,
     ) -> Self {
+        source.set_cache_bytes(limits.segment_cache_bytes());
         let (indexed, is_leaving, blocks_served) = Default::default();
         Self {
             reader: BlockReader::new(source, manifest.input, manifest.secret(), limits.reading),
@@ -196,16 +199,23 @@ impl Collector {
         }
     }
 
-    /// The index of a slice's block, which is read again if it is not held. `None` if it would have to
+    fn held(&self, slice: &Slice) -> Option<Arc<CachedBlock>> {
+        self.cache.lock().unwrap().get(&slice.block, slice.listed_in)
+    }
+
+    /// The index of the first slice's block, which is read again if it is not held. `None` if it would have to
     /// be, but the call has got somewhere and should be answered first.
+    ///
+    /// The blocks of the later slices are then read again too, as far as their stored indexes can be fetched
+    /// along with its own. So a collector that stands in does not wait for a bucket once for each block.
     async fn block(
         &self,
-        slice: &Slice,
+        slices: &[Slice],
         is_first: bool,
         started: Instant,
     ) -> Result<Option<Arc<CachedBlock>>, CallError> {
-        let held = || self.cache.lock().unwrap().get(&slice.block, slice.listed_in);
-        let cached = match held() {
+        let slice = &slices[0];
+        let cached = match self.held(slice) {
             Some(cached) => cached,
             None if !is_first && started.elapsed() > REREAD_TIME_MAX => return Ok(None),
             None => {
@@ -213,18 +223,15 @@ impl Collector {
                 if !slice.block.is_plausible() {
                     return Err(DecodeError("block").into());
                 }
-                // Probes, and calls for blocks that are held, go first.
-                tokio::task::yield_now().await;
-                let _one_at_a_time =
-                    self.rereading[slice.block.digest as usize % self.rereading.len()].lock().await;
-                if let Some(cached) = held() {
-                    return Ok(Some(cached));
+                let mut missing = self.missing(slices);
+                let intervals = Vec::from_iter(missing.iter().map(|it| it.block.interval()));
+                missing.truncate(self.reader.source().prefetch_indexes(&intervals).await);
+                let cached = self.read_again(slice).await?;
+                for slice in missing.into_iter().skip(1) {
+                    if self.read_again(slice).await.is_err() {
+                        break;
+                    }
                 }
-                self.cache.lock().unwrap().forget_before(WindowId(0));
-                let cached = self.reader.index_again(slice.block).await;
-                let cached =
-                    Arc::new(cached.map_err(|error| CallError::Source(slice.block.stream, error))?);
-                self.cache.lock().unwrap().insert_again(slice.listed_in, cached.clone());
                 cached
             }
         };
@@ -232,18 +239,60 @@ impl Collector {
         Ok(Some(cached))
     }
 
+    /// The first few of `slices` whose blocks are not held.
+    fn missing<'a>(&self, slices: &'a [Slice]) -> Vec<&'a Slice> {
+        let missing = slices.iter().filter(|it| it.block.is_plausible() && self.held(it).is_none());
+        let mut bytes = 0;
+        let fits = |slice: &&Slice| {
+            let fits = bytes <= self.limits.index_bytes / REREAD_DIVISOR;
+            bytes += Cache::estimate(&slice.block);
+            fits
+        };
+        missing.take_while(fits).collect()
+    }
+
+    /// Where the records of `slices` are that have an entry which passes `filter`, as far as the blocks are held.
+    fn wanted_records<'a>(
+        &'a self,
+        slices: &'a [Slice],
+        filter: &'a Filter,
+    ) -> Box<dyn Iterator<Item = (StreamId, Cursor)> + Send + 'a> {
+        let held = slices.iter().map_while(|slice| Some((slice, self.held(slice)?)));
+        Box::new(held.flat_map(|(slice, cached)| {
+            let mut lines = Vec::from_iter(cached.index.find(&slice.lines, filter).map(|it| it.0));
+            lines.dedup();
+            lines.into_iter().map(move |line| cached.cursor_of(line))
+        }))
+    }
+
+    async fn read_again(&self, slice: &Slice) -> Result<Arc<CachedBlock>, CallError> {
+        // Probes, and calls for blocks that are held, go first.
+        tokio::task::yield_now().await;
+        let _one_at_a_time =
+            self.rereading[slice.block.digest as usize % self.rereading.len()].lock().await;
+        if let Some(cached) = self.held(slice) {
+            return Ok(cached);
+        }
+        self.cache.lock().unwrap().forget_before(WindowId(0));
+        let cached = self.reader.index_again(slice.block).await;
+        let cached = Arc::new(cached.map_err(|error| CallError::Source(slice.block.stream, error))?);
+        self.cache.lock().unwrap().insert_again(slice.listed_in, cached.clone());
+        Ok(cached)
+    }
+
     async fn list_entries(&self, list: ListEntries) -> Result<Answer, CallError> {
         let (started, mut answer) = (Instant::now(), Entries::default());
         let mut room = list.bytes_max.min(self.limits.reply_bytes).div_ceil(Entry::BYTES).max(1);
-        for (number, (slice, old_millis)) in list.blocks.iter().enumerate() {
-            let cached = match self.block(slice, number == 0, started).await {
+        let (slices, old_millis): (Vec<_>, Vec<_>) = list.blocks.into_iter().unzip();
+        for (number, old_millis) in old_millis.into_iter().enumerate() {
+            let cached = match self.block(&slices[number..], number == 0, started).await {
                 Ok(Some(cached)) => cached,
                 Err(error) if number == 0 => return Err(error),
                 Ok(None) | Err(_) => break,
             };
             let first = if number == 0 { list.first_entry } else { 0 };
             let mut entries =
-                cached.index.entries(&cached.block, first, (list.shard, list.shards), *old_millis);
+                cached.index.entries(&cached.block, first, (list.shard, list.shards), old_millis);
             let mut encoded = [Vec::new(), Vec::new()];
             for (_, entry, is_old) in entries.by_ref().take(room) {
                 encoded[usize::from(is_old)].extend(entry.to_bytes());
@@ -269,7 +318,7 @@ impl Collector {
             && held.len() <= self.limits.reply_bytes / 32
             && bytes <= bytes_max
         {
-            let cached = match self.block(&slices[listed], listed == 0, started).await {
+            let cached = match self.block(&slices[listed..], listed == 0, started).await {
                 Ok(Some(cached)) => cached,
                 Err(error) if listed == 0 => return Err(error),
                 Ok(None) | Err(_) => break,
@@ -283,15 +332,19 @@ impl Collector {
     }
 
     async fn pull(&self, pull: Pull) -> Result<Answer, CallError> {
-        let mut reply = Reply::new(&pull, Filter::decode(&pull.filter)?, self.limits.reply_bytes);
+        let filter = Filter::decode(&pull.filter)?;
+        let mut reply = Reply::new(&pull, &filter, self.limits.reply_bytes);
         let (started, mut has_fetched) = (Instant::now(), false);
         for (number, slice) in pull.slices.iter().enumerate() {
             let added = async {
                 let is_overdue = has_fetched && started.elapsed() > REREAD_TIME_MAX;
-                let cached =
-                    if is_overdue { None } else { self.block(slice, number == 0, started).await? };
+                if is_overdue {
+                    return Ok(None);
+                }
+                let cached = self.block(&pull.slices[number..], number == 0, started).await?;
                 let Some(cached) = cached else { return Ok(None) };
-                let added = reply.add(number, &cached, &self.reader).await;
+                let mut later = self.wanted_records(&pull.slices[number + 1..], &filter);
+                let added = reply.add(number, &cached, &self.reader, &mut *later).await;
                 added.map(Some).map_err(|error| CallError::Source(slice.block.stream, error))
             };
             match added.await {

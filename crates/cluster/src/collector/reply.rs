@@ -8,14 +8,14 @@ use std::ops::Range;
 
 use etg_core::line::LINE_BYTES_MAX;
 use etg_core::{EntryKind, Filter, Format, Frame};
-use etg_source::{BlockReader, CachedBlock, Change, SourceError};
+use etg_source::{BlockReader, CachedBlock, Change, SourceError, Upcoming};
 
 use crate::protocol::{Place, Pull, Spans};
 
 /// The reply so far.
 pub struct Reply<'a> {
     pull: &'a Pull,
-    filter: Filter,
+    filter: &'a Filter,
     /// It takes no further piece that would bring it over this size.
     bytes_max: usize,
     pieces: Vec<u8>,
@@ -29,7 +29,7 @@ pub struct Reply<'a> {
 
 impl<'a> Reply<'a> {
     /// An empty reply to `pull`, from a collector that would rather not send over `bytes_max`.
-    pub fn new(pull: &'a Pull, filter: Filter, bytes_max: usize) -> Self {
+    pub fn new(pull: &'a Pull, filter: &'a Filter, bytes_max: usize) -> Self {
         let (pieces, bytes, places, run, resume) = Default::default();
         Self {
             pull,
@@ -50,9 +50,10 @@ impl<'a> Reply<'a> {
         slice: usize,
         cached: &CachedBlock,
         reader: &BlockReader,
+        later: Upcoming<'_>,
     ) -> Result<bool, SourceError> {
         let (bytes, places) = (self.bytes, self.places.len());
-        let found = cached.index.find(&self.pull.slices[slice].lines, &self.filter);
+        let found = cached.index.find(&self.pull.slices[slice].lines, self.filter);
         // More than this cannot fit, however short the lines. A record's entries are needed all together.
         let found = Vec::from_iter(found.take(if reader.format() == Format::Lines {
             self.bytes_max + 1
@@ -61,7 +62,7 @@ impl<'a> Reply<'a> {
         }));
         let added = match reader.format() {
             Format::Lines => self.add_lines(slice as u32, &found, cached, reader).await,
-            _ => self.add_records(slice as u32, &found, cached, reader).await,
+            _ => self.add_records(slice as u32, &found, cached, reader, later).await,
         };
         added.inspect_err(|_| {
             self.pieces.truncate(bytes);
@@ -124,6 +125,7 @@ impl<'a> Reply<'a> {
         found: &[(u32, usize)],
         cached: &CachedBlock,
         reader: &BlockReader,
+        later: Upcoming<'_>,
     ) -> Result<bool, SourceError> {
         let entry = |number: usize| cached.index.entry(&cached.block, number);
         let has_span = |found: &&[(u32, usize)]| {
@@ -139,7 +141,7 @@ impl<'a> Reply<'a> {
                 found.iter().all(|it| self.add_frame(place, Frame::Entry(entry(it.1), &[])));
             } else {
                 if opened.len() == 0 {
-                    let (records, is_fetched) = reader.open_records(cached, to_open).await?;
+                    let (records, is_fetched) = reader.open_records(cached, to_open, later).await?;
                     (to_open, has_fetched) = (&to_open[records.len()..], has_fetched | is_fetched);
                     opened = records.into_iter();
                 }

@@ -73,6 +73,11 @@ impl RecordIndex {
         )
     }
 
+    /// The size of its encoding.
+    pub fn encoded_bytes(&self) -> usize {
+        20 + 16 * self.errors.len() + Entry::BYTES * self.entries.len()
+    }
+
     /// Appends its encoding to `out`.
     ///
     /// ```text
@@ -80,7 +85,7 @@ impl RecordIndex {
     /// ```
     pub fn encode(&self, out: &mut Vec<u8>) {
         let (first, last) = self.ended.clone().map_or((1, 0), RangeInclusive::into_inner);
-        out.reserve(20 + 16 * self.errors.len() + Entry::BYTES * self.entries.len());
+        out.reserve(self.encoded_bytes());
         out.extend([first, last].map(u64::to_le_bytes).as_flattened());
         out.extend((self.errors.len() as u32).to_le_bytes());
         self.errors.iter().for_each(|id| out.extend(id.to_otlp()));

@@ -188,7 +188,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         ..AppendLimits::default()
     };
     let appender = log.appender(args.id, append_limits);
-    let receiver = Receiver::new(appender.clone(), limits, access.clone());
+    let receiver = Receiver::new(appender.clone(), &manifest, limits, access.clone());
     let measured = receiver.clone();
     monitor.set_more_metrics(move |registry| measured.register_metrics(registry));
 
@@ -206,13 +206,14 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     }
     let reload =
         || args.access.load_for(&args.listen_otlp).map(|credentials| access.set(credentials));
-    let serving = etg_receive::serve(receiver, listeners, terminated.clone());
+    let serving = etg_receive::serve(receiver.clone(), listeners, terminated.clone());
     tokio::select! {
         () = appender.report_until(SystemTime::now(), serving) => {}
         () = terminated.then(|()| tokio::time::sleep(args.drain)) => {
             warn!("stopping with requests unanswered; their senders will retry");
         }
         () = ending::ended(&store) => info!("stopping, because the store is finished"),
+        never = receiver.follow_error_rules(&store) => match never {},
         never = files.watch(monitor.clone(), reload) => match never {},
     }
     Ok(())

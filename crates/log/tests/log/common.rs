@@ -45,7 +45,12 @@ pub fn compressed(content: &[u8], compression: Compression) -> Request {
         }
         Compression::Zstd => zstd::encode_all(content, 1).unwrap(),
     };
-    Request { body: body.into(), compression, decompressed_bytes: content.len() }
+    Request {
+        body: body.into(),
+        compression,
+        decompressed_bytes: content.len(),
+        index: Default::default(),
+    }
 }
 
 /// The log never looks into a request, so any bytes will do.

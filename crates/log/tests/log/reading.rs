@@ -86,7 +86,8 @@ async fn the_largest_requests_are_fetched_in_pieces_and_need_no_large_window() {
     encoder.window_log(27).unwrap();
     encoder.write_all(&content).unwrap();
     let body = encoder.finish().unwrap().into();
-    let zstd = Request { body, compression: Compression::Zstd, decompressed_bytes: content.len() };
+    let zstd =
+        Request { body, compression: Compression::Zstd, ..compressed(&content, Compression::None) };
     let appender = appender(&log, 0, u64::MAX);
     for request in [zstd, compressed(&content, Compression::Gzip)] {
         appender.append(request).await.unwrap();

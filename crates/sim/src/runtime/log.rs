@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_core::{Interval, StreamId};
+use etg_core::{Cursor, Interval, StreamId};
 use etg_log::LogSource;
-use etg_source::{Ending, Ends, Readers, Source, SourceError};
+use etg_source::{Ending, Ends, Readers, Source, SourceError, Upcoming};
 use futures::StreamExt;
 use object_store::ObjectStore;
 use tokio::time::sleep;
@@ -40,6 +40,18 @@ pub fn source(sim: &Arc<Sim>, host: Host) -> Box<dyn Source> {
 impl Source for EndingSource {
     fn is_remote(&self) -> bool {
         self.source.is_remote()
+    }
+
+    fn set_cache_bytes(&mut self, bytes: usize) {
+        self.source.set_cache_bytes(bytes);
+    }
+
+    async fn prefetch_indexes(&self, intervals: &[Interval]) -> usize {
+        self.source.prefetch_indexes(intervals).await
+    }
+
+    async fn prefetch_records(&self, next: &[(StreamId, Cursor)], later: Upcoming<'_>) {
+        self.source.prefetch_records(next, later).await;
     }
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {

@@ -12,8 +12,8 @@ use http::header::RETRY_AFTER;
 use http_body_util::Full;
 use tokio::sync::RwLock;
 
-use super::log_bucket;
 use super::sim::Sim;
+use super::{bucket, log_bucket};
 use crate::fault::Host;
 use crate::log_record::Outcome;
 
@@ -28,7 +28,7 @@ pub struct Server {
 }
 
 impl Server {
-    /// Also returns the appender's work, which must run in the server's process.
+    /// Also returns its work in the background, which must run in the server's process.
     pub fn new(sim: &Arc<Sim>, id: usize) -> (Self, impl Future<Output = ()> + Send + use<>) {
         let (flags, limits) = (sim.scenario.layout.receivers[id], Limits::within(BUDGET_BYTES));
         let append_limits = AppendLimits {
@@ -38,9 +38,11 @@ impl Server {
         };
         let log = log_bucket::log(sim, Host::Receiver(id));
         let (appender, writing) = log.unstarted_appender(flags.slot, append_limits);
-        let receiver = Receiver::new(appender.clone(), limits, Access::default());
+        let receiver = Receiver::new(appender.clone(), &sim.manifest(), limits, Access::default());
+        let (following, store) = (receiver.clone(), bucket::store(sim, Host::Receiver(id)));
+        let work = async move { _ = futures::join!(writing, following.follow_error_rules(&store)) };
         let (is_draining, requests) = Default::default();
-        (Self { receiver, appender, is_draining, requests }, writing)
+        (Self { receiver, appender, is_draining, requests }, work)
     }
 
     /// What `/readyz` says.

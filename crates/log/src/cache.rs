@@ -1,0 +1,351 @@
+//! What a collector has fetched of the log's segments, and fetching many pieces at once.
+//!
+//! A request to a bucket takes long whatever its size, so nothing may be fetched one piece after another.
+//! A segment is read in two rounds. Its *start* brings the header and the indexes, when the segment is new.
+//! The bodies that turn out to be wanted are fetched a reach later, for all blocks of a pull at once.
+//!
+//! Both rounds fetch *extents*, which are ranges of a segment. An extent is listed in the cache before it has
+//! arrived, so the shards that pull at about the same time wait for one request and do not each make their own.
+//! Headers are kept apart and for much longer, because finding a body without its header takes a round more.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Range, RangeBounds};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use etg_core::{Cursor, Interval, Offset, StreamId};
+use etg_source::{Change, SourceError};
+use etg_store::StoreError;
+use futures::future::join_all;
+use tokio::sync::{OnceCell, Semaphore};
+
+use crate::floors::{Floors, SLOTS_MAX};
+use crate::log::Log;
+use crate::segment::{self, Entry, HEADER_BYTES_MAX, Header};
+
+/// No extent is larger.
+pub const FETCH_BYTES_MAX: usize = 2 << 20;
+/// How many segments are fetched from at once.
+pub const SEGMENTS_AT_ONCE: usize = 128;
+/// Fetching this much that nobody wants costs less than another request. So wanted ranges that are no further
+/// apart share an extent, and the start of a segment of up to this size is all of it.
+const BUCKET_SPARE_BYTES: usize = 256 << 10;
+const FOLDER_SPARE_BYTES: usize = 32 << 10;
+/// A folder is cached by the kernel, so it needs just enough for reading in large pieces.
+const FOLDER_CACHE_BYTES_MAX: usize = 32 << 20;
+/// About what the cache's own structures take for each header or extent.
+const OVERHEAD_BYTES: usize = 200;
+
+/// A slot, and the number of one of its segments.
+pub type SegmentId = (u32, Offset);
+type ExtentKey = (SegmentId, u32, u32);
+
+/// A range of a segment that has been fetched, or is about to be.
+#[derive(Debug)]
+pub struct Extent {
+    segment: SegmentId,
+    range: Range<u32>,
+    /// It is shorter than `range` if the segment ends first.
+    bytes: OnceCell<Bytes>,
+}
+
+/// The segments of a log, as one process reads them.
+#[derive(Debug)]
+pub struct SegmentCache {
+    pub log: Log,
+    /// An eighth is for headers, a quarter for what is being prefetched, and the rest for extents.
+    bytes_max: usize,
+    /// One permit for each byte that is being prefetched.
+    prefetching: Semaphore,
+    state: Mutex<State>,
+}
+
+#[derive(Debug)]
+struct State {
+    headers: Fifo<SegmentId, Arc<Header>>,
+    extents: Fifo<ExtentKey, Arc<Extent>>,
+    /// For each slot, how large the start of its next segment should be, going by the last ones.
+    start_bytes: Vec<usize>,
+}
+
+/// A map that drops its oldest values to stay within a size.
+#[derive(Debug)]
+struct Fifo<K, V> {
+    bytes_max: usize,
+    bytes: usize,
+    values: BTreeMap<K, (V, usize)>,
+    by_age: VecDeque<K>,
+}
+
+impl<K: Copy + Ord, V> Fifo<K, V> {
+    fn new(bytes_max: usize) -> Self {
+        Self { bytes_max, bytes: 0, values: BTreeMap::new(), by_age: VecDeque::new() }
+    }
+
+    /// A value that replaces another takes over its age.
+    fn insert(&mut self, key: K, value: V, bytes: usize) {
+        self.bytes += bytes + OVERHEAD_BYTES;
+        match self.values.insert(key, (value, bytes + OVERHEAD_BYTES)) {
+            Some((_, replaced_bytes)) => self.bytes -= replaced_bytes,
+            None => self.by_age.push_back(key),
+        }
+        while self.bytes > self.bytes_max {
+            let oldest = self.by_age.pop_front().expect("some value takes those bytes");
+            self.bytes -= self.values.remove(&oldest).expect("it is listed").1;
+        }
+    }
+
+    fn remove(&mut self, keys: impl RangeBounds<K>) {
+        self.by_age.retain(|key| !keys.contains(key));
+        self.bytes -= self.values.extract_if(keys, |_, _| true).map(|it| it.1.1).sum::<usize>();
+    }
+}
+
+impl Extent {
+    fn key(&self) -> ExtentKey {
+        (self.segment, self.range.start, self.range.end)
+    }
+
+    pub fn contains(&self, segment: SegmentId, range: &Range<u32>) -> bool {
+        self.segment == segment && self.range.start <= range.start && range.end <= self.range.end
+    }
+}
+
+impl State {
+    fn find(&self, segment: SegmentId, range: &Range<u32>) -> Option<Arc<Extent>> {
+        let before = self.extents.values.range((segment, 0, 0)..=(segment, range.start, u32::MAX));
+        before.rev().map(|(_, (it, _))| it).find(|it| it.contains(segment, range)).cloned()
+    }
+
+    fn add(&mut self, segment: SegmentId, range: Range<u32>) -> Arc<Extent> {
+        let extent = Arc::new(Extent { segment, range, bytes: OnceCell::new() });
+        self.extents.insert(extent.key(), extent.clone(), 0);
+        extent
+    }
+}
+
+impl SegmentCache {
+    pub fn new(log: Log, bytes_max: usize) -> Self {
+        let bytes_max =
+            if log.is_billed() { bytes_max } else { bytes_max.min(FOLDER_CACHE_BYTES_MAX) };
+        let state = State {
+            headers: Fifo::new(bytes_max / 8),
+            extents: Fifo::new(bytes_max / 8 * 5),
+            start_bytes: vec![0; SLOTS_MAX as usize],
+        };
+        let prefetching = Semaphore::new(FETCH_BYTES_MAX.max(bytes_max / 4));
+        Self { log, bytes_max, prefetching, state: state.into() }
+    }
+
+    /// The most that the readers of one call fetch at once, all together.
+    pub fn read_ahead_bytes(&self) -> usize {
+        FETCH_BYTES_MAX.max(self.bytes_max / 16)
+    }
+
+    fn spare_bytes(&self) -> usize {
+        if self.log.is_billed() { BUCKET_SPARE_BYTES } else { FOLDER_SPARE_BYTES }
+    }
+
+    /// How much the start of a segment of `slot` will probably bring.
+    pub fn usual_start_bytes(&self, slot: u32) -> usize {
+        let usual = self.state.lock().unwrap().start_bytes.get(slot as usize).copied();
+        usual.filter(|&bytes| bytes > 0).unwrap_or(HEADER_BYTES_MAX).min(FETCH_BYTES_MAX)
+    }
+
+    pub fn header(&self, segment: SegmentId) -> Option<Arc<Header>> {
+        self.state.lock().unwrap().headers.values.get(&segment).map(|it| it.0.clone())
+    }
+
+    /// The extent that has `range`, if there is one.
+    pub fn find(&self, segment: SegmentId, range: &Range<u32>) -> Option<Arc<Extent>> {
+        self.state.lock().unwrap().find(segment, range)
+    }
+
+    /// The start of `segment`. Unless there is one already, it gets about so many `bytes`.
+    pub fn start(&self, segment: SegmentId, bytes: usize) -> Arc<Extent> {
+        let mut state = self.state.lock().unwrap();
+        let found = state.find(segment, &(0..HEADER_BYTES_MAX as u32));
+        found.unwrap_or_else(|| state.add(segment, 0..bytes.max(HEADER_BYTES_MAX) as u32))
+    }
+
+    /// Waits for `start`, and returns the header in it.
+    pub async fn read_header(&self, start: &Arc<Extent>) -> Result<Arc<Header>, SourceError> {
+        let bytes = self.load(start).await?;
+        if let Some(header) = self.header(start.segment) {
+            return Ok(header);
+        }
+        let header = Arc::new(Header::decode(bytes).ok_or_else(|| self.damaged(start.segment))?);
+        let is_small = header.segment_bytes() <= self.spare_bytes();
+        let start_bytes = if is_small { header.segment_bytes() } else { header.front_bytes() };
+        let mut state = self.state.lock().unwrap();
+        if let Some(usual) = state.start_bytes.get_mut(start.segment.0 as usize) {
+            *usual = (start_bytes + start_bytes / 4).max(*usual - *usual / 16);
+        }
+        state.headers.insert(start.segment, header.clone(), size_of_val(&header.entries[..]));
+        Ok(header)
+    }
+
+    /// Extents that have the first of the `wanted` ranges, and as many more as come to about `bytes_max`.
+    /// The ranges of one segment must come in order.
+    pub fn extents(
+        &self,
+        wanted: impl Iterator<Item = (SegmentId, Range<u32>)>,
+        bytes_max: usize,
+    ) -> Vec<Arc<Extent>> {
+        let (mut state, mut extents) = (self.state.lock().unwrap(), Vec::<Arc<Extent>>::new());
+        let (mut run, mut bytes) = (None::<(SegmentId, Range<u32>)>, 0);
+        for (segment, range) in wanted.filter(|(_, range)| !range.is_empty()) {
+            if run.is_none() && extents.last().is_some_and(|it| it.contains(segment, &range)) {
+                continue;
+            } else if bytes > 0 && bytes + range.len() > bytes_max {
+                break;
+            }
+            let found = state.find(segment, &range);
+            if let Some((_, run)) = run.as_mut().filter(|it| it.0 == segment && found.is_none())
+                && (run.end..=run.end.saturating_add(self.spare_bytes() as u32))
+                    .contains(&range.start)
+                && (run.start..range.end).len() <= FETCH_BYTES_MAX
+            {
+                bytes += (std::mem::replace(&mut run.end, range.end)..range.end).len();
+                continue;
+            }
+            extents.extend(run.take().map(|(segment, range)| state.add(segment, range)));
+            bytes += range.len();
+            run = found.is_none().then_some((segment, range));
+            extents.extend(found);
+        }
+        extents.extend(run.map(|(segment, range)| state.add(segment, range)));
+        extents
+    }
+
+    /// Fetches `extent`, or waits for whoever does. If that one fails or goes away, the next takes over.
+    pub async fn load<'a>(&self, extent: &'a Arc<Extent>) -> Result<&'a Bytes, SourceError> {
+        let Extent { segment, ref range, .. } = **extent;
+        let fetch = async || {
+            let name = segment::name(segment.0, segment.1);
+            let read = self.log.objects.read(&name, range.start.into()..range.end.into()).await;
+            let Some(bytes) = read.map_err(unavailable)? else {
+                return Err(self.explain_missing(segment).await);
+            };
+            self.state.lock().unwrap().extents.insert(extent.key(), extent.clone(), bytes.len());
+            Ok(bytes)
+        };
+        extent.bytes.get_or_try_init(fetch).await
+    }
+
+    /// The bytes in `range` of the segment, which `extent` contains.
+    pub async fn read(
+        &self,
+        extent: &Arc<Extent>,
+        range: &Range<u32>,
+    ) -> Result<Bytes, SourceError> {
+        let [start, end] = [range.start, range.end].map(|at| (at - extent.range.start) as usize);
+        let bytes = self.load(extent).await?;
+        if bytes.len() < end {
+            self.damaged(extent.segment);
+            return Err(Change::Shrunk.into());
+        }
+        Ok(bytes.slice(start..end))
+    }
+
+    /// Forgets a segment that was found damaged, so that it is read anew once it has been restored.
+    pub fn damaged(&self, segment: SegmentId) -> SourceError {
+        let mut state = self.state.lock().unwrap();
+        state.headers.remove(segment..=segment);
+        state.extents.remove((segment, 0, 0)..=(segment, u32::MAX, u32::MAX));
+        Change::Replaced.into()
+    }
+
+    /// Says why a segment that is known to have existed cannot be read.
+    pub async fn explain_missing(&self, (slot, segment): SegmentId) -> SourceError {
+        match Floors::read(&self.log.objects).await.map(|floors| floors.of(slot).segment) {
+            Ok(floor) if segment < floor => Change::Trimmed(segment..floor).into(),
+            Ok(_) => Change::Shrunk.into(),
+            Err(error) => unavailable(error),
+        }
+    }
+
+    /// As [`Source::prefetch_indexes`](etg_source::Source::prefetch_indexes).
+    pub async fn prefetch_indexes(&self, intervals: &[Interval]) -> usize {
+        let (mut starts, mut bytes, mut ready) = (Vec::new(), 0, 0);
+        'intervals: for Interval { stream, from, until } in intervals {
+            for segment in (from.offset..until.offset).map(|number| (stream.0, number)) {
+                let front_bytes = self.header(segment).map(|header| header.front_bytes());
+                let start_bytes = front_bytes.unwrap_or_else(|| self.usual_start_bytes(stream.0));
+                bytes += start_bytes + OVERHEAD_BYTES;
+                if bytes > self.bytes_max / 4 || starts.len() == SEGMENTS_AT_ONCE {
+                    break 'intervals;
+                }
+                starts.push(self.start(segment, start_bytes.min(FETCH_BYTES_MAX)));
+            }
+            ready += 1;
+        }
+        self.prefetch(&starts).await;
+        // Some starts may have been too short.
+        let headers = Vec::from_iter(starts.iter().map(|it| (it.segment, self.header(it.segment))));
+        let indexes = headers.iter().flat_map(|(segment, header)| {
+            header.iter().flat_map(|it| &it.entries).map(|it| (*segment, it.index.clone()))
+        });
+        self.prefetch(&self.extents(indexes, self.bytes_max / 4)).await;
+        ready
+    }
+
+    /// As [`Source::prefetch_records`](etg_source::Source::prefetch_records).
+    pub async fn prefetch_records(
+        &self,
+        next: &[(StreamId, Cursor)],
+        later: impl Iterator<Item = (StreamId, Cursor)>,
+    ) {
+        let body = |(stream, at): (StreamId, Cursor)| {
+            let header = self.header((stream.0, at.offset))?;
+            Some(((stream.0, at.offset), first_piece(header.entries_from(at.skip_bytes).first()?)))
+        };
+        let is_listed = |&it| body(it).is_some_and(|it| self.find(it.0, &it.1).is_some());
+        if next.iter().all(is_listed) {
+            return;
+        }
+        let (mut records, mut starts) = (Vec::<(StreamId, Cursor)>::new(), Vec::new());
+        let (mut bytes, mut segments, bytes_max) = (0, 0, self.bytes_max / 4);
+        for record @ (stream, at) in next.iter().copied().chain(later) {
+            let is_new = records.last().is_none_or(|it| (it.0, it.1.offset) != (stream, at.offset));
+            let body_bytes = body(record).map(|(_, range)| range.len());
+            // A small segment comes whole, and of any other just the header is needed.
+            let start_bytes = (is_new && body_bytes.is_none()).then(|| {
+                let usual = self.usual_start_bytes(stream.0);
+                if usual <= self.spare_bytes() { usual } else { HEADER_BYTES_MAX }
+            });
+            segments += usize::from(is_new);
+            bytes += body_bytes.or(start_bytes).unwrap_or(0) + usize::from(is_new) * OVERHEAD_BYTES;
+            if bytes > bytes_max || segments > SEGMENTS_AT_ONCE {
+                break;
+            }
+            starts.extend(start_bytes.map(|bytes| self.start((stream.0, at.offset), bytes)));
+            records.push(record);
+        }
+        self.prefetch(&starts).await;
+        let bodies = Vec::from_iter(records.into_iter().filter_map(body));
+        self.prefetch(&self.extents(bodies.into_iter(), bytes_max)).await;
+    }
+
+    /// Failures are left for a reader to find, should it get that far.
+    async fn prefetch(&self, extents: &[Arc<Extent>]) {
+        let prefetch = async |extent: &Arc<Extent>| {
+            let bytes = if extent.bytes.initialized() { 0 } else { extent.range.len() };
+            let _room = self.prefetching.acquire_many(bytes.min(FETCH_BYTES_MAX) as u32).await;
+            match extent.range.start {
+                0 => _ = self.read_header(extent).await,
+                _ => _ = self.load(extent).await,
+            }
+        };
+        join_all(extents.iter().map(prefetch)).await;
+    }
+}
+
+/// As much of a request's body as one extent can have.
+pub fn first_piece(entry: &Entry) -> Range<u32> {
+    entry.body.start..entry.body.end.min(entry.body.start.saturating_add(FETCH_BYTES_MAX as u32))
+}
+
+pub fn unavailable(error: StoreError) -> SourceError {
+    SourceError::Unavailable(error.to_string())
+}
