@@ -132,7 +132,8 @@ impl Source for LogSource {
                 let newest = segment::name(slot, end - 1);
                 self.log.objects.make_durable(&newest).await.map_err(unavailable)?;
                 self.known_ends[slot as usize].fetch_max(end, Relaxed);
-                self.seen.lock().unwrap()[slot as usize].grown = Some(Instant::now());
+                // What the first look at a slot finds may be of any age.
+                self.seen.lock().unwrap()[slot as usize].grown = (known > 0).then(Instant::now);
             }
         }
         let ends = ends.into_iter().map(|offset| Ok(StreamEnd { offset, is_final })).collect();
