@@ -60,21 +60,13 @@ impl CollectorLimits {
             (limits.index_bytes, limits.reading.open_bytes) = (shared_bytes / 4, shared_bytes / 4);
             limits.reading.cached_bytes = shared_bytes / 2;
         }
-        // Only a topic's bytes are worth keeping as they were read. A log keeps its own, still compressed.
-        if manifest.topic.is_none() {
+        // Files are cached by the kernel.
+        if !manifest.has_record_offsets() {
             let spare_bytes = std::mem::take(&mut limits.reading.cached_bytes);
-            match (manifest.input, manifest.log) {
-                (_, Some(_)) => {}
-                (Format::Lines, None) => limits.index_bytes += spare_bytes / 2,
-                (_, None) => limits.index_bytes += spare_bytes,
-            }
+            let is_lines = manifest.input == Format::Lines;
+            limits.index_bytes += if is_lines { spare_bytes / 2 } else { spare_bytes };
         }
         limits
-    }
-
-    /// The memory that [`Self::for_store`] leaves to a log of requests, for the segments that it has fetched.
-    pub fn segment_cache_bytes(&self) -> usize {
-        2 * self.reading.open_bytes
     }
 }
 

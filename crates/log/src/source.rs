@@ -104,8 +104,9 @@ impl Source for LogSource {
         true
     }
 
-    fn set_cache_bytes(&mut self, bytes: usize) {
+    fn make_own_cache(&mut self, bytes: usize) -> bool {
         self.cache = SegmentCache::new(self.log.clone(), bytes);
+        true
     }
 
     async fn prefetch_indexes(&self, intervals: &[Interval]) -> usize {

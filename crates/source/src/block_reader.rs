@@ -32,7 +32,7 @@ type Turn<'a> = (MutexGuard<'a, Vec<u8>>, SemaphorePermit<'a>);
 pub struct ReaderLimits {
     /// How many requests may be reading from the source at once. Each takes a few megabytes.
     pub readers: usize,
-    /// How many of the newest bytes of a remote source are kept. With 0, none are.
+    /// How much of what was last fetched from a remote source is kept. With 0, nothing is.
     pub cached_bytes: usize,
     /// The memory for the OTLP records that were last pulled from.
     pub open_bytes: usize,
@@ -68,12 +68,14 @@ pub struct BlockReader {
 impl BlockReader {
     /// A reader of `source`, whose streams are in `format`, for the store that has this `secret`.
     pub fn new(
-        source: Box<dyn Source>,
+        mut source: Box<dyn Source>,
         format: Format,
         secret: Secret,
         limits: ReaderLimits,
     ) -> Self {
-        let has_cache = source.is_remote() && limits.cached_bytes > 0;
+        let has_cache = source.is_remote()
+            && limits.cached_bytes > 0
+            && !source.make_own_cache(limits.cached_bytes);
         Self {
             cache: has_cache.then(|| ByteCache::new(limits.cached_bytes)),
             open_records: OpenRecords::new(limits.open_bytes).into(),
@@ -92,7 +94,7 @@ impl BlockReader {
         &*self.source
     }
 
-    /// How many of the newest bytes it keeps, if the source is remote.
+    /// How many of the newest bytes it keeps, if the source is remote and has no cache of its own.
     pub fn cached_bytes(&self) -> Option<usize> {
         self.cache.as_ref().map(ByteCache::capacity)
     }

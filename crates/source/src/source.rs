@@ -37,8 +37,11 @@ pub trait Source: Send + Sync {
         Ok(())
     }
 
-    /// Lets a log of requests keep so much of what it has fetched. Without that, it prefetches nothing.
-    fn set_cache_bytes(&mut self, _bytes: usize) {}
+    /// Offers the source so much memory for what it has fetched, and returns whether it takes that. A log of
+    /// requests does, as it keeps them compressed. It prefetches nothing without such a cache.
+    fn make_own_cache(&mut self, _bytes: usize) -> bool {
+        false
+    }
 
     /// Fetches at once the stored indexes of the first few of `intervals`, and returns of how many.
     async fn prefetch_indexes(&self, _intervals: &[Interval]) -> usize {

@@ -63,12 +63,11 @@ impl Collector {
     /// A collector for the store of `manifest` that has read nothing yet. `started_millis` is the present time
     /// on the wall clock. It should be greater than that of any earlier run of this collector.
     pub fn new(
-        mut source: Box<dyn Source>,
+        source: Box<dyn Source>,
         manifest: &Manifest,
         limits: CollectorLimits,
         started_millis: u64,
     ) -> Self {
-        source.set_cache_bytes(limits.segment_cache_bytes());
         let (indexed, is_leaving, blocks_served) = Default::default();
         Self {
             reader: BlockReader::new(source, manifest.input, manifest.secret(), limits.reading),

@@ -42,8 +42,8 @@ impl Source for EndingSource {
         self.source.is_remote()
     }
 
-    fn set_cache_bytes(&mut self, bytes: usize) {
-        self.source.set_cache_bytes(bytes);
+    fn make_own_cache(&mut self, bytes: usize) -> bool {
+        self.source.make_own_cache(bytes)
     }
 
     async fn prefetch_indexes(&self, intervals: &[Interval]) -> usize {
