@@ -28,9 +28,12 @@ pub const FETCH_BYTES_MAX: usize = 2 << 20;
 /// How many segments are fetched from at once.
 pub const SEGMENTS_AT_ONCE: usize = 128;
 /// Fetching this much that nobody wants costs less than another request. So wanted ranges that are no further
-/// apart share an extent, and the start of a segment of up to this size is all of it.
+/// apart share an extent.
 const BUCKET_SPARE_BYTES: usize = 256 << 10;
 const FOLDER_SPARE_BYTES: usize = 32 << 10;
+/// A segment is fetched whole at once if the cache has room for so many like it. That is what sixteen slots
+/// write to a bucket in two reaches, so it is still there when it is pulled from.
+const SMALL_SEGMENTS_MIN: usize = 1024;
 /// A folder is cached by the kernel, so it needs just enough for reading in large pieces.
 const FOLDER_CACHE_BYTES_MAX: usize = 32 << 20;
 /// About what the cache's own structures take for each header or extent.
@@ -146,6 +149,11 @@ impl SegmentCache {
         if self.log.is_billed() { BUCKET_SPARE_BYTES } else { FOLDER_SPARE_BYTES }
     }
 
+    /// The start of a segment of up to this size is all of it.
+    fn small_bytes(&self) -> usize {
+        self.spare_bytes().min(self.bytes_max / SMALL_SEGMENTS_MIN)
+    }
+
     /// How much the start of a segment of `slot` will probably bring.
     pub fn usual_start_bytes(&self, slot: u32) -> usize {
         let usual = self.state.lock().unwrap().start_bytes.get(slot as usize).copied();
@@ -164,24 +172,26 @@ impl SegmentCache {
     /// The start of `segment`. Unless there is one already, it gets about so many `bytes`.
     pub fn start(&self, segment: SegmentId, bytes: usize) -> Arc<Extent> {
         let mut state = self.state.lock().unwrap();
-        let found = state.find(segment, &(0..HEADER_BYTES_MAX as u32));
-        found.unwrap_or_else(|| state.add(segment, 0..bytes.max(HEADER_BYTES_MAX) as u32))
+        state.find(segment, &(0..1)).unwrap_or_else(|| state.add(segment, 0..bytes as u32))
     }
 
     /// Waits for `start`, and returns the header in it.
     pub async fn read_header(&self, start: &Arc<Extent>) -> Result<Arc<Header>, SourceError> {
-        let bytes = self.load(start).await?;
-        if let Some(header) = self.header(start.segment) {
+        let (segment, mut bytes) = (start.segment, self.load(start).await?.clone());
+        if let Some(header) = self.header(segment) {
             return Ok(header);
+        } else if Header::is_cut_off(&bytes) {
+            let longer = self.state.lock().unwrap().add(segment, 0..HEADER_BYTES_MAX as u32);
+            bytes = self.load(&longer).await?.clone();
         }
-        let header = Arc::new(Header::decode(bytes).ok_or_else(|| self.damaged(start.segment))?);
-        let is_small = header.segment_bytes() <= self.spare_bytes();
+        let header = Arc::new(Header::decode(&bytes).ok_or_else(|| self.damaged(segment))?);
+        let is_small = header.segment_bytes() <= self.small_bytes();
         let start_bytes = if is_small { header.segment_bytes() } else { header.front_bytes() };
         let mut state = self.state.lock().unwrap();
-        if let Some(usual) = state.start_bytes.get_mut(start.segment.0 as usize) {
+        if let Some(usual) = state.start_bytes.get_mut(segment.0 as usize) {
             *usual = (start_bytes + start_bytes / 4).max(*usual - *usual / 16);
         }
-        state.headers.insert(start.segment, header.clone(), size_of_val(&header.entries[..]));
+        state.headers.insert(segment, header.clone(), size_of_val(&header.entries[..]));
         Ok(header)
     }
 
@@ -312,7 +322,7 @@ impl SegmentCache {
             // A small segment comes whole, and of any other just the header is needed.
             let start_bytes = (is_new && body_bytes.is_none()).then(|| {
                 let usual = self.usual_start_bytes(stream.0);
-                if usual <= self.spare_bytes() { usual } else { HEADER_BYTES_MAX }
+                usual.min(HEADER_BYTES_MAX.max(self.small_bytes() * 5 / 4))
             });
             segments += usize::from(is_new);
             bytes += body_bytes.or(start_bytes).unwrap_or(0) + usize::from(is_new) * OVERHEAD_BYTES;

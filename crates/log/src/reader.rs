@@ -20,7 +20,7 @@ use futures::future::try_join_all;
 use crate::cache::{
     Extent, FETCH_BYTES_MAX, SEGMENTS_AT_ONCE, SegmentCache, SegmentId, first_piece, unavailable,
 };
-use crate::segment::{self, Entry, HEADER_BYTES_MAX, Header};
+use crate::segment::{self, Entry, Header};
 use crate::unpack::Unpacker;
 
 pub struct SlotReader<'a> {
@@ -97,12 +97,12 @@ impl<'a> SlotReader<'a> {
         self.headers.extend(segments.clone().map_while(|it| Some((cache.header(it)?, None))));
         if self.headers.is_empty() {
             let bytes = cache.usual_start_bytes(slot).min(self.ahead_bytes_max);
-            let fitting = self.ahead_bytes_max / bytes.max(HEADER_BYTES_MAX);
+            let fitting = self.ahead_bytes_max.min(self.wanted_bytes) / bytes;
             let read = async |segment| {
                 let start = cache.start(segment, bytes);
                 cache.read_header(&start).await.map(|header| (header, Some(start)))
             };
-            let segments = segments.take(fitting.min(self.wanted_bytes / bytes).max(1));
+            let segments = segments.take(fitting.max(1));
             self.headers = try_join_all(segments.map(read)).await?.into();
         }
         Ok(())

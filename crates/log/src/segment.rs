@@ -201,6 +201,12 @@ impl Header {
         Some(Self { id, total_bytes, entries })
     }
 
+    /// Whether `start` ends within the header.
+    pub fn is_cut_off(start: &[u8]) -> bool {
+        let requests = start.get(size_of_val(&MAGIC)..).and_then(|mut it| it.try_get_u32().ok());
+        requests.is_none_or(|requests| start.len() < header_bytes(requests as usize))
+    }
+
     /// The size of the header and the indexes.
     pub fn front_bytes(&self) -> usize {
         self.entries[0].body.start as usize
