@@ -3,4 +3,5 @@
 mod appending;
 mod bucket;
 mod common;
+mod indexes;
 mod reading;

@@ -1,0 +1,151 @@
+//! Stored indexes, and how many requests to a bucket a collector makes one after another.
+
+use std::ops::ControlFlow;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use etg_core::planner::IndexRequest;
+use etg_core::{Block, Cursor, Format, Interval, RecordIndex, Rules, Secret, StreamEnd, StreamId};
+use etg_log::{Compression, Log, Request, encode_index};
+use etg_source::{BlockReader, Change, Ending, NewBlock, ReaderLimits, SourceError};
+use fastrand::Rng;
+use futures::future::try_join_all;
+use object_store::memory::InMemory;
+use tokio::time::Instant;
+
+use crate::bucket::{Bucket, Fate, Verb};
+use crate::common::{COMPRESSIONS, appender, compressed, in_folder, in_memory};
+
+const SECRET: Secret = Secret(7);
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+const SEGMENTS: u64 = 20;
+const REQUESTS_PER_SEGMENT: u32 = 6;
+
+fn field(tag: u8, content: &[u8]) -> Vec<u8> {
+    let length = content.len() as u32;
+    let length = [length as u8 | 0x80, (length >> 7) as u8 | 0x80, (length >> 14) as u8];
+    [&[tag << 3 | 2][..], &length, content].concat()
+}
+
+/// A request with so many spans of about 1 kB. The first has the attribute `slow=yes`.
+fn request(rng: &mut Rng, spans: usize, compression: Compression) -> Request {
+    let mut span = |number| {
+        let name = String::from_iter((0..1000).map(|_| rng.alphanumeric()));
+        let key = if number == 0 { b"slow" } else { b"fast" };
+        let attribute = [field(1, key), field(2, &field(1, b"yes"))].concat();
+        let id = rng.u128(1..).to_be_bytes();
+        field(2, &[field(1, &id), field(5, name.as_bytes()), field(9, &attribute)].concat())
+    };
+    let record = field(1, &field(2, &Vec::from_iter((0..spans).flat_map(&mut span))));
+    let rules = Rules::new(&[]);
+    let index = RecordIndex::of(Format::OtlpProto, &record, &rules, SECRET).unwrap();
+    Request { index: encode_index(&index, &rules).into(), ..compressed(&record, compression) }
+}
+
+/// A collector's reader of a busy slot in a slow bucket, and the bytes that it has asked for.
+async fn slow_reader() -> (BlockReader, Arc<Mutex<u64>>) {
+    let ((log, objects), mut rng): ((Log, InMemory), _) = (in_memory().await, Rng::with_seed(3));
+    let appender = appender(&log, 0, u64::MAX);
+    for _ in 0..SEGMENTS {
+        let requests = (0..REQUESTS_PER_SEGMENT as usize).map(|it| COMPRESSIONS[it % 3]);
+        try_join_all(requests.map(|it| appender.append(request(&mut rng, 60, it)))).await.unwrap();
+    }
+    let fetched_bytes = Arc::<Mutex<u64>>::default();
+    let counted = fetched_bytes.clone();
+    let bucket = Bucket::over(&objects, move |verb, _| {
+        *counted.lock().unwrap() += if let Verb::Get { bytes } = verb { bytes } else { 0 };
+        Fate::after(ROUND_TRIP)
+    });
+    (reader_of(&Log::new(bucket)), fetched_bytes)
+}
+
+fn reader_of(log: &Log) -> BlockReader {
+    let limits = ReaderLimits { readers: 4, cached_bytes: 64 << 20, open_bytes: 0 };
+    BlockReader::new(Box::new(log.source(Ending::Never)), Format::OtlpProto, SECRET, limits)
+}
+
+async fn index(reader: &BlockReader, until: u64, rules: &Rules) -> Result<NewBlock, SourceError> {
+    let (from, until) = (Cursor::at(0), StreamEnd::at(until));
+    let interval = Interval { stream: StreamId(0), from, until };
+    let request =
+        IndexRequest { interval, bytes_max: Block::BYTES_MAX, error_bytes_max: 1 << 20, turn: 0 };
+    let mut block = None;
+    let take = |_, new| {
+        block = Some(new);
+        ControlFlow::Break(())
+    };
+    reader.index(&[request], rules, take).await;
+    block.unwrap()
+}
+
+async fn round_trips<T>(work: impl Future<Output = T>) -> (T, u128) {
+    let started = Instant::now();
+    (work.await, started.elapsed().as_millis() / ROUND_TRIP.as_millis())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_is_the_same_by_its_stored_indexes_as_under_other_rules() {
+    let (reader, fetched_bytes) = slow_reader().await;
+    let (stored, trips) = round_trips(index(&reader, SEGMENTS, &Rules::new(&[]))).await;
+    let stored = stored.unwrap().cached;
+    assert_eq!((stored.block.end.offset, stored.block.counts.errors, trips), (SEGMENTS, 0, 1));
+    assert!(*fetched_bytes.lock().unwrap() < stored.block.counts.stored_bytes / 10);
+
+    let other_rules = Rules::new(&["slow=yes".parse().unwrap()]);
+    let mut walked = index(&reader, SEGMENTS, &other_rules).await.unwrap().cached;
+    let errors = std::mem::take(&mut walked.block.counts.errors);
+    assert_eq!(errors, SEGMENTS * u64::from(REQUESTS_PER_SEGMENT));
+    assert_eq!(walked.block, stored.block);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_that_pull_from_many_segments_share_one_round_of_requests() {
+    let (reader, fetched_bytes) = slow_reader().await;
+    let block = index(&reader, SEGMENTS, &Rules::new(&[])).await.unwrap().cached;
+    *fetched_bytes.lock().unwrap() = 0;
+    let pull = async |step| {
+        let mut lines = Vec::from_iter((0..block.block.counts.positions as u32).step_by(step));
+        while !lines.is_empty() {
+            let later = &mut std::iter::empty();
+            lines.drain(..reader.open_records(&block, &lines, later).await.unwrap().0.len());
+        }
+    };
+    let (_, trips) = round_trips(futures::future::join(pull(1), pull(2))).await;
+    assert_eq!(trips, 1);
+    assert!(*fetched_bytes.lock().unwrap() < block.block.counts.stored_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_ends_of_busy_slots_take_one_round_of_requests() {
+    let (log, objects) = in_memory().await;
+    let (appender, mut rng) = (appender(&log, 0, u64::MAX), Rng::with_seed(4));
+    let reader = reader_of(&Log::new(Bucket::over(&objects, |_, _| Fate::after(ROUND_TRIP))));
+    for round in 1..5 {
+        for _ in 0..5 {
+            appender.append(request(&mut rng, 1, Compression::None)).await.unwrap();
+        }
+        let (ends, trips) = round_trips(reader.source().ends(&[StreamId(0)])).await;
+        assert_eq!(ends.unwrap().ends, [Ok(StreamEnd::at(5 * round))]);
+        // The second look is the first to show that the slot is busy.
+        assert!(trips == 1 || round == 2, "look {round} took {trips}");
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_index_is_found_and_is_read_anew_once_it_is_restored() {
+    let ((log, root), rules) = (in_folder().await, Rules::new(&[]));
+    let request = request(&mut Rng::with_seed(5), 2, Compression::None);
+    appender(&log, 0, u64::MAX).append(request.clone()).await.unwrap();
+    let (reader, file) = (reader_of(&log), root.path().join("segments/000/000000000000"));
+    let intact = std::fs::read(&file).unwrap();
+    let index_end = intact.len() - request.body.len();
+    for place in index_end - request.index.len()..index_end {
+        let mut damaged = intact.clone();
+        damaged[place] ^= 1;
+        std::fs::write(&file, damaged).unwrap();
+        assert_eq!(index(&reader, 1, &rules).await.err(), Some(Change::Replaced.into()));
+        assert_eq!(log.find_damage(&[]).await.unwrap()[0].lost, [0..1; 1]);
+    }
+    std::fs::write(&file, intact).unwrap();
+    assert_eq!(index(&reader, 1, &rules).await.unwrap().cached.block.counts.spans, 2);
+}
