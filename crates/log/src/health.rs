@@ -41,6 +41,8 @@ pub enum Replies {
 pub struct Notes {
     /// What became of the last attempt to write a segment.
     pub state: ReceiverState,
+    /// As in [`ReceiverReport`](etg_core::ReceiverReport).
+    pub log_limit_bytes: u64,
     /// Whether any write has succeeded yet.
     pub has_reached_log: bool,
     /// When the oldest request came that is not yet answered.
@@ -52,9 +54,10 @@ pub struct Notes {
 }
 
 impl Health {
-    pub fn new() -> Self {
+    pub fn new(log_limit_bytes: u64) -> Self {
         let notes = Notes {
             state: ReceiverState::Ready,
+            log_limit_bytes,
             has_reached_log: false,
             waiting_since: None,
             refused_requests: 0,
@@ -134,6 +137,10 @@ impl Health {
         if outcome.is_ok() {
             self.on_success();
         }
+    }
+
+    pub fn set_log_limit(&self, bytes: u64) {
+        self.notes.lock().unwrap().log_limit_bytes = bytes;
     }
 
     pub fn set_waiting_since(&self, since: Option<Instant>) {

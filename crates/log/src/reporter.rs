@@ -104,7 +104,7 @@ impl<'a> Reporter<'a> {
             fault_millis: 0,
             refused_requests: 0,
             behind_millis: 0,
-            log_limit_bytes: 0,
+            log_limit_bytes: appender.health.notes().log_limit_bytes,
         };
         Self { appender, started: Instant::now(), report, ticked: Instant::now() }
     }
@@ -132,6 +132,7 @@ impl<'a> Reporter<'a> {
         self.report = ReceiverReport {
             uptime_millis: millis(now - self.started).max(last.uptime_millis + 1),
             state,
+            log_limit_bytes: notes.log_limit_bytes,
             fault_millis: last.fault_millis + if had_fault { millis(period).max(1) } else { 0 },
             refused_requests: notes.refused_requests,
             behind_millis: millis(

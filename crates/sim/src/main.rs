@@ -1,9 +1,9 @@
 //! Tries a range of seeds on many cores, or tells the story of one.
 
 use std::process::ExitCode;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::Mutex;
 use std::time::Duration;
 
 use clap::Parser;

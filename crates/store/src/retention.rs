@@ -73,7 +73,11 @@ impl Store {
     /// resulting low watermark. It therefore never passes an unfinished window, nor the newest one.
     ///
     /// This call deletes nothing. [`Self::sweep`] does that afterwards.
-    pub async fn raise_low_watermark(&self, plan: &StoredPlan, is_early: bool) -> Result<LowWatermark, StoreError> {
+    pub async fn raise_low_watermark(
+        &self,
+        plan: &StoredPlan,
+        is_early: bool,
+    ) -> Result<LowWatermark, StoreError> {
         // A takeover reads the records of the parts that no checkpoint has yet.
         let newest = self.latest_plan().await?;
         let saved_below =

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use etg_core::{Block, Offset, StreamId, WindowId};
+use etg_core::{Block, Entry, Offset, StreamId, WindowId};
 use etg_source::CachedBlock;
 
 /// About what the cache's own structures take for each block.
@@ -36,6 +36,12 @@ impl Cache {
         cached.heap_bytes() + OVERHEAD_BYTES
     }
 
+    /// About the memory that the index of a block of records will take.
+    pub fn estimate(block: &Block) -> usize {
+        (Entry::BYTES as u64 * (block.counts.spans + 4 * block.counts.positions)) as usize
+            + OVERHEAD_BYTES
+    }
+
     /// The index of `block`, if it is held. The caller knows which plan lists the block, which was
     /// only a guess when it was indexed.
     pub fn get(&mut self, block: &Block, listed_in: WindowId) -> Option<Arc<CachedBlock>> {
@@ -61,7 +67,10 @@ impl Cache {
     }
 
     fn evict(&mut self, bytes_max: usize, first_plan_needed: WindowId) {
-        while let Some(oldest) = self.by_age.pop_front_if(|it| self.bytes > bytes_max || self.blocks[it].0 < first_plan_needed) {
+        while let Some(oldest) = self
+            .by_age
+            .pop_front_if(|it| self.bytes > bytes_max || self.blocks[it].0 < first_plan_needed)
+        {
             self.bytes -= Self::bytes_of(&self.blocks.remove(&oldest).expect("it is listed").1);
         }
     }

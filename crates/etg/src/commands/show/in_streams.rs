@@ -177,7 +177,8 @@ impl Search<'_> {
             let ids = self.format.items(&text).filter_map(|item| self.format.sort_key(item));
             return Ok(ids.filter(|(id, _)| self.ids.contains(id)).count() as u64);
         }
-        let (records, _) = self.reader.open_records(block, &[line]).await?;
+        let (records, _) =
+            self.reader.open_records(block, &[line], &mut std::iter::empty()).await?;
         let first = block.index.entries_in(&(line..line + 1)).start;
         let wanted = candidates
             .iter()
