@@ -9,7 +9,7 @@ use etg_core::otlp::RECORD_BYTES_MAX;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::health::Health;
+use crate::health::{Health, Replies};
 use crate::log::Log;
 use crate::objects::blocking;
 use crate::segment::{Compression, REQUESTS_MAX, Request};
@@ -95,7 +95,7 @@ impl Log {
             false => FOLDER_WRITE_INTERVAL,
         });
         let queued_bytes_max = limits.queued_bytes_max.clamp(1, 1 << 30);
-        let health = Arc::new(Health::new());
+        let health = Arc::new(Health::new(limits.log_bytes_max));
         let writing = write_all(writer, queued, health.clone(), interval, queued_bytes_max / 2);
         let appender = Appender {
             queue,
@@ -124,7 +124,7 @@ impl Appender {
 
     async fn enqueue(&self, request: Request) -> Result<(), AppendError> {
         let since = Instant::now();
-        let bytes = (request.body.len() + QUEUED_OVERHEAD_BYTES).min(self.queued_bytes_max);
+        let bytes = (request.stored_bytes() + QUEUED_OVERHEAD_BYTES).min(self.queued_bytes_max);
         let room = self.room.clone().acquire_many_owned(bytes as u32).await;
         let (outcome, answer) = oneshot::channel();
         let _room = room.expect("the semaphore is never closed");
@@ -137,6 +137,11 @@ impl Appender {
     /// memory. Traces then wait for that retry, as they do after an append has failed.
     pub fn count_refusal(&self) {
         self.health.count_refusal();
+    }
+
+    /// Notes what becomes of the receiver's replies, for its reports.
+    pub fn set_replies(&self, replies: Replies) {
+        self.health.set_replies(replies);
     }
 
     /// Why senders should go to another receiver, or `None` if this one is ready.
@@ -160,6 +165,7 @@ async fn write_all(
 ) {
     let (mut due, mut has_failed) = (Instant::now(), false);
     loop {
+        health.set_log_limit(writer.limit_bytes);
         let first = tokio::select! {
             biased;
             first = queue.recv() => first,
@@ -218,7 +224,7 @@ async fn gather(
     let (mut batch, mut next) = (Vec::new(), Some(first));
     let (mut stored_bytes, mut decompressed_bytes) = (0, 0);
     while let Some(queued) = next.take() {
-        stored_bytes += queued.request.body.len();
+        stored_bytes += queued.request.stored_bytes();
         decompressed_bytes += queued.request.decompressed_bytes;
         batch.push(queued);
         let is_full = batch.len() == REQUESTS_MAX

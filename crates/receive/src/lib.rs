@@ -8,13 +8,14 @@
 //! 2. `access` checks the client's certificate or token. Without those, `host` keeps web sites out.
 //! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
 //! 4. `body` reads the body into memory that `pool` accounts for.
-//! 5. `decompress` and `validate` check that a collector will be able to index the body.
+//! 5. `decompress` and `validate` check that a collector will be able to read the body, and index it.
 //! 6. `receiver` appends the body to the log as it came, and waits until it is durable.
 //! 7. `reply` encodes the acknowledgement, or the `refusal` that any step gave.
 //!
 //! A receiver keeps no state of its own. If it dies, the requests that it has not yet acknowledged
 //! are retried by their senders, at this receiver or at any other. Traces wait for those retries,
-//! provided that its appender is [reported on](etg_log::Appender::report_until).
+//! provided that its appender is [reported on](etg_log::Appender::report_until). They also wait if
+//! `lost_replies` finds that its packets do not reach the senders.
 
 mod access;
 mod allocator;
@@ -25,6 +26,7 @@ mod decompress;
 mod fuzz;
 mod host;
 mod limits;
+mod lost_replies;
 mod metrics;
 mod pool;
 mod receiver;

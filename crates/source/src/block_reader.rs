@@ -1,6 +1,6 @@
 //! Indexes blocks of any source, and copies spans out of them, within a memory budget.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use crate::byte_cache::ByteCache;
 use crate::cached_block::{CachedBlock, Copy};
 use crate::indexer::{GIANT_BYTES_MIN, Indexer, Tools};
 use crate::open_records::OpenRecords;
-use crate::source::{Change, Source, SourceError, open_one};
+use crate::source::{Change, Source, SourceError, Upcoming, open_one};
 
 /// Once it has one block, [`BlockReader::index`] starts on no other after this long. A slow server, or
 /// a long backlog of one stream, then delays nothing else.
@@ -32,7 +32,7 @@ type Turn<'a> = (MutexGuard<'a, Vec<u8>>, SemaphorePermit<'a>);
 pub struct ReaderLimits {
     /// How many requests may be reading from the source at once. Each takes a few megabytes.
     pub readers: usize,
-    /// How many of the newest bytes of a remote source are kept. With 0, none are.
+    /// How much of what was last fetched from a remote source is kept. With 0, nothing is.
     pub cached_bytes: usize,
     /// The memory for the OTLP records that were last pulled from.
     pub open_bytes: usize,
@@ -68,12 +68,14 @@ pub struct BlockReader {
 impl BlockReader {
     /// A reader of `source`, whose streams are in `format`, for the store that has this `secret`.
     pub fn new(
-        source: Box<dyn Source>,
+        mut source: Box<dyn Source>,
         format: Format,
         secret: Secret,
         limits: ReaderLimits,
     ) -> Self {
-        let has_cache = source.is_remote() && limits.cached_bytes > 0;
+        let has_cache = source.is_remote()
+            && limits.cached_bytes > 0
+            && !source.make_own_cache(limits.cached_bytes);
         Self {
             cache: has_cache.then(|| ByteCache::new(limits.cached_bytes)),
             open_records: OpenRecords::new(limits.open_bytes).into(),
@@ -92,7 +94,7 @@ impl BlockReader {
         &*self.source
     }
 
-    /// How many of the newest bytes it keeps, if the source is remote.
+    /// How many of the newest bytes it keeps, if the source is remote and has no cache of its own.
     pub fn cached_bytes(&self) -> Option<usize> {
         self.cache.as_ref().map(ByteCache::capacity)
     }
@@ -238,11 +240,12 @@ impl BlockReader {
     }
 
     /// Opens the first few of these OTLP records of `block`, which are in order, and at least one. Also
-    /// returns whether any had to be read.
+    /// returns whether any had to be read. The caller means to go on with the `later` records of other blocks.
     pub async fn open_records(
         &self,
         block: &CachedBlock,
         lines: &[u32],
+        later: Upcoming<'_>,
     ) -> Result<(Vec<Arc<OpenRecord>>, bool), SourceError> {
         let held = |&line: &u32| self.open_records.lock().unwrap().get(&block.block, line);
         let _one_at_a_time = match held(&lines[0]) {
@@ -257,10 +260,48 @@ impl BlockReader {
             has_room && held(line).is_some() == is_held
         };
         let group = &lines[..lines.iter().take_while(in_group).count()];
-        match is_held {
-            true => Ok((group.iter().filter_map(held).collect(), false)),
-            false => Ok((self.read_records(block, group).await.map_err(shrunk_if_short)?, true)),
+        if is_held {
+            return Ok((group.iter().filter_map(held).collect(), false));
         }
+        let next = Vec::from_iter(group.iter().map(|&line| block.cursor_of(line)));
+        let rest = lines[group.len()..].iter().map(|&line| block.cursor_of(line));
+        self.source.prefetch_records(&next, &mut rest.chain(later)).await;
+        Ok((self.read_records(block, group).await.map_err(shrunk_if_short)?, true))
+    }
+
+    /// A server sends whole batches, so what comes with the wanted records is kept for the next pull.
+    async fn read_through_cache(
+        &self,
+        block: &CachedBlock,
+        lines: &[u32],
+        ranges: &[Range<u32>],
+    ) -> Result<Vec<Arc<OpenRecord>>, SourceError> {
+        let mut end = 0;
+        let copy = |from: &Range<u32>| {
+            end += from.len();
+            Copy { from: from.clone(), to: end - from.len() }
+        };
+        let mut copies = Vec::from_iter(ranges.iter().map(copy));
+        let mut all = vec![0; end];
+        self.copy(block, &mut copies, &mut all).await?;
+        let mut rest = &all[..];
+        let open = |(&line, range): (&u32, &Range<u32>)| {
+            let mut bytes = self.open_records.lock().unwrap().make_room(range.len());
+            bytes.copy_from_slice(rest.split_off(..range.len()).expect("it was copied"));
+            self.keep_open(block, line, bytes)
+        };
+        lines.iter().zip(ranges).map(open).collect()
+    }
+
+    fn keep_open(
+        &self,
+        block: &CachedBlock,
+        line: u32,
+        bytes: Vec<u8>,
+    ) -> Result<Arc<OpenRecord>, SourceError> {
+        let record = Arc::new(OpenRecord::new(self.format, bytes).ok_or(Change::Replaced)?);
+        self.open_records.lock().unwrap().insert(&block.block, line, record.clone());
+        Ok(record)
     }
 
     async fn read_records(
@@ -269,6 +310,13 @@ impl BlockReader {
         lines: &[u32],
     ) -> Result<Vec<Arc<OpenRecord>>, SourceError> {
         let ranges = Vec::from_iter(lines.iter().map(|&line| block.index.bytes_of(line)));
+        if self
+            .cache
+            .as_ref()
+            .is_some_and(|cache| ranges[0].len() <= cache.capacity().min(GIANT_BYTES_MIN))
+        {
+            return self.read_through_cache(block, lines, &ranges).await;
+        }
         let (start, end) = (ranges[0].start, ranges[ranges.len() - 1].end);
         let (from, mut next) = block.restart_before(start);
         let interval = [Interval { from, ..block.block.interval() }];

@@ -5,17 +5,16 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use etg_log::{AppendLimits, Appender};
+use etg_log::{AppendLimits, Appender, Log};
 use etg_receive::{Access, Limits, Receiver};
+use etg_store::{Manifest, Store};
 use http::StatusCode;
 use http::header::RETRY_AFTER;
 use http_body_util::Full;
 use tokio::sync::RwLock;
 
-use super::log_bucket;
-use super::sim::Sim;
-use crate::fault::Host;
 use crate::log_record::Outcome;
+use crate::scenario::ReceiverFlags;
 
 const BUDGET_BYTES: u64 = 512_000_000;
 
@@ -28,19 +27,25 @@ pub struct Server {
 }
 
 impl Server {
-    /// Also returns the appender's work, which must run in the server's process.
-    pub fn new(sim: &Arc<Sim>, id: usize) -> (Self, impl Future<Output = ()> + Send + use<>) {
-        let (flags, limits) = (sim.scenario.layout.receivers[id], Limits::within(BUDGET_BYTES));
+    /// Also returns its work in the background, which must run in the server's process.
+    pub fn new(
+        log: Log,
+        store: Store,
+        manifest: &Manifest,
+        flags: ReceiverFlags,
+    ) -> (Self, impl Future<Output = ()> + Send + use<>) {
+        let limits = Limits::within(BUDGET_BYTES);
         let append_limits = AppendLimits {
             log_bytes_max: flags.log_bytes_max,
             queued_bytes_max: limits.bodies_bytes,
             write_interval: flags.write_interval,
         };
-        let log = log_bucket::log(sim, Host::Receiver(id));
         let (appender, writing) = log.unstarted_appender(flags.slot, append_limits);
-        let receiver = Receiver::new(appender.clone(), limits, Access::default());
+        let receiver = Receiver::new(appender.clone(), manifest, limits, Access::default());
+        let following = receiver.clone();
+        let work = async move { _ = futures::join!(writing, following.follow_error_rules(&store)) };
         let (is_draining, requests) = Default::default();
-        (Self { receiver, appender, is_draining, requests }, writing)
+        (Self { receiver, appender, is_draining, requests }, work)
     }
 
     /// What `/readyz` says.

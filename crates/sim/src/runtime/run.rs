@@ -152,7 +152,9 @@ async fn follow(sim: Arc<Sim>) {
                     record.doubts.extend(doubts_in(&record.output, start, &output));
                 }
                 record.windows.push((output.current_part().0.window, record.output.len()));
-                record.progress.push((now, record.output.len()));
+                if record.output.len() > start {
+                    record.progress.push((now, record.output.len()));
+                }
                 continue;
             }
             Ok(Next::End) => {
