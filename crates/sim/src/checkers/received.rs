@@ -254,12 +254,22 @@ fn whole_despite_the_fault(evidence: &Evidence) -> Result<(), String> {
     })
 }
 
-/// Whether a hold has expired is for [`held`] to judge. Here no span is long, large or undecodable.
+/// Whether a hold has expired is for [`held`] to judge. Here no span is long, large or undecodable. An error from a
+/// host whose clock is over a lookback behind cannot be told from one that is delivered so late.
 fn no_mark_without_a_cause(evidence: &Evidence) -> Result<(), String> {
     let is_owed = evidence.scenario.limits.wholeness == Wholeness::WholeAndUnmarked;
     evidence.each(|Trace { history, .. }| {
         let mut doubts = history.traces.iter().flat_map(|output| output.doubts.iter());
-        !is_owed || doubts.all(|doubt| doubt == Doubt::HoldExpired)
+        let seems_late = |span: &SdkSpan| {
+            let forgotten = span.entered().unwrap_or_default().saturating_sub(evidence.lookback);
+            span.is_error
+                && span.has_clock()
+                && span.clock_times().start < forgotten.as_millis() as i64
+        };
+        let may_be_late = history.spans.iter().any(seems_late);
+        !is_owed
+            || doubts
+                .all(|it| it == Doubt::HoldExpired || it == Doubt::DeliveredLate && may_be_late)
     })
 }
 

@@ -53,9 +53,11 @@ async fn try_once(sim: &Sim) -> Result<(), StoreError> {
         return Ok(());
     }
     let digests_before = digests(&store, &newest).await?;
+    // Without a saved table, the records of an older part that the log cannot make again would be lost for good.
+    let windows_damaged = if sim.state().record.tables_damaged > 0 { 1 } else { WINDOWS_DAMAGED };
     let is_damaged = |window: WindowId| {
         let age = newest.window.0.checked_sub(window.0);
-        age.is_some_and(|age| age % 2 == 0 && age / 2 < WINDOWS_DAMAGED)
+        age.is_some_and(|age| age % 2 == 0 && age / 2 < windows_damaged)
     };
     for object in objects.list(None).try_collect::<Vec<_>>().await? {
         let name = object.location;

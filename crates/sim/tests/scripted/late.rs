@@ -1,7 +1,7 @@
 //! Spans that come long after their trace seemed to be over.
 
-use etg_sim::Role::{Call, Server};
-use etg_sim::{Script, SdkSpan};
+use etg_sim::Role::{Call, Internal, Server};
+use etg_sim::{Script, SdkSpan, error, span};
 
 use crate::hold::{busy, failed_root, store, timeout};
 
@@ -24,6 +24,54 @@ fn a_further_error_after_the_lookback_is_a_late_record() {
     let counts = short_lookback(&[failed_root(1.0), retry]).check().counts;
     assert!(counts.traces == 50, "a trace was output twice: {counts:?}");
     assert_eq!(counts.late_spans, 1);
+}
+
+fn work() -> SdkSpan {
+    SdkSpan::new(Internal).child_of(0)
+}
+
+fn retry(at: f64) -> SdkSpan {
+    SdkSpan::new(Call).child_of(0).failed().enters(1, at)
+}
+
+/// The second span is fresh when it comes, and so is out of reach.
+#[test]
+fn a_healthy_span_that_is_delivered_after_the_lookback_is_a_late_record() {
+    let spans = [failed_root(1.0), work().enters(1, 40.0).ended_at(1.0), work().enters(1, 45.0)];
+    assert_eq!(short_lookback(&spans).true_clocks().check().counts.late_spans, 1);
+}
+
+/// Nothing looked for the first span when it came, as the lookback of the first error had passed.
+#[test]
+fn a_further_error_has_a_lookback_of_its_own() {
+    let spans = [failed_root(1.0), work().enters(0, 25.0), retry(33.0), work().enters(0, 41.0)];
+    assert_eq!(short_lookback(&spans).true_clocks().check().counts.late_spans, 3);
+}
+
+#[test]
+fn a_further_error_in_lines_is_a_late_record_too() {
+    let script = Script::files(2).reach_seconds(2.0).trickle(0.5..60.0);
+    let script = script.trace(&[error(0, 1.0), span(1, 2.0), span(0, 39.0), error(1, 40.0)]);
+    for script in [script.clone().lookback_seconds(10.0), script] {
+        assert_eq!(script.check().counts.late_spans, 2);
+    }
+}
+
+/// Its host's clock is ahead, so the copy does not look old.
+#[test]
+fn a_copy_of_a_late_span_is_recognised_beyond_the_lookback_whatever_the_clock() {
+    let spans = [failed_root(1.0), work().enters(1, 8.0).enters(1, 42.0), retry(38.0)];
+    for ahead in [0.0, 3_600.0] {
+        assert_eq!(short_lookback(&spans).clocks_ahead_by(ahead).check().counts.late_spans, 2);
+    }
+}
+
+/// The record of a release has no room for so many hashes.
+#[test]
+fn copies_of_a_large_trace_make_no_late_record() {
+    let spans = vec![work().enters(1, 1.0).enters(0, 8.0).enters(0, 40.0); 300];
+    let record = short_lookback(&[vec![failed_root(1.0)], spans].concat()).true_clocks().check();
+    assert_eq!(record.counts.late_spans, 0);
 }
 
 /// For a minute, every such server span comes together with its caller's span. Then one caller's is late.

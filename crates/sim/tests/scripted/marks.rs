@@ -1,0 +1,187 @@
+//! The marks for what a trace loses when the lookback or the reach is cut short, or when its error is late.
+
+use std::collections::BTreeSet;
+
+use etg_core::Doubt::{self, *};
+use etg_sim::Fault::{Crash, Tables};
+use etg_sim::Host::Assembler;
+use etg_sim::Role::{Call, Internal, Server, Timeout};
+use etg_sim::{Record, Script, SdkSpan, TableDamage, run};
+
+use crate::hold::{busy, failed_root, store};
+
+/// The trace that a line of the output belongs to, by the order in which traces were added.
+fn trace_of(line: &str) -> usize {
+    usize::from_str_radix(&line[..32], 16).expect("a line begins with an ID") - 1
+}
+
+/// The traces that have this mark.
+pub fn marked(record: &Record, doubt: Doubt) -> Vec<usize> {
+    let ends = record.doubts.iter().filter(|(_, doubts)| doubts.iter().any(|it| it == doubt));
+    let lines = ends
+        .filter_map(|(&end, _)| str::from_utf8(&record.output[..end]).ok()?.lines().next_back());
+    Vec::from_iter(BTreeSet::from_iter(lines.map(trace_of)))
+}
+
+/// A call that ends at the time `at`, and its root, which fails at `error_at`.
+fn slow_failure(at: f64, error_at: f64) -> [SdkSpan; 2] {
+    [failed_root(error_at), SdkSpan::new(Call).child_of(0).enters(1, at)]
+}
+
+#[test]
+fn a_shorter_lookback_marks_just_the_traces_that_lose_a_span() {
+    let script = store().lookback_seconds(60.0).reconfigured_at(70.0, 2.0, 10.0, 30.0);
+    let script = script.sdk_trace(&slow_failure(30.0, 80.0)).sdk_trace(&slow_failure(73.0, 80.0));
+    let script = script.sdk_trace(&slow_failure(15.0, 65.0)).sdk_trace(&slow_failure(66.0, 120.0));
+    let script = busy(script, 125).true_clocks().waits_at_most(3.0);
+    for script in [script.clone(), script.waits_at_most(6.0).fault(76.0.., Crash(Assembler(0)))] {
+        let record = script.check();
+        assert_eq!(marked(&record, LookbackShortened), [0, 3]);
+        assert_eq!(record.counts.possibly_incomplete, 2);
+    }
+}
+
+/// It has pulled its first span when that is dropped, and a table that is rebuilt could not.
+#[test]
+fn a_held_trace_loses_the_same_to_a_shorter_lookback_on_every_assembler() {
+    let call = SdkSpan::new(Timeout).child_of(0).enters(0, 40.0);
+    let script = store().lookback_seconds(60.0).reconfigured_at(50.0, 2.0, 10.0, 30.0);
+    let script = script.sdk_trace(&[&slow_failure(10.0, 40.0)[..], &[call]].concat());
+    assert_eq!(marked(&busy(script, 75).true_clocks().check(), LookbackShortened), [0]);
+}
+
+#[test]
+fn a_shorter_reach_marks_just_the_traces_that_it_hurries() {
+    let work = SdkSpan::new(Internal).child_of(0).enters(1, 28.0);
+    let script =
+        store().reach_seconds(10.0).lookback_seconds(60.0).sdk_trace(&[failed_root(19.0), work]);
+    let script = [5.0, 23.0, 40.0].iter().fold(script, |it, &at| it.sdk_trace(&[failed_root(at)]));
+    let script = script.reconfigured_at(20.0, 2.0, 60.0, 30.0).true_clocks();
+    let record = script.waits_at_most(11.0).check();
+    assert_eq!(marked(&record, ReachShortened), [0]);
+    assert_eq!((record.counts.possibly_incomplete, record.counts.late_spans), (1, 1));
+}
+
+/// A root that failed at the time `ended` is delivered at `at`. Its call was delivered at once.
+fn late_failure(ended: f64, at: f64) -> [SdkSpan; 2] {
+    [failed_root(at).ended_at(ended), SdkSpan::new(Call).child_of(0).enters(1, ended)]
+}
+
+#[test]
+fn an_error_that_is_delivered_after_the_lookback_is_marked_and_one_within_it_is_not() {
+    let script = store().lookback_seconds(20.0).sdk_trace(&late_failure(5.0, 50.0));
+    let script = busy(script.sdk_trace(&late_failure(35.0, 50.0)), 60).true_clocks();
+    for script in [script.clone(), script.fault(45.0.., Crash(Assembler(0)))] {
+        let record = script.check();
+        assert_eq!(
+            (marked(&record, DeliveredLate), record.counts.possibly_incomplete),
+            (vec![0], 1)
+        );
+    }
+}
+
+/// A service calls another, and then fails. Its own spans are stuck in its queue, and nothing else happens.
+#[test]
+fn an_error_that_is_delivered_late_is_marked_although_it_began_after_the_lost_span_ended() {
+    let late = |role, ended| SdkSpan::new(role).enters(0, 100.0).ended_at(ended);
+    let callee = SdkSpan::new(Server).child_of(1).enters(1, 5.0);
+    let spans = [
+        late(Server, 6.0),
+        late(Call, 5.0).child_of(0),
+        callee,
+        late(Internal, 6.0).child_of(0).failed(),
+    ];
+    let record = store().lookback_seconds(20.0).sdk_trace(&spans).true_clocks().check();
+    assert!(marked(&record, DeliveredLate) == [0], "a trace lacks a span and has no mark");
+}
+
+#[test]
+fn a_clock_that_is_ahead_marks_no_trace_of_another_host() {
+    let script = busy(store().lookback_seconds(10.0), 40).clocks_ahead_by(3_600.0);
+    let script = busy(script, 40).true_clocks();
+    assert_eq!(script.check().counts.possibly_incomplete, 0);
+}
+
+/// A log that holds about 25 s of this traffic, for a lookback of 100 s and a hold of 60 s.
+fn short_log(traces: &[&[SdkSpan]]) -> Script {
+    let script = Script::receivers(2).lookback_seconds(100.0).one_trace_fails_in(usize::MAX);
+    let script =
+        script.layout(|it| it.receivers.iter_mut().for_each(|it| it.log_bytes_max = 900_000));
+    let script = traces.iter().fold(script, |script, spans| script.sdk_trace(spans));
+    let healthy = |n: u32| [SdkSpan::new(Server).enters(n as usize % 6, 3.0 + f64::from(n) / 6.0)];
+    let script = (0..900).fold(script, |script, n| script.sdk_trace(&healthy(n)));
+    script.true_clocks().limits(|limits| limits.refuses_nothing = true)
+}
+
+#[test]
+fn a_short_log_marks_just_the_traces_that_lose_a_span() {
+    let script =
+        short_log(&[&slow_failure(20.0, 100.0), &slow_failure(93.0, 100.0), &[failed_root(100.0)]]);
+    for script in [script.clone(), script.fault(90.0.., Crash(Assembler(0)))] {
+        let record = script.check();
+        assert_eq!(
+            (marked(&record, LookbackShortened), record.counts.possibly_incomplete),
+            (vec![0], 1)
+        );
+    }
+}
+
+/// Each would keep the log from being trimmed for a minute.
+#[test]
+fn a_short_log_releases_held_traces_and_refuses_nothing() {
+    let held = [10.0, 50.0, 90.0].map(|at| [SdkSpan::new(Timeout).failed().enters(0, at)]);
+    let script = short_log(&held.each_ref().map(|it| &it[..]));
+    for script in [script.clone(), script.fault(60.0.., Crash(Assembler(0)))] {
+        let record = script.check();
+        assert_eq!(
+            (marked(&record, HoldExpired), marked(&record, LookbackShortened)),
+            (vec![0, 1, 2], vec![])
+        );
+    }
+}
+
+/// Nobody can tell any more which traces had spans in the segments that were dropped.
+#[test]
+fn a_short_log_whose_saved_table_is_lost_still_marks_the_trace_that_lost_a_span() {
+    let script =
+        short_log(&[&slow_failure(20.0, 100.0)]).fault(80.1..80.1, Tables(TableDamage::AllLost));
+    let script = script.fault_of_each(80.0..80.5, Crash, &[Assembler(0), Assembler(1)]);
+    let again = script.clone().fault_of_each(95.0..95.5, Crash, &[Assembler(0), Assembler(1)]);
+    for script in [script, again] {
+        assert_eq!(marked(&script.check(), LookbackShortened), [0]);
+    }
+}
+
+/// One trace gets 12,000 spans a second for 40 s and fails at `error_at`, among traces of one error each. The usual
+/// checkers take too long for a trace of this size, so this returns when each of its spans entered that was output.
+fn leak(error_at: f64) -> (Record, Vec<u32>) {
+    const RATE: u32 = 12_000;
+    let span = |n: u32| SdkSpan::new(Internal).child_of(0).enters(1, f64::from(1 + n / RATE));
+    let spans = Vec::from_iter([failed_root(error_at)].into_iter().chain((0..40 * RATE).map(span)));
+    let script =
+        busy(store().nodes(2, 1).lookback_seconds(60.0).sdk_trace(&spans), 45).true_clocks();
+    let script = script.layout(|layout| layout.pace.block_bytes = 1 << 20);
+    let record = run(&script.fault(error_at + 8.0..error_at + 8.5, Crash(Assembler(0))).scenario());
+    assert!(
+        record.saw_end && record.panics == 0 && record.irreproducible.is_empty(),
+        "{:?}",
+        record.irreproducible
+    );
+    assert_eq!((record.counts.traces, marked(&record, TooLargeToHold)), (45, vec![0]));
+    let text = String::from_utf8([&record.output[..], &record.late].concat()).unwrap();
+    let lines = text.lines().filter(|line| !line.is_empty() && trace_of(line) == 0);
+    let mut numbers = Vec::from_iter(
+        lines.map(|it| u32::from_str_radix(it.split('|').nth(2).unwrap(), 16).unwrap()),
+    );
+    numbers.sort_unstable();
+    assert!(numbers.windows(2).all(|it| it[0] != it[1]), "a span was output twice");
+    let first = numbers[1] - 2;
+    assert_eq!(numbers.len() as u32 - 1, 40 * RATE - first, "a later span is missing");
+    (record, vec![1 + first / RATE])
+}
+
+#[test]
+fn a_leaked_id_that_fails_late_takes_only_a_reach_of_its_past() {
+    let (_, first) = leak(30.0);
+    assert!((24..=28).contains(&first[0]), "its spans begin at {first:?}");
+}
