@@ -3,7 +3,7 @@
 use etg_cluster::protocol::{Answer, Call};
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{
+use etg_sim::{span, 
     CallKind, Fault, Host, Moment, Record, Script, Step, Trap, error, longest_wait, seconds,
 };
 
