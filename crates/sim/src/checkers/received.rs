@@ -202,16 +202,22 @@ fn acknowledged_requests_are_in_the_log(evidence: &Evidence) -> Result<(), Strin
 }
 
 /// However long a fault lasts, a span that was due within the lookback of an acknowledged error is in
-/// the trace or in a late record, if it was acknowledged itself.
+/// the trace or in a late record, if it was acknowledged itself. A log that is too small may drop what entered over a
+/// reach before the first error, and the trace must then have the mark for that.
 fn no_acknowledged_span_is_lost(evidence: &Evidence) -> Result<(), String> {
     let lookback = evidence.lookback.saturating_sub(ENTRY_JITTER);
+    let is_log_short = evidence.record.log.may_have_been_short(&evidence.scenario.layout.receivers);
     evidence.each(|trace| {
         let taken = (0..trace.sent.len()).filter(|&it| evidence.acknowledged(trace, it).is_some());
         let due = |number: usize| trace.sent[number].entered().expect("it was acknowledged");
         let errors = Vec::from_iter(taken.clone().filter(|&it| trace.sent[it].is_error).map(due));
         let mut owed = taken.filter(|&it| errors.iter().any(|at| at.abs_diff(due(it)) <= lookback));
-        let History { traces, late, .. } = &trace.history;
-        owed.all(|number| traces.iter().chain(late).any(|entry| entry.spans.contains(&number)))
+        let history = &trace.history;
+        let may_have_lost = is_log_short && history.has_mark(Doubt::LookbackShortened);
+        let kept_from = history.first_error().map(|at| at.saturating_sub(evidence.reach));
+        owed.all(|it| {
+            history.has_output(it) || may_have_lost && history.spans[it].entered() < kept_from
+        })
     })
 }
 

@@ -3,8 +3,8 @@
 use etg_cluster::protocol::{Answer, Call};
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{span, 
-    CallKind, Fault, Host, Moment, Record, Script, Step, Trap, error, longest_wait, seconds,
+use etg_sim::{
+    CallKind, Fault, Host, Moment, Record, Script, Step, Trap, error, longest_wait, seconds, span,
 };
 
 fn busy() -> Script {

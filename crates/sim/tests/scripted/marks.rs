@@ -152,36 +152,43 @@ fn a_short_log_whose_saved_table_is_lost_still_marks_the_trace_that_lost_a_span(
     }
 }
 
-/// One trace gets 12,000 spans a second for 40 s and fails at `error_at`, among traces of one error each. The usual
-/// checkers take too long for a trace of this size, so this returns when each of its spans entered that was output.
-fn leak(error_at: f64) -> (Record, Vec<u32>) {
+/// One trace gets 12,000 spans a second for 40 s and fails at `error_at`, among traces of one error each. The leader is
+/// away for so many seconds from then on, and is replaced later. The usual checkers take too long for such a trace.
+///
+/// Returns the second in which its first span entered that was output, and how many were late.
+fn leak(error_at: f64, away: f64) -> (u32, u64) {
     const RATE: u32 = 12_000;
     let span = |n: u32| SdkSpan::new(Internal).child_of(0).enters(1, f64::from(1 + n / RATE));
     let spans = Vec::from_iter([failed_root(error_at)].into_iter().chain((0..40 * RATE).map(span)));
     let script =
         busy(store().nodes(2, 1).lookback_seconds(60.0).sdk_trace(&spans), 45).true_clocks();
     let script = script.layout(|layout| layout.pace.block_bytes = 1 << 20);
-    let record = run(&script.fault(error_at + 8.0..error_at + 8.5, Crash(Assembler(0))).scenario());
-    assert!(
-        record.saw_end && record.panics == 0 && record.irreproducible.is_empty(),
-        "{:?}",
-        record.irreproducible
-    );
+    let script = script.fault(error_at..error_at + away, Crash(Assembler(0)));
+    let record = run(&script.fault(38.0..38.5, Crash(Assembler(0))).scenario());
+    assert!(record.saw_end && record.panics == 0, "the work did not get done");
+    assert_eq!(record.irreproducible, [""; 0]);
     assert_eq!((record.counts.traces, marked(&record, TooLargeToHold)), (45, vec![0]));
     let text = String::from_utf8([&record.output[..], &record.late].concat()).unwrap();
     let lines = text.lines().filter(|line| !line.is_empty() && trace_of(line) == 0);
-    let mut numbers = Vec::from_iter(
-        lines.map(|it| u32::from_str_radix(it.split('|').nth(2).unwrap(), 16).unwrap()),
-    );
+    let number = |line: &str| u32::from_str_radix(line.split('|').nth(2).unwrap(), 16).unwrap();
+    let mut numbers = Vec::from_iter(lines.map(number));
     numbers.sort_unstable();
-    assert!(numbers.windows(2).all(|it| it[0] != it[1]), "a span was output twice");
     let first = numbers[1] - 2;
-    assert_eq!(numbers.len() as u32 - 1, 40 * RATE - first, "a later span is missing");
-    (record, vec![1 + first / RATE])
+    assert!(
+        numbers[1..].iter().copied().eq(first + 2..40 * RATE + 2),
+        "a span is missing, or is there twice"
+    );
+    (1 + first / RATE, record.counts.late_spans)
 }
 
 #[test]
 fn a_leaked_id_that_fails_late_takes_only_a_reach_of_its_past() {
-    let (_, first) = leak(30.0);
-    assert!((24..=28).contains(&first[0]), "its spans begin at {first:?}");
+    let (first, _) = leak(30.0, 0.0);
+    assert!((24..=28).contains(&first), "its spans begin at {first} s");
+}
+
+/// All that has entered in 30 s is listed at once, and is owned a reach later.
+#[test]
+fn a_leaked_id_in_a_backlog_has_each_span_output_once() {
+    assert_eq!(leak(2.0, 30.0).0, 1);
 }

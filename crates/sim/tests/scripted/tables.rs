@@ -120,8 +120,9 @@ fn an_assembler_sleeps_through_many_checkpoints_of_its_shard() {
 
 #[test]
 fn two_assemblers_that_work_on_one_shard_make_one_chain_of_checkpoints() {
-    let script = shop(2).fault(5.0..45.0, Cut(vec![Assembler(0)], vec![Assembler(1)]));
-    let script = script.fault(5.0..45.0, StoreSlow(vec![Assembler(0), Assembler(1)], seconds(0.1)));
+    let unheard = CutOneWay(vec![Assembler(1)], vec![Assembler(0)]);
+    let script = shop(2).flapping(5.0..45.0, 5.0, &unheard);
+    let script = script.fault(5.0..45.0, StoreSlow(vec![Assembler(1)], seconds(1.0)));
     let record = unmarked(&restart_all(script, 45.0));
     assert!(record.lost_races.iter().any(|name| name.ends_with(".checkpoint")));
 }
@@ -144,10 +145,10 @@ fn a_takeover_survives_any_damage_to_the_saved_table() {
 
 /// A table that kept the damaged files in its checkpoints would leave every later takeover to read all again.
 #[test]
-fn the_saved_table_is_whole_again_soon_after_any_damage() {
+fn the_saved_table_is_whole_again_soon_after_a_takeover_has_met_its_damage() {
     for damage in TableDamage::ALL {
         let script = with_traces(store(1).lookback_seconds(300.0), 1..70);
-        let script = script.fault(20.0..32.0, Tables(damage));
+        let script = restart_all(script.fault(20.0..32.0, Tables(damage)), 32.0);
         let record = unmarked(&script.fault(65.0..65.5, Crash(Assembler(0))));
         let calls = record.calls_of(CallKind::Entries, 65.0..67.0).count();
         assert!(calls < 50, "{calls} calls for entries after {damage:?}");

@@ -152,6 +152,8 @@ impl<'a> Table<'a> {
             );
             pasts.extend(self.pasts(unreleased, all.clone()).await?);
             for ((key, id), past) in pasts {
+                // A wrong clock, or a lookback that has grown, lets the copy of an old late span look fresh.
+                let is_old = is_old || past.release.map(|it| it.0) < Some(plan.first_plan_needed);
                 let row = Row::released(id, past, is_old);
                 if !batch
                     .iter()
