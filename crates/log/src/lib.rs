@@ -56,6 +56,7 @@ pub use appender::{AppendLimits, Appender};
 pub use damage::SlotDamage;
 pub use floors::SLOTS_MAX;
 pub use gzip::{GzipError, SMALL_GZIP_BYTES_MAX, gunzip, is_small_gzip};
+pub use health::Replies;
 pub use log::Log;
 pub use segment::{Compression, Request, encode_index};
 pub use source::LogSource;

@@ -30,7 +30,7 @@ const RULES_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What all of a receiver's ports and connections share.
 pub struct Receiver {
-    appender: Appender,
+    pub(crate) appender: Appender,
     limits: Limits,
     pub(crate) pool: Pool,
     validator: Mutex<Validator>,

@@ -73,7 +73,7 @@ impl Store {
     /// resulting low watermark. It therefore never passes an unfinished window, nor the newest one.
     ///
     /// This call deletes nothing. [`Self::sweep`] does that afterwards.
-    pub async fn raise_low_watermark(&self, plan: &StoredPlan) -> Result<LowWatermark, StoreError> {
+    pub async fn raise_low_watermark(&self, plan: &StoredPlan, is_early: bool) -> Result<LowWatermark, StoreError> {
         // A takeover reads the records of the parts that no checkpoint has yet.
         let newest = self.latest_plan().await?;
         let saved_below =
@@ -85,7 +85,7 @@ impl Store {
         let oldest = self.existing_plan(window).await?;
         // No later window needs an earlier plan than this one does.
         let plans_from = oldest.first_plan_needed;
-        let wanted = LowWatermark { window, plans_from };
+        let wanted = LowWatermark { window, plans_from, is_early };
         loop {
             // A plan from below the low watermark may be stale. This check also rejects such a
             // plan.
