@@ -16,9 +16,15 @@ use tokio::task::{JoinHandle, spawn, spawn_blocking};
 use crate::part::PartReader;
 use crate::{Sections, Store, StoredPlan};
 
-#[derive(Debug, Default)]
+/// Any reader of a bucket fetches so many parts ahead. A window has a part for each assembler, and there is
+/// no time for a round trip for each.
+const BUCKET_PARTS: usize = 8;
+
+#[derive(Debug)]
 pub(crate) struct Prefetcher {
     parts_max: usize,
+    /// So many of them are decompressed in advance too.
+    pub decompressed_max: usize,
     /// Keyed by the checksum of the part's plan and the index of its shard.
     parts: BTreeMap<(u64, u32), Fetch>,
 }
@@ -26,11 +32,12 @@ pub(crate) struct Prefetcher {
 type Fetch = MaybeDone<JoinHandle<Option<PartReader>>>;
 
 impl Prefetcher {
-    pub fn new(parts_max: usize) -> Self {
-        Self { parts_max, parts: BTreeMap::new() }
+    pub fn new(store: &Store) -> Self {
+        let parts_max = if store.folder.is_none() { BUCKET_PARTS } else { 0 };
+        Self { parts_max, decompressed_max: 0, parts: BTreeMap::new() }
     }
 
-    /// Starts fetching the first `parts_max` of the `coming` parts, and drops all other parts.
+    /// Starts fetching the first few of the `coming` parts, and drops all other parts.
     pub fn fetch<'a>(
         &mut self,
         store: &Store,
@@ -39,18 +46,31 @@ impl Prefetcher {
     ) {
         let mut previous = std::mem::take(&mut self.parts);
         previous.retain(|_, fetch| !has_failed(fetch));
-        for (plan, shard) in coming.take(self.parts_max) {
+        for (place, (plan, shard)) in
+            coming.take(self.parts_max.max(self.decompressed_max)).enumerate()
+        {
             let key = (plan.checksum(), shard.index());
-            let start = || maybe_done(spawn(open(store.clone(), plan.clone(), shard, sections)));
+            let decompresses = place < self.decompressed_max;
+            let start = || {
+                maybe_done(spawn(open(store.clone(), plan.clone(), shard, sections, decompresses)))
+            };
             self.parts.insert(key, previous.remove(&key).unwrap_or_else(start));
         }
     }
 
-    pub async fn take(&mut self, plan: &StoredPlan, shard: Shard) -> Option<PartReader> {
-        match self.parts.remove(&(plan.checksum(), shard.index()))? {
-            MaybeDone::Future(task) => task.await.ok()?,
-            MaybeDone::Done(part) => part.ok()?,
-            MaybeDone::Gone => None,
+    /// Hands over the fetch of a part, if one was started.
+    pub fn take(
+        &mut self,
+        plan: &StoredPlan,
+        shard: Shard,
+    ) -> impl Future<Output = Option<PartReader>> + use<> {
+        let fetch = self.parts.remove(&(plan.checksum(), shard.index()));
+        async move {
+            match fetch? {
+                MaybeDone::Future(task) => task.await.ok()?,
+                MaybeDone::Done(part) => part.ok()?,
+                MaybeDone::Gone => None,
+            }
         }
     }
 }
@@ -66,7 +86,11 @@ async fn open(
     plan: Arc<StoredPlan>,
     shard: Shard,
     sections: Sections,
+    decompresses: bool,
 ) -> Option<PartReader> {
     let part = PartReader::open(&store, &plan, shard, sections).await.ok()??;
+    if !decompresses {
+        return Some(part);
+    }
     spawn_blocking(move || part.with_first_pages_decompressed()).await.ok()
 }

@@ -8,7 +8,7 @@ use etg_core::{Plan, Settings, StreamId, WindowId};
 use etg_store::StoreError;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep_until};
 
 use super::driver::{Driver, Outcome, Performed};
@@ -23,8 +23,8 @@ const STAGGER: Duration = Duration::from_millis(40);
 const INTERVALS_PER_STREAM_MAX: usize = 16;
 
 impl Driver<'_> {
-    /// Plans on from the newest plan in the store. It keeps `known` at the newest window that it knows
-    /// to have a plan. `on_failure` hears why the stored plans cannot be read yet.
+    /// Plans on from the window `known`, which was just found to be the newest. It keeps that at the newest window
+    /// that it knows to have a plan. `on_failure` hears why the stored plans cannot be read yet.
     pub async fn run(
         &self,
         pace: Pace,
@@ -32,9 +32,12 @@ impl Driver<'_> {
         on_failure: impl Fn(Failure) + Sync,
     ) -> Result<Outcome, Halt> {
         let Assembler { store, manifest, watchdog, leadership, .. } = self.assembler;
-        let latest = watchdog.during(retry(&on_failure, || store.latest_plan())).await?;
+        let latest = || {
+            OptionFuture::from(known.map(|window| store.existing_plan(window)))
+                .map(Option::transpose)
+        };
+        let latest = watchdog.during(retry(&on_failure, latest)).await?;
         let latest = latest.map(|plan| (plan.shared(), plan.bytes()));
-        *known = latest.as_ref().map(|(plan, _)| plan.window);
         let settings = latest.as_ref().map_or(&manifest.settings, |(plan, _)| &plan.settings);
         // A failure counts against this node until the store has let it get further.
         let step = watchdog.step();
@@ -104,10 +107,8 @@ impl Driver<'_> {
             planner.replay(listing.plan.window, &listing.blocks);
             on_progress();
         }
-        let unfinished = (latest.finished_below.0..latest.window.0).map(WindowId);
-        let unfinished =
-            stream::iter(unfinished).map(|window| store.existing_plan(window)).buffered(2);
-        let unfinished = unfinished.map_ok(|plan| plan.shared()).try_collect::<Vec<_>>();
+        let unfinished = plans.read_all((latest.finished_below.0..latest.window.0).map(WindowId));
+        let unfinished = unfinished.map_ok(|it| it.plan.clone()).try_collect::<Vec<_>>();
         let (unfinished, finished) = futures::try_join!(unfinished, self.last_finished(&latest))?;
         if let Some(plan) = finished {
             planner.recall_finished(plan);
@@ -125,9 +126,9 @@ impl Driver<'_> {
         let Some(window) = latest.finished_below.0.checked_sub(1).filter(|_| has_table) else {
             return Ok(None);
         };
-        match self.assembler.store.plan(WindowId(window)).await {
+        match self.assembler.plans.read(WindowId(window)).await {
             Err(error @ StoreError::Unavailable(_)) => Err(error),
-            plan => Ok(plan.ok().flatten().map(|plan| plan.shared())),
+            listing => Ok(listing.ok().map(|it| it.plan.clone())),
         }
     }
 

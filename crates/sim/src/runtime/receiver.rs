@@ -30,8 +30,7 @@ impl Server {
     /// Also returns its work in the background, which must run in the server's process.
     pub fn new(
         log: Log,
-        store: Store,
-        manifest: &Manifest,
+        (store, manifest): (Store, &Manifest),
         flags: ReceiverFlags,
     ) -> (Self, impl Future<Output = ()> + Send + use<>) {
         let limits = Limits::within(BUDGET_BYTES);

@@ -15,7 +15,7 @@ use etg_core::{BlockEntry, Gaps, Plan, Shard, WindowId};
 use etg_store::{PartWriter, StoredPlan, TableCheckpoint, TableFolder};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use tracing::{info, warn};
+use tracing::warn;
 
 use super::indexes::{Additions, File, Indexes, Place};
 use super::listing::blocks_of;
@@ -111,8 +111,7 @@ impl<'a> Table<'a> {
 
     /// Brings it to where it stood before the window of `plan`. All earlier parts of the shard must be published.
     pub(super) async fn rebuild(&mut self, plan: &Plan) -> Result<(), CallError> {
-        let (assembler, table, started) =
-            (self.assembler, table_of(plan), tokio::time::Instant::now());
+        let (assembler, table) = (self.assembler, table_of(plan));
         self.divide_memory();
         self.spans.begin_window(WindowId(0));
         let (postings_from, records_from) = self.unsaved_from;
@@ -138,15 +137,6 @@ impl<'a> Table<'a> {
         while let Some(listing) = listings.try_next().await? {
             self.list_again(plan, &listing, listing.plan.window >= postings_from).await?;
             self.divide_memory();
-        }
-        if plan.window > WindowId(0) {
-            let rows: u64 = self.first_errors.values().sum();
-            info!(
-                "this assembler has taken shard {} over at window {}, with {rows} pending traces, in {:.1?}",
-                self.shard.index(),
-                plan.window,
-                started.elapsed()
-            );
         }
         Ok(())
     }
