@@ -215,9 +215,9 @@ fn no_acknowledged_span_is_lost(evidence: &Evidence) -> Result<(), String> {
     })
 }
 
-/// Errors that were due within the lookback of each other make one trace, however late a fault lets them
-/// enter. A copy is recognized only within the lookback, unless the scenario demands more. So a second
-/// trace is excused if an error entered twice, or without being acknowledged, and those lie further apart.
+/// A trace that the store keeps is not output again, however late a fault lets an error or a copy of one enter. Once
+/// retention has deleted it, that still holds for errors that were due within the lookback of each other, unless
+/// one entered twice, or without being acknowledged, and those lie further apart.
 fn no_trace_is_split_or_doubled(evidence: &Evidence) -> Result<(), String> {
     evidence.each(|trace| {
         let errors = trace.history.errors();
@@ -229,9 +229,9 @@ fn no_trace_is_split_or_doubled(evidence: &Evidence) -> Result<(), String> {
         let has_late_copy = errors
             .windows(2)
             .any(|pair| pair[1].0 - pair[0].0 > evidence.lookback && pair.iter().any(is_stray));
-        trace.history.traces.len() <= 1
-            || dues_apart + ENTRY_JITTER > evidence.lookback
-            || has_late_copy && !evidence.scenario.limits.recognises_late_copies
+        let [first, second, ..] = &trace.history.traces[..] else { return true };
+        evidence.record.given_up_at(first.output_bytes).is_some_and(|at| at <= second.read_at)
+            && (dues_apart + ENTRY_JITTER > evidence.lookback || has_late_copy)
     })
 }
 
@@ -254,12 +254,22 @@ fn whole_despite_the_fault(evidence: &Evidence) -> Result<(), String> {
     })
 }
 
-/// Whether a hold has expired is for [`held`] to judge. Here no span is long, large or undecodable.
+/// Whether a hold has expired is for [`held`] to judge. Here no span is long, large or undecodable. An error from a
+/// host whose clock is over a lookback behind cannot be told from one that is delivered so late.
 fn no_mark_without_a_cause(evidence: &Evidence) -> Result<(), String> {
     let is_owed = evidence.scenario.limits.wholeness == Wholeness::WholeAndUnmarked;
     evidence.each(|Trace { history, .. }| {
         let mut doubts = history.traces.iter().flat_map(|output| output.doubts.iter());
-        !is_owed || doubts.all(|doubt| doubt == Doubt::HoldExpired)
+        let seems_late = |span: &SdkSpan| {
+            let forgotten = span.entered().unwrap_or_default().saturating_sub(evidence.lookback);
+            span.is_error
+                && span.has_clock()
+                && span.clock_times().start < forgotten.as_millis() as i64
+        };
+        let may_be_late = history.spans.iter().any(seems_late);
+        !is_owed
+            || doubts
+                .all(|it| it == Doubt::HoldExpired || it == Doubt::DeliveredLate && may_be_late)
     })
 }
 
