@@ -67,6 +67,7 @@ impl Output {
     /// Reads `store` from the first trace of a part.
     pub fn from_part(store: Store, window: WindowId, shard: u32) -> Self {
         Self {
+            prefetcher: Prefetcher::new(&store),
             store,
             window,
             seeks_low_watermark: false,
@@ -75,7 +76,6 @@ impl Output {
             next_plan: None,
             shard,
             part: None,
-            prefetcher: Prefetcher::default(),
             last_shard: None,
             listed_below: AtomicU64::new(0),
             sections: Sections::default(),
@@ -103,8 +103,9 @@ impl Output {
     }
 
     /// Prefetches and decompresses up to `parts` parts. Each can take up to 80 MB of memory.
-    pub fn with_prefetch(self, parts: usize) -> Self {
-        Self { prefetcher: Prefetcher::new(parts), ..self }
+    pub fn with_prefetch(mut self, parts: usize) -> Self {
+        self.prefetcher.decompressed_max = parts;
+        self
     }
 
     /// What all parts hold that were read to their end, whichever of their sections were read.
@@ -215,29 +216,34 @@ impl Output {
     fn prefetch(&mut self, plan: &Arc<StoredPlan>) {
         let plans = std::iter::once(plan).chain(&self.next_plan);
         let parts = plans.flat_map(|plan| plan.shards().map(move |shard| (plan, shard)));
-        self.prefetcher.fetch(&self.store, self.sections, parts.skip(self.shard as usize + 1));
+        let skipped = plan.shards.min(self.shard + 1) as usize;
+        if self.last_shard.is_none() {
+            self.prefetcher.fetch(&self.store, self.sections, parts.skip(skipped));
+        }
     }
 
     /// Opens a part. Concurrently it checks the low watermark and fetches the next plan, so that
     /// reading a window takes one round trip to the store.
     async fn open_part(
         &mut self,
-        plan: &StoredPlan,
+        plan: &Arc<StoredPlan>,
         shard: Option<Shard>,
     ) -> Result<Option<PartReader>, StoreError> {
-        let (store, prefetcher, sections) = (&self.store, &mut self.prefetcher, self.sections);
-        let open = |shard| async move {
-            match prefetcher.take(plan, shard).await {
+        let prefetched = shard.map(|shard| (shard, self.prefetcher.take(plan, shard)));
+        self.prefetch(plan);
+        let (store, sections) = (&self.store, self.sections);
+        let open = prefetched.map(|(shard, prefetched)| async move {
+            match prefetched.await {
                 Some(part) => Ok(Some(part)),
                 None => PartReader::open(store, plan, shard, sections).await,
             }
-        };
+        });
         let looks_ahead = self.next_plan.is_none()
             && self.last_shard.is_none()
             && (shard.is_some() || !self.is_plan_retained);
         let (retained, part, next_plan) = join3(
             OptionFuture::from((!self.is_plan_retained).then(|| store.check_retained(plan.window))),
-            OptionFuture::from(shard.map(open)),
+            OptionFuture::from(open),
             OptionFuture::from(looks_ahead.then(|| store.plan(plan.window.next()))),
         )
         .await;

@@ -225,8 +225,9 @@ impl<'a> Fetcher<'a> {
         loop {
             let slices =
                 job.targets.iter().take(count).map(|target| target.slice.clone()).collect();
+            // A piece is held whole in the end, so the replies that bring it may grow with it.
             let bytes_max = if giant.is_some() {
-                self.replies_bytes.min(REPLY_BYTES_MAX)
+                self.replies_bytes.max(4 * fragments.len()).min(REPLY_BYTES_MAX)
             } else {
                 job.reply_bytes
             };

@@ -144,7 +144,7 @@ impl Coordinator {
                 sleep(YIELD_INTERVAL).await;
                 continue;
             }
-            match self.lead().await? {
+            match self.lead(latest).await? {
                 Outcome::AllDone => return Ok(()),
                 Outcome::Overtaken => rival_plan = Some(None),
             }
@@ -223,15 +223,15 @@ impl Coordinator {
         }
     }
 
-    /// Plans until all work is done, or until another leader has taken over.
-    async fn lead(&self) -> Result<Outcome, Halt> {
+    /// Plans until all work is done, or until another leader has taken over. `latest` is the newest window.
+    async fn lead(&self, latest: Option<WindowId>) -> Result<Outcome, Halt> {
         if self.id > 0 {
             info!("this assembler plans now, as no other does");
         }
         *self.assembler.leadership.lock().unwrap() = Some(None);
         let _leading = Leading(&self.assembler);
         let driver = Driver::new(&self.assembler, self.id, &self.assemblers, &self.retainer);
-        let mut known = None;
+        let mut known = latest;
         let result = tokio::select! {
             biased;
             result = driver.run(self.pace, &mut known, |failure| self.warn(&failure.reason)) => result,

@@ -54,6 +54,10 @@ impl Window<'_> {
         hold.min(self.table.kept_millis.map_or(hold, affordable))
     }
 
+    fn is_hold_shortened(&self) -> bool {
+        self.plan.settings.hold.as_ref().is_some_and(|hold| self.hold() < hold.millis)
+    }
+
     /// Whether any trace can be held for longer than the reach.
     pub fn can_hold(&self) -> bool {
         self.hold() > self.reach()
@@ -439,7 +443,10 @@ impl Row {
         };
         if is_over {
             let is_cut_short = has_open_ends || last_arrival.is_some() && window.can_hold();
-            let doubts = self.doubts(window, findings);
+            let is_hold_shortened =
+                is_cut_short && !findings.is_large && window.is_hold_shortened();
+            let doubts =
+                self.doubts(window, findings).with(Doubt::LookbackShortened, is_hold_shortened);
             return Decision::Release(
                 doubts.with(Doubt::HoldExpired, is_cut_short && !findings.is_large),
             );
