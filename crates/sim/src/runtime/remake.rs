@@ -19,6 +19,9 @@ use crate::fault::Host;
 pub const BUDGET_BYTES: usize = 512_000_000;
 /// Each part takes a table of its own. So where no traces are held, only about so many windows are made again.
 const WINDOWS_SAMPLED: u64 = 12;
+/// With small limits, such a table takes a step of its own for each row and each block. So in a large world only
+/// some windows get the opposite limits, as many as amount to this many spans, and the others get large ones.
+const CRAMPED_SPANS_MAX: u64 = 150_000;
 
 /// Stops the cluster, and describes each part that does not come out as it was stored.
 pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
@@ -35,13 +38,19 @@ pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
     let limits = CollectorLimits::within(BUDGET_BYTES as _);
     let collector: Arc<dyn Node> = Arc::new(Collector::new(source, &manifest, limits, 0));
     let limits = opposite_of(sim.scenario.layout.assemblers[0]);
-    let assembler = Assembler::new(store.clone(), manifest, vec![(collector, None)], limits);
+    let [opposite, roomy] = [limits, AssemblerLimits::within(BUDGET_BYTES as _)].map(|limits| {
+        Assembler::new(store.clone(), manifest.clone(), vec![(collector.clone(), None)], limits)
+    });
 
     let (mut window, mut differing) = (WindowId(0), Vec::new());
     let windows = store.latest_plan().await.ok().flatten().map_or(0, |last| last.window.0);
     let holds_traces = sim.scenario.world.sdk_traffic.is_some();
     let step = if holds_traces { 1 } else { windows / WINDOWS_SAMPLED + 1 };
+    let spans = sim.scenario.world.streams.iter().flat_map(|it| &it.lines).flatten().count() as u64;
+    let opposite_step = if holds_traces { windows * spans / CRAMPED_SPANS_MAX + 1 } else { 1 };
     while let Ok(Some(plan)) = store.plan(window).await {
+        let assembler =
+            if window.0 % opposite_step == opposite_step / 2 { &opposite } else { &roomy };
         for shard in plan.shards().filter(|_| window.0 % step == step - 1) {
             let Ok(PartStatus::Written(stored)) = store.part_status(window, shard).await else {
                 differing.push(format!("{window}-{} is not there", shard.index()));

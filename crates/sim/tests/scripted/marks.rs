@@ -135,7 +135,7 @@ fn a_short_log_releases_held_traces_and_refuses_nothing() {
         let record = script.check();
         assert_eq!(
             (marked(&record, HoldExpired), marked(&record, LookbackShortened)),
-            (vec![0, 1, 2], vec![])
+            (vec![0, 1, 2], vec![0, 1, 2])
         );
     }
 }

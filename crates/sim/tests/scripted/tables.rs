@@ -118,13 +118,19 @@ fn an_assembler_sleeps_through_many_checkpoints_of_its_shard() {
     }
 }
 
+/// The second assembler is held up just as it creates a checkpoint, and finds that its stand-in has used the number.
 #[test]
 fn two_assemblers_that_work_on_one_shard_make_one_chain_of_checkpoints() {
-    let unheard = CutOneWay(vec![Assembler(1)], vec![Assembler(0)]);
-    let script = shop(2).flapping(5.0..45.0, 5.0, &unheard);
-    let script = script.fault(5.0..45.0, StoreSlow(vec![Assembler(1)], seconds(1.0)));
-    let record = unmarked(&restart_all(script, 45.0));
-    assert!(record.lost_races.iter().any(|name| name.ends_with(".checkpoint")));
+    let fault_at = |moment: &Moment| {
+        let is_checkpoint = matches!(moment.step, Step::Starts(Operation::Write, it) if it.ends_with(".checkpoint"));
+        (is_checkpoint && moment.host == Assembler(1)).then_some(Pause(moment.host))
+    };
+    let records = (0..6).map(|skip| {
+        let trap = Trap { fault_at, skip, lasts: Some(seconds(3.0)) };
+        unmarked(&restart_all(with_traces(store(2), 1..25).trap(trap), 30.0))
+    });
+    let lost_races = Vec::from_iter(records.flat_map(|record| record.lost_races));
+    assert!(lost_races.iter().any(|name| name.ends_with(".checkpoint")));
 }
 
 #[test]
