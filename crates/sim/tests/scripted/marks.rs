@@ -18,8 +18,8 @@ fn trace_of(line: &str) -> usize {
 /// The traces that have this mark.
 pub fn marked(record: &Record, doubt: Doubt) -> Vec<usize> {
     let ends = record.doubts.iter().filter(|(_, doubts)| doubts.iter().any(|it| it == doubt));
-    let lines = ends
-        .filter_map(|(&end, _)| str::from_utf8(&record.output[..end]).ok()?.lines().next_back());
+    let text = str::from_utf8(&record.output).expect("spans are text");
+    let lines = ends.filter_map(|(&end, _)| text[..end].lines().next_back());
     Vec::from_iter(BTreeSet::from_iter(lines.map(trace_of)))
 }
 
