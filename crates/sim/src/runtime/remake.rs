@@ -8,13 +8,14 @@
 use std::sync::Arc;
 
 use etg_cluster::{Assembler, AssemblerLimits, Collector, CollectorLimits, Node};
-use etg_core::{Gaps, WindowId};
+use etg_core::{Doubt, Gaps, WindowId};
 use etg_store::{PartStatus, Store};
 use tokio::time::sleep;
 
 use super::nodes;
 use super::sim::{Sim, start_offsets};
 use crate::fault::Host;
+use crate::record::Record;
 
 pub const BUDGET_BYTES: usize = 512_000_000;
 /// Each part takes a table of its own. So where no traces are held, only about so many windows are made again.
@@ -48,6 +49,9 @@ pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
     let step = if holds_traces { 1 } else { windows / WINDOWS_SAMPLED + 1 };
     let spans = sim.scenario.world.streams.iter().flat_map(|it| &it.lines).flatten().count() as u64;
     let opposite_step = if holds_traces { windows * spans / CRAMPED_SPANS_MAX + 1 } else { 1 };
+    // A table that has lost both a block and its postings marks every trace that may have had a span there.
+    let Record { tables_damaged, offsets_released, .. } = sim.state().record;
+    let has_lost_postings = tables_damaged > 0 && offsets_released > 0;
     while let Ok(Some(plan)) = store.plan(window).await {
         let assembler =
             if window.0 % opposite_step == opposite_step / 2 { &opposite } else { &roomy };
@@ -56,6 +60,9 @@ pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
                 differing.push(format!("{window}-{} is not there", shard.index()));
                 continue;
             };
+            if has_lost_postings && stored.output.by_doubt[Doubt::LookbackShortened as usize] > 0 {
+                continue;
+            }
             let known = Gaps(gaps[..stored.gaps as usize].to_vec());
             let made = assembler.prepare(plan.clone(), shard, &known).await.map(|it| it.digest());
             if made != Ok(stored.digest) {
