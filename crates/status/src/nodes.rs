@@ -13,10 +13,9 @@ const STORE_SUSPECT_SECONDS: f64 = 0.03;
 /// A sentence for each kind of fault that some node has.
 pub fn faults(nodes: &[NodeStatus]) -> Vec<String> {
     let mut faults = Vec::new();
-    for (role, name, source) in [
-        (Role::Assembler, "Assembler", "the store"),
-        (Role::Collector, "Collector", "the streams or the store"),
-    ] {
+    for (role, name, source) in
+        [(Role::Assembler, "Assembler", "the store"), (Role::Collector, "Collector", "the streams")]
+    {
         for (state, problem) in [
             (NodeState::Unreachable, "is dead, paused or out of reach".into()),
             (NodeState::CutOff, format!("is cut off from {source}")),

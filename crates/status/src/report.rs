@@ -50,7 +50,7 @@ pub struct Overview {
 pub struct Detail {
     pub addresses: Addresses,
     pub suspected_collectors: Vec<usize>,
-    /// Those of them that are cut off from the streams or the store.
+    /// Those of them that are cut off from the streams.
     pub cut_off_collectors: Vec<usize>,
     pub suspected_assemblers: Vec<usize>,
     /// How long the quicker of its last two requests to the store has taken. Every assembler knows this.

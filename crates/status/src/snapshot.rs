@@ -363,7 +363,7 @@ pub enum NodeState {
     Serving,
     /// It answers, but the planner has found it slow or silent and asks others first.
     Avoided,
-    /// It answers, but cannot reach the streams or the store although others can.
+    /// It answers, but cannot reach the streams although others can.
     CutOff,
     /// It is handing over its work and will exit.
     Leaving,

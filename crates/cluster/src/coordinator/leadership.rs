@@ -88,7 +88,7 @@ impl Coordinator {
         self.assemblers.suspects()
     }
 
-    /// The collectors that are cut off from the streams or the store, which other collectors reach.
+    /// The collectors that are cut off from the streams, which other collectors reach.
     pub fn cut_off_collectors(&self) -> Vec<usize> {
         self.assembler.collectors().without_source()
     }

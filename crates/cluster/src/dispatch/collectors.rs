@@ -64,7 +64,7 @@ impl Collectors {
         }
     }
 
-    /// Those that are cut off from the streams or the store, which others reach.
+    /// Those that are cut off from the streams, which others reach.
     pub fn without_source(&self) -> Vec<usize> {
         (0..self.peers.count()).filter(|&node| self.peers.has_lost_source(node)).collect()
     }

@@ -1,11 +1,11 @@
-//! Finds the collectors that are cut off from their source or from the store.
+//! Finds the collectors that are cut off from their source.
 //!
 //! When a collector's packets to a bucket or to the brokers are dropped, its calls hang while it still
 //! answers probes. That looks just like a source that is slow for everyone, where handing the work to
 //! others would only make them read it all again. The two can be told apart only by comparison.
 //!
-//! So when calls to a collector are slow, it is asked to *ping*: to make one cheap request to its source
-//! and one to the store. It has lost its source if that hangs, while other collectors' pings succeed
+//! So when calls to a collector are slow, it is asked to *ping*: to make one cheap request to its source.
+//! It has lost its source if that hangs, while other collectors' pings succeed
 //! **both before and after**, and in a fraction of the time. A source that turns slow or recovers in
 //! between fails one of those, so no collector is blamed for it. Pings bypass the queues of work and are
 //! timed by the collector, so neither its load nor the network between the nodes can make one hang.
@@ -75,9 +75,10 @@ async fn compare(collectors: &Peers, mut doubtful: Vec<usize>, round: usize) -> 
         collectors.set_lost_source(node, true);
         warn!(
             peer = node,
-            "collector {node} is cut off from the streams or the store, which others reach; check its network"
+            "collector {node} is cut off from the streams, which others reach; check its network"
         );
         collectors.suspect(node, "it is cut off");
+        collectors.found_cut_off.notify_waiters();
     }
     is_proven
 }

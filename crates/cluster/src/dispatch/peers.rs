@@ -68,6 +68,8 @@ pub struct Peers {
     unanswered_since: Mutex<Option<Instant>>,
     /// Notified when a node is marked as slow.
     pub(super) found_slow: Notify,
+    /// Notified when one is found to have lost its source, so that its calls are hedged at once.
+    pub(super) found_cut_off: Notify,
 }
 
 #[derive(Clone, Copy)]
@@ -146,6 +148,7 @@ impl Peers {
             latency: Mutex::default(),
             unanswered_since: Mutex::default(),
             found_slow: Notify::new(),
+            found_cut_off: Notify::new(),
             states: Mutex::new(vec![state; nodes.len()]),
             nodes,
         }
@@ -302,7 +305,7 @@ impl Peers {
     fn attempt(&self, node: usize, call: Call, is_hedge: bool) -> BoxStream<'_, (usize, Update)> {
         let probes = stream::unfold(is_hedge, move |is_due| async move {
             if !is_due {
-                sleep(self.silence() / 3).await;
+                _ = timeout(self.silence() / 3, self.found_cut_off.notified()).await;
             }
             let health = self.probe_within(node, self.probe_limit()).await;
             let is_working = health.is_some_and(|health| !health.is_stuck);

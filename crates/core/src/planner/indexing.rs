@@ -40,9 +40,17 @@ impl Planner {
         for &stream in &streams {
             self.add_intervals(stream, now);
         }
+        // The table of traces fetches the entries of each block, which its collector should still have by then.
+        let requests_max = match self.setup.settings.bounds.reach.millis {
+            Some(_) => (self.capacity.searchable_spans / 4 / self.block_spans).max(1),
+            None => u64::MAX,
+        };
         // One request for each stream in turn, so that all streams get on before any gets far ahead.
         while !streams.is_empty() && !is_out_of_memory {
             streams.retain(|stream| {
+                if (self.requests_under_way + requests.len()) as u64 >= requests_max {
+                    return false;
+                }
                 let is_idle =
                     self.requests_under_way + requests.len() == 0 && self.storing.is_none();
                 let reserve = |bytes| {
@@ -132,7 +140,9 @@ impl Planner {
             let entered = entered_after.logical..self.cuts.entered_by(block.stream, until);
             let entry = BlockEntry { indexed, first: history.end(), entered };
             history.add(&entry, window, entered_after.instant, summaries_max);
-            self.unplanned.spans += block.counts.spans.max(block.counts.positions);
+            let spans = block.counts.spans.max(block.counts.positions);
+            self.block_spans = spans.max(self.block_spans - self.block_spans.div_ceil(16));
+            self.unplanned.spans += spans;
             self.unplanned.error_bytes += entry.indexed.errors.bytes();
             self.unplanned.entries.push(entry);
         }

@@ -80,6 +80,8 @@ pub struct Planner {
     pub(super) histories: Vec<History>,
     pub(super) capacity: Capacity,
     pub(super) requests_under_way: usize,
+    /// About how many spans the larger of the recent blocks have had.
+    pub(super) block_spans: u64,
 
     pub(super) unplanned: Unplanned,
     /// The newest plan that is in the store.
@@ -124,6 +126,7 @@ impl Planner {
             histories: Vec::new(),
             capacity: Capacity { searchable_spans: u64::MAX, pullable_spans: u64::MAX },
             requests_under_way: 0,
+            block_spans: 1,
             unplanned: Unplanned::default(),
             storing: None,
             planned_at: now,

@@ -213,7 +213,9 @@ pub struct Findings {
     pub longest_millis: u64,
     /// The time from the first start to the last.
     pub starts_millis: u64,
-    /// One of the errors began before [`Origin::forgotten_until_millis`].
+    /// One of them began before [`Origin::forgotten_until_millis`], so the trace may have had spans then.
+    pub has_old_start: bool,
+    /// So did one of the errors, or it ended within a lookback of that time and should have found those spans.
     pub has_old_error: bool,
 }
 
@@ -490,7 +492,7 @@ impl Row {
             )
             .with(Doubt::ReceiverOutage, plan.outages.may_have_lost(began..plan.indexed_until))
             .with(Doubt::BeganBeforeLookback, is_examined && findings.longest_millis > lookback)
-            .with(Doubt::DeliveredLate, findings.has_old_error)
+            .with(Doubt::DeliveredLate, findings.has_old_start && findings.has_old_error)
             .with(Doubt::ReachShortened, was_hurried)
     }
 }

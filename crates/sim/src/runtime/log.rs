@@ -61,6 +61,10 @@ impl Source for EndingSource {
         Ok(ends)
     }
 
+    async fn ping(&self) -> Result<(), SourceError> {
+        self.source.ping().await
+    }
+
     fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a> {
         self.source.open(intervals, wanted_bytes)
     }

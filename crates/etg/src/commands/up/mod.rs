@@ -64,7 +64,8 @@ pub struct Args {
     /// without --store, 96MB]
     #[arg(long, value_name = "SIZE", value_parser = memory_bytes)]
     memory: Option<u64>,
-    /// How many assemblers there are [default: one for 16 collectors, from 2 to 16; 1 without --store]
+    /// How many assemblers there are [default: from 2 to 16. One for 16 collectors, or with live OTLP one for
+    /// each of the first 8; 1 without --store]
     #[arg(long, value_name = "N", value_parser = node_count())]
     assemblers: Option<u16>,
     /// The most memory that each assembler may use [default: 512MB; 96MB without --store]
@@ -189,13 +190,23 @@ impl Args {
         self.collectors.unwrap_or(wanted.min(COLLECTORS_DEFAULT_MAX.into()) as u16)
     }
 
+    /// OTLP with a reach in time leaves the assemblers about as much work in a burst as the collectors. When one is
+    /// lost, another must have the time to do its work too.
+    fn assembler_count(&self, manifest: &Manifest, collectors: u16) -> u16 {
+        let wanted = match manifest.settings.reach_and_hold() {
+            Some(_) => collectors.min(8),
+            None => 0,
+        };
+        self.assemblers.unwrap_or(wanted.max(collectors / 16).clamp(2, 16))
+    }
+
     /// The nodes to start, collectors first. Each command line is complete, so it can be run by
     /// hand.
     fn processes(&self, manifest: &Manifest, services: Services) -> Result<Vec<Process>> {
         let ports = |count| (0..count).map(|_| Port::reserve()).collect::<Result<Vec<_>>>();
         let collector_count = self.collector_count(manifest, &services);
         let collectors = ports(collector_count)?;
-        let assemblers = ports(self.assemblers.unwrap_or((collector_count / 16).clamp(2, 16)))?;
+        let assemblers = ports(self.assembler_count(manifest, collector_count))?;
         let list = |ports: &[Port]| ports.iter().map(Port::to_string).collect::<Vec<_>>().join(",");
         let peers = ["--collectors", &list(&collectors), "--assemblers", &list(&assemblers)];
         let store = match &self.init.store.location {
