@@ -1,13 +1,14 @@
 //! Gathers concurrent requests into segments (group commit).
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use etg_core::ReceiverState;
 use etg_core::otlp::RECORD_BYTES_MAX;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::health::{Health, Replies};
 use crate::log::Log;
@@ -25,7 +26,10 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const DECOMPRESSED_BYTES_MAX: usize = 256 << 20;
 /// What a request in the queue takes besides its body.
 const QUEUED_OVERHEAD_BYTES: usize = 256;
-const FOLDER_WRITE_INTERVAL: Duration = Duration::from_millis(5);
+const FOLDER_WRITE_INTERVAL: Duration = Duration::from_millis(25);
+/// In a folder, the time after a write is only this much for each of its requests. A lone sender that waits for
+/// every acknowledgement is then not slowed down for a saving that only a busy receiver has.
+const FOLDER_INTERVAL_PER_REQUEST: Duration = Duration::from_millis(5);
 const BUCKET_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What an [`Appender`] keeps to.
@@ -40,8 +44,8 @@ pub struct AppendLimits {
     /// segment takes no more requests once it has half of this.
     pub queued_bytes_max: usize,
     /// The least time between the starts of two writes, unless a segment fills up sooner. A longer time
-    /// means fewer requests to pay for, and later acknowledgements. By default it is 5 ms in a folder,
-    /// and 250 ms in a bucket.
+    /// means fewer requests to pay for, and later acknowledgements. By default it is up to 25 ms in a
+    /// folder, and 250 ms in a bucket.
     pub write_interval: Option<Duration>,
 }
 
@@ -96,7 +100,10 @@ impl Log {
         });
         let queued_bytes_max = limits.queued_bytes_max.clamp(1, 1 << 30);
         let health = Arc::new(Health::new(limits.log_bytes_max));
-        let writing = write_all(writer, queued, health.clone(), interval, queued_bytes_max / 2);
+        let is_paced = !self.is_billed() && limits.write_interval.is_none();
+        let per_request = if is_paced { FOLDER_INTERVAL_PER_REQUEST } else { interval };
+        let pause = move |requests: usize| interval.min(per_request * requests as u32);
+        let writing = write_all(writer, queued, health.clone(), pause, queued_bytes_max / 2);
         let appender = Appender {
             queue,
             room: Arc::new(Semaphore::new(queued_bytes_max)),
@@ -155,12 +162,13 @@ impl Appender {
     }
 }
 
-/// Writes whatever is queued, until the last [`Appender`] is dropped.
+/// Writes whatever is queued, until the last [`Appender`] is dropped. `pause` gives the least time from the
+/// start of a write of so many requests to that of the next.
 async fn write_all(
     mut writer: Writer,
     mut queue: mpsc::UnboundedReceiver<Queued>,
     health: Arc<Health>,
-    interval: Duration,
+    pause: impl Fn(usize) -> Duration,
     segment_bytes: usize,
 ) {
     let (mut due, mut has_failed) = (Instant::now(), false);
@@ -181,7 +189,7 @@ async fn write_all(
         // A client that has given up will send its request again, so storing it would store it twice.
         batch.retain(|queued| !queued.outcome.is_closed());
         if !batch.is_empty() {
-            due = Instant::now() + interval;
+            due = Instant::now() + pause(batch.len());
             let outcome = attempt(&health, write(&mut writer, &batch)).await;
             has_failed = outcome.is_err();
             for queued in batch {
@@ -222,7 +230,7 @@ async fn gather(
     segment_bytes: usize,
 ) -> Vec<Queued> {
     let (mut batch, mut next) = (Vec::new(), Some(first));
-    let (mut stored_bytes, mut decompressed_bytes) = (0, 0);
+    let (mut stored_bytes, mut decompressed_bytes, mut is_due) = (0, 0, pin!(sleep_until(due)));
     while let Some(queued) = next.take() {
         stored_bytes += queued.request.stored_bytes();
         decompressed_bytes += queued.request.decompressed_bytes;
@@ -233,7 +241,11 @@ async fn gather(
         next = match is_full {
             true => None,
             false if Instant::now() >= due => queue.try_recv().ok(),
-            false => timeout_at(due, queue.recv()).await.ok().flatten(),
+            false => tokio::select! {
+                biased;
+                next = queue.recv() => next,
+                () = &mut is_due => None,
+            },
         };
     }
     batch

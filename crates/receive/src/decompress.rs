@@ -1,4 +1,4 @@
-//! Decompresses request bodies within a fixed amount of memory.
+//! Decompresses request bodies within a fixed amount of memory, and compresses those that need it.
 //!
 //! Each body is decompressed into a buffer whose size is the limit for requests. A compression bomb
 //! fills that buffer and is then refused.
@@ -19,7 +19,7 @@ use etg_log::{
 };
 use flate2::bufread::MultiGzDecoder;
 use zstd::zstd_safe::zstd_sys::ZSTD_ErrorCode;
-use zstd::zstd_safe::{DCtx, ResetDirective};
+use zstd::zstd_safe::{CCtx, DCtx, ResetDirective};
 
 use crate::refusal::Refusal;
 
@@ -28,6 +28,9 @@ use crate::refusal::Refusal;
 const SMALL_BYTES_MAX: usize = 4 << 20;
 /// A collector reserves address space for the whole window. Common encoders choose 8 MiB or less.
 const WINDOW_BYTES_MAX: u64 = 32 << 20;
+
+/// This costs about as much time as it saves in writing, and leaves a fifth of the bytes.
+const ZSTD_LEVEL: i32 = -3;
 
 pub struct Decompressor {
     zstd: DCtx<'static>,
@@ -135,13 +138,19 @@ fn read_all(mut decoder: impl Read, out: &mut [u8]) -> io::Result<Option<usize>>
     Ok((decoder.read(&mut [0])? == 0).then_some(length))
 }
 
-/// Compresses `content` so that every collector can read it. If the result would be large, the
-/// content is returned as it is, because there may be no memory for both.
-pub fn recompress(content: Vec<u8>) -> (Vec<u8>, Compression) {
-    let mut body = Vec::with_capacity(SMALL_BYTES_MAX.min(content.len()));
-    match zstd::zstd_safe::compress(&mut body, &content, 1) {
-        Ok(_) => (body, Compression::Zstd),
-        Err(_) => (content, Compression::None),
+/// Compresses what has come uncompressed, or must not be stored as it came.
+pub struct Compressor(CCtx<'static>);
+
+impl Compressor {
+    pub fn new() -> Self {
+        Self(CCtx::create())
+    }
+
+    /// A frame of zstd that every collector can read, unless that would be no smaller than `content`, or so
+    /// large that there may be no memory for both.
+    pub fn compress(&mut self, content: &[u8]) -> Option<Vec<u8>> {
+        let mut body = Vec::with_capacity(SMALL_BYTES_MAX.min(content.len()));
+        self.0.compress(&mut body, content, ZSTD_LEVEL).ok().map(|_| body)
     }
 }
 

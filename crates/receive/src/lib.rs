@@ -9,7 +9,7 @@
 //! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
 //! 4. `body` reads the body into memory that `pool` accounts for.
 //! 5. `decompress` and `validate` check that a collector will be able to read the body, and index it.
-//! 6. `receiver` appends the body to the log as it came, and waits until it is durable.
+//! 6. `receiver` appends the body and its index to the log, and waits until it is durable.
 //! 7. `reply` encodes the acknowledgement, or the `refusal` that any step gave.
 //!
 //! A receiver keeps no state of its own. If it dies, the requests that it has not yet acknowledged
@@ -28,6 +28,7 @@ mod host;
 mod limits;
 mod lost_replies;
 mod metrics;
+mod nap;
 mod pool;
 mod receiver;
 mod refusal;
@@ -38,5 +39,6 @@ mod validate;
 
 pub use self::access::{Access, Credentials, TlsFiles};
 pub use self::limits::Limits;
+pub use self::nap::nap_if_busy;
 pub use self::receiver::Receiver;
 pub use self::server::{Listener, serve};

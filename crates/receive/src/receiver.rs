@@ -19,6 +19,7 @@ use crate::body;
 use crate::connections::{Connection, Connections};
 use crate::limits::Limits;
 use crate::metrics::Metrics;
+use crate::nap;
 use crate::pool::Pool;
 use crate::refusal::Refusal;
 use crate::reply::{self, Reply};
@@ -103,6 +104,7 @@ impl Receiver {
         request: Request<B>,
         connection: Arc<Connection>,
     ) -> impl Future<Output = Reply> {
+        nap::count_request();
         let (head, mut body) = request.into_parts();
         let protocol = Protocol::of(&head.headers).unwrap_or(Protocol::HttpJson);
         let route = self.access.check(&head);

@@ -1,12 +1,13 @@
 //! Checks that a collector will be able to index a request, before the request is acknowledged. The
 //! same walk makes the index, so that the collector need not decompress the request for that.
 
+use bytes::Bytes;
 use etg_core::{Format, Malformed, RecordIndex, Rules, Secret, SpanCounts};
 use etg_log::{Compression, Request, encode_index};
 use etg_otlp::{InvalidValue, JsonError};
 
 use crate::body::Payload;
-use crate::decompress::{Decompressed, Decompressor, recompress};
+use crate::decompress::{Compressor, Decompressed, Decompressor};
 use crate::pool::Pool;
 use crate::refusal::Refusal;
 
@@ -21,6 +22,7 @@ const INDEXED_BYTES_MAX: usize = 8 << 20;
 /// What validating needs. A receiver has only one, as its memory budget has room for one decompressed request.
 pub struct Validator {
     decompressor: Decompressor,
+    compressor: Compressor,
     secret: Secret,
     /// If these are not the rules in force, collectors make their own indexes.
     pub rules: Rules,
@@ -69,7 +71,7 @@ impl Valid {
 
 impl Validator {
     pub fn new(secret: Secret, rules: Rules) -> Self {
-        Self { decompressor: Decompressor::new(), secret, rules }
+        Self { decompressor: Decompressor::new(), compressor: Compressor::new(), secret, rules }
     }
 
     /// Validates a request in protobuf, which may take `bytes_max` after decompression.
@@ -85,9 +87,15 @@ impl Validator {
         let (body, compression) = match record {
             Decompressed::Unportable(record) => {
                 drop(bytes);
-                let (body, compression) = recompress(record);
-                (pool.adopt(body)?, compression)
+                self.compressed(record, pool)?
             }
+            _ if compression == Compression::None => match self.compressor.compress(&bytes) {
+                Some(body) => {
+                    drop(bytes);
+                    (pool.adopt(body)?, Compression::Zstd)
+                }
+                None => (bytes, compression),
+            },
             _ => (bytes, compression),
         };
         let request = Request { body, compression, decompressed_bytes, index: pool.adopt(index)? };
@@ -110,10 +118,17 @@ impl Validator {
         drop(json);
         drop(payload);
         let (spans, index) = index(&record, &self.rules, self.secret)?;
-        let (body, index, compression) =
-            (pool.adopt(record)?, pool.adopt(index)?, Compression::None);
-        let request = Request { decompressed_bytes: body.len(), body, compression, index };
+        let decompressed_bytes = record.len();
+        let (body, compression) = self.compressed(record, pool)?;
+        let request = Request { body, compression, decompressed_bytes, index: pool.adopt(index)? };
         Ok(Valid::new(request, spans, invalid_value))
+    }
+
+    fn compressed(&mut self, record: Vec<u8>, pool: &Pool) -> Result<(Bytes, Compression), Refusal> {
+        match self.compressor.compress(&record) {
+            Some(body) => Ok((pool.adopt(body)?, Compression::Zstd)),
+            None => Ok((pool.adopt(record)?, Compression::None)),
+        }
     }
 }
 

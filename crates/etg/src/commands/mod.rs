@@ -114,6 +114,7 @@ pub fn run(command: Command, mut cli: clap::Command) -> Result<ExitCode> {
 /// cost more than the tasks themselves.
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.on_thread_park(etg_receive::nap_if_busy);
     let runtime = builder.enable_all().max_blocking_threads(16).build()?;
     let result = runtime.block_on(work);
     runtime.shutdown_background();
