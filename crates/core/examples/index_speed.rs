@@ -20,7 +20,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut counts = Counts::default();
     // The best of several passes, step by step, as a busy machine only ever adds time.
     for _ in 0..30 {
-        let mut index = BlockIndex::new(format, Framing::LineStart);
+        let mut index = BlockIndex::new(format, etg_core::Secret(1), Framing::LineStart);
         for best in &mut best {
             let rest = &stream[index.counts().bytes as usize..];
             let record_bytes =

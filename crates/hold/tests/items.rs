@@ -1,10 +1,13 @@
 //! Spans as `opentelemetry-proto` encodes them: what the rule reads from their items, and how an
-//! index finds them by their links.
+//! index finds them and their links.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use etg_core::{BlockIndex, Filter, Format, Framing, Malformed, Rules, TraceId};
+use etg_core::{
+    Block, BlockIndex, Cursor, Entry, EntryHash, EntryKind, Filter, Format, Frame, Framing,
+    Malformed, OpenRecord, Rules, Secret, StreamId, TraceId,
+};
 use etg_hold::{SpanFacts, SpanId, SpanKind, consumer_links, open_ends};
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
 use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue};
@@ -15,6 +18,7 @@ use proptest::prelude::*;
 use prost::Message;
 
 const BOTH: [Format; 2] = [Format::OtlpProto, Format::OtlpJson];
+const SECRET: Secret = Secret(7);
 
 fn trace_id(number: u128) -> TraceId {
     TraceId::new(number, 32)
@@ -61,28 +65,31 @@ fn request(format: Format, spans: &[Span]) -> Vec<u8> {
 fn index(format: Format, records: &[Vec<u8>]) -> (BlockIndex, Vec<u8>) {
     let mut stream = Vec::new();
     records.iter().for_each(|record| format.frame(record, |bytes| stream.extend(bytes)));
-    let mut index = BlockIndex::new(format, Framing::LineStart);
+    let mut index = BlockIndex::new(format, SECRET, Framing::LineStart);
     assert_eq!(index.feed(&stream, &Rules::new(&[])), stream.len());
     (index, stream)
 }
 
-/// The record and the item of each span that a search for `traces` finds.
+/// What a search for `traces` finds: each entry with its record, and with its `Span` message if it is of one.
 fn find(
     format: Format,
     index: &BlockIndex,
     stream: &[u8],
     traces: &[TraceId],
-) -> Vec<(u32, Vec<u8>)> {
-    let filter =
-        Filter::decode(&Filter::encode(32, traces.iter().map(|id| id.fingerprint()))).unwrap();
-    let layout = index.layout();
-    let items = index.find(&(0..u32::MAX), &filter).map(|(record, span)| {
-        let (item, mut framed) = (index.item(&layout, span), Vec::new());
-        item.write(&mut framed, |at, out| out.extend(&stream[at.start as usize..at.end as usize]));
-        assert!(item.recognises(&framed));
-        (record, format.split_first(&framed).unwrap().0.to_vec())
+) -> Vec<(u32, Entry, Vec<u8>)> {
+    let filter = Filter::encode(32, traces.iter().map(|id| id.key(SECRET).fingerprint()));
+    let (filter, start) = (Filter::decode(&filter).unwrap(), Cursor::at(0));
+    let block = Block { stream: StreamId(0), start, end: start, counts: index.counts(), digest: 0 };
+    let found = index.find(&(0..u32::MAX), &filter).map(|(record, number)| {
+        let (bytes, entry) = (index.bytes_of(record), index.entry(&block, number));
+        let open = OpenRecord::new(format, stream[bytes.start as usize..bytes.end as usize].into())
+            .unwrap();
+        let wanted = [(number - index.entries_in(&(record..record + 1)).start, entry)];
+        let last = open.frames(wanted.into_iter()).last().flatten().unwrap();
+        let Frame::Entry(entry, span) = last.frame() else { panic!("it ends with a context") };
+        (record, entry, span.to_vec())
     });
-    items.collect()
+    found.collect()
 }
 
 #[test]
@@ -162,13 +169,13 @@ fn consumers() -> impl Strategy<Value = Vec<Span>> {
 
 proptest! {
     #[test]
-    fn a_search_finds_the_spans_of_its_traces_and_those_that_link_to_them_once_each(
+    fn a_search_finds_each_span_of_its_traces_and_each_records_links_to_them_once(
         records in vec((consumers(), proptest::bool::weighted(0.2)), 1..5),
         wanted in vec((1..8u128).prop_map(trace_id), 1..3),
-        compresses: bool,
     ) {
         for format in BOTH {
-            let (mut encoded, mut expected, mut spans) = (Vec::new(), Vec::new(), 0);
+            let (mut encoded, mut count) = (Vec::new(), 0);
+            let (mut spans, mut links) = (Vec::new(), BTreeSet::new());
             for (number, (consumers, is_broken)) in (0..).zip(&records) {
                 encoded.push(request(format, consumers));
                 if *is_broken {
@@ -176,34 +183,24 @@ proptest! {
                     encoded[number as usize].push(0x0f);
                     continue;
                 }
-                spans += consumers.len() as u64;
+                count += consumers.len() as u64;
                 for item in consumers.chunks(1).map(|span| request(format, span)) {
                     let own = format.sort_key(&item).unwrap().0;
-                    let linked = consumer_links(format, &item).into_iter().map(|link| link.0);
-                    if linked.chain([own]).any(|trace| wanted.contains(&trace)) {
-                        expected.push((number, item));
+                    let span = etg_core::otlp::Item::parse(format, &item, None).unwrap().span.to_vec();
+                    spans.extend(wanted.contains(&own).then_some((number, own.key(SECRET), span)));
+                    for (trace, message) in consumer_links(format, &item) {
+                        let link = Entry { key: trace.key(SECRET), hash: EntryHash::of_link(message.0) };
+                        links.extend(wanted.contains(&trace).then_some((number, link)));
                     }
                 }
             }
             let (mut index, stream) = index(format, &encoded);
             index.finish();
-            if compresses {
-                index.compress();
-            }
-            prop_assert_eq!(index.counts().spans, spans);
-            // In JSON, an item has the members of a resource in another order than its record.
-            let describe = |(record, item): &(u32, Vec<u8>)| {
-                let item = etg_core::otlp::Item::parse(format, item, None).unwrap();
-                (*record, item.span.to_vec(), item.context[1].is_empty())
-            };
-            let found = find(format, &index, &stream, &wanted);
-            prop_assert!(found.iter().map(describe).eq(expected.iter().map(describe)));
-            // A collector lists these, so that an assembler asks only for what it holds.
-            let listed = BTreeSet::from_iter(index.fingerprints(&(0..u32::MAX)));
-            for (_, item) in &expected {
-                let links = consumer_links(format, item);
-                prop_assert!(links.iter().all(|link| listed.contains(&link.0.fingerprint())));
-            }
+            prop_assert_eq!(index.counts().spans, count);
+            let found = find(format, &index, &stream, &wanted).into_iter();
+            let (found_spans, found_links): (Vec<_>, Vec<_>) = found.partition(|it| it.1.hash.kind() == EntryKind::Span);
+            prop_assert!(found_spans.into_iter().map(|(record, entry, span)| (record, entry.key, span)).eq(spans));
+            prop_assert!(found_links.into_iter().map(|(record, entry, _)| (record, entry)).eq(links));
         }
     }
 

@@ -75,3 +75,92 @@ impl Cache {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::ControlFlow;
+
+    use etg_core::planner::IndexRequest;
+    use etg_core::{Cursor, Format, Interval, Rules, Secret};
+    use etg_source::{BlockReader, Files, NewBlock, ReaderLimits};
+
+    use super::*;
+
+    /// The only block of each of so many files.
+    async fn blocks(count: u32) -> Vec<Arc<CachedBlock>> {
+        let folder = tempfile::tempdir().unwrap();
+        let names = Vec::from_iter((0..count).map(|number| format!("{number}.log")));
+        names.iter().for_each(|name| std::fs::write(folder.path().join(name), "\n").unwrap());
+        let limits = ReaderLimits { readers: 1, cached_bytes: 0, open_bytes: 0 };
+        let files = Box::new(Files::new(folder.path(), &names, true));
+        let reader = BlockReader::new(files, Format::Lines, Secret::NONE, limits);
+        let mut blocks = Vec::new();
+        for stream in (0..count).map(StreamId) {
+            let until = reader.source().ends(&[stream]).await.unwrap().ends.remove(0).unwrap();
+            let interval = Interval { stream, from: Cursor::default(), until };
+            let request = IndexRequest { interval, bytes_max: 100, error_bytes_max: 100, turn: 0 };
+            let take = |_, block: Result<NewBlock, _>| {
+                blocks.push(Arc::new(block.unwrap().cached));
+                ControlFlow::Continue(())
+            };
+            reader.index(&[request], &Rules::new(&[]), take).await;
+        }
+        blocks
+    }
+
+    /// A cache with room for `room` blocks, which was given those at `places`, each listed by the plan of that number.
+    fn filled(blocks: &[Arc<CachedBlock>], room: usize, places: &[u64]) -> Cache {
+        let mut cache = Cache::new(room * Cache::bytes_of(&blocks[0]));
+        places.iter().for_each(|&it| cache.insert(WindowId(it), blocks[it as usize].clone()));
+        cache
+    }
+
+    /// The places of the blocks that `cache` holds.
+    fn held(cache: &mut Cache, blocks: &[Arc<CachedBlock>]) -> Vec<u64> {
+        let is_held = |&it: &u64| cache.get(&blocks[it as usize].block, WindowId(it)).is_some();
+        let held = Vec::from_iter((0..blocks.len() as u64).filter(is_held));
+        assert_eq!(cache.bytes, held.len() * Cache::bytes_of(&blocks[0]));
+        held
+    }
+
+    #[tokio::test]
+    async fn blocks_leave_in_the_order_in_which_they_came_however_they_are_used() {
+        let blocks = blocks(6).await;
+        let mut cache = filled(&blocks, 3, &[4, 5, 0]);
+        assert!(cache.get(&blocks[4].block, WindowId(4)).is_some());
+        cache.insert(WindowId(1), blocks[1].clone());
+        assert_eq!(held(&mut cache, &blocks), [0, 1, 5]);
+    }
+
+    #[tokio::test]
+    async fn a_block_that_is_inserted_twice_counts_once() {
+        let blocks = blocks(4).await;
+        assert_eq!(held(&mut filled(&blocks, 3, &[0, 0, 1, 0, 2]), &blocks), [0, 1, 2]);
+        assert_eq!(held(&mut filled(&blocks, 3, &[0, 0, 1, 0, 2, 3]), &blocks), [1, 2, 3]);
+    }
+
+    #[tokio::test]
+    async fn a_block_over_the_limit_stays_only_until_the_next_comes() {
+        let blocks = blocks(2).await;
+        let mut cache = filled(&blocks, 0, &[0, 1]);
+        assert_eq!(held(&mut cache, &blocks), [1]);
+        cache.forget_before(WindowId(0));
+        assert_eq!(held(&mut cache, &blocks), [0; 0]);
+    }
+
+    #[tokio::test]
+    async fn a_block_is_kept_for_the_plan_that_really_lists_it() {
+        let blocks = blocks(4).await;
+        let mut cache = filled(&blocks, 9, &[0, 1, 2, 3]);
+        cache.get(&blocks[2].block, WindowId(3));
+        cache.forget_before(WindowId(3));
+        assert_eq!(held(&mut cache, &blocks), [2, 3]);
+    }
+
+    #[tokio::test]
+    async fn another_block_from_the_same_start_is_not_taken_for_it() {
+        let blocks = blocks(1).await;
+        let longer = Block { end: Cursor::at(9), ..blocks[0].block };
+        assert!(filled(&blocks, 9, &[0]).get(&longer, WindowId(0)).is_none());
+    }
+}

@@ -1,1 +1,407 @@
+//! The decisions on a row, what records add up to, and sorted files.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use proptest::collection::{btree_map, btree_set, vec};
+use proptest::prelude::*;
+
+use super::*;
+use crate::{
+    Bounds, Distance, Doubt, Doubts, EntryHash, Hold, LogicalTime, Plan, Settings, TraceId,
+    TraceKey, WindowId,
+};
+
+const REACH: u64 = 6;
+const HOLD: u64 = 60;
+const LOOKBACK: u64 = 300;
+const QUIET: Findings = Findings {
+    spans: 1,
+    is_large: false,
+    has_open_ends: false,
+    longest_millis: 0,
+    starts_millis: 0,
+    has_old_error: false,
+    has_old_start: false,
+};
+const OPEN: Findings = Findings { has_open_ends: true, ..QUIET };
+
+fn id() -> TraceId {
+    TraceId::new(7, 32)
+}
+
+fn span(number: u64) -> EntryHash {
+    EntryHash(number << 2)
+}
+
+/// The only block that entered in this second. The window of that number lists it.
+fn block(second: u64) -> BlockId {
+    BlockId::new(WindowId(second), 0)
+}
+
+fn entered(second: u64) -> Range<LogicalTime> {
+    LogicalTime(1_000 * second - 200)..LogicalTime(1_000 * second)
+}
+
+/// The window of one second. It has owned all blocks that are ripe.
+struct Scene {
+    plan: Plan,
+    unowned: BTreeMap<BlockId, Range<LogicalTime>>,
+    is_last: bool,
+}
+
+impl Scene {
+    fn at(second: u64) -> Self {
+        let (reach, lookback) =
+            (Distance::millis(1_000 * REACH), Distance::millis(1_000 * LOOKBACK));
+        let settings = Settings::new(Bounds { reach, lookback: Some(lookback) }, Vec::new());
+        let hold = Some(Hold { millis: 1_000 * HOLD, silent_peers: Vec::new() });
+        let (revision, streams, early, early_read_end, first_plan_needed, reads_from) =
+            Default::default();
+        let (outages, receivers, pending_cuts, finished_below, part_summaries, output) =
+            Default::default();
+        let plan = Plan {
+            window: WindowId(second),
+            settings: Settings { hold, ..settings },
+            revision,
+            streams,
+            early,
+            early_read_end,
+            first_plan_needed,
+            shards: 1,
+            shard_key: 0,
+            errors_max: 0,
+            table: Some(TablePlan::default()),
+            time: entered(second).end,
+            indexed_until: entered(second).end,
+            reads_from,
+            outages,
+            receivers,
+            pending_cuts,
+            finished_below,
+            part_summaries,
+            stored_bytes: 0,
+            output,
+        };
+        let unowned = (second + 1 - REACH..=second).map(|it| (block(it), entered(it))).collect();
+        Self { plan, unowned, is_last: false }
+    }
+
+    fn with(mut self, change: impl FnOnce(&mut Plan)) -> Self {
+        change(&mut self.plan);
+        self
+    }
+
+    fn window(&self) -> Window<'_> {
+        let (table, is_last) = (self.plan.table.as_ref().unwrap(), self.is_last);
+        Window { plan: &self.plan, table, unowned: &self.unowned, has_ended: is_last, is_last }
+    }
+
+    /// The row of a trace whose error came at 10 s, and whose further entries came in these seconds.
+    fn row(&self, entries: &[(u64, EntryHash)]) -> Row {
+        let mut row = Row::pending(id(), block(10), &entered(10));
+        let listed = [(10, span(1))].into_iter().chain(entries.iter().copied());
+        for (second, hash) in listed.filter(|it| it.0 <= self.plan.window.0) {
+            match self.unowned.contains_key(&block(second)) {
+                true => row.add_ahead(block(second), hash),
+                false => row.pulled.add(block(second), &entered(second), hash, 100),
+            }
+        }
+        row
+    }
+
+    /// The marks with which that trace is released, if it is.
+    fn release(&self, entries: &[(u64, EntryHash)], findings: Findings) -> Option<Vec<Doubt>> {
+        let (row, window) = (self.row(entries), self.window());
+        let is_examined = row.is_ready(&window) && row.next_step(&window) != NextStep::Wait;
+        match is_examined.then(|| row.decide(&window, &findings, false))? {
+            Decision::Release(doubts) => Some(doubts.iter().collect()),
+            Decision::Hold | Decision::Show => None,
+        }
+    }
+}
+
+/// The first second in which the trace is released, and its marks. `change` applies to every plan.
+fn fate_with(
+    entries: &[(u64, EntryHash)],
+    findings: Findings,
+    change: impl Fn(&mut Plan),
+) -> (u64, Vec<Doubt>) {
+    let release =
+        |second| Some((second, Scene::at(second).with(&change).release(entries, findings)?));
+    (10..200).find_map(release).expect("it is released")
+}
+
+fn fate(entries: &[(u64, EntryHash)], findings: Findings) -> (u64, Vec<Doubt>) {
+    fate_with(entries, findings, |_| {})
+}
+
+/// A new span in each of these seconds.
+fn spans(seconds: impl IntoIterator<Item = u64>) -> Vec<(u64, EntryHash)> {
+    seconds.into_iter().map(|second| (second, span(second))).collect()
+}
+
+#[test]
+fn a_trace_is_released_a_reach_after_its_last_span() {
+    assert_eq!(fate(&[], QUIET), (16, vec![]));
+    assert_eq!(fate(&spans([13, 19]), QUIET), (25, vec![]));
+    assert_eq!(fate(&spans([13, 20]), QUIET), (19, vec![]));
+}
+
+#[test]
+fn copies_links_and_undecodable_spans_prolong_no_wait() {
+    assert_eq!(fate(&[(12, span(1)), (16, span(1))], QUIET), (16, vec![]));
+    assert_eq!(fate(&[(12, span(2)), (15, span(2))], QUIET), (18, vec![]));
+    assert_eq!(fate(&[(15, EntryHash::of_link([1; 8]))], QUIET), (16, vec![]));
+    assert_eq!(fate(&[(15, EntryHash(2))], QUIET), (16, vec![Doubt::UndecodableSpan]));
+}
+
+#[test]
+fn the_hold_ends_the_wait_for_an_open_end_and_for_chatter() {
+    assert_eq!(fate(&[], OPEN), (70, vec![Doubt::HoldExpired]));
+    assert_eq!(fate(&spans(11..100), QUIET), (70, vec![Doubt::HoldExpired]));
+    assert_eq!(fate(&spans(11..=64), QUIET), (70, vec![]));
+}
+
+#[test]
+fn without_a_hold_a_trace_is_released_a_reach_after_its_error() {
+    assert_eq!(fate_with(&spans(11..100), OPEN, |plan| plan.settings.hold = None), (16, vec![]));
+}
+
+#[test]
+fn a_span_whose_time_a_fault_has_blurred_gets_its_reach_beyond_the_hold() {
+    let mut scene = Scene::at(70);
+    assert_eq!(scene.release(&spans([70]), QUIET), Some(vec![Doubt::HoldExpired]));
+    scene.unowned.insert(block(70), entered(40).start..entered(70).end);
+    assert_eq!(scene.release(&spans([70]), QUIET), None);
+}
+
+#[test]
+fn an_outage_lengthens_a_hold_that_would_run_out_in_it() {
+    let outage = |plan: &mut Plan| plan.outages.record(entered(68).end..entered(90).end);
+    assert_eq!(fate_with(&[], OPEN, outage).0, 90 + REACH);
+}
+
+#[test]
+fn a_short_log_shortens_the_hold_and_says_so() {
+    let keeps =
+        |millis| move |plan: &mut Plan| plan.table.as_mut().unwrap().kept_millis = Some(millis);
+    let (second, doubts) = fate_with(&[], OPEN, keeps(30_000));
+    assert!((10 + REACH..40).contains(&second) && doubts.len() > 1, "{second} {doubts:?}");
+    assert!(fate_with(&[], OPEN, keeps(0)).0 >= 10 + REACH);
+    assert_eq!(fate_with(&[], QUIET, keeps(30_000)), (16, vec![]));
+}
+
+#[test]
+fn the_last_window_releases_every_trace() {
+    let scene = Scene { is_last: true, unowned: BTreeMap::new(), ..Scene::at(12) };
+    assert_eq!(scene.release(&spans([12]), QUIET), Some(vec![]));
+    assert_eq!(scene.release(&[], OPEN), Some(vec![Doubt::HoldExpired]));
+}
+
+#[test]
+fn in_a_backlog_a_row_waits_for_its_ripe_blocks() {
+    let mut scene = Scene::at(100);
+    scene.unowned.insert(block(12), entered(12));
+    assert!(scene.row(&[]).is_ready(&scene.window()));
+    assert!(!scene.row(&spans([12])).is_ready(&scene.window()));
+}
+
+#[test]
+fn a_large_trace_is_not_held_and_its_copies_do_not_make_it_large() {
+    let (scene, large) = (Scene::at(16), Findings { is_large: true, ..QUIET });
+    let mut row = scene.row(&spans([15]));
+    (0..9).for_each(|_| row.pulled.add(block(9), &entered(9), span(2), 3 << 20));
+    assert_eq!(row.next_step(&scene.window()), NextStep::Wait);
+    row.pulled.add(block(9), &entered(9), span(3), 1 << 20);
+    assert_eq!(row.next_step(&scene.window()), NextStep::PullAhead);
+    let marked = Doubts::default().with(Doubt::TooLargeToHold, true);
+    assert_eq!(row.decide(&scene.window(), &large, false), Decision::Release(marked));
+}
+
+#[test]
+fn a_row_stays_small_however_many_entries_it_has() {
+    let (mut row, count) = (Scene::at(16).row(&[]), 4 * HASHES_MAX as u64);
+    for number in 0..count {
+        row.add_ahead(block(12 + number % 3), span(number));
+        row.pulled.add(block(9), &entered(9), span(number), 0);
+    }
+    assert!(row.heap_bytes() <= 32 * HASHES_MAX + 1_000 && row.pulled.is_large());
+    assert_eq!(row.entries_ahead(), count);
+    assert_eq!(row.take_ahead(), BTreeSet::from([12, 13, 14].map(block)));
+}
+
+/// A span of a fast stream is listed before an earlier error of a slow one.
+#[test]
+fn entries_from_before_the_row_was_made_are_pulled_to_see_whether_they_are_copies() {
+    let mut scene = Scene::at(16);
+    scene.unowned.insert(block(9), entered(12));
+    let mut row = scene.row(&[]);
+    for _ in 0..2 {
+        row.set_earlier_ahead([Posting { block: block(9), entries: 2 }].into_iter());
+    }
+    assert_eq!((row.entries_ahead(), row.next_step(&scene.window())), (2, NextStep::PullAhead));
+    row.pass_owned(&Scene::at(18).window());
+    assert_eq!(row.entries_ahead(), 0);
+}
+
+#[test]
+fn a_held_trace_is_shown_again_only_if_it_has_grown() {
+    let scene = Scene::at(20);
+    let mut row = scene.row(&[]);
+    assert_eq!(row.decide(&scene.window(), &OPEN, false), Decision::Show);
+    let State::Pending(pending) = &mut row.state else { unreachable!() };
+    pending.shown = Some((WindowId(16), 1));
+    assert_eq!(row.decide(&scene.window(), &OPEN, false), Decision::Hold);
+    assert_eq!(row.decide(&scene.window(), &Findings { spans: 2, ..OPEN }, false), Decision::Show);
+}
+
+#[test]
+fn each_mark_needs_its_cause() {
+    let lasting = |longest_millis| Findings { longest_millis, ..QUIET };
+    assert_eq!(fate(&[], lasting(1_000 * LOOKBACK)).1, []);
+    assert_eq!(fate(&[], lasting(1_000 * LOOKBACK + 1)).1, [Doubt::BeganBeforeLookback]);
+    assert_eq!(fate(&[], Findings { has_old_error: true, has_old_start: true, ..QUIET }).1, [Doubt::DeliveredLate]);
+
+    let loss = |from, until| {
+        move |plan: &mut Plan| plan.outages.record_loss(entered(from).end..entered(until).end)
+    };
+    assert_eq!(fate_with(&[], QUIET, loss(4, 5)).1, [Doubt::ReceiverOutage]);
+    assert_eq!(fate_with(&[], QUIET, loss(1, 3)).1, []);
+    assert_eq!(fate_with(&[], lasting(2_000), loss(1, 3)).1, [Doubt::ReceiverOutage]);
+
+    let shortened =
+        |at| move |plan: &mut Plan| plan.revision.shortened_reach = Some((entered(at).end, 20_000));
+    assert_eq!(fate_with(&[], QUIET, shortened(12)).1, [Doubt::ReachShortened]);
+    assert_eq!(fate_with(&[], QUIET, shortened(8)).1, [], "it began afterwards");
+    assert_eq!(fate_with(&spans([7]), QUIET, shortened(8)).1, [Doubt::ReachShortened]);
+    assert_eq!(fate_with(&[], OPEN, shortened(12)).1, [Doubt::HoldExpired], "it had the old reach");
+}
+
+fn past(records: &[Record], windows: Range<u64>) -> Past {
+    let (mut value, mut past) = (Vec::new(), Past::default());
+    records.iter().for_each(|record| IndexKind::encode(record, &mut value));
+    let windows = WindowId(windows.start)..WindowId(windows.end);
+    IndexKind::decode(&value).for_each(|record| past.add(record, &windows));
+    past
+}
+
+fn history() -> [Record; 4] {
+    [
+        Record::shown(id(), WindowId(3), 1),
+        Record::shown(id(), WindowId(4), 2),
+        Record::released(id(), WindowId(5), true, &[span(1), span(2)]),
+        Record::failed_again(id(), WindowId(9)),
+    ]
+}
+
+#[test]
+fn only_the_records_of_the_windows_that_count_make_a_past() {
+    let expected = Past {
+        failed_in: Some(WindowId(9)),
+        release: Some((WindowId(5), true)),
+        hashes: vec![span(1), span(2)],
+        shown: Some((WindowId(4), 2)),
+    };
+    let mut reversed = history();
+    reversed.reverse();
+    assert_eq!([past(&history(), 0..10), past(&reversed, 0..10)], [expected.clone(), expected]);
+    assert_eq!(past(&history(), 0..5).failed_in, None);
+    assert_eq!(past(&history(), 6..10), Past { failed_in: Some(WindowId(9)), ..Past::default() });
+    assert!(history().iter().all(|record| record.id() == id()));
+}
+
+#[test]
+fn without_a_lookback_only_a_further_error_has_a_trace_watched() {
+    let with = Scene::at(20).plan;
+    let without = Scene::at(20).with(|plan| plan.settings.bounds.lookback = None).plan;
+    let is_watched =
+        |until| [&with, &without].map(|plan| past(&history(), 0..until).is_watched(plan));
+    assert_eq!([5, 6, 10].map(is_watched), [[false, false], [true, false], [true, true]]);
+}
+
+#[test]
+fn a_released_trace_wants_only_the_blocks_that_it_was_released_without() {
+    let wanted = |has_all_listed| {
+        let record = Record::released(id(), WindowId(5), has_all_listed, &[]);
+        let row = Row::released(id(), past(&[record], 0..10), false);
+        [5, 6].map(|second| row.wants(block(second)))
+    };
+    assert_eq!([wanted(true), wanted(false)], [[false, true], [true, true]]);
+}
+
+#[test]
+fn a_further_error_has_its_lookback_searched_if_nothing_watched_the_trace() {
+    let is_searched = |first_plan_needed| {
+        let scene = Scene::at(20).with(|plan| plan.first_plan_needed = WindowId(first_plan_needed));
+        !Row::failed_again(id(), past(&history(), 0..20), &scene.plan).pulled.is_complete
+    };
+    assert_eq!([9, 10].map(is_searched), [false, true]);
+}
+
+/// Keys that often share their fingerprint, and that include the lowest and the highest.
+fn keys() -> impl Strategy<Value = TraceKey> {
+    let crowded = (0..40u64, 0..4u64).prop_map(|(high, low)| high << 32 | low);
+    prop_oneof![4 => crowded, 4 => any::<u64>(), 1 => Just(u64::MAX)].prop_map(TraceKey)
+}
+
+fn values() -> impl Strategy<Value = BTreeMap<TraceKey, Vec<u8>>> {
+    let length = prop_oneof![8 => 0..200usize, 1 => 0..20_000usize];
+    btree_map(keys(), (length, any::<u8>()).prop_map(|(length, byte)| vec![byte; length]), 0..120)
+}
+
+/// A file, and its index as a reader decodes it.
+fn file(values: &BTreeMap<TraceKey, Vec<u8>>) -> (Vec<u8>, FileIndex) {
+    let mut writer = SortedFileWriter::default();
+    for (&key, value) in values {
+        value.chunks(150).chain([&[][..]]).for_each(|piece| writer.value_of(key).extend(piece));
+    }
+    let (bytes, index) = writer.finish();
+    let index = FileIndex::decode(&bytes[index.pages_bytes() as usize..]).unwrap();
+    (bytes, index)
+}
+
+proptest! {
+    #[test]
+    fn a_sorted_file_finds_just_the_values_of_its_keys(values in values(), wanted in btree_set(keys(), 0..80)) {
+        let wanted = BTreeSet::from_iter(wanted.iter().chain(values.keys().step_by(3)).copied());
+        let ((bytes, index), mut found) = (file(&values), BTreeMap::new());
+        for (page, key) in index.find(&Vec::from_iter(wanted.iter().copied())) {
+            prop_assert!(values.keys().any(|it| it.fingerprint() == key.fingerprint()), "a needless read");
+            let records = page_records(index.page(page, 0, &bytes).unwrap());
+            found.extend(records.filter(|it| it.0 == key).map(|(key, value)| (key, value.to_vec())));
+        }
+        prop_assert!(found.iter().eq(values.iter().filter(|it| wanted.contains(it.0))));
+    }
+
+    #[test]
+    fn the_pages_between_two_keys_have_all_values_between_them(values in values(), a in keys(), b in keys()) {
+        let ((bytes, index), keys) = (file(&values), a.min(b)..=a.max(b));
+        let pages = index.pages_between(a.min(b), a.max(b));
+        let read = if pages.is_empty() { 0..0 } else { index.bytes_of(&pages) };
+        let read = &bytes[read.start as usize..read.end as usize];
+        let records = pages.clone().flat_map(|page| page_records(index.page(page, pages.start, read).unwrap()));
+        let expected = values.range(keys.clone()).map(|(&key, value)| (key, &value[..]));
+        prop_assert!(records.filter(|it| keys.contains(&it.0)).eq(expected));
+    }
+
+    #[test]
+    fn a_damaged_or_short_page_is_refused(values in values(), at: prop::sample::Index) {
+        prop_assume!(!values.is_empty());
+        let (mut bytes, index) = file(&values);
+        let (at, pages) = (at.index(index.pages_bytes() as usize), index.pages_between(TraceKey(0), TraceKey(u64::MAX)));
+        prop_assert!(index.page(pages.end - 1, 0, &bytes[..at]).is_none());
+        bytes[at] ^= 1;
+        prop_assert_eq!(pages.filter(|&page| index.page(page, 0, &bytes).is_none()).count(), 1);
+    }
+
+    #[test]
+    fn postings_read_back(postings in vec((0..1u64 << 44, 0..1usize << 20, any::<u32>()), 0..9)) {
+        let mut value = Vec::new();
+        for &(window, place, entries) in &postings {
+            Posting { block: BlockId::new(WindowId(window), place), entries }.encode(&mut value);
+        }
+        let read = Posting::decode(&value).map(|it| (it.block.window().0, it.block.place(), it.entries));
+        prop_assert!(read.eq(postings));
+    }
+}

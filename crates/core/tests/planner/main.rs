@@ -1,4 +1,4 @@
-//! The planner and the window rule, against a model that knows no windows.
+//! The planner, with the window rule or a naive table of traces, against a model that knows no windows.
 //!
 //! The worlds are so small that nearly every trace touches the edge of a window, and their producers
 //! keep the reach with nothing to spare. Answers come in any order, and the planner may be replaced at
@@ -6,6 +6,7 @@
 
 mod model;
 mod reconfiguring;
+mod table;
 mod worlds;
 
 use etg_core::{Block, Bounds, Counts, Cursor, Plan, StreamId};
@@ -74,7 +75,11 @@ fn the_worlds_need_the_whole_reach_and_every_part_of_the_rule() {
     let with_late_records = count_of_200(worlds_in_time(LOOKBACK_MILLIS), |world| {
         !world.output(&world.plans(in_time(REACH_MILLIS, Some(LOOKBACK_MILLIS)))).1.is_empty()
     });
-    let counts = [one_line_short, half_the_time, output_early, with_late_records];
+    let resharded = count_of_200(worlds_in_time(REACH_MILLIS), |world| {
+        let mut plans = world.plans(in_time(REACH_MILLIS, None)).into_iter();
+        plans.any(|(plan, _)| plan.table.as_ref().unwrap().earlier_sharding.is_some())
+    });
+    let counts = [one_line_short, half_the_time, output_early, with_late_records, resharded];
     assert!(counts.iter().all(|&count| count > 20), "{counts:?}");
 }
 

@@ -6,10 +6,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use etg_core::planner::{Action, Event, IndexOutcome, IndexRequest, Pace, Planner, Setup, Stop};
+use etg_core::table::TableSummary;
 use etg_core::{
-    Block, BlockEntry, BlockIndex, Bounds, Cursor, Evidence, Format, Framing, IndexedBlock, Plan,
-    Position, Positions, Rule, Rules, Settings, StreamEnd, StreamId, StreamPlan,
+    Block, BlockEntry, BlockIndex, Bounds, Cursor, Evidence, Format, Framing, IndexedBlock,
+    PartSummary, Plan, Position, Rule, Rules, Secret, Settings, StreamEnd, StreamId,
 };
+
+use crate::table::Table;
 
 /// The rule that makes an error of a span that [is suspect](Span::is_suspect).
 pub const RULE: &str = "code=500";
@@ -98,6 +101,9 @@ struct Run<'a> {
     stored_at: Vec<u64>,
     /// How many requests there were at the last look.
     requests_seen: usize,
+    table: Table,
+    /// What each window has left in the table.
+    summaries: Vec<TableSummary>,
 }
 
 impl World {
@@ -111,7 +117,7 @@ impl World {
     pub fn plans_and_times(&self, bounds: Bounds) -> (Plans, Vec<u64>) {
         let (start, store) = (Instant::now(), Vec::new());
         let planner = self.resume(bounds, &store, start);
-        let (millis, pending, stored_at, requests_seen) = Default::default();
+        let (millis, pending, stored_at, requests_seen, table, summaries) = Default::default();
         let mut run = Run {
             world: self,
             bounds,
@@ -122,6 +128,8 @@ impl World {
             store,
             stored_at,
             requests_seen,
+            table,
+            summaries,
         };
         let to_the_end = [Move::Wait(20), Move::Answer(0), Move::Answer(0), Move::Answer(0)];
         for next in self.moves.iter().copied().chain(to_the_end.into_iter().cycle().take(100_000)) {
@@ -146,7 +154,8 @@ impl World {
                 .map_or(Settings::new(bounds, Vec::new()), |(plan, _)| plan.settings.clone()),
             start_offsets: vec![0; if self.adds_streams { 1 } else { self.streams.len() }],
             intervals_per_stream: self.intervals_per_stream,
-            assemblers: 2,
+            // With a reach in time, most planners that resume find another number of assemblers.
+            assemblers: if bounds.reach.millis.is_some() { 1 + store.len() % 3 } else { 2 },
             shard_key: 1,
             pace: Pace {
                 cut_interval,
@@ -174,7 +183,7 @@ impl World {
     fn index(&self, request: IndexRequest, rules: &Rules) -> IndexOutcome {
         let etg_core::Interval { stream, from, until } = request.interval;
         let end = until.offset.min(from.offset + self.block_lines);
-        let mut index = BlockIndex::new(Format::Lines, Framing::LineStart);
+        let mut index = BlockIndex::new(Format::Lines, Secret::NONE, Framing::LineStart);
         for Span { trace, is_error, is_suspect, .. } in
             &self.streams[stream.index()][from.offset as usize..end as usize]
         {
@@ -195,7 +204,11 @@ impl World {
             counts,
             digest,
         };
-        let block = IndexedBlock { block, errors, malformed, indexed_by: Default::default() };
+        let ended_millis =
+            end.checked_sub(1).map_or(0, |last| self.span((stream.index(), last)).entered);
+        let (indexed_by, indexed_at_millis) = Default::default();
+        let block =
+            IndexedBlock { block, errors, malformed, indexed_by, indexed_at_millis, ended_millis };
         IndexOutcome::Block(block, if end == until.offset { Stop::IntervalEnd } else { Stop::Full })
     }
 
@@ -224,22 +237,33 @@ impl World {
         records.into_iter().map(|(trace, places)| (trace, places.into_iter().collect())).collect()
     }
 
+    /// The table of traces after all plans, which have a reach in time.
+    pub fn table(&self, store: &Plans) -> Table {
+        let mut table = Table::default();
+        store.iter().for_each(|(plan, blocks)| table.step(self, plan, blocks));
+        table.traces.sort();
+        table.late.sort();
+        table
+    }
+
     /// The traces and the late records of all windows, each sorted. Like an assembler, it knows only
     /// the blocks and the error spans that the plans list.
-    pub fn output(&self, store: &[(Arc<Plan>, Vec<BlockEntry>)]) -> (Records, Records) {
-        let (mut traces, mut late) = (Records::new(), Records::new());
+    pub fn output(&self, store: &Plans) -> (Records, Records) {
+        if store[0].0.table.is_some() {
+            let Table { traces, late, .. } = self.table(store);
+            return (traces, late);
+        }
+        let mut traces = Records::new();
         for (plan, _) in store.iter().filter(|(plan, _)| plan.shards > 0) {
             assert!(plan.is_plausible(), "{plan:?}");
             let listed = &store[plan.first_plan_needed.0 as usize..=plan.window.0 as usize];
             let blocks = || listed.iter().flat_map(|(_, blocks)| blocks);
-            let spans = |range: fn(&StreamPlan) -> Positions| {
-                self.group(blocks().flat_map(|entry| {
-                    let stream = entry.indexed.block.stream.index();
-                    let lines: Range<u32> =
-                        entry.lines_at(&range(&plan.streams[stream])).unwrap_or_default();
-                    lines.map(move |line| (stream, entry.first.0 + u64::from(line)))
-                }))
-            };
+            let spans = self.group(blocks().flat_map(|entry| {
+                let stream = entry.indexed.block.stream.index();
+                let lines: Range<u32> =
+                    entry.lines_at(&plan.streams[stream].read).unwrap_or_default();
+                lines.map(move |line| (stream, entry.first.0 + u64::from(line)))
+            }));
             let mut errors = BTreeMap::<usize, Evidence>::new();
             for (entry, span) in
                 blocks().flat_map(|entry| entry.indexed.errors.iter().map(move |it| (entry, it)))
@@ -252,20 +276,13 @@ impl World {
                 );
             }
             let of_errors = |trace: &usize| errors.get(trace).copied().unwrap_or_default();
-            traces.extend(spans(|it| it.read.clone()).into_iter().filter(|(trace, places)| {
+            traces.extend(spans.into_iter().filter(|(trace, places)| {
                 let of_spans = places.iter().map(|&(_, at)| Evidence::of_span(plan, Position(at)));
                 of_spans.fold(of_errors(trace), |all, more| all | more).is_output()
             }));
-            let has_lookback = plan.settings.bounds.lookback.is_some();
-            late.extend(
-                spans(StreamPlan::new_range)
-                    .into_iter()
-                    .filter(|(it, _)| has_lookback && of_errors(it).is_late()),
-            );
         }
         traces.sort();
-        late.sort();
-        (traces, late)
+        (traces, Records::new())
     }
 }
 
@@ -343,12 +360,29 @@ impl Run<'_> {
                 settings: self.world.requests[revision.checked_sub(1)?].settings(),
             },
             Pending::Other(Action::CreatePlan(plan, blocks)) => {
+                if plan.table.is_some() {
+                    self.table.step(self.world, &plan, &blocks);
+                }
+                self.summaries.push(self.table.summary);
                 self.store.push((plan, blocks));
                 self.stored_at.push(self.millis);
                 Event::PlanCreated { bytes: 1 }
             }
             Pending::Other(Action::Assemble { plan, .. }) => {
-                Event::WindowFinished(plan.window, Vec::new())
+                let (window, table) = (plan.window, self.summaries[plan.window.0 as usize]);
+                let part = |shard| {
+                    let (digest, bytes, output, gaps) = Default::default();
+                    let table = Some(if shard == 0 {
+                        table
+                    } else {
+                        TableSummary { held: 0, next_due: None, needs: None, ..table }
+                    });
+                    PartSummary { window, shard, digest, bytes, output, table, gaps }
+                };
+                // Now and then a part was damaged, and has no summary.
+                let is_known =
+                    |shard: &u32| plan.table.is_some() && (window.0 + u64::from(*shard)) % 11 != 10;
+                Event::WindowFinished(window, (0..plan.shards).filter(is_known).map(part).collect())
             }
             Pending::Other(_) => return None,
         })

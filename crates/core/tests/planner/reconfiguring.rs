@@ -1,7 +1,8 @@
 //! The planner under random changes of the reach, the lookback and the rules.
 //!
 //! Here traces keep no particular reach. Each is held to the best promise that any revision has made
-//! to it, so the test needs to know nothing of how the planner bridges a change.
+//! to it, so the test needs to know nothing of how the planner bridges a change. A shorter reach or lookback in
+//! time applies at once, so a trace that meets one may be marked instead.
 
 use std::collections::BTreeSet;
 
@@ -40,11 +41,7 @@ fn changing_times() -> impl Strategy<Value = (Bounds, World)> {
 }
 
 fn changing_lines() -> impl Strategy<Value = (Bounds, World)> {
-    let lookback = prop::option::weighted(0.25, 0..10u64);
-    let bounds = (0..7u64, lookback).prop_map(|(reach, lookback)| Bounds {
-        reach: Distance::lines(reach),
-        lookback: lookback.map(|lines| Distance::lines(lines.max(reach))),
-    });
+    let bounds = (0..7u64).prop_map(Bounds::lines);
     reconfigured((1..9u64).prop_flat_map(worlds_in_lines), bounds)
 }
 
@@ -80,6 +77,8 @@ fn check(first: Bounds, world: &World) -> Result<(), TestCaseError> {
         (periods(first, world, &plans, &stored_at), world.output(&plans));
     let period_at = |time| periods.iter().find(|period| period.times.contains(&time));
 
+    let is_in_time = first.reach.millis.is_some();
+    let marked = if is_in_time { world.table(&plans).marked } else { BTreeSet::new() };
     let mut errors = BTreeSet::new();
     for entry in plans.iter().flat_map(|(_, blocks)| blocks) {
         let (stream, first) = (entry.indexed.block.stream.index(), entry.first.0);
@@ -105,14 +104,17 @@ fn check(first: Bounds, world: &World) -> Result<(), TestCaseError> {
             continue;
         }
         prop_assert!(!output.is_empty(), "trace {trace} is lost");
+        prop_assert!(output.len() == 1 || !is_in_time, "trace {trace} is output twice");
         let began = places.iter().map(|&place| world.span(place).entered).min().unwrap();
-        let Some(Bounds { reach, lookback }) = period_at(began).map(|it| it.request.bounds) else {
-            continue;
-        };
-        if is_within(world, &places, reach) {
+        let Some(bounds) = period_at(began).map(|it| it.request.bounds) else { continue };
+        let later = || world.requests.iter().filter(|it| it.at > began).map(|it| it.bounds);
+        let has_shrunk = later().any(|it| {
+            it.reach.millis < bounds.reach.millis || it.behind().millis < bounds.behind().millis
+        });
+        let is_watched = |it: Bounds| it.lookback.is_some_and(|far| is_within(world, &places, far));
+        if is_within(world, &places, bounds.reach) && !(has_shrunk && marked.contains(&trace)) {
             prop_assert_eq!((output, late), (vec![places], Vec::new()), "trace {}", trace);
-        } else if lookback.is_some_and(|lookback| is_within(world, &places, lookback)) {
-            prop_assert_eq!(output.len(), 1, "trace {}", trace);
+        } else if later().chain([bounds]).all(is_watched) {
             let mut all = [output, late].concat().concat();
             all.sort_unstable();
             prop_assert_eq!(all, places, "trace {}", trace);

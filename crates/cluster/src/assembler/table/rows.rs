@@ -258,3 +258,61 @@ impl Overflow {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use etg_core::table::BlockId;
+    use etg_core::{EntryHash, LogicalTime};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Every two traces share a key, and half of the keys are negative in the database.
+    fn trace(number: u64) -> (TraceKey, TraceId) {
+        (
+            TraceKey((number / 2 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)),
+            TraceId::new(number.into(), 32),
+        )
+    }
+
+    proptest! {
+        /// The model has the number of entries ahead for each row.
+        #[test]
+        fn rows_are_the_same_in_memory_and_in_the_database(
+            steps in prop::collection::vec((0..60u64, 0..4u8, prop::option::weighted(0.05, 0..12_000usize)), 1..400),
+        ) {
+            let (mut rows, mut model) = (Rows::default(), BTreeMap::new());
+            let block = BlockId::new(WindowId(1), 0);
+            for (number, action, memory_bytes) in steps {
+                let (key, id) = trace(number);
+                memory_bytes.inspect(|&bytes| rows.set_memory(bytes));
+                if action == 0 {
+                    let removed = rows.remove(key, id).unwrap().map(|it| it.row.entries_ahead());
+                    prop_assert_eq!(removed, model.remove(&number));
+                } else if let Some(entries) = model.get_mut(&number) {
+                    *entries += 1;
+                    let grow = |it: &mut Kept| {
+                        it.row.add_ahead(block, EntryHash(*entries << 2));
+                        it.row.entries_ahead()
+                    };
+                    prop_assert_eq!(rows.with(key, id, grow).unwrap(), Some(*entries));
+                } else {
+                    prop_assert_eq!(rows.with(key, id, |_| ()).unwrap(), None);
+                    let row = Row::pending(id, block, &(LogicalTime(0)..LogicalTime(1)));
+                    rows.insert(key, Kept::new(row)).unwrap();
+                    model.insert(number, 0);
+                }
+                prop_assert!(model.keys().all(|&number| rows.may_have(trace(number).0)));
+                prop_assert_eq!(rows.bytes, rows.slots.values().map(Slot::bytes).sum::<usize>());
+                prop_assert!(action == 0 || rows.bytes() <= rows.bytes_max || rows.slots.len() == 1);
+            }
+            for (number, entries) in model {
+                let (key, id) = trace(number);
+                prop_assert_eq!(rows.remove(key, id).unwrap().map(|it| it.row.entries_ahead()), Some(entries));
+            }
+            prop_assert!(rows.bytes() == 0 && rows.overflow.is_none());
+        }
+    }
+}

@@ -203,3 +203,70 @@ impl Spans {
 fn word<const BYTES: usize>(bytes: &[u8]) -> [u8; BYTES] {
     *bytes.first_chunk().expect("it was pushed")
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// A span's hash, its context and its bytes.
+    type Owned = (u64, [Vec<u8>; 3], Vec<u8>);
+
+    /// A row's chain, the window that made it, and what was pushed to it.
+    type Chain = (Extent, WindowId, Vec<Owned>);
+
+    /// The spans of `chain`, in the order in which they were pushed.
+    fn read(spans: &Spans, mut chain: Extent) -> Vec<Owned> {
+        let (mut found, mut chunks) = (Vec::new(), Vec::new());
+        while let Some((mut at, mut pushed_at)) = spans.pop_chunk(&mut chain, &mut chunks).unwrap()
+        {
+            while at < chunks.len() {
+                let (Span { hash, place, context, bytes }, length) = spans.parse(&chunks[at..]);
+                assert_eq!(place, (StreamId(hash.0 as u32), Position(!hash.0)));
+                found.push((pushed_at, (hash.0, context.map(Vec::from), bytes.into())));
+                (at, pushed_at) = (at + length, pushed_at + length as u64);
+            }
+        }
+        found.sort();
+        found.into_iter().map(|it| it.1).collect()
+    }
+
+    /// For each span of a window: its row, which context it has at each level, and its size.
+    fn pushes() -> impl Strategy<Value = Vec<(usize, [u8; 3], usize)>> {
+        let size = prop_oneof![30 => 0..100usize, 1 => 30_000..70_000usize];
+        prop::collection::vec((0..3usize, [0..20u8, 0..3, 0..2], size), 0..6)
+    }
+
+    proptest! {
+        #[test]
+        fn a_rows_spans_read_back_until_it_is_released(
+            windows in prop::collection::vec((pushes(), 0..9usize, 0..6_000usize), 1..40),
+        ) {
+            let (mut spans, mut rows, mut hash) = (Spans::new(2_000), <[Option<Chain>; 3]>::default(), 0);
+            for (window, (pushes, released, memory_bytes)) in (0..).map(WindowId).zip(windows) {
+                spans.set_memory(memory_bytes);
+                spans.begin_window(window);
+                for (row, contexts, size) in pushes {
+                    let (chain, _, pushed) = rows[row].get_or_insert((Extent::default(), window, Vec::new()));
+                    hash += 1;
+                    let (owned, bytes) = (contexts.map(|it| vec![it; 5 * usize::from(it)]), vec![hash as u8; size]);
+                    let (place, context) = ((StreamId(hash as u32), Position(!hash)), owned.each_ref().map(|it| &it[..]));
+                    let ids = spans.intern(context);
+                    spans.push(chain, Span { hash: EntryHash(hash), place, context, bytes: &bytes }, ids).unwrap();
+                    pushed.push((hash, owned, bytes));
+                }
+                rows.get_mut(released).map(Option::take);
+                spans.forget_before(rows.iter().flatten().map(|it| it.1).min().unwrap_or(window.next()));
+                for (chain, _, pushed) in rows.iter().flatten() {
+                    prop_assert!(read(&spans, *chain) == *pushed);
+                }
+            }
+            for window in (100..102 + POOL_SWEEP_WINDOWS).map(WindowId) {
+                spans.begin_window(window);
+                spans.forget_before(window.next());
+            }
+            prop_assert!(spans.pool_bytes == 0 && spans.places.is_empty() && spans.arena.bytes() <= 64);
+        }
+    }
+}
