@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use etg_core::Doubt;
+use etg_core::{Doubt, Plan};
 use etg_sim::{
     Episode, Fault, Host, Kind, Outcome, Record, Scenario, Try, Weather, check, check_seed, draw,
     frozen, run,
@@ -62,8 +62,26 @@ fn promises_hold_for_held_traces() {
     assert!(records.iter().any(|it| it.counts.late_records > 0), "no span was late");
     let has_mark = |doubt: Doubt| records.iter().any(|it| it.counts.by_doubt[doubt as usize] > 0);
     let missing = Vec::from_iter(Doubt::ALL.into_iter().filter(|&doubt| !has_mark(doubt)));
-    // Only scripts have traces that large, and these scenarios have no receivers.
-    assert_eq!(missing, [Doubt::TooLargeToHold, Doubt::ReceiverOutage]);
+    // Only scripts have traces that large, and these scenarios have neither receivers nor clocks.
+    assert_eq!(missing, [Doubt::TooLargeToHold, Doubt::ReceiverOutage, Doubt::DeliveredLate]);
+}
+
+#[test]
+fn promises_hold_with_clocks_and_with_faults_of_the_tables() {
+    let records = first_seeds(Kind::Tables, 200);
+    let is_resharded = |it: &Plan| it.table.iter().any(|table| table.earlier_sharding.is_some());
+    assert!(
+        records.iter().flat_map(|it| &it.plans).any(|it| is_resharded(it)),
+        "no sharding changed"
+    );
+    assert!(records.iter().any(|it| it.tables_damaged > 0), "no table was damaged");
+    let late_errors = records.iter().map(|it| it.counts.by_doubt[Doubt::DeliveredLate as usize]);
+    assert!(late_errors.sum::<u64>() > 0, "no error was delivered late");
+}
+
+#[test]
+fn promises_hold_with_receivers_clocks_and_faults_of_the_tables() {
+    assert!(first_seeds(Kind::ReceiversAndTables, 50).iter().any(|it| it.tables_damaged > 0));
 }
 
 #[test]

@@ -40,6 +40,8 @@ impl Planner {
                 .as_ref()
                 .and_then(|it| it.table.as_ref())
                 .map(|it| it.owed_from.since(it.looks_back_from));
+            // In a young store that is next to nothing, but a trace that began before now was promised its reach.
+            let covered = covered.max(old.bounds.reach.millis);
             let covered = covered.filter(|_| requested.bounds.behind().millis < old_millis);
             let mut settings = requested.clone();
             settings.bounds.reach.lines = settings.bounds.reach.lines.max(old.bounds.reach.lines);

@@ -261,7 +261,10 @@ fn each_mark_needs_its_cause() {
     let lasting = |longest_millis| Findings { longest_millis, ..QUIET };
     assert_eq!(fate(&[], lasting(1_000 * LOOKBACK)).1, []);
     assert_eq!(fate(&[], lasting(1_000 * LOOKBACK + 1)).1, [Doubt::BeganBeforeLookback]);
-    assert_eq!(fate(&[], Findings { has_old_error: true, has_old_start: true, ..QUIET }).1, [Doubt::DeliveredLate]);
+    assert_eq!(
+        fate(&[], Findings { has_old_error: true, has_old_start: true, ..QUIET }).1,
+        [Doubt::DeliveredLate]
+    );
 
     let loss = |from, until| {
         move |plan: &mut Plan| plan.outages.record_loss(entered(from).end..entered(until).end)

@@ -10,7 +10,7 @@ use etg_core::{Bounds, Distance};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::model::{Place, Plans, Request, World};
+use crate::model::{Place, Plans, Request, Span, World};
 use crate::worlds::{HEALTHY_TRACE, count_of_200, in_time, worlds_in_lines, worlds_in_time};
 
 /// The bounds of revision 0 are those of the first request, which is taken out of the list.
@@ -169,7 +169,12 @@ fn larger_settings_and_removed_rules_are_given_up_in_the_end() {
         count_of_200(worlds, |world| {
             let request = |at, bounds, has_rule| Request { at, bounds, has_rule };
             let requests = vec![request(0, old, true), request(60, new, false)];
-            let world = World { requests, ends_at: world.ends_at + 1_000, ..world.clone() };
+            let mut world = World { requests, ends_at: world.ends_at + 1_000, ..world.clone() };
+            // Streams on which nothing ever happens get no plan that could show it.
+            if old.reach.millis.is_some() && world.streams.iter().all(Vec::is_empty) {
+                let (trace, entered) = (HEALTHY_TRACE, 500);
+                world.streams[0].push(Span { trace, is_error: false, is_suspect: false, entered });
+            }
             let plans = world.plans(old);
             let is_new = |plan: &etg_core::Plan| {
                 plan.settings.bounds == new && plan.error_rules().next().is_none()

@@ -95,6 +95,14 @@ fn an_error_that_is_delivered_late_is_marked_although_it_began_after_the_lost_sp
     assert!(marked(&record, DeliveredLate) == [0], "a trace lacks a span and has no mark");
 }
 
+/// Its caller's clock is wrong, but that of the host that failed is right.
+#[test]
+fn a_healthy_span_from_a_clock_that_is_behind_marks_no_trace() {
+    let [root, call] = slow_failure(50.0, 50.0);
+    let script = store().lookback_seconds(20.0).sdk_trace(&[root, call.ended_at(-3_600.0)]);
+    assert_eq!(busy(script, 60).true_clocks().check().counts.possibly_incomplete, 0);
+}
+
 #[test]
 fn a_clock_that_is_ahead_marks_no_trace_of_another_host() {
     let script = busy(store().lookback_seconds(10.0), 40).clocks_ahead_by(3_600.0);
