@@ -31,7 +31,13 @@ impl Trimmer {
     }
 }
 
-fn return_freed_pages() {
+/// The process's resident memory, if the system tells it.
+pub fn resident_bytes() -> Option<usize> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    Some(sizes.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
+}
+
+pub fn return_freed_pages() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     #[allow(unsafe_code, reason = "the allocator has no safe interface")]
     // SAFETY: the call is thread-safe, and touches only memory that has been freed.

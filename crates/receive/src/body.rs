@@ -56,13 +56,16 @@ pub async fn read(
     timeout(UPLOAD_TIME_MAX, read).await.unwrap_or(Err(Refusal::Incomplete))
 }
 
-/// Reads and drops what is left of `body`.
+/// Reads and drops what is left of `body`, and returns whether it has got to the end.
 ///
 /// Many clients read the reply only after they have written the whole request. If the connection
 /// were closed before that, they would see a broken pipe instead of the reason for the refusal.
-pub async fn discard(body: &mut (impl Body<Data = Bytes> + Unpin)) {
-    let discard = async { while let Ok(Some(_)) = next_data(body).await {} };
-    _ = timeout(DISCARD_TIME_MAX, discard).await;
+pub async fn discard(body: &mut (impl Body<Data = Bytes> + Unpin)) -> bool {
+    let discard = async {
+        while next_data(body).await?.is_some() {}
+        Ok::<_, Refusal>(())
+    };
+    timeout(DISCARD_TIME_MAX, discard).await == Ok(Ok(()))
 }
 
 async fn read_grpc_message(

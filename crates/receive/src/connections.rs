@@ -9,23 +9,37 @@
 //! Anyone can open a connection, even without the token. Therefore connections that have never had a
 //! request accepted are closed first, as long as they take more than a quarter of the limit. A flood
 //! of them then cannot displace the clients that are at work, while a new client still gets a place.
+//!
+//! The limit counts on most connections being idle. What they really take is up to their clients and to the
+//! libraries, so beyond an assured number it is measured, as the process's resident memory. [`Spare`] has two
+//! marks for that. Above the first, connections are closed in the same order as above, and halfway to the
+//! second no new one is admitted. Above the second, which only an attack reaches, none may read on.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::os::fd::RawFd;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::allocator::{resident_bytes, return_freed_pages};
+use crate::limits::Spare;
 
 /// Until its first request is accepted, a connection is safe for this long after it was last active.
 pub const GRACE: Duration = Duration::from_millis(250);
 const PROGRESS_BYTES: usize = 32 << 10;
 /// How often a full table is searched for connections whose grace has ended.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// The memory is measured again after so many reads or new connections, which cannot add more than 5 MiB.
+const EVENTS_PER_MEASUREMENT: u32 = 32;
+/// About what closing a connection in HTTP/2 gives back.
+const FREED_BYTES: usize = 40 << 10;
 
 pub struct Connections {
     limit: usize,
+    spare: Spare,
     table: Mutex<Table>,
     closed: Notify,
 }
@@ -34,6 +48,11 @@ pub struct Connections {
 struct Table {
     next_id: u64,
     open: HashMap<u64, Arc<Connection>>,
+    /// As last measured, and how much has happened since.
+    resident_bytes: usize,
+    events: u32,
+    /// The most that a request has needed and not got, since connections were last closed for memory.
+    wanted_bytes: usize,
 }
 
 /// What is known about one open connection.
@@ -67,8 +86,8 @@ pub struct Place {
 pub struct Appending<'a>(&'a Connection);
 
 impl Connections {
-    pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit, table: Mutex::default(), closed: Notify::new() })
+    pub fn new(limit: usize, spare: Spare) -> Arc<Self> {
+        Arc::new(Self { limit, spare, table: Mutex::default(), closed: Notify::new() })
     }
 
     pub fn count(&self) -> usize {
@@ -88,8 +107,11 @@ impl Connections {
             let closed = self.closed.notified();
             {
                 let mut table = self.table.lock().unwrap();
-                on_evicted(table.evict(self.limit));
-                if table.open.len() < self.limit {
+                on_evicted(table.evict(self.limit - self.limit / 8 - 1, self.limit));
+                let Spare { closing_bytes, breaking_bytes, .. } = self.spare;
+                let is_affordable =
+                    table.is_within(self.spare, closing_bytes.midpoint(breaking_bytes));
+                if table.open.len() < self.limit && is_affordable {
                     let (id, connection) = (table.next_id, Arc::new(Connection::new()));
                     table.next_id += 1;
                     table.open.insert(id, connection.clone());
@@ -97,6 +119,39 @@ impl Connections {
                 }
             }
             _ = timeout(RECHECK_INTERVAL, closed).await;
+        }
+    }
+
+    /// Whether a connection that has just read something may stay open.
+    pub fn may_go_on(&self) -> bool {
+        self.table.lock().unwrap().is_within(self.spare, self.spare.breaking_bytes)
+    }
+
+    /// Whether `bytes` more can be had for a moment. If not, connections are closed to make room for a retry.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        let mut table = self.table.lock().unwrap();
+        let has_room = table.is_within(self.spare, self.spare.breaking_bytes.saturating_sub(bytes));
+        table.wanted_bytes = table.wanted_bytes.max(if has_room { 0 } else { bytes });
+        has_room
+    }
+
+    /// Closes spare connections while memory is short. `on_evicted` is told how many.
+    pub async fn keep_within_memory(&self, on_evicted: impl Fn(usize)) -> Infallible {
+        loop {
+            // Those that were asked last time have closed by then.
+            sleep(GRACE + RECHECK_INTERVAL).await;
+            let mut table = self.table.lock().unwrap();
+            let bytes_max = self.spare.closing_bytes.saturating_sub(table.wanted_bytes);
+            (table.events, table.wanted_bytes) = (0, 0);
+            if !table.is_within(self.spare, bytes_max) {
+                return_freed_pages();
+                table.measure();
+                let excess = table.resident_bytes.saturating_sub(bytes_max).div_ceil(FREED_BYTES);
+                let (open, assured) = (table.open.len(), self.spare.assured_connections);
+                on_evicted(
+                    table.evict(open.saturating_sub(excess).max(assured - assured / 8), open),
+                );
+            }
         }
     }
 
@@ -113,10 +168,26 @@ impl Connections {
 }
 
 impl Table {
-    /// Asks connections to close until fewer than seven eighths of `limit` remain, as far as their
-    /// grace allows. Returns how many were asked.
-    fn evict(&self, limit: usize) -> usize {
-        let target = limit - limit / 8 - 1;
+    /// Where the memory cannot be measured, there are no spare connections.
+    fn measure(&mut self) {
+        self.resident_bytes = resident_bytes().unwrap_or(usize::MAX);
+    }
+
+    /// Whether there is no spare connection, or the process has no more than `bytes_max`.
+    fn is_within(&mut self, spare: Spare, bytes_max: usize) -> bool {
+        if self.open.len() <= spare.assured_connections {
+            self.events = 0;
+            return true;
+        } else if self.events == 0 {
+            self.measure();
+        }
+        self.events = (self.events + 1) % EVENTS_PER_MEASUREMENT;
+        self.resident_bytes <= bytes_max
+    }
+
+    /// Asks connections to close until `target` of `limit` remain, as far as their grace allows. Returns how
+    /// many were asked.
+    fn evict(&self, target: usize, limit: usize) -> usize {
         if self.open.len() <= target {
             return 0;
         }
@@ -215,6 +286,8 @@ impl Drop for Place {
 mod tests {
     use super::*;
 
+    const NO_SPARE: Spare = Spare { assured_connections: 16, closing_bytes: 0, breaking_bytes: 0 };
+
     async fn open(connections: &Arc<Connections>, count: usize) -> Vec<Place> {
         let mut places = Vec::new();
         for _ in 0..count {
@@ -231,7 +304,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_least_active_connection_makes_room() {
-        let connections = Connections::new(16);
+        let connections = Connections::new(16, NO_SPARE);
         let places = open(&connections, 14).await;
         for place in places.iter().rev() {
             place.connection.record_accepted();
@@ -244,7 +317,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_first_upload_is_safe_while_it_makes_progress_but_a_trickle_is_not() {
-        let connections = Connections::new(16);
+        let connections = Connections::new(16, NO_SPARE);
         let places = open(&connections, 14).await;
         places[0].connection.record_received(PROGRESS_BYTES);
         places[1].connection.record_received(1);
@@ -254,7 +327,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_flood_of_strangers_displaces_only_strangers() {
-        let connections = Connections::new(16);
+        let connections = Connections::new(16, NO_SPARE);
         let clients = open(&connections, 6).await;
         clients.iter().for_each(|place| place.connection.record_accepted());
         tokio::time::advance(GRACE).await;

@@ -33,6 +33,7 @@ use crate::{Access, Limits, Receiver};
 const REQUEST_BYTES_MAX: usize = 64 << 10;
 const LIMITS: Limits = Limits {
     connections: 1,
+    spare: crate::Spare { assured_connections: 1, closing_bytes: 0, breaking_bytes: 0 },
     bodies_bytes: 64 * REQUEST_BYTES_MAX,
     protobuf_bytes: REQUEST_BYTES_MAX,
     json_bytes: REQUEST_BYTES_MAX,

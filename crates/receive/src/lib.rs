@@ -4,7 +4,7 @@
 //! Bind a [`Listener`] for each address, create a [`Receiver`] with its [`Limits`] and its
 //! [`Access`] rules, and give both to [`serve`]. A request then passes through these modules:
 //!
-//! 1. `server` accepts its connection, and `connections` keeps the number of connections bounded.
+//! 1. `server` accepts its connection, and `connections` keeps their number and their memory bounded.
 //! 2. `access` checks the client's certificate or token. Without those, `host` keeps web sites out.
 //! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
 //! 4. `body` reads the body into memory that `pool` accounts for.
@@ -36,9 +36,10 @@ mod reply;
 mod route;
 mod server;
 mod validate;
+mod wire;
 
 pub use self::access::{Access, Credentials, TlsFiles};
-pub use self::limits::Limits;
+pub use self::limits::{Limits, Spare};
 pub use self::nap::nap_if_busy;
 pub use self::receiver::Receiver;
 pub use self::server::{Listener, serve};

@@ -11,8 +11,16 @@ pub(crate) const STREAMS_PER_CONNECTION: u32 = 16;
 pub(crate) const CONNECTION_BUFFER_BYTES: u32 = 64 << 10;
 /// The most that the headers of one HTTP/2 request may take.
 pub(crate) const HEADER_BYTES_MAX: u32 = 8 << 10;
-/// What one connection is charged: its buffers, its TLS session and the tasks of its requests.
+/// The most that one connection takes: its buffers, its TLS session and the tasks of its requests.
 const CONNECTION_BYTES: usize = 160 << 10;
+/// What one takes on average, if most are idle and every other one is in HTTP/2.
+const USUAL_CONNECTION_BYTES: usize = 24 << 10;
+/// Every budget has room for converting a JSON request of this size, which takes so many times as much.
+pub(crate) const JSON_BYTES_MIN: usize = 4 * MIB;
+pub(crate) const JSON_FACTOR: usize = 5;
+/// What spare connections leave free: for one request to be decompressed, and for what they take between two
+/// looks at the memory.
+const RESERVE_BYTES: usize = 28 * MIB;
 
 /// The bounds that keep a receiver within its memory budget, whatever its clients do.
 ///
@@ -27,10 +35,15 @@ const CONNECTION_BYTES: usize = 160 << 10;
 ///
 /// Of each further megabyte, 40% goes to bodies and 30% to connections. The rest is left for
 /// converting larger JSON requests, and for the allocator's fragmentation.
+///
+/// Those shares assume the worst of every client, and so are mostly unused. [`Spare`] lends that memory
+/// to further connections.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// How many connections may be open.
     pub connections: usize,
+    /// When fewer must do.
+    pub spare: Spare,
     /// The memory for the bodies of all requests in flight.
     pub bodies_bytes: usize,
     /// The size of the largest protobuf request, both before and after decompression.
@@ -39,16 +52,33 @@ pub struct Limits {
     pub json_bytes: usize,
 }
 
+/// The terms on which a receiver keeps more connections than its budget is sure to have room for.
+#[derive(Clone, Copy, Debug)]
+pub struct Spare {
+    /// So many connections fit their share of the budget whatever they do.
+    pub assured_connections: usize,
+    /// With more resident memory than this, the least active of the others are asked to close.
+    pub closing_bytes: usize,
+    /// With more than this, any that sends something is broken off.
+    pub breaking_bytes: usize,
+}
+
 impl Limits {
     /// The limits for a process that may use `budget_bytes`, which should be 64 MiB or more.
     pub fn within(budget_bytes: u64) -> Self {
         let budget_bytes = usize::try_from(budget_bytes).unwrap_or(usize::MAX);
         let extra_tenth = budget_bytes.saturating_sub(BUDGET_BYTES_MIN) / 10;
+        let breaking_bytes = budget_bytes.saturating_sub(RESERVE_BYTES);
         Self {
-            connections: (12 * MIB + 3 * extra_tenth) / CONNECTION_BYTES,
+            connections: 12 * MIB / CONNECTION_BYTES + 10 * extra_tenth / USUAL_CONNECTION_BYTES,
+            spare: Spare {
+                assured_connections: (12 * MIB + 3 * extra_tenth) / CONNECTION_BYTES,
+                closing_bytes: breaking_bytes - breaking_bytes / 16,
+                breaking_bytes,
+            },
             bodies_bytes: RECORD_BYTES_MAX + MIB + 4 * extra_tenth,
             protobuf_bytes: RECORD_BYTES_MAX,
-            json_bytes: (4 * MIB + extra_tenth / 3).min(RECORD_BYTES_MAX),
+            json_bytes: (JSON_BYTES_MIN + extra_tenth / 3).min(RECORD_BYTES_MAX),
         }
     }
 }

@@ -29,6 +29,10 @@ use crate::validate::{Rejected, Valid, Validator};
 /// How often the store is asked whether `etg reconfigure` has changed the error rules.
 const RULES_INTERVAL: Duration = Duration::from_secs(2);
 
+/// Marks the reply to a request whose body was read to its end.
+#[derive(Clone, Copy)]
+pub(crate) struct BodyWasRead;
+
 /// What all of a receiver's ports and connections share.
 pub struct Receiver {
     pub(crate) appender: Appender,
@@ -55,7 +59,7 @@ impl Receiver {
             pool: Pool::new(limits.bodies_bytes),
             validator: Mutex::new(Validator::new(manifest.secret(), rules)),
             access,
-            connections: Connections::new(limits.connections),
+            connections: Connections::new(limits.connections, limits.spare),
             metrics: Metrics::new(),
         })
     }
@@ -120,8 +124,9 @@ impl Receiver {
                 }
                 Err(refusal) => Err(refusal),
             };
-            body::discard(&mut body).await;
-            match rejected {
+            let is_read =
+                body::discard(&mut body).await && !matches!(rejected, Err(Refusal::Incomplete));
+            let mut reply = match rejected {
                 Ok(rejected) => {
                     connection.record_accepted();
                     reply::acknowledgement(protocol, &rejected)
@@ -138,7 +143,11 @@ impl Receiver {
                     self.metrics.refused(&refusal);
                     reply::refusal(protocol, &refusal)
                 }
+            };
+            if is_read {
+                reply.extensions_mut().insert(BodyWasRead);
             }
+            reply
         }
     }
 
@@ -152,11 +161,15 @@ impl Receiver {
     ) -> Result<Rejected, Refusal> {
         let is_json = protocol == Protocol::HttpJson;
         let bytes_max = if is_json { self.limits.json_bytes } else { self.limits.protobuf_bytes };
-        let validate = if is_json { Validator::json } else { Validator::protobuf };
         let destination = body::Destination { pool: &self.pool, bytes_max, connection };
         let payload = body::read(body, protocol, compression, destination).await?;
-        let Valid { request, spans, rejected } =
-            validate(&mut self.validator.lock().unwrap(), payload, bytes_max, &self.pool)?;
+        let Valid { request, spans, rejected } = match &mut *self.validator.lock().unwrap() {
+            validator if is_json => {
+                let has_room = |bytes| self.connections.has_room_for(bytes);
+                validator.json(payload, bytes_max, &self.pool, has_room)?
+            }
+            validator => validator.protobuf(payload, bytes_max, &self.pool)?,
+        };
         // Rejected spans are appended too, so that they mark their traces and show in the status.
         if spans + rejected.spans > 0 {
             let (_appending, started) = (connection.begin_append(), Instant::now());

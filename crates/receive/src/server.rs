@@ -1,18 +1,27 @@
 //! The sockets: accepting connections, TLS, HTTP/1 and HTTP/2, and closing connections gracefully.
+//!
+//! Most connections are idle most of the time. The library keeps up to 100 kB of buffers for one in HTTP/1, so it
+//! is given the stream only from the first byte of a request until the reply has left. HTTP/2 has state that
+//! outlasts a request, and so keeps about 40 kB.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use bytes::Bytes;
 use futures::future::join_all;
+use futures::{FutureExt, TryFutureExt};
+use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use hyper_util::server::conn::auto;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
@@ -21,8 +30,11 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::connections::{Connection, GRACE, Place};
 use crate::limits::{CONNECTION_BUFFER_BYTES, HEADER_BYTES_MAX, STREAMS_PER_CONNECTION};
 use crate::lost_replies;
-use crate::receiver::Receiver;
+use crate::receiver::{BodyWasRead, Receiver};
+use crate::wire::Wire;
 
+/// How HTTP/2's preface begins, and no request in HTTP/1.
+const HTTP2_START: &[u8] = b"PRI";
 const BACKLOG: u32 = 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -64,9 +76,11 @@ impl Listener {
 pub async fn serve(receiver: Arc<Receiver>, listeners: Vec<Listener>, stop: impl Future) {
     let (stopping, is_stopping) = watch::channel(false);
     let accepting = listeners.into_iter().map(|listener| accept(listener, &receiver, &is_stopping));
+    let on_evicted = |count| receiver.metrics.evicted_connections(count);
     tokio::select! {
         _ = join_all(accepting) => {}
         _ = stop => {}
+        never = receiver.connections.keep_within_memory(on_evicted) => match never {},
         never = lost_replies::watch(&receiver.connections, &receiver.appender) => match never {},
     }
     stopping.send_replace(true);
@@ -105,8 +119,10 @@ async fn serve_socket(
     let Some(acceptor) = receiver.access.acceptor() else {
         return serve_http(socket, &receiver, connection, closing).await;
     };
+    // Whatever is large is boxed, or every connection's task would have room for it.
+    let handshake = Box::pin(acceptor.accept(socket).map_ok(Box::new));
     let handshake = tokio::select! {
-        handshake = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)) => handshake,
+        handshake = timeout(HANDSHAKE_TIMEOUT, handshake) => handshake,
         _ = &mut closing => return,
     };
     match handshake {
@@ -124,28 +140,91 @@ async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     receiver: &Arc<Receiver>,
     connection: &Arc<Connection>,
+    mut closing: Pin<&mut impl Future<Output = Duration>>,
+) {
+    let mut wire = Wire::new(stream, receiver.connections.clone());
+    loop {
+        tokio::select! {
+            biased;
+            has_request = wire.fill(HTTP2_START.len()) => if !has_request { return },
+            _ = &mut closing => return,
+        }
+        if wire.unread.starts_with(HTTP2_START) {
+            return Box::pin(serve_http2(wire, receiver, connection, closing)).await;
+        }
+        match Box::pin(serve_http1(wire, receiver, connection, closing.as_mut())).await {
+            Some(idle) => wire = idle,
+            None => return,
+        }
+    }
+}
+
+/// Serves requests until one is answered and no other has come. Returns the stream then, if it stays open.
+async fn serve_http1<S: AsyncRead + AsyncWrite + Unpin>(
+    wire: Wire<S>,
+    receiver: &Arc<Receiver>,
+    connection: &Arc<Connection>,
+    closing: impl Future<Output = Duration>,
+) -> Option<Wire<S>> {
+    let (is_answered, is_blocked) = (&AtomicBool::new(false), wire.is_blocked.clone());
+    let service = service_fn(|request| {
+        is_answered.store(false, Relaxed);
+        receiver.clone().handle(request, connection.clone()).map(|reply| {
+            // What is left of a body must not be taken for the next request.
+            is_answered.store(reply.extensions().get::<BodyWasRead>().is_some(), Relaxed);
+            Ok::<_, Infallible>(reply)
+        })
+    });
+    let mut builder = http1::Builder::new();
+    builder.max_buf_size(CONNECTION_BUFFER_BYTES as usize);
+    let mut http = builder.serve_connection(TokioIo::new(wire), service);
+    let is_open = poll_fn(|context| match http.poll_unpin(context) {
+        Poll::Pending if is_answered.load(Relaxed) && !is_blocked.load(Relaxed) => {
+            Poll::Ready(true)
+        }
+        poll => poll.map(|_| false),
+    });
+    let grace = tokio::select! {
+        biased;
+        is_open = is_open => {
+            let http1::Parts { io, read_buf, .. } = is_open.then(|| http.into_parts())?;
+            let mut wire = io.into_inner();
+            wire.unread = Bytes::from([read_buf, wire.unread].concat());
+            return Some(wire);
+        }
+        grace = closing => grace,
+    };
+    Pin::new(&mut http).graceful_shutdown();
+    finish(&mut http, connection, grace).await;
+    None
+}
+
+async fn serve_http2(
+    wire: Wire<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
+    receiver: &Arc<Receiver>,
+    connection: &Arc<Connection>,
     closing: impl Future<Output = Duration>,
 ) {
     let service = service_fn(|request| {
-        let reply = receiver.clone().handle(request, connection.clone());
-        async { Ok::<_, Infallible>(reply.await) }
+        receiver.clone().handle(request, connection.clone()).map(Ok::<_, Infallible>)
     });
-    let mut builder = auto::Builder::new(TokioExecutor::new());
-    builder.http1().max_buf_size(CONNECTION_BUFFER_BYTES as usize);
-    builder
-        .http2()
+    let mut http = http2::Builder::new(TokioExecutor::new())
         .max_concurrent_streams(STREAMS_PER_CONNECTION)
         .max_header_list_size(HEADER_BYTES_MAX)
         .initial_connection_window_size(CONNECTION_BUFFER_BYTES)
-        .initial_stream_window_size(CONNECTION_BUFFER_BYTES);
-    let mut http = pin!(builder.serve_connection(TokioIo::new(stream), service));
-    let mut grace = tokio::select! {
+        .initial_stream_window_size(CONNECTION_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(wire), service);
+    let grace = tokio::select! {
         biased;
         _ = &mut http => return,
         grace = closing => grace,
     };
-    // No new request is taken from here on. Those that have reached the log get their replies.
-    http.as_mut().graceful_shutdown();
+    Pin::new(&mut http).graceful_shutdown();
+    finish(&mut http, connection, grace).await;
+}
+
+/// Runs a connection that takes no new request, until those that have reached the log have their replies.
+async fn finish(mut http: impl Future + Unpin, connection: &Connection, mut grace: Duration) {
     let deadline = Instant::now() + CLOSING_TIME_MAX;
     while Instant::now() < deadline {
         let was_appending = connection.is_appending();

@@ -8,6 +8,7 @@ use etg_otlp::{InvalidValue, JsonError};
 
 use crate::body::Payload;
 use crate::decompress::{Compressor, Decompressed, Decompressor};
+use crate::limits::{JSON_BYTES_MIN, JSON_FACTOR};
 use crate::pool::Pool;
 use crate::refusal::Refusal;
 
@@ -102,14 +103,19 @@ impl Validator {
         Ok(Valid::new(request, spans, None))
     }
 
-    /// Validates a request in JSON, which may take `bytes_max` after decompression, and converts it.
+    /// Validates a request in JSON, which may take `bytes_max` after decompression, and converts it. `has_room`
+    /// says whether so much memory can be had for a moment.
     pub fn json(
         &mut self,
         payload: Payload,
         bytes_max: usize,
         pool: &Pool,
+        has_room: impl Fn(usize) -> bool,
     ) -> Result<Valid, Refusal> {
         let json = self.decompressor.decompress(&payload.bytes, payload.compression, bytes_max)?;
+        if json.len() > JSON_BYTES_MIN && !has_room(JSON_FACTOR * json.len()) {
+            return Err(Refusal::Overloaded);
+        }
         let (record, invalid_value) =
             etg_otlp::request_from_json(&json).map_err(|error| match error {
                 JsonError::Syntax => NOT_JSON,
@@ -124,7 +130,11 @@ impl Validator {
         Ok(Valid::new(request, spans, invalid_value))
     }
 
-    fn compressed(&mut self, record: Vec<u8>, pool: &Pool) -> Result<(Bytes, Compression), Refusal> {
+    fn compressed(
+        &mut self,
+        record: Vec<u8>,
+        pool: &Pool,
+    ) -> Result<(Bytes, Compression), Refusal> {
         match self.compressor.compress(&record) {
             Some(body) => Ok((pool.adopt(body)?, Compression::Zstd)),
             None => Ok((pool.adopt(record)?, Compression::None)),

@@ -28,7 +28,11 @@ pub struct Server {
 
 impl Server {
     /// Also returns its work in the background, which must run in the server's process.
-    pub fn new(log: Log, (store, manifest): (Store, &Manifest), flags: ReceiverFlags) -> (Self, impl Future<Output = ()> + Send + use<>) {
+    pub fn new(
+        log: Log,
+        (store, manifest): (Store, &Manifest),
+        flags: ReceiverFlags,
+    ) -> (Self, impl Future<Output = ()> + Send + use<>) {
         let limits = Limits::within(BUDGET_BYTES);
         let append_limits = AppendLimits {
             log_bytes_max: flags.log_bytes_max,

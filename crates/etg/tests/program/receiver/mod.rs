@@ -1,6 +1,7 @@
 //! `etg receiver`, as its clients see it.
 
 mod access;
+mod connections;
 mod hostile;
 mod lifecycle;
 mod pressure;

@@ -1,0 +1,135 @@
+//! A fleet of SDKs, each with a connection of its own that is mostly idle.
+
+use std::io::{Read, Write};
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use opentelemetry_proto::tonic::collector::trace::v1::trace_service_client::TraceServiceClient;
+use prost::Message;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tonic::transport::Channel;
+
+use super::{PROTOBUF, Receiver, failure, large_failure, protobuf, request};
+use crate::harness::{World, wait_for};
+
+const CONNECTIONS: usize = 15_000;
+const BUDGET_BYTES: u64 = 512_000_000;
+const SENDING_AT_ONCE: usize = 200;
+
+fn head(body_bytes: usize) -> String {
+    format!(
+        "POST /v1/traces HTTP/1.1\r\nhost: etg\r\ncontent-type: {PROTOBUF}\r\n\
+         content-length: {body_bytes}\r\n\r\n"
+    )
+}
+
+enum Sender {
+    Http(TcpStream),
+    Grpc(TraceServiceClient<Channel>),
+}
+
+impl Sender {
+    async fn connect(address: &str, is_grpc: bool) -> Self {
+        match is_grpc {
+            true => {
+                Self::Grpc(TraceServiceClient::connect(format!("http://{address}")).await.unwrap())
+            }
+            false => Self::Http(TcpStream::connect(address).await.unwrap()),
+        }
+    }
+
+    async fn export(&mut self, bytes: usize) {
+        let request = request(vec![large_failure(1, bytes)]);
+        let socket = match self {
+            Self::Grpc(client) => return drop(client.export(request).await.unwrap()),
+            Self::Http(socket) => socket,
+        };
+        let head = head(request.encoded_len());
+        socket.write_all(&[head.into_bytes(), request.encode_to_vec()].concat()).await.unwrap();
+        let mut reply = Vec::new();
+        while !reply.ends_with(b"\r\n\r\n") {
+            assert!(socket.read_buf(&mut reply).await.unwrap() > 0, "the connection was closed");
+        }
+        assert!(reply.starts_with(b"HTTP/1.1 200"), "{}", String::from_utf8_lossy(&reply));
+    }
+}
+
+fn can_open(connections: usize) -> bool {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let can_open = maximum.is_none_or(|files| files >= connections as u64 + 4_000);
+    if !can_open {
+        eprintln!("SKIPPED: a process may not open enough files");
+    }
+    can_open
+}
+
+/// Every other sender speaks gRPC. The larger requests fill the buffers of their connections.
+#[test]
+fn a_receiver_of_the_default_size_keeps_15_000_connections() {
+    if !can_open(CONNECTIONS) {
+        return;
+    }
+    let world = World::new(0);
+    let receiver = Receiver::start(&world, "");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let connect = async |number: usize| {
+            let mut sender = Sender::connect(&receiver.address, number.is_multiple_of(2)).await;
+            sender.export(500).await;
+            sender
+        };
+        let senders = stream::iter(0..CONNECTIONS).map(connect).buffer_unordered(SENDING_AT_ONCE);
+        let mut senders: Vec<_> = senders.collect().await;
+        for bytes in [8_000, 100_000, 3_000, 20_000] {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let exports = stream::iter(&mut senders).map(|sender| sender.export(bytes));
+            exports.buffer_unordered(SENDING_AT_ONCE).count().await;
+        }
+        let counts = ["connections ", "evicted_connections_total"].map(|name| {
+            tokio::task::block_in_place(|| receiver.metric(&format!("etg_receiver_{name}")))
+        });
+        assert_eq!(counts, [CONNECTIONS as f64, 0.0]);
+    });
+    let peak_bytes = receiver.process.peak_memory_bytes();
+    assert!(peak_bytes < BUDGET_BYTES, "it took {peak_bytes} bytes");
+}
+
+/// Each is admitted while it is cheap, and then sends as much of a request's head as is buffered.
+#[test]
+fn idle_connections_that_all_swell_at_once_do_not_break_the_budget() {
+    if !can_open(0) {
+        return;
+    }
+    let world = World::new(0);
+    let receiver = Receiver::start(&world, "--memory 128MiB");
+    let connect = |_| std::net::TcpStream::connect(&receiver.address).unwrap();
+    let mut sockets = Vec::from_iter((0..2_400).map(connect));
+    wait_for("all connections", || {
+        (receiver.metric("etg_receiver_connections ") == 2_400.0).then_some(())
+    });
+    let head = format!("POST /v1/traces HTTP/1.1\r\npadding: {}", "x".repeat(60_000));
+    // The receiver may hang up at any time.
+    sockets.iter_mut().for_each(|socket| _ = socket.write_all(head.as_bytes()));
+    wait_for("an acknowledgement", || {
+        let reply = receiver.request("/v1/traces", PROTOBUF).body(protobuf(failure(1))).send();
+        reply.ok().filter(|reply| reply.status() == 200)
+    });
+    let peak_bytes = receiver.process.peak_memory_bytes();
+    assert!(peak_bytes < 128 << 20, "it took {peak_bytes} bytes");
+}
+
+#[test]
+fn a_request_that_has_begun_when_the_one_before_is_answered_is_not_lost() {
+    let world = World::new(0);
+    let (receiver, body) = (Receiver::start(&world, ""), protobuf(failure(1)));
+    let request = [head(body.len()).into_bytes(), body].concat();
+    let mut socket = std::net::TcpStream::connect(&receiver.address).unwrap();
+    let (start, rest) = request.split_at(20);
+    for bytes in [&[&request, start].concat(), rest] {
+        socket.write_all(bytes).unwrap();
+        let mut reply = [0; 1000];
+        assert!(socket.read(&mut reply).unwrap() > 0 && reply.starts_with(b"HTTP/1.1 200"));
+    }
+}

@@ -1,0 +1,108 @@
+//! A connection's stream of bytes, as HTTP is served on it.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::connections::Connections;
+
+/// Most requests come whole with the first read.
+const FIRST_READ_BYTES: usize = 8 << 10;
+
+/// A stream that can take back what was read from it, and that breaks when the receiver is out of memory.
+pub struct Wire<S> {
+    stream: S,
+    connections: Arc<Connections>,
+    /// What the next reads return first.
+    pub unread: Bytes,
+    /// Whether the last attempt to write has had to wait.
+    pub is_blocked: Arc<AtomicBool>,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
+    pub fn new(stream: S, connections: Arc<Connections>) -> Self {
+        Self { stream, connections, unread: Bytes::new(), is_blocked: Arc::default() }
+    }
+
+    /// Waits, without a buffer, until so many bytes are unread. Returns false if the stream ends first.
+    pub async fn fill(&mut self, bytes: usize) -> bool {
+        poll_fn(|context| {
+            while self.unread.len() < bytes {
+                let mut buffer = [MaybeUninit::uninit(); FIRST_READ_BYTES];
+                let mut buffer = ReadBuf::uninit(&mut buffer);
+                match ready!(self.poll_stream(context, &mut buffer)).map(|()| buffer.filled()) {
+                    Ok([]) | Err(_) => return Poll::Ready(false),
+                    Ok(more) => self.unread = [&self.unread, more].concat().into(),
+                }
+            }
+            Poll::Ready(true)
+        })
+        .await
+    }
+
+    fn poll_stream(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let may_go_on = self.connections.may_go_on();
+        Poll::Ready(if may_go_on { Ok(()) } else { Err(io::ErrorKind::OutOfMemory.into()) })
+    }
+
+    fn write<T>(&mut self, write: impl FnOnce(Pin<&mut S>) -> Poll<T>) -> Poll<T> {
+        let poll = write(Pin::new(&mut self.stream));
+        self.is_blocked.store(poll.is_pending(), Relaxed);
+        poll
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Wire<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        if self.unread.is_empty() {
+            return self.poll_stream(context, buffer);
+        }
+        let bytes = self.unread.len().min(buffer.remaining());
+        buffer.put_slice(&self.unread[..bytes]);
+        // An empty slice lets go of the allocation.
+        self.unread = self.unread.slice(bytes..);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Wire<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.write(|stream| stream.poll_write(context, bytes))
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.write(|stream| stream.poll_write_vectored(context, slices))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.write(|stream| stream.poll_flush(context))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.write(|stream| stream.poll_shutdown(context))
+    }
+}
