@@ -270,7 +270,12 @@ impl BlockReader {
     }
 
     /// A server sends whole batches, so what comes with the wanted records is kept for the next pull.
-    async fn read_through_cache(&self, block: &CachedBlock, lines: &[u32], ranges: &[Range<u32>]) -> Result<Vec<Arc<OpenRecord>>, SourceError> {
+    async fn read_through_cache(
+        &self,
+        block: &CachedBlock,
+        lines: &[u32],
+        ranges: &[Range<u32>],
+    ) -> Result<Vec<Arc<OpenRecord>>, SourceError> {
         let mut end = 0;
         let copy = |from: &Range<u32>| {
             end += from.len();
@@ -288,7 +293,12 @@ impl BlockReader {
         lines.iter().zip(ranges).map(open).collect()
     }
 
-    fn keep_open(&self, block: &CachedBlock, line: u32, bytes: Vec<u8>) -> Result<Arc<OpenRecord>, SourceError> {
+    fn keep_open(
+        &self,
+        block: &CachedBlock,
+        line: u32,
+        bytes: Vec<u8>,
+    ) -> Result<Arc<OpenRecord>, SourceError> {
         let record = Arc::new(OpenRecord::new(self.format, bytes).ok_or(Change::Replaced)?);
         self.open_records.lock().unwrap().insert(&block.block, line, record.clone());
         Ok(record)
@@ -300,7 +310,11 @@ impl BlockReader {
         lines: &[u32],
     ) -> Result<Vec<Arc<OpenRecord>>, SourceError> {
         let ranges = Vec::from_iter(lines.iter().map(|&line| block.index.bytes_of(line)));
-        if self.cache.as_ref().is_some_and(|cache| ranges[0].len() <= cache.capacity().min(GIANT_BYTES_MIN)) {
+        if self
+            .cache
+            .as_ref()
+            .is_some_and(|cache| ranges[0].len() <= cache.capacity().min(GIANT_BYTES_MIN))
+        {
             return self.read_through_cache(block, lines, &ranges).await;
         }
         let (start, end) = (ranges[0].start, ranges[ranges.len() - 1].end);

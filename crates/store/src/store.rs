@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use etg_core::{BlockEntry, Gap, PartSummary, Plan, Position, Shard, WindowId};
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
@@ -217,9 +217,17 @@ impl Store {
         Ok(None)
     }
 
+    /// Learns that `window` has a plan, which shortens the search for the newest.
+    pub fn note_plan(&self, window: WindowId) {
+        self.known_plans.fetch_max(window.next().0, Ordering::Relaxed);
+    }
+
     /// The newest window that has a plan. This reads no plan, so it suits a caller that polls.
     pub async fn latest_window(&self) -> Result<Option<WindowId>, StoreError> {
-        let mut low_watermark = self.low_watermark().await?.window;
+        let mut low_watermark = match self.known_plans.load(Ordering::Relaxed) {
+            0 => self.low_watermark().await?.window,
+            _ => WindowId(0),
+        };
         loop {
             // The low watermark's own window has a plan, unless both are the first.
             let known = low_watermark.0 + u64::from(low_watermark.0 > 0);
@@ -240,8 +248,9 @@ impl Store {
     pub async fn check_unplanned(&self, window: WindowId) -> Result<(), StoreError> {
         let (name, before_all) = (plan_name(window), window_object(window, ""));
         let mut later = self.objects.list_with_offset(name.parent().as_ref(), &before_all);
-        let was_used =
-            later.try_next().await?.is_some() || self.is_visible(&plan_name(window.next())).await?;
+        let (next, any_later) = (plan_name(window.next()), later.try_next().err_into());
+        let (later, has_next) = futures::try_join!(any_later, self.is_visible(&next))?;
+        let was_used = later.is_some() || has_next;
         // In this order: another planner may be at work, and retention behind it.
         if was_used
             && !self.is_visible(&name).await?
@@ -292,7 +301,7 @@ impl Store {
         let is_ours = (self.create(&name, &envelope).await?
             || self.get_as(&name, is_same).await? == Some(true))
             && self.low_watermark().await?.window <= plan.window;
-        self.known_plans.fetch_max(plan.window.next().0, Ordering::Relaxed);
+        self.note_plan(plan.window);
         Ok(is_ours.then_some(StoredPlan { plan, envelope }))
     }
 

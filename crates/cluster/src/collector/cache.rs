@@ -67,7 +67,10 @@ impl Cache {
     }
 
     fn evict(&mut self, bytes_max: usize, first_plan_needed: WindowId) {
-        while let Some(oldest) = self.by_age.pop_front_if(|it| self.bytes > bytes_max || self.blocks[it].0 < first_plan_needed) {
+        while let Some(oldest) = self
+            .by_age
+            .pop_front_if(|it| self.bytes > bytes_max || self.blocks[it].0 < first_plan_needed)
+        {
             self.bytes -= Self::bytes_of(&self.blocks.remove(&oldest).expect("it is listed").1);
         }
     }

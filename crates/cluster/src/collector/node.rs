@@ -12,8 +12,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use etg_core::planner::{Capacity, IndexOutcome};
 use etg_core::{
-    Counts, Cursor, DecodeError, Entry, Filter, IndexedBlock, NodeIncarnation, Rules, Shard, StreamId,
-    WindowId,
+    Counts, Cursor, DecodeError, Entry, Filter, IndexedBlock, NodeIncarnation, Rules, Shard,
+    StreamId, WindowId,
 };
 use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError};
 use etg_store::Manifest;
@@ -274,7 +274,8 @@ impl Collector {
         }
         self.cache.lock().unwrap().forget_before(WindowId(0));
         let cached = self.reader.index_again(slice.block).await;
-        let cached = Arc::new(cached.map_err(|error| CallError::Source(slice.block.stream, error))?);
+        let cached =
+            Arc::new(cached.map_err(|error| CallError::Source(slice.block.stream, error))?);
         self.cache.lock().unwrap().insert(slice.listed_in, cached.clone());
         Ok(cached)
     }

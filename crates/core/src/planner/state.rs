@@ -80,6 +80,8 @@ pub struct Planner {
     pub(super) histories: Vec<History>,
     pub(super) capacity: Capacity,
     pub(super) requests_under_way: usize,
+    /// About how many spans the larger of the recent blocks have had.
+    pub(super) block_spans: u64,
 
     pub(super) unplanned: Unplanned,
     /// The newest plan that is in the store.
@@ -124,6 +126,7 @@ impl Planner {
             histories: Vec::new(),
             capacity: Capacity { searchable_spans: u64::MAX, pullable_spans: u64::MAX },
             requests_under_way: 0,
+            block_spans: 1,
             unplanned: Unplanned::default(),
             storing: None,
             planned_at: now,
@@ -216,7 +219,9 @@ impl Planner {
         let Unplanned { entries, spans, error_bytes, .. } = &self.unplanned;
         // The table of traces fetches the entries of each plan's blocks, which collectors should still have.
         let spans_max = match self.setup.settings.bounds.reach.millis {
-            Some(_) => (self.capacity.searchable_spans / 8).clamp(1, self.setup.pace.window_spans_max),
+            Some(_) => {
+                (self.capacity.searchable_spans / 8).clamp(1, self.setup.pace.window_spans_max)
+            }
             None => self.window_spans(),
         };
         *spans >= spans_max

@@ -54,6 +54,10 @@ impl Window<'_> {
         hold.min(self.table.kept_millis.map_or(hold, affordable))
     }
 
+    fn is_hold_shortened(&self) -> bool {
+        self.plan.settings.hold.as_ref().is_some_and(|hold| self.hold() < hold.millis)
+    }
+
     /// Whether any trace can be held for longer than the reach.
     pub fn can_hold(&self) -> bool {
         self.hold() > self.reach()
@@ -209,7 +213,9 @@ pub struct Findings {
     pub longest_millis: u64,
     /// The time from the first start to the last.
     pub starts_millis: u64,
-    /// One of the errors began before [`Origin::forgotten_until_millis`].
+    /// One of them began before [`Origin::forgotten_until_millis`], so the trace may have had spans then.
+    pub has_old_start: bool,
+    /// So did one of the errors, or it ended within a lookback of that time and should have found those spans.
     pub has_old_error: bool,
 }
 
@@ -439,7 +445,10 @@ impl Row {
         };
         if is_over {
             let is_cut_short = has_open_ends || last_arrival.is_some() && window.can_hold();
-            let doubts = self.doubts(window, findings);
+            let is_hold_shortened =
+                is_cut_short && !findings.is_large && window.is_hold_shortened();
+            let doubts =
+                self.doubts(window, findings).with(Doubt::LookbackShortened, is_hold_shortened);
             return Decision::Release(
                 doubts.with(Doubt::HoldExpired, is_cut_short && !findings.is_large),
             );
@@ -483,7 +492,7 @@ impl Row {
             )
             .with(Doubt::ReceiverOutage, plan.outages.may_have_lost(began..plan.indexed_until))
             .with(Doubt::BeganBeforeLookback, is_examined && findings.longest_millis > lookback)
-            .with(Doubt::DeliveredLate, findings.has_old_error)
+            .with(Doubt::DeliveredLate, findings.has_old_start && findings.has_old_error)
             .with(Doubt::ReachShortened, was_hurried)
     }
 }

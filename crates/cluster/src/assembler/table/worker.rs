@@ -22,7 +22,8 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Notify, mpsc, oneshot};
-use tracing::warn;
+use tokio::time::Instant;
+use tracing::{info, warn};
 
 use super::indexes::Indexes;
 use super::saving::Saver;
@@ -170,8 +171,8 @@ impl Worker {
             let (window, mut reply) = (plan.window, Some(reply));
             table.take_if(|table| table.gaps != gaps);
             for plan in self.unwritten(assembler, plan, &mut table).await? {
-                let _permit = assembler.parts.acquire().await;
-                let (is_new, newest) = (table.is_none(), plan.shared());
+                let permit = assembler.parts.acquire().await;
+                let (is_new, newest, started) = (table.is_none(), plan.shared(), Instant::now());
                 let table = match &mut table {
                     Some(table) => table,
                     None => {
@@ -189,7 +190,16 @@ impl Worker {
                     table.step(plan).await
                 };
                 let part = step.await.inspect_err(|_| note_damage(&table.indexes, damaged_in))?;
-                drop(_permit);
+                drop(permit);
+                if is_new && table_of(&newest).follows > WindowId(0) {
+                    let (shard, rows) =
+                        (self.shard.index(), table.first_errors.values().sum::<u64>());
+                    info!(
+                        "this assembler has taken shard {shard} over at window {}, with {rows} pending traces, in {:.1?}",
+                        newest.window,
+                        started.elapsed()
+                    );
+                }
                 let reply = reply.take_if(|_| newest.window == window);
                 _ = to_publish
                     .send(Publish::Part {
