@@ -4,6 +4,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::thread;
 
+use opentelemetry_proto::tonic::trace::v1::Span;
 use prost::Message;
 use tonic::Code;
 use tonic_types::StatusExt;
@@ -13,12 +14,20 @@ use crate::harness::{SMALL_BUDGET_BYTES, World, wait_for};
 
 const MIB: usize = 1 << 20;
 
+/// A span that takes `bytes` in the log, as it cannot be compressed.
+fn noisy_failure(bytes: usize) -> Span {
+    Span {
+        name: std::iter::repeat_with(fastrand::alphanumeric).take(bytes).collect(),
+        ..failure(1)
+    }
+}
+
 /// Checks that both protocols get a refusal that every SDK retries, with a delay.
 fn assert_pushes_back(receiver: &Receiver, reason: &str) {
-    let reply = receiver.post(PROTOBUF, "identity", protobuf(large_failure(1, MIB)));
+    let reply = receiver.post(PROTOBUF, "identity", protobuf(noisy_failure(MIB)));
     assert_eq!(reply.status(), 503);
     assert!(reply.headers()["retry-after"].to_str().unwrap().parse::<u32>().unwrap() > 0);
-    let status = receiver.export_by_grpc(vec![large_failure(1, MIB)]).unwrap_err();
+    let status = receiver.export_by_grpc(vec![noisy_failure(MIB)]).unwrap_err();
     assert_eq!(status.code(), Code::Unavailable);
     assert!(status.get_details_retry_info().unwrap().retry_delay.is_some());
     assert!(status.message().contains(reason), "{status}");
@@ -50,7 +59,7 @@ fn stall(receiver: &Receiver, sent_bytes: usize) -> TcpStream {
 fn senders_are_told_to_retry_while_the_log_is_full() {
     let world = World::new(0);
     let receiver = Receiver::start(&world, "--log-size 1MB");
-    let fill = || receiver.post(PROTOBUF, "identity", protobuf(large_failure(1, MIB / 2))).status();
+    let fill = || receiver.post(PROTOBUF, "identity", protobuf(noisy_failure(MIB / 2))).status();
     assert!((0..5).any(|_| fill() != 200), "the log has no limit");
     assert_pushes_back(&receiver, "size limit");
 }
