@@ -20,6 +20,7 @@ pub enum Doubt {
     /// While it was under way, a receiver failed for so long that senders may have dropped spans.
     ReceiverOutage,
     /// It had spans that were deleted before its error came, to make room or by a change of the settings.
+    /// Or it could not be held for the whole hold, as that would have kept the log from being trimmed.
     LookbackShortened,
     /// One of its errors was delivered so late that spans from the same time had left the lookback.
     DeliveredLate,
@@ -68,7 +69,7 @@ impl fmt::Display for Doubt {
             Self::TooLargeToHold => "it is too large to be held until it is over",
             Self::ReceiverOutage => "a receiver was unavailable, so senders may have dropped spans",
             Self::LookbackShortened => {
-                "the lookback was shortened, and its first spans were deleted"
+                "the log was too small or the lookback was shortened, so its first spans were deleted or its hold was cut short"
             }
             Self::DeliveredLate => {
                 "its error was delivered late, when spans of that time had left the lookback"

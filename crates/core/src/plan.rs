@@ -182,6 +182,7 @@ impl Plan {
         shardings.all(|it| (1..=u16::MAX.into()).contains(&it.count) && it.since <= self.window)
             && (self.shards == 0 || self.shards == sharding.count)
             && follows <= self.window
+            && [pending_from, table.admits.start, table.admits.end, self.window.next()].is_sorted()
             && [pending_from, unowned_from]
                 .iter()
                 .all(|&from| [records_from, self.first_plan_needed, from, self.window].is_sorted())

@@ -70,26 +70,14 @@ pub enum UnsafeChange {
          keep the other; change the measure that the store has ({0}), or start a new store"
     )]
     ReachMeasure(Distance),
-    /// The same for the lookback.
-    #[error(
-        "the lookback cannot change between lines and time, because a trace that is within the one \
-         need not be within the other; use the measure that the store has had ({0}), or start a new store"
-    )]
-    LookbackMeasure(Distance),
 }
 
 impl Settings {
     /// Checks that these settings can be used in a store that has had the `earlier` ones.
     pub fn check_can_follow(&self, earlier: &Self) -> Result<(), UnsafeChange> {
-        let measures = |distance: Distance| (distance.lines.is_some(), distance.millis.is_some());
-        if measures(self.bounds.reach) != measures(earlier.bounds.reach) {
-            return Err(UnsafeChange::ReachMeasure(earlier.bounds.reach));
-        }
-        match self.bounds.lookback.zip(earlier.bounds.lookback) {
-            Some((new, old)) if measures(new) != measures(old) => {
-                Err(UnsafeChange::LookbackMeasure(old))
-            }
-            _ => Ok(()),
+        match self.bounds.reach.lines.is_some() == earlier.bounds.reach.lines.is_some() {
+            true => Ok(()),
+            false => Err(UnsafeChange::ReachMeasure(earlier.bounds.reach)),
         }
     }
 }

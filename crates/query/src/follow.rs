@@ -279,7 +279,11 @@ impl Follower<'_> {
         let Some(plan) = self.app.runtime.block_on(store.plan(window))? else { return Ok(()) };
         let Some(table) = &plan.table else { return Ok(()) };
         self.commit()?;
-        self.sender.send(Work::DropSnapshots(table.pending_from))?;
+        self.sender.send(Work::DropSnapshots(if plan.is_last() {
+            reading
+        } else {
+            table.pending_from
+        }))?;
         self.snapshots_checked = Some(window);
         Ok(())
     }

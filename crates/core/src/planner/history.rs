@@ -26,6 +26,8 @@ pub struct Summary {
     pub entered_after: Option<Instant>,
     /// The first plan that lists any of it.
     pub listed_in: WindowId,
+    /// The last.
+    pub last_listed_in: WindowId,
     /// The greatest [`ended_millis`](crate::IndexedBlock::ended_millis) in the stream so far.
     ended_millis: u64,
     /// How many blocks it stands for.
@@ -49,6 +51,7 @@ impl Summary {
         (self.positions.end, self.offsets.end) = (next.positions.end, next.offsets.end);
         (self.totals.end, self.entered.end) = (next.totals.end, next.entered.end);
         (self.blocks, self.ended_millis) = (self.blocks + next.blocks, next.ended_millis);
+        self.last_listed_in = next.last_listed_in;
         match (self.errors.is_empty(), next.errors.is_empty()) {
             (_, true) => {}
             (true, false) => self.errors = next.errors.clone(),
@@ -117,6 +120,7 @@ impl History {
             entered: entry.entered.clone(),
             entered_after,
             listed_in,
+            last_listed_in: listed_in,
             ended_millis: entry
                 .indexed
                 .ended_millis

@@ -158,11 +158,14 @@ impl Planner {
     /// The plan of the next window for the table of traces, if the blocks up to `ripe_end` are ripe.
     fn plan_by_time(&self, ripe_end: Vec<Position>, has_ended: bool, now: Instant) -> Plan {
         let windows = self.windows();
-        let end = windows.piece(ripe_end, self.window_spans(), self.next_window());
+        let is_small = |it: Counts| {
+            it.spans <= self.window_spans() && it.errors <= self.admitted_errors_max() / 2
+        };
+        let end = windows.piece(&ripe_end, self.next_window(), is_small);
         let has_parts = !self.unplanned.entries.is_empty()
             || end != windows.start()
             || self.has_work_for_tables(has_ended);
-        let (mut table, reads_from) = self.table_plan(&windows, has_parts);
+        let (mut table, reads_from) = self.table_plan(&windows, &end, has_parts);
         let indexed = Vec::from_iter(self.histories.iter().map(History::end));
         let plan = self.plan(&end, &windows.entered_before(reads_from), &indexed, now);
         let first_plan_needed = self.first_plan_for(&windows.entered_before(table.remembers_from));

@@ -1,14 +1,20 @@
 //! What the planner does for the [table of traces](crate::table): it keeps what the rows need, and gives up
 //! the lookback when the log of requests has no room for it.
 
+use std::ops::Range;
+
+use super::history::History;
 use super::state::Planner;
 use super::windows::Windows;
 use crate::table::{Needs, Sharding, TablePlan, TableSummary};
-use crate::{LogicalTime, PartSummary, Plan, Position};
+use crate::{LogicalTime, PartSummary, Plan, Position, WindowId};
 
 /// The share of its limit that the log is kept within, in percent. The rest takes what comes between a plan
 /// and the trimming that follows from it.
 const LOG_PERCENT_MAX: u64 = 70;
+/// An assembler has room for a row for every so many bytes of [`Pace::error_bytes_max`](super::Pace), which
+/// follows its budget.
+const PLANNED_BYTES_PER_ROW: usize = 128;
 /// On quiet streams, a window is made after this long just so that the tables save what they have.
 const SAVE_AFTER_MILLIS: u64 = 5_000;
 
@@ -31,8 +37,7 @@ impl Planner {
     fn needs(&self) -> Option<Needs> {
         let unfinished =
             self.open_windows.iter().map(|open| &open.plan).filter(|plan| plan.shards > 0);
-        let unfinished =
-            unfinished.filter_map(|plan| Some(Needs::of(plan.window, plan.table.as_ref()?)));
+        let unfinished = unfinished.filter_map(|plan| Some(Needs::of(plan.table.as_ref()?)));
         unfinished.chain(self.table.needs).reduce(Needs::and)
     }
 
@@ -48,18 +53,19 @@ impl Planner {
             || is_unsaved
     }
 
-    fn follows(&self) -> crate::WindowId {
+    fn follows(&self) -> WindowId {
         match self.stored.as_deref() {
             Some(Plan { shards: 0, table: Some(table), .. }) => table.follows,
             _ => self.next_window(),
         }
     }
 
-    /// The next window's share for the table, and the time before which it reads nothing. The caller sets
+    /// The share for the table of the next window, which owns up to `end`, and the time before which it reads nothing. The caller sets
     /// [`TablePlan::records_from`].
     pub(super) fn table_plan(
         &self,
         windows: &Windows,
+        end: &[Position],
         has_parts: bool,
     ) -> (TablePlan, LogicalTime) {
         let (window, start) = (self.next_window(), windows.start());
@@ -68,7 +74,8 @@ impl Planner {
         let owed_from = windows.earliest_due(&start);
         let searched = self.revision.searched_millis(owed_from).max(lookback);
         let looks_back_from = owed_from.minus(searched).max(last.looks_back_from);
-        let own = Needs { window, owed_from, looks_back_from };
+        let admits = self.admits(windows, end, has_parts);
+        let own = Needs { window: admits.start, owed_from, looks_back_from };
         let needs = self.needs().map_or(own, |needs| needs.and(own));
 
         let wanted_from = needs.owed_from.minus(lookback).max(needs.looks_back_from);
@@ -84,7 +91,8 @@ impl Planner {
             sharding,
             earlier_sharding,
             follows: self.follows(),
-            pending_from: needs.window,
+            admits,
+            pending_from: needs.window.min(window),
             unowned_from: windows.first_plan_listing(&start).unwrap_or(window),
             records_from: last.records_from,
             owed_from,
@@ -96,6 +104,26 @@ impl Planner {
             finished: self.table,
         };
         (table, reads_from.max(self.stored.as_ref().map(|it| it.reads_from).unwrap_or_default()))
+    }
+
+    /// How many errors may have been admitted without being owned.
+    pub(super) fn admitted_errors_max(&self) -> u64 {
+        (self.setup.pace.error_bytes_max / PLANNED_BYTES_PER_ROW * self.setup.assemblers) as u64
+    }
+
+    /// The [`TablePlan::admits`] of the next window, which owns up to `end`.
+    fn admits(&self, windows: &Windows, end: &[Position], has_parts: bool) -> Range<WindowId> {
+        let window = self.next_window();
+        let from = self.last_table_plan().map_or(window, |last| last.admits.end);
+        if !has_parts {
+            // It lists nothing, so it need never be admitted.
+            let next = if from == window { window.next() } else { from };
+            return next..next;
+        }
+        let indexed = Vec::from_iter(self.histories.iter().map(History::end));
+        let fitting = windows
+            .last_plan_within(&indexed, window, |it| it.errors <= self.admitted_errors_max());
+        from..from.max(fitting.max(windows.last_plan_listing(end)).next())
     }
 
     /// The earliest time from which the log of requests has room for all that has entered, if that is later
@@ -142,7 +170,7 @@ impl Planner {
     pub(super) fn on_tables_stepped(&mut self, plan: &Plan, parts: &[PartSummary]) {
         let Some(table) = plan.table.as_ref().filter(|_| plan.shards > 0) else { return };
         let summaries = Vec::from_iter(parts.iter().filter_map(|part| part.table));
-        let own = Needs::of(plan.window, table);
+        let own = Needs::of(table);
         let unknown = (summaries.len() < plan.shards as usize).then(|| TableSummary {
             held: 0,
             next_due: Some(plan.indexed_until),

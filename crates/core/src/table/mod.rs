@@ -8,7 +8,8 @@
 //! A plan *lists* the blocks that were indexed since the plan before. A block is *ripe* once it entered a
 //! whole reach ago, and some window then *owns* it. Until then its entries are *ahead*. In each window:
 //!
-//! 1. **A listed error makes a row**, unless its trace has a row or a record.
+//! 1. **A listed error makes a row**, unless its trace has a row or a record. In a backlog that is put off: see
+//!    [`TablePlan::admits`].
 //! 2. **Each listed entry becomes a [`Posting`]**, which says that its block has something of its trace. If the
 //!    trace has a row, the entry is noted there as being ahead. Nothing is read for that but the index.
 //! 3. **The wanted spans of the owned blocks are pulled.** By now every error within reach of them is listed,

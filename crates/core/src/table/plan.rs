@@ -1,5 +1,7 @@
 //! What plans tell the table of traces, and what its parts tell the planner.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{LogicalTime, WindowId};
@@ -14,6 +16,10 @@ pub struct TablePlan {
     pub earlier_sharding: Option<Sharding>,
     /// The window after the last one that has parts.
     pub follows: WindowId,
+    /// The window takes in the errors that these plans list. That is just its own, unless so many errors wait to
+    /// be owned that their rows would not fit the assemblers' memory, as in a backlog. Each is then taken in
+    /// shortly before it is owned.
+    pub admits: Range<WindowId>,
     /// No earlier plan lists the first error of a trace that is not released yet.
     pub pending_from: WindowId,
     /// No earlier plan lists a block that this window or a later one owns.
@@ -22,7 +28,7 @@ pub struct TablePlan {
     pub records_from: WindowId,
     /// No span that this window or a later one owns was due to enter before this time.
     pub owed_from: LogicalTime,
-    /// The lookback of a trace whose first error this plan lists starts at this time.
+    /// The lookback of a trace whose first error this window admits starts at this time.
     pub looks_back_from: LogicalTime,
     /// No trace that is not released yet has a lookback that starts before this time.
     pub remembers_from: LogicalTime,
@@ -68,7 +74,7 @@ pub struct TableSummary {
 /// How far back some rows reach. Each field is the least of that field in the plans that made them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Needs {
-    /// The plan's window.
+    /// The start of its [`TablePlan::admits`].
     pub window: WindowId,
     /// Its [`TablePlan::owed_from`].
     pub owed_from: LogicalTime,
@@ -77,9 +83,13 @@ pub struct Needs {
 }
 
 impl Needs {
-    /// What the rows need that the plan of `window` makes.
-    pub fn of(window: WindowId, plan: &TablePlan) -> Self {
-        Self { window, owed_from: plan.owed_from, looks_back_from: plan.looks_back_from }
+    /// What the rows need that the window of `plan` makes.
+    pub fn of(plan: &TablePlan) -> Self {
+        Self {
+            window: plan.admits.start,
+            owed_from: plan.owed_from,
+            looks_back_from: plan.looks_back_from,
+        }
     }
 
     /// What the rows of both need.

@@ -83,7 +83,7 @@ impl Window<'_> {
     }
 }
 
-/// What all rows have in common whose first error one plan lists.
+/// What all rows have in common whose first error one window admits.
 #[derive(Clone, Copy, Debug)]
 pub struct Origin {
     /// What they need.
@@ -119,7 +119,7 @@ pub enum State {
 /// A trace that is not output yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pending {
-    /// The first plan that lists an error of it.
+    /// The first window that has admitted an error of it.
     pub since: WindowId,
     /// By when its first error had entered, and the block of that error.
     pub first_error: (LogicalTime, BlockId),
@@ -215,7 +215,7 @@ pub struct Findings {
     pub starts_millis: u64,
     /// One of them began before [`Origin::forgotten_until_millis`], so the trace may have had spans then.
     pub has_old_start: bool,
-    /// So did one of the errors, or it ended within a lookback of that time and should have found those spans.
+    /// One of the errors ended within a lookback of that time, and so should have found those spans.
     pub has_old_error: bool,
 }
 
@@ -231,9 +231,14 @@ pub enum Decision {
 }
 
 impl Row {
-    /// The row for an error of `id` in `block`, which entered at these times.
-    pub fn pending(id: TraceId, block: BlockId, entered: &Range<LogicalTime>) -> Self {
-        let (since, first_error) = (block.window(), (entered.end, block));
+    /// The row for an error of `id` in `block`, which entered at these times. The window `since` admits it.
+    pub fn pending(
+        id: TraceId,
+        since: WindowId,
+        block: BlockId,
+        entered: &Range<LogicalTime>,
+    ) -> Self {
+        let first_error = (entered.end, block);
         let pending = Pending { since, first_error, first_error_after: entered.start, shown: None };
         Self::new(id, State::Pending(pending))
     }

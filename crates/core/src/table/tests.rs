@@ -99,7 +99,7 @@ impl Scene {
 
     /// The row of a trace whose error came at 10 s, and whose further entries came in these seconds.
     fn row(&self, entries: &[(u64, EntryHash)]) -> Row {
-        let mut row = Row::pending(id(), block(10), &entered(10));
+        let mut row = Row::pending(id(), WindowId(10), block(10), &entered(10));
         let listed = [(10, span(1))].into_iter().chain(entries.iter().copied());
         for (second, hash) in listed.filter(|it| it.0 <= self.plan.window.0) {
             match self.unowned.contains_key(&block(second)) {

@@ -74,7 +74,7 @@ impl Table {
                     failed_again.insert(trace);
                     continue;
                 }
-                let new = Row { needs: Needs::of(plan.window, table), first_error: place };
+                let new = Row { needs: Needs::of(table), first_error: place };
                 let row = self.rows.entry(trace).or_insert(new);
                 if self.blocks[place].entry.entered.end
                     < self.blocks[row.first_error].entry.entered.end
@@ -129,8 +129,7 @@ impl Table {
         let lookback = plan.settings.bounds.behind().millis.unwrap();
         let has_changed = !plan.revision.is_first();
         assert!(table.looks_back_from <= table.owed_from.minus(lookback) || has_changed);
-        for needs in self.rows.values().map(|row| row.needs).chain([Needs::of(plan.window, table)])
-        {
+        for needs in self.rows.values().map(|row| row.needs).chain([Needs::of(table)]) {
             assert!(
                 table.pending_from <= needs.window && table.remembers_from <= needs.looks_back_from
             );

@@ -87,6 +87,8 @@ pub fn cat(world: &World, flags: &str) -> (Vec<String>, String) {
 fn await_marker(world: &World, up: &mut Process, marker: u128) -> Vec<String> {
     send(world, 0, &[exception(marker)]);
     up.runs_until("the marker", || cat(world, "").0.contains(&format!("{marker}:1")));
+    // Other shards of its window may come after it.
+    world.await_status("its window", |status| status["windows_open"] == 0);
     cat(world, "").0.into_iter().filter(|trace| !trace.starts_with("90")).collect()
 }
 
@@ -297,12 +299,13 @@ fn a_copy_that_a_giant_trace_repeats_does_not_make_the_store_wrong() {
     let orphan = |number| span(1, number, u64::MAX, SpanKind::Internal);
     send(&world, 1, &Vec::from_iter((2..150_000).map(orphan).chain([failed(orphan(1))])));
     await_marker(&world, &mut up, 901);
-    for (late, marker) in [(150_000, 902), (2, 903)] {
+    for (late, marker) in [(150_000, 902), (2, 903), (149_999, 904)] {
         send(&world, 1, &[orphan(late)]);
         await_marker(&world, &mut up, marker);
     }
     finish(&world, &mut up);
-    assert!(cat(&world, "--late").0.contains(&"1:2".into()));
+    // Only the first spans of so large a trace are remembered.
+    assert_eq!(cat(&world, "--late").0, ["1:150000", "1:149999"]);
     world.etg("verify --streams streams --store store").succeeds();
 }
 

@@ -20,8 +20,9 @@ impl Site {
 
     /// `{host}` stands for this site's address. The file is replaced in one step.
     fn configure(&self, collectors: &str, more: &str) {
+        let reach = if more.contains("reach-time") { "" } else { "reach = 100" };
         let text = format!(
-            "streams = 'streams'\nstore = '${{env:NO_SUCH_VARIABLE:-store}}'\nreach = 100\n\
+            "streams = 'streams'\nstore = '${{env:NO_SUCH_VARIABLE:-store}}'\n{reach}\n\
              follow = true\ncollectors = [{collectors}]\nassemblers = ['{{host}}:{{7500..7501}}']\n{more}"
         );
         fs::write(self.world.path("draft"), text.replace("{host}", &self.host)).unwrap();

@@ -52,12 +52,7 @@ fn under_traffic_and_with_leaders_killed_every_trace_comes_out_once_and_whole() 
                 thread::sleep(Duration::from_millis(20));
             }
         });
-        let changes = [
-            "--reach 400",
-            "--reach 100 --lookback-lines 2000",
-            "--reach 250 --lookback-lines 0",
-            "--reach 100",
-        ];
+        let changes = ["--reach 400", "--reach 100", "--reach 250", "--reach 100"];
         for (revision, flags) in (1..).zip(changes) {
             let mut command = world.etg(&format!("reconfigure --store store {flags}"));
             if revision % 2 == 0 {
@@ -123,7 +118,7 @@ fn a_rule_applies_to_the_spans_that_enter_after_the_change() {
 }
 
 #[test]
-fn a_held_trace_outlives_its_rule_its_hold_and_its_lookback() {
+fn a_held_trace_outlives_its_rule_and_its_lookback_and_a_shorter_hold_releases_it_at_once() {
     let world = World::new(1);
     let flags =
         "--input otlp-json --reach-time 200ms --lookback 1s --hold 1h --error-rule code=500";
@@ -142,19 +137,23 @@ fn a_held_trace_outlives_its_rule_its_hold_and_its_lookback() {
     // Its parent is missing, so it is held.
     append("2", "1", "500");
     linger(3);
-    reconfigure(&world, "--no-error-rules --hold 0s --lookback 0");
+    reconfigure(&world, "--no-error-rules --lookback 0");
     // A new span makes a window look at it again.
     append("3", "1", "200");
     linger(4);
     assert_eq!(world.cat(), b"");
 
-    append("1", "", "200");
+    // Its parent is still missing.
+    append("4", "1", "200");
+    linger(2);
+    reconfigure(&world, "--hold 0s");
     let output = world.await_traces(&mut up, 1);
     assert_eq!(
         output.iter().filter(|&&byte| byte == b'\n').count(),
         4,
         "three spans and an empty line"
     );
+    assert!(world.etg("cat --store store").succeeds().stderr().contains("possibly incomplete"));
     world.end_streams();
     up.succeeds();
     assert_eq!(world.cat(), output);
@@ -186,11 +185,9 @@ fn a_stopped_cluster_gets_the_change_at_its_next_start_whatever_earlier_flags_it
 fn what_cannot_be_done_safely_is_refused_and_leaves_no_trace() {
     let world = World::new(1);
     world.etg("init --streams streams --store store --reach-time 2s").succeeds();
-    for (flags, reason) in [
-        ("--reach 100", "between lines and time"),
-        ("--lookback-lines 100", "between lines and time"),
-        ("--reach-time 1m", "shorter than the reach"),
-    ] {
+    for (flags, reason) in
+        [("--reach 100", "between lines and time"), ("--reach-time 1m", "shorter than the reach")]
+    {
         let refusal = world.etg(&format!("reconfigure --store store {flags}")).fails();
         assert!(refusal.contains(reason), "{flags}: {refusal}");
     }

@@ -65,17 +65,10 @@ fn wall_clocks_that_jump_neither_hurry_nor_hold_up_a_trace() {
 }
 
 #[test]
-fn with_both_reaches_either_proves_a_trace_whole() {
-    let world = World::new(2);
-    let mut up = world.up_live("--collectors 2 --reach 10 --reach-time 1h");
-    world.append(0, span("a", 1, "pay", "error=1"));
-    world.pad_streams(11);
-    world.await_traces(&mut up, 1);
-
-    let world = World::new(2);
-    let mut up = world.up_live("--collectors 2 --reach 1000000 --reach-time 1s");
-    world.append(0, span("a", 1, "pay", "error=1"));
-    world.await_traces(&mut up, 1);
+fn a_reach_in_lines_goes_with_neither_a_reach_in_time_nor_a_lookback() {
+    let world = World::new(1);
+    assert!(world.up("--reach 10 --reach-time 1h").fails().contains("either in lines or in time"));
+    assert!(world.up("--reach 10 --lookback 1h").fails().contains("needs a reach in time"));
 }
 
 #[test]
@@ -109,19 +102,16 @@ fn within_the_lookback_early_spans_are_gathered_and_late_ones_recorded_once() {
 }
 
 #[test]
-fn a_lookback_in_lines_finds_a_late_span_and_the_log_says_so() {
+fn the_log_says_that_a_span_was_late() {
     let world = World::new(1);
-    let mut up = world.up_live("--collectors 1 --reach 5 --lookback-lines 1000");
+    let mut up = world.up_live("--collectors 1 --reach-time 200ms --lookback 10m");
     let (error, late) = (span("a", 1, "pay", "error=1"), span("a", 2, "audit", "error=1"));
     world.append(0, error.clone() + &padding(76));
     world.await_traces(&mut up, 1);
     world.append(0, &late);
     world.end_streams();
     let log = up.succeeds().stderr();
-    assert!(
-        log.contains("breaking the reach of 5 lines") && log.contains("late spans: 1;"),
-        "{log}"
-    );
+    assert!(log.contains("breaking the reach of 200ms") && log.contains("late spans: 1;"), "{log}");
     assert_eq!((world.cat(), late_records(&world)), ((error + "\n").into_bytes(), late + "\n"));
 }
 
@@ -129,9 +119,7 @@ fn a_lookback_in_lines_finds_a_late_span_and_the_log_says_so() {
 fn another_reach_or_lookback_is_refused() {
     let world = World::new(1);
     world.run("--collectors 1 --reach-time 2s");
-    for flags in
-        ["", "--reach-time 3s", "--reach-time 2s --reach 5", "--reach-time 2s --lookback 0"]
-    {
+    for flags in ["", "--reach-time 3s", "--reach 5", "--reach-time 2s --lookback 0"] {
         assert!(world.up(flags).fails().contains("--reach-time 2s --lookback 30s"), "{flags}");
     }
 }
@@ -139,11 +127,11 @@ fn another_reach_or_lookback_is_refused() {
 #[test]
 fn the_lookback_can_still_be_given_as_horizon() {
     let world = World::new(1);
-    world.run("--collectors 1 --reach 5 --reach-time 2s --horizon 1m --horizon-lines 70");
-    assert!(world.up("").fails().contains("--lookback 1m --lookback-lines 70"));
+    world.run("--collectors 1 --reach-time 2s --horizon 1m");
+    assert!(world.up("").fails().contains("--lookback 1m"));
 
     // The old names are keys of the configuration file too, and a flag overrides either name.
-    let config = "reach = 5\nreach-time = '2s'\nhorizon = '9m'\nhorizon-lines = 70\n";
+    let config = "reach-time = '2s'\nhorizon = '9m'\n";
     std::fs::write(world.path("etg.toml"), config).unwrap();
     world.run("--collectors 1 --config etg.toml --lookback 1m");
 }

@@ -84,12 +84,9 @@ impl<'a> Survey<'a> {
         findings.longest_millis =
             findings.longest_millis.max(end_nanos.saturating_sub(start_nanos).div_ceil(1_000_000));
         if let Some((window, forgotten_millis)) = self.old_errors.filter(|_| start_nanos > 0) {
-            let has_begun = start_nanos / 1_000_000 <= forgotten_millis;
             let lookback_millis = window.plan.settings.bounds.behind().millis.unwrap_or(0);
-            findings.has_old_start |= has_begun;
-            if has_begun
-                || end_nanos / 1_000_000 <= forgotten_millis.saturating_add(lookback_millis)
-            {
+            findings.has_old_start |= start_nanos / 1_000_000 <= forgotten_millis;
+            if end_nanos / 1_000_000 <= forgotten_millis.saturating_add(lookback_millis) {
                 let rules = self.rules.get_or_insert_with(|| window.plan.rules());
                 findings.has_old_error |=
                     Facts::of(format, span, Some(rules)).is_some_and(|it| it.is_error);

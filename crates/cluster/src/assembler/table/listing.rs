@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use etg_core::table::{BlockId, IndexKind, Needs, Origin, Past, Posting, Record, Row, State};
 use etg_core::{BlockEntry, Entry, LogicalTime, Plan, TraceId, TraceKey, WindowId};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Mutex;
 
 use super::indexes::Additions;
@@ -26,8 +27,8 @@ struct NewError<'a> {
     key: TraceKey,
     id: TraceId,
     block: BlockId,
-    entered: &'a Range<LogicalTime>,
-    listed_by: &'a Plan,
+    entered: Range<LogicalTime>,
+    admitted_by: &'a Plan,
 }
 
 /// What the jobs that fetch entries share.
@@ -66,38 +67,44 @@ impl<'a> Table<'a> {
         owned
     }
 
-    /// Makes rows for the errors of `listings`, in the window of `plan`. If they are of earlier plans, the table is
-    /// being rebuilt, and errors of traces that are released have had their effect already.
+    /// Makes rows, in the window of `plan`, for the errors that the windows of `admitting` admit. If those are earlier,
+    /// the table is being rebuilt, and errors of traces that are released have had their effect already.
     pub(super) async fn add_errors(
         &mut self,
         plan: &Plan,
-        listings: &[Arc<Listing>],
+        admitting: &[Arc<Listing>],
     ) -> Result<(), CallError> {
-        let mut new = Vec::new();
-        for listing in listings {
-            for (block, entry) in
-                blocks_of(listing).filter(|it| it.1.indexed.block.counts.errors > 0)
-            {
-                if self.gaps.has_lost(&entry.indexed.block) {
-                    continue;
-                }
-                for id in entry.indexed.errors.iter().map(|error| error.trace_id()) {
-                    let key = id.key(self.secret);
-                    if key.shard(self.sharding.count) != self.shard.index() {
-                        continue;
-                    }
-                    let error = NewError {
-                        key,
-                        id,
-                        block,
-                        entered: &entry.entered,
-                        listed_by: &listing.plan,
-                    };
-                    if !self.add_to_row(&error)? {
-                        new.push(error);
-                    }
-                    if new.len() >= self.batch_length() {
-                        self.make_rows(plan, std::mem::take(&mut new)).await?;
+        let (plans, mut new) = (&self.assembler.plans, Vec::new());
+        for admitted_by in admitting {
+            let Range { start, end } = table_of(&admitted_by.plan).admits;
+            let earlier = (start.max(table_of(plan).pending_from).0
+                ..end.min(admitted_by.plan.window).0)
+                .map(WindowId);
+            let own =
+                (start..end).contains(&admitted_by.plan.window).then(|| Ok(admitted_by.clone()));
+            let mut listings = plans.read_all(earlier).chain(stream::iter(own));
+            while let Some(listing) = listings.try_next().await? {
+                for (block, entry) in blocks_of(&listing) {
+                    for id in entry.indexed.errors.iter().map(|error| error.trace_id()) {
+                        let key = id.key(self.secret);
+                        if key.shard(self.sharding.count) != self.shard.index()
+                            || self.gaps.has_lost(&entry.indexed.block)
+                        {
+                            continue;
+                        }
+                        let error = NewError {
+                            key,
+                            id,
+                            block,
+                            entered: entry.entered.clone(),
+                            admitted_by: &admitted_by.plan,
+                        };
+                        if !self.add_to_row(&error)? {
+                            new.push(error);
+                        }
+                        if new.len() >= self.batch_length() {
+                            self.make_rows(plan, std::mem::take(&mut new)).await?;
+                        }
                     }
                 }
             }
@@ -110,7 +117,7 @@ impl<'a> Table<'a> {
         let first_error = |row: &Row| row.as_pending().map(|it| it.first_error);
         let change = self.rows.with(error.key, error.id, |Kept { row, .. }| {
             let before = first_error(row);
-            row.add_error(error.block, error.entered);
+            row.add_error(error.block, &error.entered);
             before.zip(first_error(row)).filter(|(before, after)| before != after)
         })?;
         if let Some((before, after)) = change.flatten() {
@@ -136,28 +143,28 @@ impl<'a> Table<'a> {
             )
             .await?;
         for error in errors {
-            let (key, id, listed_by) = (error.key, error.id, error.listed_by);
+            let (key, id, admitted_by) = (error.key, error.id, error.admitted_by);
             match pasts.get_mut(&(key, id)) {
                 _ if self.add_to_row(&error)? => {}
-                Some(past) if past.failed_in.is_some() && listed_by.window == plan.window => {
+                Some(past) if past.failed_in.is_some() && admitted_by.window == plan.window => {
                     let mut kept = Kept::new(Row::failed_again(id, std::mem::take(past), plan));
                     kept.touch(plan.window, &mut self.touched);
                     self.rows.insert(key, kept).map_err(SpillError::from)?;
                 }
                 Some(Past { failed_in: Some(_), .. }) => {}
                 past => {
-                    let mut row = Row::pending(id, error.block, error.entered);
+                    let mut row = Row::pending(id, admitted_by.window, error.block, &error.entered);
                     if let State::Pending(pending) = &mut row.state {
                         pending.shown =
                             past.and_then(|it| it.shown).filter(|it| it.0 >= pending.since);
                         *self.first_errors.entry(pending.first_error).or_default() += 1;
                     }
-                    let table = table_of(listed_by);
+                    let table = table_of(admitted_by);
                     let origin = Origin {
-                        needs: Needs::of(listed_by.window, table),
+                        needs: Needs::of(table),
                         forgotten_until_millis: table.forgotten_until_millis,
                     };
-                    self.origins.entry(listed_by.window).or_insert((origin, 0)).1 += 1;
+                    self.origins.entry(admitted_by.window).or_insert((origin, 0)).1 += 1;
                     if size_of::<TraceId>() * self.unsearched.len()
                         < self.assembler.limits.set_bytes
                     {

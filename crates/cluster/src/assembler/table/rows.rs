@@ -300,7 +300,7 @@ mod tests {
                     prop_assert_eq!(rows.with(key, id, grow).unwrap(), Some(*entries));
                 } else {
                     prop_assert_eq!(rows.with(key, id, |_| ()).unwrap(), None);
-                    let row = Row::pending(id, block, &(LogicalTime(0)..LogicalTime(1)));
+                    let row = Row::pending(id, block.window(), block, &(LogicalTime(0)..LogicalTime(1)));
                     rows.insert(key, Kept::new(row)).unwrap();
                     model.insert(number, 0);
                 }

@@ -190,7 +190,7 @@ fn a_commit_of_unknown_outcome_neither_repeats_nor_loses_a_trace() {
 fn a_late_record_follows_its_trace_under_the_same_key() {
     let world = World::new(1);
     let kafka = kafka_with(&["traces"], &[]);
-    let mut up = world.up_live("--collectors 1 --reach 5 --lookback-lines 1000");
+    let mut up = world.up_live("--collectors 1 --reach-time 200ms --lookback 10m");
     let (error, late) = (span("a", 1, "pay", "error=1"), span("a", 2, "audit", ""));
     world.append(0, error.clone() + &padding(76));
     world.await_traces(&mut up, 1);

@@ -160,23 +160,37 @@ fn while_it_catches_up_it_shows_what_there_is_and_denies_nothing() {
 }
 
 #[test]
+fn it_shows_the_late_span_of_a_trace() {
+    let world = World::new(2);
+    let query = Query::start(&world, "");
+    let browser = open(&world, &query.url);
+    let _up = world.up_live("--collectors 3 --reach-time 200ms --lookback 10m");
+    world.append(0, span("a", 1, "pay", "error=1"));
+    after(&browser, "", CHOSEN_SPAN, "pay");
+    after(&browser, "2", ".heads", "1 trace");
+
+    world.append(0, span("a", 2, "straggler", "") + &span("b", 3, "refund", "error=1"));
+    after(&browser, "", ".traces", "refund");
+    wait_for("the late span", || query.get("/api/etg/traces/a")["spans"].get(1).map(drop));
+    after(&browser, "/id:a\n", ".trace header", "1 late span");
+}
+
+#[test]
 fn it_fills_by_itself_and_names_what_holds_output_up() {
     let world = World::new(2);
     let query = Query::start(&world, "");
     let browser = open(&world, &query.url);
     after(&browser, "", ".empty", "Waiting for the store");
-    let _up = world.up_live("--collectors 3 --reach 5 --lookback-lines 1000 --no-restart");
+    let _up = world.up_live("--collectors 3 --reach 5 --no-restart");
     after(&browser, "", ".empty", "No error traces yet");
     world.append(0, span("a", 1, "pay", "error=1"));
     world.pad_streams(10);
     after(&browser, "", CHOSEN_SPAN, "pay");
     after(&browser, "2", ".heads", "1 trace");
 
-    world.append(0, span("a", 2, "straggler", "") + &span("b", 3, "refund", "error=1"));
+    world.append(0, span("b", 3, "refund", "error=1"));
     world.pad_streams(10);
     after(&browser, "", ".traces", "refund");
-    wait_for("the late span", || query.get("/api/etg/traces/a")["spans"].get(1).map(drop));
-    after(&browser, "/id:a\n", ".trace header", "1 late span");
 
     world.append(0, span("c", 4, "stuck", "error=1") + &"\n".repeat(50));
     after(&browser, "", "#notices", "s01.log");

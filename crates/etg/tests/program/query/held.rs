@@ -168,7 +168,7 @@ fn a_trace_whose_hold_ran_out_says_so_and_suggests_its_peer_until_that_answers()
 fn search_finds_a_trace_by_its_late_spans_also_after_a_rebuild() {
     let world = World::new(1);
     let query = Query::start(&world, "");
-    let _up = world.up_live("--collectors 1 --reach 5 --lookback-lines 1000");
+    let _up = world.up_live("--collectors 1 --reach-time 200ms --lookback 10m");
     world
         .append(0, "a|1000|1|0|50|web|GET /|h|error=1&user=7\nb|1000|1|0|50|web|GET /|h|error=1\n");
     world.pad_streams(10);

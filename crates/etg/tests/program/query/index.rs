@@ -90,7 +90,7 @@ fn it_waits_for_a_store_follows_it_and_shows_late_spans() {
     let query = Query::start(&world, "");
     assert_eq!(query.get("/api/services")["total"], 0);
     assert_eq!(get(&query.url, "/api/traces/a").0, 404);
-    let _up = world.up_live("--collectors 1 --reach 5 --lookback-lines 1000");
+    let _up = world.up_live("--collectors 1 --reach-time 200ms --lookback 10m");
     // These are two traces, and one ID to Jaeger.
     world.append(0, span("a", 1, "first", "error=1") + &span("0a", 1, "other", "error=1"));
     world.pad_streams(10);
@@ -202,7 +202,7 @@ fn it_follows_retention_in_a_bucket() {
 fn late_spans_of_a_trace_that_retention_has_deleted_are_not_served_as_a_trace() {
     let world = World::new(1);
     let query = Query::start(&world, "");
-    let mut up = world.up_live("--collectors 1 --reach 5 --lookback-lines 100000 --retain 3s");
+    let mut up = world.up_live("--collectors 1 --reach-time 200ms --lookback 10m --retain 3s");
     world.append(0, span("a", 1, "pay", "error=1"));
     world.pad_streams(10);
     query.await_traces(1);
