@@ -41,7 +41,10 @@ impl Planner {
                 .and_then(|it| it.table.as_ref())
                 .map(|it| it.owed_from.since(it.looks_back_from));
             // In a young store that is next to nothing, but a trace that began before now was promised its reach.
-            let covered = covered.max(old.bounds.reach.millis);
+            // An earlier change may have promised more.
+            let owed_from = self.stored.as_ref().and_then(|it| Some(it.table.as_ref()?.owed_from));
+            let searched = self.revision.searched_millis(owed_from.unwrap_or_default());
+            let covered = covered.max(old.bounds.reach.millis.map(|reach| reach.max(searched)));
             let covered = covered.filter(|_| requested.bounds.behind().millis < old_millis);
             let mut settings = requested.clone();
             settings.bounds.reach.lines = settings.bounds.reach.lines.max(old.bounds.reach.lines);

@@ -260,19 +260,18 @@ fn whole_despite_the_fault(evidence: &Evidence) -> Result<(), String> {
     })
 }
 
-/// Whether a hold has expired is for [`held`] to judge. Here no span is long, large or undecodable. An error from a
-/// host whose clock is over a lookback behind cannot be told from one that is delivered so late.
+/// Whether a hold has expired is for [`held`] to judge. Here no span is long, large or undecodable. Clocks that are
+/// behind can make a trace look older than the lookback, and its error look late.
 fn no_mark_without_a_cause(evidence: &Evidence) -> Result<(), String> {
     let is_owed = evidence.scenario.limits.wholeness == Wholeness::WholeAndUnmarked;
     evidence.each(|Trace { history, .. }| {
         let mut doubts = history.traces.iter().flat_map(|output| output.doubts.iter());
-        let seems_late = |span: &SdkSpan| {
-            let forgotten = span.entered().unwrap_or_default().saturating_sub(evidence.lookback);
-            span.is_error
-                && span.has_clock()
-                && span.clock_times().start < forgotten.as_millis() as i64
+        let is_older = |span: &SdkSpan, age: Duration| {
+            let then = span.entered().unwrap_or_default().saturating_sub(age);
+            span.has_clock() && span.clock_times().start < then.as_millis() as i64
         };
-        let may_be_late = history.spans.iter().any(seems_late);
+        let may_be_late = history.spans.iter().any(|span| is_older(span, evidence.lookback))
+            && history.spans.iter().any(|span| span.is_error && is_older(span, evidence.reach));
         !is_owed
             || doubts
                 .all(|it| it == Doubt::HoldExpired || it == Doubt::DeliveredLate && may_be_late)
