@@ -7,35 +7,17 @@ plant watermark-one-line-early 'otlp_records windows::spans_that_are' \
 plant ended-stream-holds-the-watermark a_stream_that_has_ended \
     '!stream.cursor.has_ended()' 'true'
 plant reach-runs-from-earliest-entry time::spans_that_are \
-    'outages.deadline(entered.end, reach)' 'outages.deadline(entered.start, reach)'
+    'outages.deadline(it.entered.end, reach)' 'outages.deadline(it.entered.start, reach)'
 plant read-one-line-short-behind windows::spans_that_are \
-    'lowest.back(lines)' 'lowest.back(lines.saturating_sub(1))'
+    'self.lowest_unowned(start).back(reach)' 'self.lowest_unowned(start).back(reach.saturating_sub(1))'
 plant read-one-line-short-ahead windows::spans_that_are \
     'highest + reach' 'highest + reach.saturating_sub(1)'
 plant read-all-that-is-indexed does_not_read_further \
     'highest + reach' 'Position(u64::MAX)'
 plant ended-stream-holds-the-lookback a_stream_that_has_ended \
     'stream.has_more()' 'true'
-plant lookback-replaces-the-reach does_not_shorten_a_reach \
-    'near[n].min(far[n])' 'far[n]'
-plant no-lookback 'a_span_within_the_lookback all_nodes_are_paused' \
-    'self.back_from(start, lookback.unwrap_or(reach))' 'self.back_from(start, reach)'
 plant look-back-from-latest-entry time::spans_that_are \
     'first.entered.start' 'first.entered.end'
-plant look-back-to-earliest-entry time::spans_that_are \
-    'entered.end.plus(millis) < earliest' 'entered.start.plus(millis) < earliest'
-plant read-only-what-surely-entered time::spans_that_are \
-    'entered.start <= indexed_until' 'entered.end <= indexed_until'
-plant windows-never-grow later_errors \
-    '2 * half <= searchable_spans / 2' 'true'
-plant cached-windows-grow-too a_backlog_that_collectors_can_keep \
-    '2 * half <= searchable_spans / 2' 'false'
-plant only-huge-backlogs-grow only_a_little_too_large \
-    'searchable_spans / 2' 'searchable_spans.saturating_mul(2)'
-plant lone-backlog-grows a_backlog_that_nothing_follows \
-    '!is_alone' 'true'
-plant windows-grow-for-ever grow_for_ever \
-    'owned_millis / 2 <= lookback.saturating_add(reach)' 'true'
 
 file=core/src/planner/cuts.rs
 plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away' \
@@ -72,12 +54,8 @@ plant plan-has-time-of-last-cut retention_counts \
     'self.cuts.time_at(now)' 'self.cuts.entered_by(crate::StreamId(0), crate::StreamEnd { offset: u64::MAX, is_final: true })'
 plant quiet-topic-releases-nothing a_quiet_topic \
     'history.read != stream.read' 'false'
-plant time-alone-closes-no-window does_not_delay_what_time \
-    'self.histories.iter().any(is_due_by_time)' 'false'
 plant no-early-output a_stalled_stream \
     'windows.estimate(end, &read_end).errors > 0' 'false'
-plant no-part-for-late-spans a_span_within_the_lookback \
-    'may_have_late_spans.into()' '0'
 plant uncached-windows-are-sharded at_most_three_times \
     'range.spans <= self.capacity.pullable_spans' 'true'
 
@@ -105,19 +83,15 @@ plant error-allowance-never-grows more_error_spans_than \
 
 file=core/src/window_rule.rs
 plant earlier-error-is-ignored errors_in_two_windows \
-    '!self.is_late()' 'true'
+    '!self.contains(Self::EARLIER_ERROR)' 'true'
 plant early-traces-are-output-again a_stalled_stream \
     '!self.contains(Self::BEGAN_EARLIER | Self::ERROR_SEEN_EARLIER)' 'true'
 
-file=core/src/plan.rs
-plant late-from-owned-start does_not_shorten_a_reach \
-    'self.new_from..self.read.end' 'self.owned.start..self.read.end'
-
 file=core/src/gap.rs
 plant nothing-is-near-a-gap never_read_are_marked \
-    'plan.reads_from <= gap.time.plus(millis)' 'false'
+    'reads_from <= gap.time.plus(millis)' 'false'
 plant everything-is-near-a-gap never_read_are_marked \
-    'plan.reads_from <= gap.time.plus(millis)' 'true'
+    'reads_from <= gap.time.plus(millis)' 'true'
 
 file=source/src/cached_block.rs
 plant stale-leader-is-a-change does_not_know_of_a_commit \
@@ -227,21 +201,19 @@ file=cluster/src/coordinator/reading.rs
 plant new-partitions-are-ignored a_partition_that_is_added \
     'stream_count as usize > known' 'false'
 
-file=cluster/src/assembler/part.rs
-plant nothing-is-marked look_back_on_deleted_records \
-    'Doubts::default().with(Doubt::NearGap, is_near_gap)' 'Doubts::default()'
+file=cluster/src/assembler/window_rule.rs
 plant trust-the-fingerprint the_same_fingerprint \
-    'is_open || rule(evidence)' 'is_open || rule(evidence) || evidence == Evidence::NONE'
+    'evidence.is_output()' '(evidence.is_output() || evidence == Evidence::NONE)'
 
 file=cluster/src/assembler/sorter.rs
 plant spilled-runs-are-lost more_trace_ids_than_fit \
     '!self.runs.is_empty()' 'false'
 
-file=cluster/src/assembler/pull.rs
+file=cluster/src/assembler/fetch.rs
 plant pulls-go-one-by-one a_few_round_trips \
-    'running.len() < replies_bytes / self.reply_bytes' 'running.is_empty()'
+    'running.len() < self.replies_bytes / reply_bytes' 'running.is_empty()'
 plant replies-have-no-limit more_than_their_memory \
-    'running.len() < replies_bytes / self.reply_bytes' 'true'
+    'running.len() < self.replies_bytes / reply_bytes' 'true'
 plant failed-pull-is-empty a_part_is_not_written \
     'running.try_next().await?' 'running.try_next().await.unwrap_or(None)'
 plant resume-skips-a-line 'collector_dies collector_vanishes' \
@@ -266,111 +238,31 @@ plant reader-skips-missing-part a_part_is_not_written \
 file=store/src/retention.rs
 plant unfinished-window-goes slow_to_come \
     'plan.finished_below.min(plan.window)' 'plan.window'
-plant needed-plan-goes 'created_again_after_retention a_list_that_retention_has_deleted' \
+plant needed-plan-goes 'created_again_after_retention a_part_that_retention_has_deleted' \
     'oldest.first_plan_needed' 'window'
-
-file=cluster/src/collector/merging.rs
-plant saved-indexes-are-not-loaded the_lookback_of_lost_collectors \
-    'ListDigest::of(&saved.0) == Some(id.digest)' 'false'
-plant whole-blocks-are-read-again a_stand_in_reads_only \
-    'pieces.len() > PIECES_FOUND_MAX' 'true'
-plant merged-index-finds-nothing does_not_depend_on_saved_indexes \
-    'self.builder.add(cached.index.fingerprints(&lines))' 'self.builder.add(std::iter::empty())'
 
 file=cluster/src/plan_log.rs
 plant large-plans-are-read-one-by-one several_at_a_time \
-    'if is_large { LARGE_READS_AT_ONCE } else { READS_AT_ONCE }' 'if is_large { 1 } else { READS_AT_ONCE }'
-plant no-segments a_lookback_that_collectors_cannot_keep \
-    'segment.is_usable(plan, gaps)' 'false'
-
-file=source/src/block_reader.rs
-plant pulled-items-are-not-kept spans_that_were_pulled_before \
-    'limits.item_bytes > 0' 'false'
-
-file=core/src/planner/windows.rs
-plant windows-grow-with-the-whole-lookback a_backlog_waits_no_longer \
-    '*millis > scanned_millis' 'false'
-plant steady-traffic-makes-windows-grow windows_grow_with_a_long_lookback \
-    '!is_backlog' 'false'
+    'at_once.clamp(LARGE_READS_AT_ONCE, READS_AT_ONCE_MAX)' 'at_once.clamp(1, READS_AT_ONCE_MAX)'
 
 file=core/src/planner/history.rs
 plant oldest-summary-grows-for-ever with_many_partitions \
     'self.summaries[last].blocks + next.blocks <= blocks_max' 'place % 2 == 1'
 
 # Holding OTLP traces.
-file=core/src/planner/planning.rs
-plant held-traces-leave-the-read-range keeps_its_first_spans \
-    'self.carried.reads_from' 'None'
-plant planning-runs-ahead-of-the-list a_slow_list_of_held_traces \
-    'open.plan.may_carry()' 'false'
-plant held-traces-get-no-shard each_further_span_restarts \
-    'self.carried.traces.div_ceil(CARRIED_PER_SHARD)' '0'
-
 file=core/src/id.rs
 plant last-overlapping-shard-is-missed different_numbers_of_shards \
     'end.div_ceil(count.into())' 'end / u64::from(count)'
 
-file=store/src/retention.rs
-plant list-of-held-traces-goes retention_keeps_the_list \
-    'oldest.carried_parts > 0' 'false'
-
-file=cluster/src/assembler/pull.rs
-plant links-are-ignored a_consumer_in_another_trace \
-    'self.puller.plan.settings.reach_and_hold().is_some()' 'false'
-
-file=cluster/src/assembler/examine.rs
-plant last-window-holds-traces the_end_of_the_streams_releases \
-    'plan.settings.reach_and_hold().is_none() || plan.is_last()' 'plan.settings.reach_and_hold().is_none()'
-plant copies-count-as-arrivals copies_neither_prolong \
-    'kept.entered.min(entered)' 'kept.entered.max(entered)'
-plant copies-are-late 'copies_neither_prolong a_receivers_replies_are_lost' \
-    'kept.is_new && is_new' 'kept.is_new || is_new'
-plant reach-runs-from-first-span each_further_span_restarts \
-    'self.spans.iter().filter_map(|span| span.entered).max()' 'None'
-plant chatter-outlasts-the-hold each_further_span_restarts \
-    'time.min(limit)' 'time'
-plant cut-off-chatter-is-not-marked each_further_span_restarts \
-    'quiet_from.is_some() && hold.millis > reach' 'false'
-plant silent-peers-are-awaited a_silent_peer_is_not_awaited \
-    '&hold.silent_peers' '&hold.silent_peers[..0]'
-plant snapshots-are-not-written keeps_its_first_spans \
-    'is_shown.then_some(Section::Arriving)' 'None'
-plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
-    '!trace.is_touched && !is_due(plan, due)' '!trace.is_touched'
-plant chance-spans-are-shown pulled_by_chance \
-    '(None, Doubts::default(), Some(held))' '(Some(Section::Arriving), Doubts::default(), Some(held))'
-plant large-trace-is-not-marked grows_too_large \
-    'could_be_held && !plan.is_last()' 'false'
-plant released-traces-are-forgotten just_before_the_hold_expires \
-    'last > first_error.plus(lookback)' 'false'
-plant released-traces-stay-for-ever just_before_the_hold_expires \
-    '!self.arrivals.has_unowned(plan, last_entry)' 'false'
-
-file=cluster/src/assembler/examine.rs
-plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_joined_it' \
-    'trace.has_undecodable_span = true' '()'
-plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it' \
-    'self.early_doubts(trace)' 'self.early_doubts(trace).with(Doubt::UndecodableSpan, true)'
-
 file=core/src/planner/planning.rs
 plant time-of-a-hold-is-not-saved does_not_start_a_hold_again \
-    'self.carried.held > 0' 'false'
+    'self.table.needs.is_some()' 'false'
 
 file=core/src/plan.rs
 plant old-lookback-is-forgotten a_longer_lookback_marks_no_trace \
     'self.revision.kept_millis.unwrap_or(0)' '0'
 
-file=cluster/src/assembler/examine.rs
-plant held-trace-needs-no-error given_up_in_the_same_window \
-    'self.evidence.intersects(Evidence::EARLIER_ERROR | Evidence::OWNED_ERROR)' 'true'
-plant release-forgets-an-earlier-hold turning_the_hold_off \
-    'self.carried.is_some()' 'false'
-plant leaked-trace-is-pulled-again a_leaked_trace_id \
-    'trace.bytes > PULLED_AGAIN_BYTES_MAX' 'false'
-
 file=core/src/planner/planning.rs
-plant backlog-windows-are-not-postponed windows_are_postponed \
-    'is_still_indexing || would_read_again' 'false'
 plant link-waits-for-the-next-plan a_consumer_in_another_trace \
     'self.unplanned.has_moved && self.requests_under_way == 0' 'false'
 
@@ -382,13 +274,9 @@ plant part-is-made-for-each-call asked_for_again \
 plant cut-off-assembler-seems-healthy gets_no_more_parts \
     'collectors.is_cut_off(collectors.silence() * CUT_OFF_FACTOR)' 'false'
 
-file=core/src/planner/planning.rs
-plant times-of-a-plan-are-out-of-order no_implausible_plan \
-    'windows.earliest_entry(&own_start).max(reads_from)' 'windows.earliest_entry(&own_start)'
-
 file=core/src/planner/cutting.rs
 plant cuts-ignore-holds just_when_a_hold_expires \
-    'self.carried.next_due' 'None'
+    'self.table.next_due' 'None'
 
 file=log/src/writer.rs
 plant lost-race-counts-as-written begin_on_one_slot \
@@ -409,14 +297,13 @@ plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed' \
 
 file=core/src/planner/progress.rs
 plant trimming-prevents-a-repair trimming_spares \
-    'plan.may_carry()' 'false'
+    'plan.table.is_some() && plan.shards > 0' 'false'
 plant trimming-ignores-the-lookback 'keeps_its_segments all_collectors_or_all_assemblers' \
     'it.needed_from.offset' 'it.indexed.offset'
 
 file=cluster/src/plan_log.rs
 plant cached-plans-are-read-again is_read_once \
-    'Ok((window, entries.clone()))' \
-    '{ let store = self.store.clone(); tokio::spawn(async move { store.plan(window).await }); Ok((window, entries.clone())) }'
+    'self.cached(window)' '{ for _ in 0..3 { let store = self.store.clone(); tokio::spawn(async move { store.plan(window).await }); } self.cached(window) }'
 
 file=log/src/health.rs
 plant cut-off-receiver-refuses-late 'a_receiver_gets_no_replies the_bucket_is_killed' \
@@ -454,10 +341,6 @@ plant planner-forgets-receivers an_old_fault_of_a_receiver \
 plant absence-marks-nothing 'a_quiet_sender_drops no_unmarked_fragment' \
     'so_far == LOSS_MILLIS_MIN' 'false'
 
-file=cluster/src/assembler/examine.rs
-plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry' \
-    'plan.outages.may_have_lost(began..plan.indexed_until)' 'false'
-
 file=core/src/time.rs
 plant no-fault-extends-a-wait less_than_a_senders_timeout \
     'after_outages.max(retried.unwrap_or_default())' 'entered'
@@ -471,3 +354,202 @@ plant absence-looks-back-no-further a_quiet_senders_timeout \
     'it.start.max(first_tried)' 'entered'
 plant every-trace-may-have-lost-spans prompt_and_unmarked \
     'self.losses.iter().any(|loss| loss.start < times.end && times.start < loss.end)' 'true'
+
+# The table of traces: the decisions on a row.
+file=core/src/table/row.rs
+plant last-window-holds-traces the_end_of_the_streams_releases \
+    'time <= self.plan.indexed_until || self.is_last' 'time <= self.plan.indexed_until'
+plant copies-count-as-arrivals copies_neither_prolong \
+    '!self.pulled.hashes.contains(&it.1)' 'true'
+plant reach-runs-from-first-span each_further_span_restarts \
+    '!has_open_ends && last_arrival.is_none()' '!has_open_ends && last_arrival.is_none() && false'
+plant chatter-outlasts-the-hold each_further_span_restarts \
+    '(is_growing, self.must_go(window))' '(is_growing, false)'
+plant cut-off-chatter-is-not-marked each_further_span_restarts \
+    'last_arrival.is_some() && window.can_hold()' 'false'
+plant open-ends-are-ignored keeps_its_first_spans \
+    'findings.has_open_ends && window.plan.settings.hold.is_some()' 'false'
+plant snapshots-are-not-written keeps_its_first_spans \
+    'is_awaited && has_more && !findings.is_large' 'false'
+plant snapshots-are-written-again an_outage_that_holds_every \
+    'pending.shown.is_none_or(|(_, spans)| spans < findings.spans)' 'true'
+plant large-trace-is-not-marked 'grows_too_large a_leaked_id_in_a_backlog' \
+    'findings.is_large && window.can_hold() && !window.has_ended' 'false'
+plant large-trace-is-held a_leaked_trace_id \
+    'self.bytes > TRACE_BYTES_MAX || self.has_overflowed' 'self.has_overflowed'
+plant links-are-ignored a_consumer_in_another_trace \
+    'self.pulled.hashes.contains(&link) || self.ahead.iter().any(|it| it.1 == link)' 'false'
+plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_joined_it' \
+    'hash.kind() == EntryKind::Undecodable' 'false'
+plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it' \
+    'self.ahead.iter().any(|it| it.1.kind() == EntryKind::Undecodable)' 'true'
+plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry' \
+    'plan.outages.may_have_lost(began..plan.indexed_until)' 'false'
+plant released-blocks-are-wanted-again a_further_error_in_lines \
+    '!has_all_listed || block.window() > window' 'true'
+plant further-error-is-not-searched 'a_lookback_of_its_own a_further_error_in_lines' \
+    'past.failed_in >= Some(plan.first_plan_needed) || is_leak' 'true'
+plant hurried-trace-is-not-marked a_shorter_reach_marks \
+    'first_entry <= changed_at' 'false'
+plant later-traces-count-as-hurried a_shorter_reach_marks \
+    'first_entry <= changed_at' 'true'
+plant old-start-alone-marks from_a_clock_that_is_behind \
+    'findings.has_old_start && findings.has_old_error' 'findings.has_old_start'
+plant late-error-is-not-marked marks::an_error_that_is_delivered \
+    'findings.has_old_start && findings.has_old_error' 'false'
+plant short-log-shortens-no-hold a_short_log_releases \
+    'self.table.kept_millis.map_or(hold, affordable)' 'hold'
+
+file=core/src/table/records.rs
+plant copies-are-late 'copies_neither_prolong a_receivers_replies_are_lost a_copy_after_the_lookback' \
+    'hashes.iter().map(|hash| hash.0.to_le_bytes()).collect()' 'Vec::new()'
+plant released-trace-is-not-watched a_span_within_the_lookback \
+    'self.failed_in > released_in' 'false'
+
+file=cluster/src/assembler/table/examining.rs
+plant silent-peers-are-awaited a_silent_peer_is_not_awaited \
+    '&hold.silent_peers[..]' '&hold.silent_peers[..0]'
+plant further-error-renews-nothing a_lookback_of_its_own \
+    'released.has_failed_again' 'false'
+plant late-spans-are-not-remembered whatever_the_clock \
+    '!kept.row.pulled.has_overflowed' 'false'
+plant large-traces-hashes-are-dropped copies_of_a_large_trace \
+    '(&[][..], &hashes[..])' '(&[][..], &hashes[..0])'
+plant only-the-errors-start-counts although_it_began_after \
+    'findings.has_old_start |= has_begun' 'findings.has_old_start |= has_begun && Facts::of(format, span, Some(&window.plan.rules())).is_some_and(|it| it.is_error)'
+
+file=cluster/src/assembler/table/listing.rs
+plant only-the-lookback-is-remembered 'a_copy_after_the_lookback a_further_error_after stores_after_the_lookback_makes hours_of_silence' \
+    'table_of(plan).records_from..plan.window' 'plan.first_plan_needed..plan.window'
+plant released-traces-are-forgotten 'just_before_the_hold_expires turning_the_hold_off' \
+    'past.failed_in.is_some() && listed_by.window == plan.window' '{ if listed_by.window == plan.window { past.failed_in = None } false }'
+plant no-record-is-old a_healthy_span_that_is_delivered \
+    'entry.indexed.indexed_at_millis.saturating_sub(old_millis)' '0'
+plant lost-errors-make-rows given_up_in_the_same_window \
+    'self.gaps.has_lost(&entry.indexed.block)' 'false'
+plant link-does-not-touch-a-held-trace a_consumer_in_another_trace \
+    'is_held && block.window() >= *next' 'false'
+
+file=cluster/src/assembler/table/pulling.rs
+plant fresh-copy-of-an-old-span-is-late whatever_the_clock \
+    'past.release.map(|it| it.0) < Some(plan.first_plan_needed)' 'false'
+plant old-spans-are-looked-up-like-fresh-ones a_healthy_span_that_is_delivered \
+    'is_old && has_lookback' 'false'
+
+file=cluster/src/assembler/table/deciding.rs
+plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
+    'is_reconfigured || window.has_come(window.hold_limit(it.0))' 'is_reconfigured'
+plant dropped-spans-stay-in-a-running-table loses_the_same_to_a_shorter \
+    'is_stale(&kept.row, window.plan.reads_from)' 'false'
+
+file=cluster/src/assembler/table/search.rs
+plant lookback-is-not-searched 'the_lookback_of_lost_collectors an_error_that_is_retried' \
+    'wanted.add(block, entry, [key])' '()'
+plant dropped-block-marks-nothing 'a_shorter_lookback_marks a_short_log_marks' \
+    'has_dropped = true' '()'
+plant every-trace-has-lost-a-block 'a_shorter_lookback_marks a_short_log_marks' \
+    'from < unknown_before' 'from < plan.reads_from'
+plant lost-postings-mark-nothing whose_saved_table_is_lost \
+    'from < unknown_before' 'false'
+plant leaked-id-takes-its-whole-lookback a_leaked_id_that_fails_late \
+    'earlier_spans >= LEAKED_SPANS_MIN' 'false'
+plant spans-from-before-the-lookback-are-pulled keeps_the_old_spans_that_its_snapshot \
+    'blocks.get(&block).is_none_or(|it| it.entered.end >= from)' 'blocks.get(&block).is_none_or(|it| it.entered.end >= from.min(plan.reads_from))'
+
+file=cluster/src/assembler/table/mod.rs
+plant nothing-is-marked look_back_on_deleted_records \
+    'self.is_near_gap(plan)' 'false'
+plant summary-has-no-needs keeps_its_first_spans \
+    'self.origins.values().map(|(origin, _)| origin.needs).reduce(|a, b| a.and(b))' 'None'
+
+file=cluster/src/assembler/table/rows.rs
+plant evicted-rows-are-overlooked a_table_without_memory \
+    'self.overflow.as_ref().is_some_and(|it| it.filter.may_contain(key.fingerprint()))' 'false'
+
+# Its takeovers and its checkpoints.
+file=cluster/src/assembler/table/recovery.rs
+plant takeover-forgets-held-traces 'a_takeover_finds_held retention_keeps_what_a_takeover' \
+    'table.pending_from.0..plan.window.0' 'table.unowned_from.0..plan.window.0'
+plant takeover-skips-unsaved-records 'a_takeover_finds_held dies_at_each_step_of_saving' \
+    'from >= plan.window' 'true'
+plant takeover-skips-unsaved-postings 'a_takeover_finds_held does_not_depend_on_saved_postings' \
+    'listing.plan.window >= postings_from' 'false'
+plant takeover-ignores-the-checkpoint asks_only_for_the_entries \
+    'damaged_in == Some(checkpoint.number)' 'true'
+plant damaged-checkpoint-is-used-again 'a_takeover_survives_any_damage a_running_table_survives is_whole_again' \
+    'damaged_in == Some(checkpoint.number)' 'false'
+plant new-shard-inherits-nothing changes_again_before \
+    '!has_checkpoint && !is_damaged' 'false'
+plant damaged-old-shards-are-used-again new_shards_do_without \
+    '!has_checkpoint && !is_damaged' '!has_checkpoint'
+plant new-shard-trusts-the-newest-old-one comes_before_the_new_shards \
+    'checkpoints().map(|it| it.below).fold(plan.window, Ord::min)' 'plan.window'
+
+file=cluster/src/assembler/table/indexes.rs
+plant inherited-files-answer-for-nothing pass_to_more_and_to_fewer \
+    'file.about.kind == kind' 'file.about.kind == kind && !matches!(file.place, Place::Inherited(..))'
+
+file=cluster/src/assembler/table/saving.rs
+plant checkpoints-are-never-made asks_only_for_the_entries \
+    'is_new_sharding || is_old || local_bytes > FILES_MERGED * self.file_bytes()' 'false'
+plant files-are-never-merged saved_files_are_merged \
+    'groups.filter(is_short).map(<[_]>::to_vec).collect()' 'Vec::new()'
+plant expired-files-stay saved_files_are_merged \
+    'it.about.windows.end > kept_from(&next, it.about.kind)' 'true'
+plant records-expire-with-the-postings a_takeover_finds_held \
+    'kind == IndexKind::Postings' 'true'
+plant loser-keeps-its-checkpoint one_chain_of_checkpoints \
+    '!self.indexes.folder.append(&previous, &next).await?' '{ self.indexes.folder.append(&previous, &next).await?; false }'
+
+file=cluster/src/assembler/table/worker.rs
+plant old-shards-are-deleted-too-soon comes_before_the_new_shards \
+    'table.earlier_sharding.is_none()' 'true'
+plant old-shards-are-never-deleted pass_to_more_and_to_fewer \
+    '!has_swept' 'false'
+plant table-skips-the-windows-of-others sleeps_through_many \
+    'table.next < table_of(&plans[0]).follows' 'false'
+
+file=store/src/tables.rs
+plant listed-files-are-deleted saved_files_are_merged \
+    '!kept.contains(name)' 'true'
+plant checkpoint-with-a-freed-number-counts sleeps_through_many \
+    'newest_checkpoint(&names) != next.number' 'false'
+
+file=store/src/retention.rs
+plant unsaved-records-go the_parts_whose_records_are_not_saved \
+    'saved_below.unwrap_or(plan.window)' 'plan.window'
+
+file=cluster/src/coordinator/retention.rs
+plant records-count-for-ever for_a_day_and_no_longer \
+    'time.since(it.time) > REMEMBERED_MILLIS' 'false'
+
+# Its bounds in the plans.
+file=core/src/planner/table.rs
+plant no-lookback 'a_span_within_the_lookback all_nodes_are_paused' \
+    'self.setup.settings.bounds.behind().millis.unwrap_or(0)' 'self.setup.settings.bounds.reach.millis.unwrap_or(0)'
+plant unfinished-windows-need-nothing the_plans_are_ahead_of_the_parts \
+    'unfinished.chain(self.table.needs).reduce(Needs::and)' 'self.table.needs'
+plant due-trace-makes-no-window a_hold_expires_on_silent_streams \
+    'self.table.next_due.is_some_and(|due| due <= indexed_until)' 'false'
+plant quiet-tables-are-saved-for-ever hours_of_silence \
+    'self.table.has_unsaved' 'true'
+plant old-lookback-is-not-searched a_shorter_lookback_marks \
+    'self.revision.searched_millis(owed_from)' '0'
+plant shorter-lookback-frees-nothing a_mistyped_lookback \
+    'needs.owed_from.minus(lookback).max(needs.looks_back_from)' 'LogicalTime(0)'
+plant short-log-keeps-the-lookback a_short_log_marks \
+    'self.affordable_from(windows, wanted_from)' 'None::<LogicalTime>'
+plant nothing-is-forgotten is_delivered_after_the_lookback_is_marked \
+    'forgotten.fold(last.forgotten_until_millis, Ord::max)' '0'
+plant shards-change-before-they-are-saved changes_again_before \
+    'is_saved || last.earlier_sharding.is_none()' 'true'
+plant shards-never-change 'pass_to_more_and_to_fewer different_numbers_of_shards' \
+    'count != wanted.count' 'false'
+
+file=core/src/planner/reconfiguring.rs
+plant longer-reach-stays-in-force a_mistyped_reach \
+    'requested.clone()' '{ let mut it = requested.clone(); it.bounds.reach.millis = it.bounds.reach.millis.max(old.bounds.reach.millis); it }'
+
+file=core/src/index/block_index.rs
+plant clock-that-is-ahead-counts a_clock_that_is_ahead \
+    'ends.filter(|it| *it.start() <= millis).map(|it| millis.min(*it.end())).max()' 'ends.map(|it| *it.end()).max()'

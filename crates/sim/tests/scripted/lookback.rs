@@ -1,9 +1,9 @@
-//! A lookback of minutes, most of which is searched through merged indexes.
+//! A lookback of minutes, which is searched through the postings of the table of traces.
 
 use etg_core::Format;
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{Script, error, seconds, span};
+use etg_sim::{Script, TableDamage, error, seconds, span};
 
 /// Two minutes of traffic. The first trace has a span long before its error, and the second a span
 /// and another error long after it.
@@ -54,6 +54,11 @@ fn errors_beyond_the_plan_cache(seconds_of_traffic: f64) -> Script {
 #[test]
 fn plans_that_exceed_the_cache_are_read_several_at_a_time() {
     errors_beyond_the_plan_cache(30.0).waits_at_most(10.0).check();
+    // Only a leader that resumes reads all plans of the lookback.
+    errors_beyond_the_plan_cache(120.0)
+        .waits_at_most(10.0)
+        .fault(110.0..110.1, Crash(Assembler(0)))
+        .check();
 }
 
 #[test]
@@ -62,9 +67,9 @@ fn a_long_burst_on_a_bucket_does_not_fall_ever_further_behind() {
 }
 
 #[test]
-fn the_output_does_not_depend_on_saved_indexes() {
-    let collectors = (0..4).map(Collector).collect();
-    let script = two_minutes(Script::topic(2)).fault(0.0.., StoreAway(collectors));
+fn the_output_does_not_depend_on_saved_postings() {
+    let script = two_minutes(Script::topic(2)).fault(100.1..100.1, Tables(TableDamage::AllLost));
+    let script = script.fault_of_each(100.0..100.5, Crash, &[Assembler(0), Assembler(1)]);
     script.fault(100.0.., Crash(Collector(0))).reads_at_most(1.5).check();
 }
 
@@ -83,7 +88,7 @@ fn a_backlog_waits_no_longer_than_with_a_short_lookback() {
     script.trickle(0.5..200.0).waits_at_most(50.0).reads_at_most(4.0).check();
 }
 
-/// A trace is pulled again whenever it gets another span, long after its bytes have left the cache.
+/// A trace gets a late span every second, long after its earlier spans have left the cache.
 #[test]
 fn spans_that_were_pulled_before_are_not_fetched_again() {
     let script = Script::topic(1).format(Format::OtlpProto).nodes(1, 1).reach_seconds(1.0);
