@@ -12,8 +12,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use etg_core::planner::{Capacity, IndexOutcome};
 use etg_core::{
-    Counts, Cursor, DecodeError, Entry, Filter, IndexedBlock, NodeIncarnation, Rules, Shard,
-    StreamId, WindowId,
+    Counts, Cursor, DecodeError, Entry, Filter, Format, IndexedBlock, NodeIncarnation, Rules,
+    Shard, StreamId, WindowId,
 };
 use etg_source::{BlockReader, CachedBlock, NewBlock, Source, SourceError};
 use etg_store::Manifest;
@@ -190,8 +190,15 @@ impl Collector {
         let spans = totals.spans.max(totals.positions) + PRIOR.0;
         let fitting = |limit: usize, bytes: u64| limit as u64 / bytes.div_ceil(spans);
         let searchable_spans = fitting(self.limits.index_bytes, index_bytes + PRIOR.2);
-        let cached_spans =
-            self.reader.cached_bytes().map(|limit| fitting(limit, totals.bytes + PRIOR.1));
+        // Where a record must be decompressed to be pulled from, only those that are open come free.
+        let is_compressed =
+            self.reader.source().is_remote() && self.reader.format() != Format::Lines;
+        let open_bytes = is_compressed.then_some(self.limits.reading.open_bytes);
+        let cached_spans = self
+            .reader
+            .cached_bytes()
+            .or(open_bytes)
+            .map(|limit| fitting(limit, totals.bytes + PRIOR.1));
         Capacity {
             searchable_spans,
             pullable_spans: cached_spans.map_or(searchable_spans, |it| it.min(searchable_spans)),

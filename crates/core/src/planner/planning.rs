@@ -39,8 +39,8 @@ impl Planner {
     }
 
     pub(super) fn poll_plan(&mut self, now: Instant) -> Option<Action> {
-        let is_blocked =
-            self.storing.is_some() || self.open_windows.len() >= self.setup.pace.unfinished_max;
+        let unfinished_max = if self.is_in_lockstep { 1 } else { self.setup.pace.unfinished_max };
+        let is_blocked = self.storing.is_some() || self.open_windows.len() >= unfinished_max;
         if is_blocked || self.stored.as_ref().is_some_and(|plan| plan.is_last()) {
             return None;
         }
@@ -59,6 +59,7 @@ impl Planner {
         if !(is_due || self.is_plan_full() || is_old && self.has_news(&plan)) {
             return None;
         }
+        self.is_in_lockstep = self.needs_lockstep(&plan);
         for (history, stream) in self.histories.iter_mut().zip(&plan.streams) {
             (history.owned_until, history.read) = (stream.owned.end, stream.read.clone());
         }

@@ -90,6 +90,8 @@ pub struct Planner {
     pub(super) storing: Option<(Arc<Plan>, usize)>,
     pub(super) planned_at: Instant,
     pub(super) open_windows: VecDeque<OpenWindow>,
+    /// The newest window is to be finished before the next is planned.
+    pub(super) is_in_lockstep: bool,
     /// The plan of the newest window that is finished, with all before it.
     pub(super) last_finished: Option<Arc<Plan>>,
     /// The parts of the windows that have finished since the last plan.
@@ -131,6 +133,7 @@ impl Planner {
             storing: None,
             planned_at: now,
             open_windows: VecDeque::new(),
+            is_in_lockstep: false,
             finished_parts: Vec::new(),
             table: stored
                 .as_ref()
@@ -202,7 +205,12 @@ impl Planner {
     /// How many spans a window owns when catching up: few enough that collectors still have them in
     /// memory when all unfinished windows pull theirs.
     pub(super) fn window_spans(&self) -> u64 {
-        self.setup.pace.window_spans_max.min(self.capacity.pullable_spans / 8).max(1)
+        let capacity = match self.setup.settings.bounds.reach.millis {
+            // The table of traces fetches the entries of a plan's blocks at once, and reads a backlog again anyway.
+            Some(_) => self.capacity.searchable_spans,
+            None => self.capacity.pullable_spans,
+        };
+        self.setup.pace.window_spans_max.min(capacity / 8).max(1)
     }
 
     /// The same in positions of one stream, and never so few that a window reads mostly what others own.
@@ -217,14 +225,7 @@ impl Planner {
     /// Whether enough was indexed for a plan. Indexing pauses until that plan is on its way.
     pub(super) fn is_plan_full(&self) -> bool {
         let Unplanned { entries, spans, error_bytes, .. } = &self.unplanned;
-        // The table of traces fetches the entries of each plan's blocks, which collectors should still have.
-        let spans_max = match self.setup.settings.bounds.reach.millis {
-            Some(_) => {
-                (self.capacity.searchable_spans / 8).clamp(1, self.setup.pace.window_spans_max)
-            }
-            None => self.window_spans(),
-        };
-        *spans >= spans_max
+        *spans >= self.window_spans()
             || *error_bytes >= self.setup.pace.error_bytes_max / 4
             || entries.len() >= PLAN_BLOCKS_MAX
     }

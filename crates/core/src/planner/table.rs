@@ -15,6 +15,8 @@ const LOG_PERCENT_MAX: u64 = 70;
 /// An assembler has room for a row for every so many bytes of [`Pace::error_bytes_max`](super::Pace), which
 /// follows its budget.
 const PLANNED_BYTES_PER_ROW: usize = 128;
+/// A window that owns more time than this is catching up.
+const LIVE_WINDOW_MILLIS_MAX: u64 = 1_500;
 /// On quiet streams, a window is made after this long just so that the tables save what they have.
 const SAVE_AFTER_MILLIS: u64 = 5_000;
 
@@ -104,6 +106,23 @@ impl Planner {
             finished: self.table,
         };
         (table, reads_from.max(self.stored.as_ref().map(|it| it.reads_from).unwrap_or_default()))
+    }
+
+    /// Whether `plan`, which is the next, owns a large piece of a backlog.
+    ///
+    /// A collector reads a block once for all shards only if they pull from it at about the same time. On live
+    /// streams they do, as each waits for the next plan. In a backlog, a quick shard would get whole windows
+    /// ahead of the others. So there, every window is finished before the next is planned.
+    pub(super) fn needs_lockstep(&self, plan: &Plan) -> bool {
+        let (windows, end) =
+            (self.windows(), Vec::from_iter(plan.streams.iter().map(|it| it.owned.end)));
+        let (start, millis) = (windows.start(), |at| windows.earliest_entry(at));
+        let is_behind = end != windows.watermark()
+            || millis(&end).since(millis(&start)) > LIVE_WINDOW_MILLIS_MAX;
+        plan.table.is_some()
+            && plan.shards > 1
+            && is_behind
+            && windows.estimate(&start, &end).spans > self.capacity.pullable_spans / 8
     }
 
     /// How many errors may have been admitted without being owned.

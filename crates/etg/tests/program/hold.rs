@@ -88,7 +88,7 @@ fn await_marker(world: &World, up: &mut Process, marker: u128) -> Vec<String> {
     send(world, 0, &[exception(marker)]);
     up.runs_until("the marker", || cat(world, "").0.contains(&format!("{marker}:1")));
     // Other shards of its window may come after it.
-    world.await_status("its window", |status| status["windows_open"] == 0);
+    world.await_status("its window", |status| status["counts"]["windows_open"] == 0);
     cat(world, "").0.into_iter().filter(|trace| !trace.starts_with("90")).collect()
 }
 

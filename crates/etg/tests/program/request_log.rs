@@ -220,5 +220,5 @@ fn a_log_that_is_not_the_stores_own_or_could_not_drain_is_refused() {
     refused(&format!("{receiver} --streams theirs"), "is not the log");
     refused("init --store third --request-log --streams mine", "another store");
     refused("init --store store --streams streams", "made from a log");
-    refused("reconfigure --store store --reach 100 --lookback 0", "between lines and time");
+    refused("reconfigure --store store --reach 100 --lookback 0", "--reach-time");
 }
