@@ -158,13 +158,9 @@ impl<'a> Fetcher<'a> {
         }
     }
 
-    /// One job for each collector that is to be asked about `targets`. If there is memory for it, a collector
-    /// gets up to `splits_max` jobs, so that it waits for several reads of its source at once.
-    pub fn jobs<T>(
-        &self,
-        targets: impl DoubleEndedIterator<Item = Target<T>>,
-        splits_max: usize,
-    ) -> Vec<Job<T>> {
+    /// One job for each collector that is to be asked about `targets`. So all shards go through a collector's
+    /// blocks in the same order, and what it reads for one is still in its memory for the others.
+    pub fn jobs<T>(&self, targets: impl DoubleEndedIterator<Item = Target<T>>) -> Vec<Job<T>> {
         let mut by_collector = BTreeMap::<_, VecDeque<_>>::new();
         // Newest first, so that a collector's restart is known by the time its older blocks are routed.
         for target in targets.rev() {
@@ -173,20 +169,13 @@ impl<'a> Fetcher<'a> {
                 .or_default()
                 .push_front(target);
         }
-        let collectors = by_collector.len().max(1);
-        let splits = (self.replies_bytes / GIANT_BYTES_MIN / collectors).clamp(1, splits_max);
-        let reply_bytes = self.replies_bytes / (collectors * splits);
+        let reply_bytes = self.replies_bytes / by_collector.len().max(1);
         let reply_bytes =
             reply_bytes.clamp(REPLY_BYTES_MIN, REPLY_BYTES_MAX).min(self.replies_bytes);
-        let mut jobs = Vec::new();
-        for ((node, _), mut targets) in by_collector {
-            let length = targets.len().div_ceil(splits);
-            while !targets.is_empty() {
-                let targets = targets.drain(..length.min(targets.len())).collect();
-                jobs.push(Job { node, targets, reply_bytes });
-            }
-        }
-        jobs
+        by_collector
+            .into_iter()
+            .map(|((node, _), targets)| Job { node, targets, reply_bytes })
+            .collect()
     }
 
     /// Runs as many `jobs` at once as there is memory for. A job ends early if another collector answers than
@@ -205,7 +194,7 @@ impl<'a> Fetcher<'a> {
                 running.push(run(Job { reply_bytes, ..job }));
             }
             let Some(rest) = running.try_next().await? else { return Ok(()) };
-            waiting.extend(self.jobs(rest.into_iter(), 1));
+            waiting.extend(self.jobs(rest.into_iter()));
         }
     }
 

@@ -62,7 +62,7 @@ impl Puller<'_> {
         sink: &Mutex<&mut impl Sink<()>>,
     ) -> Result<(), CallError> {
         let bytes: u64 = targets.iter().map(|it| it.share_of(it.slice.block.counts.bytes)).sum();
-        let jobs = self.fetcher.jobs(targets.into_iter(), 1);
+        let jobs = self.fetcher.jobs(targets.into_iter());
         let bits = Filter::bits_for(bytes / jobs.len().max(1) as u64);
         let filter =
             wanted.listed().map(|all| Bytes::from(Filter::encode(bits, all.iter().copied())));

@@ -280,6 +280,11 @@ impl Collector {
             return Ok(cached);
         }
         self.cache.lock().unwrap().forget_before(WindowId(0));
+        tracing::debug!(
+            "the block of stream {} at offset {} is read again",
+            slice.block.stream.0,
+            slice.block.start.offset
+        );
         let cached = self.reader.index_again(slice.block).await;
         let cached =
             Arc::new(cached.map_err(|error| CallError::Source(slice.block.stream, error))?);

@@ -71,13 +71,30 @@ impl Planner {
         (!requests.is_empty()).then_some(Action::Index(requests))
     }
 
+    /// How many intervals of `stream` may be unfinished. The blocks of all but the first wait for their turn, and
+    /// collectors should still have them when the table of traces fetches their entries.
+    fn intervals_max(&self, stream: StreamId) -> usize {
+        let Setup { intervals_per_stream, pace, settings, .. } = &self.setup;
+        let totals = self.histories[stream.index()].totals;
+        let interval_spans = pace.turn_bytes / (totals.bytes / totals.spans.max(1)).max(1);
+        let waiting = self.capacity.searchable_spans
+            / 4
+            / self.histories.len() as u64
+            / interval_spans.max(1);
+        match settings.bounds.reach.millis {
+            _ if !self.intervals[stream.index()].has_sample() => 1,
+            Some(_) => (waiting as usize + 1).min(*intervals_per_stream),
+            None => *intervals_per_stream,
+        }
+    }
+
     /// Starts intervals towards the cuts that `stream` has yet to reach.
     fn add_intervals(&mut self, stream: StreamId, now: Instant) {
+        let count_max = self.intervals_max(stream);
         let Setup { intervals_per_stream, pace, settings, .. } = &self.setup;
         let (intervals, cursor) =
             (&mut self.intervals[stream.index()], self.histories[stream.index()].cursor);
         let can_split = *intervals_per_stream > 1;
-        let count_max = if intervals.has_sample() { *intervals_per_stream } else { 1 };
         while intervals.count() < count_max {
             let issued = intervals.issued();
             let mut ends = self.cuts.pending_ends(stream);

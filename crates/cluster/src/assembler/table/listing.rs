@@ -218,7 +218,7 @@ impl<'a> Table<'a> {
                     (block, entry.indexed.indexed_at_millis.saturating_sub(old_millis)),
                 )
             });
-        let jobs = fetcher.jobs(targets, 1);
+        let jobs = fetcher.jobs(targets);
         let intake = Mutex::new(Intake {
             table: self,
             window: plan.window,

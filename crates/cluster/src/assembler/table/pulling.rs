@@ -20,8 +20,6 @@ use crate::protocol::CallError;
 
 /// Every reply is asked for with the filter, so one call takes no further block once it has this many keys.
 const CALL_KEYS_MAX: usize = 8 << 10;
-/// A collector is given up to so many calls at once, as it has as many readers.
-const CALLS_AT_ONCE_MAX: usize = 4;
 
 /// The traces whose entries are to be pulled from some blocks.
 #[derive(Default)]
@@ -185,7 +183,7 @@ impl<'a> Table<'a> {
             assembler.fetcher(&collectors),
             TableSink { table: self, format: assembler.manifest.input },
         );
-        let (jobs, sink) = (fetcher.jobs(targets, CALLS_AT_ONCE_MAX), Mutex::new(&mut sink));
+        let (jobs, sink) = (fetcher.jobs(targets), Mutex::new(&mut sink));
         fetcher.run_all(jobs, |job| run(&fetcher, job, &sink)).await
     }
 }
