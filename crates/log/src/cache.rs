@@ -34,6 +34,8 @@ const FOLDER_SPARE_BYTES: usize = 32 << 10;
 /// A segment is fetched whole at once if the cache has room for so many like it. That is what sixteen slots
 /// write to a bucket in two reaches, so it is still there when it is pulled from.
 const SMALL_SEGMENTS_MIN: usize = 1024;
+/// The start of a segment has this size until a header of its slot was read.
+const FIRST_START_BYTES: usize = 16 << 10;
 /// A folder is cached by the kernel, so it needs just enough for reading in large pieces.
 const FOLDER_CACHE_BYTES_MAX: usize = 32 << 20;
 /// About what the cache's own structures take for each header or extent.
@@ -157,7 +159,7 @@ impl SegmentCache {
     /// How much the start of a segment of `slot` will probably bring.
     pub fn usual_start_bytes(&self, slot: u32) -> usize {
         let usual = self.state.lock().unwrap().start_bytes.get(slot as usize).copied();
-        usual.filter(|&bytes| bytes > 0).unwrap_or(HEADER_BYTES_MAX).min(FETCH_BYTES_MAX)
+        usual.filter(|&bytes| bytes > 0).unwrap_or(FIRST_START_BYTES).min(FETCH_BYTES_MAX)
     }
 
     pub fn header(&self, segment: SegmentId) -> Option<Arc<Header>> {

@@ -27,7 +27,8 @@ const BLOCK_BYTES: u64 = 4096;
 /// A larger index is not stored, so that a collector can always hold one beside what it makes of it.
 const INDEX_BYTES_MAX: usize = 1 << 20;
 
-pub const REQUESTS_MAX: usize = 1024;
+/// A write to a slow bucket takes up to half a second, in which a busy receiver gets thousands of requests.
+pub const REQUESTS_MAX: usize = 8192;
 /// Reading this much of a segment always yields its whole header.
 pub const HEADER_BYTES_MAX: usize = header_bytes(REQUESTS_MAX);
 /// To the engine, each request is a record that follows its length in this many bytes.
