@@ -34,6 +34,11 @@ const FOLDER_SPARE_BYTES: usize = 32 << 10;
 /// A segment is fetched whole at once if the cache has room for so many like it. That is what sixteen slots
 /// write to a bucket in two reaches, so it is still there when it is pulled from.
 const SMALL_SEGMENTS_MIN: usize = 1024;
+/// From a bucket, bodies are prefetched in pages of about this size. Shards that want different requests of a
+/// page then share one extent, which takes a quarter as many requests in the sale.
+const PAGE_BYTES: usize = 1 << 20;
+/// A cache that has no room for so many pages has smaller ones.
+const PAGES_MIN: usize = 128;
 /// The start of a segment has this size until a header of its slot was read.
 const FIRST_START_BYTES: usize = 16 << 10;
 /// A folder is cached by the kernel, so it needs just enough for reading in large pieces.
@@ -232,17 +237,18 @@ impl SegmentCache {
 
     /// Fetches `extent`, or waits for whoever does. If that one fails or goes away, the next takes over.
     pub async fn load<'a>(&self, extent: &'a Arc<Extent>) -> Result<&'a Bytes, SourceError> {
+        extent.bytes.get_or_try_init(|| self.fetch(extent)).await
+    }
+
+    async fn fetch(&self, extent: &Arc<Extent>) -> Result<Bytes, SourceError> {
         let Extent { segment, ref range, .. } = **extent;
-        let fetch = async || {
-            let name = segment::name(segment.0, segment.1);
-            let read = self.log.objects.read(&name, range.start.into()..range.end.into()).await;
-            let Some(bytes) = read.map_err(unavailable)? else {
-                return Err(self.explain_missing(segment).await);
-            };
-            self.state.lock().unwrap().extents.insert(extent.key(), extent.clone(), bytes.len());
-            Ok(bytes)
+        let name = segment::name(segment.0, segment.1);
+        let read = self.log.objects.read(&name, range.start.into()..range.end.into()).await;
+        let Some(bytes) = read.map_err(unavailable)? else {
+            return Err(self.explain_missing(segment).await);
         };
-        extent.bytes.get_or_try_init(fetch).await
+        self.state.lock().unwrap().extents.insert(extent.key(), extent.clone(), bytes.len());
+        Ok(bytes)
     }
 
     /// The bytes in `range` of the segment, which `extent` contains.
@@ -308,19 +314,26 @@ impl SegmentCache {
         next: &[(StreamId, Cursor)],
         later: impl Iterator<Item = (StreamId, Cursor)>,
     ) {
+        let page_bytes =
+            if self.log.is_billed() { PAGE_BYTES.min(self.bytes_max / PAGES_MIN) } else { 0 };
         let body = |(stream, at): (StreamId, Cursor)| {
             let header = self.header((stream.0, at.offset))?;
-            Some(((stream.0, at.offset), first_piece(header.entries_from(at.skip_bytes).first()?)))
+            let entry = header.entries_from(at.skip_bytes).first()?;
+            Some(((stream.0, at.offset), page_of(&header, entry, page_bytes.max(1) as u32)))
         };
         let is_listed = |&it| body(it).is_some_and(|it| self.find(it.0, &it.1).is_some());
         if next.iter().all(is_listed) {
             return;
         }
         let (mut records, mut starts) = (Vec::<(StreamId, Cursor)>::new(), Vec::new());
-        let (mut bytes, mut segments, bytes_max) = (0, 0, self.bytes_max / 4);
+        let (mut bytes, mut segments, mut last_page, bytes_max) = (0, 0, None, self.bytes_max / 4);
         for record @ (stream, at) in next.iter().copied().chain(later) {
             let is_new = records.last().is_none_or(|it| (it.0, it.1.offset) != (stream, at.offset));
-            let body_bytes = body(record).map(|(_, range)| range.len());
+            let page = body(record);
+            if page.is_some() && std::mem::replace(&mut last_page, page.clone()) == page {
+                continue;
+            }
+            let body_bytes = page.map(|(_, range)| range.len());
             // A small segment comes whole, and of any other just the header is needed.
             let start_bytes = (is_new && body_bytes.is_none()).then(|| {
                 let usual = self.usual_start_bytes(stream.0);
@@ -335,22 +348,34 @@ impl SegmentCache {
             records.push(record);
         }
         self.prefetch(&starts).await;
-        let bodies = Vec::from_iter(records.into_iter().filter_map(body));
+        let mut bodies = Vec::from_iter(records.into_iter().filter_map(body));
+        bodies.dedup();
         self.prefetch(&self.extents(bodies.into_iter(), bytes_max)).await;
     }
 
     /// Failures are left for a reader to find, should it get that far.
     async fn prefetch(&self, extents: &[Arc<Extent>]) {
         let prefetch = async |extent: &Arc<Extent>| {
-            let bytes = if extent.bytes.initialized() { 0 } else { extent.range.len() };
-            let _room = self.prefetching.acquire_many(bytes.min(FETCH_BYTES_MAX) as u32).await;
-            match extent.range.start {
-                0 => _ = self.read_header(extent).await,
-                _ => _ = self.load(extent).await,
+            let fetch = async || {
+                let bytes = extent.range.len().min(FETCH_BYTES_MAX);
+                let _room = self.prefetching.acquire_many(bytes as u32).await;
+                self.fetch(extent).await
+            };
+            if extent.bytes.get_or_try_init(fetch).await.is_ok() && extent.range.start == 0 {
+                _ = self.read_header(extent).await;
             }
         };
         join_all(extents.iter().map(prefetch)).await;
     }
+}
+
+/// The bodies that start in the same page of `page_bytes` as that of `entry`, unless one extent cannot have them.
+fn page_of(header: &Header, entry: &Entry, page_bytes: u32) -> Range<u32> {
+    let (entries, page) = (&header.entries, |it: &Entry| it.body.start / page_bytes);
+    let first = &entries[entries.partition_point(|it| page(it) < page(entry))];
+    let last = &entries[entries.partition_point(|it| page(it) <= page(entry)) - 1];
+    let bodies = first.body.start..last.body.end;
+    if bodies.len() <= FETCH_BYTES_MAX { bodies } else { first_piece(entry) }
 }
 
 /// As much of a request's body as one extent can have.

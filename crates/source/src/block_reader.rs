@@ -248,24 +248,28 @@ impl BlockReader {
         later: Upcoming<'_>,
     ) -> Result<(Vec<Arc<OpenRecord>>, bool), SourceError> {
         let held = |&line: &u32| self.open_records.lock().unwrap().get(&block.block, line);
-        let _one_at_a_time = match held(&lines[0]) {
-            Some(_) => None,
-            None => Some(block.opening.lock().await),
+        let group = || {
+            let (is_held, mut bytes) = (held(&lines[0]).is_some(), 0);
+            let in_group = |line: &&u32| {
+                let has_room =
+                    bytes == 0 || bytes + block.index.bytes_of(**line).len() <= self.group_bytes;
+                bytes += block.index.bytes_of(**line).len();
+                has_room && held(line).is_some() == is_held
+            };
+            (&lines[..lines.iter().take_while(in_group).count()], is_held)
         };
-        let (is_held, mut bytes) = (held(&lines[0]).is_some(), 0);
-        let in_group = |line: &&u32| {
-            let has_room =
-                bytes == 0 || bytes + block.index.bytes_of(**line).len() <= self.group_bytes;
-            bytes += block.index.bytes_of(**line).len();
-            has_room && held(line).is_some() == is_held
-        };
-        let group = &lines[..lines.iter().take_while(in_group).count()];
+        let mut _one_at_a_time = None;
+        if let (next, false) = group() {
+            // This comes before the lock, or shards that want different records would take turns at waiting.
+            let next = Vec::from_iter(next.iter().map(|&line| block.cursor_of(line)));
+            let rest = lines[next.len()..].iter().map(|&line| block.cursor_of(line));
+            self.source.prefetch_records(&next, &mut rest.chain(later)).await;
+            _one_at_a_time = Some(block.opening.lock().await);
+        }
+        let (group, is_held) = group();
         if is_held {
             return Ok((group.iter().filter_map(held).collect(), false));
         }
-        let next = Vec::from_iter(group.iter().map(|&line| block.cursor_of(line)));
-        let rest = lines[group.len()..].iter().map(|&line| block.cursor_of(line));
-        self.source.prefetch_records(&next, &mut rest.chain(later)).await;
         Ok((self.read_records(block, group).await.map_err(shrunk_if_short)?, true))
     }
 

@@ -103,14 +103,14 @@ async fn shards_that_pull_from_many_segments_share_one_round_of_requests() {
     let (reader, fetched_bytes) = slow_reader().await;
     let block = index(&reader, SEGMENTS, &Rules::new(&[])).await.unwrap().cached;
     *fetched_bytes.lock().unwrap() = 0;
-    let pull = async |step| {
-        let mut lines = Vec::from_iter((0..block.block.counts.positions as u32).step_by(step));
+    let pull = async |shard| {
+        let mut lines = Vec::from_iter((shard..block.block.counts.positions as u32).step_by(8));
         while !lines.is_empty() {
             let later = &mut std::iter::empty();
             lines.drain(..reader.open_records(&block, &lines, later).await.unwrap().0.len());
         }
     };
-    let (_, trips) = round_trips(futures::future::join(pull(1), pull(2))).await;
+    let (_, trips) = round_trips(futures::future::join_all((0..8).map(pull))).await;
     assert_eq!(trips, 1);
     assert!(*fetched_bytes.lock().unwrap() < block.block.counts.stored_bytes);
 }
