@@ -422,7 +422,7 @@ file=cluster/src/assembler/table/listing.rs
 plant only-the-lookback-is-remembered 'a_copy_after_the_lookback a_further_error_after stores_after_the_lookback_makes hours_of_silence' \
     'table_of(plan).records_from..plan.window' 'plan.first_plan_needed..plan.window'
 plant released-traces-are-forgotten 'just_before_the_hold_expires turning_the_hold_off' \
-    'past.failed_in.is_some() && listed_by.window == plan.window' '{ if listed_by.window == plan.window { past.failed_in = None } false }'
+    'pasts.get_mut(&(key, id))' 'pasts.get_mut(&(key, id)).filter(|_| listed_by.window < plan.window)'
 plant no-record-is-old a_healthy_span_that_is_delivered \
     'entry.indexed.indexed_at_millis.saturating_sub(old_millis)' '0'
 plant lost-errors-make-rows given_up_in_the_same_window \
@@ -553,3 +553,36 @@ plant longer-reach-stays-in-force a_mistyped_reach \
 file=core/src/index/block_index.rs
 plant clock-that-is-ahead-counts a_clock_that_is_ahead \
     'ends.filter(|it| *it.start() <= millis).map(|it| millis.min(*it.end())).max()' 'ends.map(|it| *it.end()).max()'
+
+# What it costs.
+file=core/src/planner/planning.rs
+plant blocks-ripen-with-the-lookback XX \
+    'self.setup.settings.bounds.reach' 'self.setup.settings.bounds.behind()'
+plant backlog-is-owned-at-once XX \
+    'windows.piece(ripe_end, self.window_spans(), self.next_window())' 'ripe_end'
+
+file=core/src/planner/state.rs
+plant plans-outgrow-the-collectors XX \
+    'self.capacity.searchable_spans / 8' 'u64::MAX'
+
+file=core/src/planner/indexing.rs
+plant indexing-outruns-the-collectors XX \
+    'self.capacity.searchable_spans / 4 / self.block_spans' 'u64::MAX'
+
+file=core/src/table/row.rs
+plant late-span-has-its-trace-searched XX \
+    'row.pulled.is_complete = true' '()'
+
+file=cluster/src/assembler/table/search.rs
+plant rows-are-pulled-for-each-decision XX \
+    'entered.end < reads_from' 'true'
+
+file=cluster/src/assembler/table/pulling.rs
+plant chance-spans-are-kept XX \
+    'keys.binary_search(&key).is_err()' 'false'
+plant owned-blocks-are-pulled-one-by-one XX \
+    'wanted.bytes() > self.assembler.limits.set_bytes' 'true'
+
+file=cluster/src/assembler/table/worker.rs
+plant table-is-rebuilt-for-each-window XX \
+    'table.gaps != gaps' 'true'
