@@ -39,8 +39,8 @@ impl Planner {
     }
 
     pub(super) fn poll_plan(&mut self, now: Instant) -> Option<Action> {
-        let is_blocked =
-            self.storing.is_some() || self.open_windows.len() >= self.setup.pace.unfinished_max;
+        let unfinished_max = if self.is_in_lockstep { 1 } else { self.setup.pace.unfinished_max };
+        let is_blocked = self.storing.is_some() || self.open_windows.len() >= unfinished_max;
         if is_blocked || self.stored.as_ref().is_some_and(|plan| plan.is_last()) {
             return None;
         }
@@ -59,6 +59,7 @@ impl Planner {
         if !(is_due || self.is_plan_full() || is_old && self.has_news(&plan)) {
             return None;
         }
+        self.is_in_lockstep = self.needs_lockstep(&plan);
         for (history, stream) in self.histories.iter_mut().zip(&plan.streams) {
             (history.owned_until, history.read) = (stream.owned.end, stream.read.clone());
         }
@@ -158,11 +159,14 @@ impl Planner {
     /// The plan of the next window for the table of traces, if the blocks up to `ripe_end` are ripe.
     fn plan_by_time(&self, ripe_end: Vec<Position>, has_ended: bool, now: Instant) -> Plan {
         let windows = self.windows();
-        let end = windows.piece(ripe_end, self.window_spans(), self.next_window());
+        let is_small = |it: Counts| {
+            it.spans <= self.window_spans() && it.errors <= self.admitted_errors_max() / 2
+        };
+        let end = windows.piece(&ripe_end, self.next_window(), is_small);
         let has_parts = !self.unplanned.entries.is_empty()
             || end != windows.start()
             || self.has_work_for_tables(has_ended);
-        let (mut table, reads_from) = self.table_plan(&windows, has_parts);
+        let (mut table, reads_from) = self.table_plan(&windows, &end, has_parts);
         let indexed = Vec::from_iter(self.histories.iter().map(History::end));
         let plan = self.plan(&end, &windows.entered_before(reads_from), &indexed, now);
         let first_plan_needed = self.first_plan_for(&windows.entered_before(table.remembers_from));
