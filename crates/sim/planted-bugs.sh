@@ -56,7 +56,7 @@ plant quiet-topic-releases-nothing a_quiet_topic \
     'history.read != stream.read' 'false'
 plant no-early-output a_stalled_stream \
     'windows.estimate(end, &read_end).errors > 0' 'false'
-plant uncached-windows-are-sharded at_most_three_times \
+plant uncached-windows-are-sharded has_one_shard \
     'range.spans <= self.capacity.pullable_spans' 'true'
 
 file=core/src/planner/indexing.rs
@@ -72,8 +72,8 @@ plant transaction-is-an-outage commits_every_two_seconds \
 file=core/src/planner/state.rs
 plant unfinished-windows-are-released records_are_released_only \
     'self.open_windows.front().map(|window| &window.plan)' 'None'
-plant windows-ignore-capacity window_by_window \
-    'self.capacity.pullable_spans / 8' 'u64::MAX'
+plant windows-ignore-capacity 'window_by_window a_backlog_of_any_size steady_traffic_follows later_errors' \
+    'capacity / 8' 'u64::MAX'
 
 file=core/src/planner/intervals.rs
 plant open-transaction-ends-the-interval behind_an_open_transaction \
@@ -114,7 +114,7 @@ plant standby-rushes-in-after-the-store the_leader_goes_on \
     'asked.elapsed() > YIELD_INTERVAL' 'false'
 plant standby-ignores-new-plans yields_to_its_plans \
     'latest > seen' 'false'
-plant lagging-leader-halts has_fallen_behind \
+plant lagging-leader-halts 'has_fallen_behind wakes_up_alone' \
     'self.latest_window().await? > known' 'false'
 plant newer-plan-goes-unnoticed with_nothing_to_plan \
     'latest >= planner.next_window()' 'false'
@@ -220,9 +220,9 @@ plant resume-skips-a-line 'collector_dies collector_vanishes' \
     'targets[0].slice.lines.start = place.line' 'targets[0].slice.lines.start = place.line + 1'
 
 file=store/src/store.rs
-plant overwrite 'wakes_long_after wakes_up_alone' \
+plant overwrite 'wakes_long_after one_chain_of_checkpoints' \
     'PutMode::Create' 'PutMode::Overwrite'
-plant loser-keeps-its-plan planner_dies_at_each_step \
+plant loser-keeps-its-plan a_part_that_retention_has_deleted \
     'self.get_as(&name, is_same).await? == Some(true)' 'true'
 plant plan-below-low-watermark-counts created_again_after_retention \
     'self.low_watermark().await?.window <= plan.window' 'true'
@@ -238,7 +238,7 @@ plant reader-skips-missing-part a_part_is_not_written \
 file=store/src/retention.rs
 plant unfinished-window-goes slow_to_come \
     'plan.finished_below.min(plan.window)' 'plan.window'
-plant needed-plan-goes 'created_again_after_retention a_part_that_retention_has_deleted' \
+plant needed-plan-goes created_again_after_retention \
     'oldest.first_plan_needed' 'window'
 
 file=cluster/src/plan_log.rs
@@ -338,7 +338,7 @@ plant clock-runs-without-receivers 'all_receivers_are_paused the_only_receiver_d
     'self.is_none_accepting().then_some(limit)' 'None'
 plant planner-forgets-receivers an_old_fault_of_a_receiver \
     'saved.processes.iter().map(receiver).collect()' 'BTreeMap::new()'
-plant absence-marks-nothing 'a_quiet_sender_drops no_unmarked_fragment' \
+plant absence-marks-nothing a_quiet_sender_drops \
     'so_far == LOSS_MILLIS_MIN' 'false'
 
 file=core/src/time.rs
@@ -364,7 +364,7 @@ plant copies-count-as-arrivals copies_neither_prolong \
 plant reach-runs-from-first-span each_further_span_restarts \
     '!has_open_ends && last_arrival.is_none()' '!has_open_ends && last_arrival.is_none() && false'
 plant chatter-outlasts-the-hold each_further_span_restarts \
-    '(is_growing, self.must_go(window))' '(is_growing, false)'
+    'window.has_come(limit)' 'window.has_come(limit) && last_arrival.is_none()'
 plant cut-off-chatter-is-not-marked each_further_span_restarts \
     'last_arrival.is_some() && window.can_hold()' 'false'
 plant open-ends-are-ignored keeps_its_first_spans \
@@ -375,7 +375,7 @@ plant snapshots-are-written-again an_outage_that_holds_every \
     'pending.shown.is_none_or(|(_, spans)| spans < findings.spans)' 'true'
 plant large-trace-is-not-marked 'grows_too_large a_leaked_id_in_a_backlog' \
     'findings.is_large && window.can_hold() && !window.has_ended' 'false'
-plant large-trace-is-held a_leaked_trace_id \
+plant large-trace-is-held grows_too_large \
     'self.bytes > TRACE_BYTES_MAX || self.has_overflowed' 'self.has_overflowed'
 plant links-are-ignored a_consumer_in_another_trace \
     'self.pulled.hashes.contains(&link) || self.ahead.iter().any(|it| it.1 == link)' 'false'
@@ -383,11 +383,11 @@ plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_join
     'hash.kind() == EntryKind::Undecodable' 'false'
 plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it' \
     'self.ahead.iter().any(|it| it.1.kind() == EntryKind::Undecodable)' 'true'
-plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry' \
+plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry no_unmarked_fragment' \
     'plan.outages.may_have_lost(began..plan.indexed_until)' 'false'
 plant released-blocks-are-wanted-again a_further_error_in_lines \
     '!has_all_listed || block.window() > window' 'true'
-plant further-error-is-not-searched 'a_lookback_of_its_own a_further_error_in_lines' \
+plant further-error-is-not-searched a_lookback_of_its_own \
     'past.failed_in >= Some(plan.first_plan_needed) || is_leak' 'true'
 plant hurried-trace-is-not-marked a_shorter_reach_marks \
     'first_entry <= changed_at' 'false'
@@ -416,13 +416,13 @@ plant late-spans-are-not-remembered whatever_the_clock \
 plant large-traces-hashes-are-dropped copies_of_a_large_trace \
     '(&[][..], &hashes[..])' '(&[][..], &hashes[..0])'
 plant only-the-errors-start-counts although_it_began_after \
-    'findings.has_old_start |= has_begun' 'findings.has_old_start |= has_begun && Facts::of(format, span, Some(&window.plan.rules())).is_some_and(|it| it.is_error)'
+    'start_nanos / 1_000_000 <= forgotten_millis' 'start_nanos / 1_000_000 <= forgotten_millis && Facts::of(format, span, Some(&window.plan.rules())).is_some_and(|it| it.is_error)'
 
 file=cluster/src/assembler/table/listing.rs
 plant only-the-lookback-is-remembered 'a_copy_after_the_lookback a_further_error_after stores_after_the_lookback_makes hours_of_silence' \
     'table_of(plan).records_from..plan.window' 'plan.first_plan_needed..plan.window'
-plant released-traces-are-forgotten 'just_before_the_hold_expires turning_the_hold_off' \
-    'pasts.get_mut(&(key, id))' 'pasts.get_mut(&(key, id)).filter(|_| listed_by.window < plan.window)'
+plant released-traces-are-forgotten turning_the_hold_off \
+    'pasts.get_mut(&(key, id))' 'pasts.get_mut(&(key, id)).filter(|_| admitted_by.window < plan.window)'
 plant no-record-is-old a_healthy_span_that_is_delivered \
     'entry.indexed.indexed_at_millis.saturating_sub(old_millis)' '0'
 plant lost-errors-make-rows given_up_in_the_same_window \
@@ -468,9 +468,9 @@ plant evicted-rows-are-overlooked a_table_without_memory \
 
 # Its takeovers and its checkpoints.
 file=cluster/src/assembler/table/recovery.rs
-plant takeover-forgets-held-traces 'a_takeover_finds_held retention_keeps_what_a_takeover' \
+plant takeover-forgets-held-traces 'a_takeover_finds_held retention_keeps_what_a_takeover no_implausible_plan' \
     'table.pending_from.0..plan.window.0' 'table.unowned_from.0..plan.window.0'
-plant takeover-skips-unsaved-records 'a_takeover_finds_held dies_at_each_step_of_saving' \
+plant takeover-skips-unsaved-records 'a_takeover_finds_held each_step_of_saving just_before_the_hold_expires' \
     'from >= plan.window' 'true'
 plant takeover-skips-unsaved-postings 'a_takeover_finds_held does_not_depend_on_saved_postings' \
     'listing.plan.window >= postings_from' 'false'
@@ -496,10 +496,8 @@ plant files-are-never-merged saved_files_are_merged \
     'groups.filter(is_short).map(<[_]>::to_vec).collect()' 'Vec::new()'
 plant expired-files-stay saved_files_are_merged \
     'it.about.windows.end > kept_from(&next, it.about.kind)' 'true'
-plant records-expire-with-the-postings a_takeover_finds_held \
+plant records-expire-with-the-postings 'hours_of_silence for_a_day_and_no_longer' \
     'kind == IndexKind::Postings' 'true'
-plant loser-keeps-its-checkpoint one_chain_of_checkpoints \
-    '!self.indexes.folder.append(&previous, &next).await?' '{ self.indexes.folder.append(&previous, &next).await?; false }'
 
 file=cluster/src/assembler/table/worker.rs
 plant old-shards-are-deleted-too-soon comes_before_the_new_shards \
@@ -512,8 +510,6 @@ plant table-skips-the-windows-of-others sleeps_through_many \
 file=store/src/tables.rs
 plant listed-files-are-deleted saved_files_are_merged \
     '!kept.contains(name)' 'true'
-plant checkpoint-with-a-freed-number-counts sleeps_through_many \
-    'newest_checkpoint(&names) != next.number' 'false'
 
 file=store/src/retention.rs
 plant unsaved-records-go the_parts_whose_records_are_not_saved \
@@ -537,12 +533,16 @@ plant old-lookback-is-not-searched a_shorter_lookback_marks \
     'self.revision.searched_millis(owed_from)' '0'
 plant shorter-lookback-frees-nothing a_mistyped_lookback \
     'needs.owed_from.minus(lookback).max(needs.looks_back_from)' 'LogicalTime(0)'
-plant short-log-keeps-the-lookback a_short_log_marks \
+plant short-log-keeps-the-lookback 'a_short_log_marks too_small_for_the_lookback a_full_log_loses_no' \
     'self.affordable_from(windows, wanted_from)' 'None::<LogicalTime>'
 plant nothing-is-forgotten is_delivered_after_the_lookback_is_marked \
     'forgotten.fold(last.forgotten_until_millis, Ord::max)' '0'
 plant shards-change-before-they-are-saved changes_again_before \
     'is_saved || last.earlier_sharding.is_none()' 'true'
+plant errors-are-admitted-at-once a_few_at_a_time \
+    'it.errors <= self.admitted_errors_max()' 'true'
+plant rows-need-only-their-own-window a_few_at_a_time \
+    'needs.window.min(window)' 'window'
 plant shards-never-change 'pass_to_more_and_to_fewer different_numbers_of_shards' \
     'count != wanted.count' 'false'
 
@@ -556,33 +556,24 @@ plant clock-that-is-ahead-counts a_clock_that_is_ahead \
 
 # What it costs.
 file=core/src/planner/planning.rs
-plant blocks-ripen-with-the-lookback XX \
+plant blocks-ripen-with-the-lookback 'does_not_wait_for_the_lookback held_traces_keep_their_waits a_backlog_waits_no_longer
+    ever_further_behind a_lookback_that_collectors_cannot_keep' \
     'self.setup.settings.bounds.reach' 'self.setup.settings.bounds.behind()'
-plant backlog-is-owned-at-once XX \
-    'windows.piece(ripe_end, self.window_spans(), self.next_window())' 'ripe_end'
-
-file=core/src/planner/state.rs
-plant plans-outgrow-the-collectors XX \
-    'self.capacity.searchable_spans / 8' 'u64::MAX'
-
-file=core/src/planner/indexing.rs
-plant indexing-outruns-the-collectors XX \
-    'self.capacity.searchable_spans / 4 / self.block_spans' 'u64::MAX'
+plant backlog-is-owned-at-once 'a_backlog_of_any_size only_a_little_too_large' \
+    'windows.piece(&ripe_end, self.next_window(), is_small)' 'ripe_end.clone()'
 
 file=core/src/table/row.rs
-plant late-span-has-its-trace-searched XX \
+plant late-span-has-its-trace-searched 'long_lived_traces a_leaked_trace_id spans_that_were_pulled_before' \
     'row.pulled.is_complete = true' '()'
 
 file=cluster/src/assembler/table/search.rs
-plant rows-are-pulled-for-each-decision XX \
+plant rows-are-pulled-for-each-decision 'a_burst_of_timeouts each_window_of_a_backlog' \
     'entered.end < reads_from' 'true'
 
 file=cluster/src/assembler/table/pulling.rs
-plant chance-spans-are-kept XX \
+plant chance-spans-are-kept pulled_by_chance \
     'keys.binary_search(&key).is_err()' 'false'
-plant owned-blocks-are-pulled-one-by-one XX \
-    'wanted.bytes() > self.assembler.limits.set_bytes' 'true'
 
 file=cluster/src/assembler/table/worker.rs
-plant table-is-rebuilt-for-each-window XX \
+plant table-is-rebuilt-for-each-window 'takes_100_ms a_burst_on_a_slow_bucket' \
     'table.gaps != gaps' 'true'

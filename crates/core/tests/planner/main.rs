@@ -79,7 +79,12 @@ fn the_worlds_need_the_whole_reach_and_every_part_of_the_rule() {
         let mut plans = world.plans(in_time(REACH_MILLIS, None)).into_iter();
         plans.any(|(plan, _)| plan.table.as_ref().unwrap().earlier_sharding.is_some())
     });
-    let counts = [one_line_short, half_the_time, output_early, with_late_records, resharded];
+    let admitted_later = count_of_200(worlds_in_time(REACH_MILLIS), |world| {
+        let mut plans = world.plans(in_time(REACH_MILLIS, None)).into_iter();
+        plans.any(|(plan, _)| plan.table.as_ref().unwrap().admits.end <= plan.window)
+    });
+    let counts =
+        [one_line_short, half_the_time, output_early, with_late_records, resharded, admitted_later];
     assert!(counts.iter().all(|&count| count > 20), "{counts:?}");
 }
 

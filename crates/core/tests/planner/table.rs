@@ -16,6 +16,7 @@ const WINDOWS_PER_CHECKPOINT: u64 = 5;
 struct Block {
     listed_in: WindowId,
     entry: BlockEntry,
+    is_admitted: bool,
     is_owned: bool,
 }
 
@@ -53,15 +54,19 @@ impl Block {
 impl Table {
     /// Takes in the next plan, which lists `blocks`.
     pub fn step(&mut self, world: &World, plan: &Plan, blocks: &[BlockEntry]) {
-        let (table, first_new) = (plan.table.as_ref().unwrap(), self.blocks.len());
+        let table = plan.table.as_ref().unwrap();
         let new = |entry: &BlockEntry| Block {
             listed_in: plan.window,
             entry: entry.clone(),
+            is_admitted: false,
             is_owned: false,
         };
         self.blocks.extend(blocks.iter().map(new));
         let mut failed_again = BTreeSet::new();
-        for place in first_new..self.blocks.len() {
+        let is_admitted = |&it: &usize| table.admits.contains(&self.blocks[it].listed_in);
+        for place in Vec::from_iter((0..self.blocks.len()).filter(is_admitted)) {
+            let was_admitted = std::mem::replace(&mut self.blocks[place].is_admitted, true);
+            assert!(plan.shards > 0 && !was_admitted);
             for trace in self.blocks[place]
                 .entry
                 .indexed
@@ -91,6 +96,7 @@ impl Table {
             let end = plan.streams[block.entry.indexed.block.stream.index()].owned.end;
             block.is_owned = block.entry.first < end;
             assert!(!block.is_owned || block.entry.positions().end <= end, "it owns half a block");
+            assert!(!block.is_owned || block.is_admitted, "its errors have no rows");
             owned.extend(block.is_owned.then_some(place));
         }
         self.last = Some(plan.clone());
@@ -104,7 +110,7 @@ impl Table {
     }
 
     fn check_blocks(&self, plan: &Plan, table: &TablePlan) {
-        for Block { listed_in, entry, is_owned } in &self.blocks {
+        for Block { listed_in, entry, is_owned, .. } in &self.blocks {
             let (entered, stream) =
                 (&entry.entered, &plan.streams[entry.indexed.block.stream.index()]);
             let is_dropped = entered.end < plan.reads_from;
@@ -131,7 +137,8 @@ impl Table {
         assert!(table.looks_back_from <= table.owed_from.minus(lookback) || has_changed);
         for needs in self.rows.values().map(|row| row.needs).chain([Needs::of(table)]) {
             assert!(
-                table.pending_from <= needs.window && table.remembers_from <= needs.looks_back_from
+                table.pending_from <= needs.window.min(plan.window)
+                    && table.remembers_from <= needs.looks_back_from
             );
             assert!(
                 plan.reads_from

@@ -1,5 +1,6 @@
 //! Catching up.
 
+use etg_core::Bounds;
 use etg_sim::Fault::*;
 use etg_sim::Host::Assembler;
 use etg_sim::{Fault, Script, error, seconds, span};
@@ -23,6 +24,14 @@ fn a_backlog_of_any_size_is_fetched_at_most_three_times() {
     for lines in [2_000, 4_000, 8_000, 16_000] {
         backlog(lines).layout(|layout| layout.pace.shard_bytes = 2_000).reads_at_most(3.0).check();
     }
+}
+
+/// Each shard would have the collectors read the window's range again.
+#[test]
+fn a_window_that_collectors_cannot_keep_has_one_shard_with_a_reach_in_lines() {
+    let script = backlog(8_000).bounds(Bounds::lines(1_000));
+    let plans = script.layout(|layout| layout.pace.shard_bytes = 2_000).check().plans;
+    assert!(plans.iter().all(|plan| plan.shards <= 1));
 }
 
 #[test]
@@ -67,6 +76,19 @@ fn a_backlog_with_a_reach_in_lines_is_output_window_by_window() {
     let record =
         Script::topic(2).nodes(2, 2).small_collectors().backlog(8_000).reads_at_most(2.0).check();
     assert!(record.progress[0].0 < record.last_output_at() / 4);
+}
+
+/// The assemblers have room for the rows of only sixteen errors. Each trace has a span much earlier in the backlog.
+#[test]
+fn the_errors_of_a_backlog_make_rows_a_few_at_a_time() {
+    let script =
+        backlog(0).lookback_seconds(30.0).layout(|layout| layout.pace.error_bytes_max = 1_024);
+    let script = (0..300)
+        .fold(script, |it, _| it.trace(&[span(0, 1.0), error(1, 3.0), span(0, 7.0)]).backlog(4));
+    let script = script.fault(2.0..12.0, store_away()).fault(12.6..12.7, Crash(Assembler(1)));
+    let plans = script.check().plans;
+    let tables = plans.iter().filter_map(|plan| Some((plan.window, plan.table.as_ref()?)));
+    assert!(tables.filter(|(window, it)| it.admits.end < *window).count() > 5);
 }
 
 /// Cuts pile up while indexing is held back, and most of them are dropped.

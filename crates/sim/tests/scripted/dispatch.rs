@@ -60,8 +60,8 @@ fn a_call_to_a_collector_that_alone_has_lost_the_brokers_is_hedged() {
     let script = script.fault(3.0.., SourceHangs(Collector(0))).waits_at_most(5.0);
     script.check();
 
-    // No collector can reach the store either, so comparing them shows nothing.
-    script.fault(.., StoreSlow((0..4).map(Collector).collect(), seconds(3_600.0))).check();
+    // The broker is so slow for the others that comparing them shows nothing.
+    script.fault(2.0.., BrokerSlow(0, seconds(1.05))).waits_at_most(25.0).check();
 }
 
 /// Its calls hang, and it answers probes. Collectors 0 and 1 stand for one machine.

@@ -63,7 +63,10 @@ fn a_new_partition_leader_that_does_not_know_of_a_commit_halts_nothing() {
 fn a_quiet_topic_survives_ordinary_retention_and_a_restart() {
     let quiet = topic().lookback_seconds(10.0).traffic(0.0..3.0);
     // A transaction's marker takes an offset, although it adds no record.
-    for script in [quiet.clone(), quiet.transaction(1, 30.0..31.0)] {
+    // With the longer lookback, the tables have saved all that they have before any of it can be released.
+    for script in
+        [quiet.clone(), quiet.clone().transaction(1, 30.0..31.0), quiet.lookback_seconds(25.0)]
+    {
         let script = (0..3).fold(script, |it, number| it.fault(40.0..40.0, RecordsDeleted(number)));
         let record = with_all_nodes_down(script, 41.0..42.0).trace(&[error(0, 45.0)]).check();
         assert_eq!(record.halts, [""; 0]);
@@ -89,13 +92,15 @@ fn a_leader_that_has_fallen_behind_does_not_halt_on_released_records() {
 
 #[test]
 fn records_are_released_only_once_their_windows_are_finished() {
-    let script = topic().reach_seconds(0.1).small_collectors().traffic(0.0..15.0);
-    let script =
-        script.layout(|layout| layout.collectors.iter_mut().for_each(|it| it.index_bytes = 0));
-    script
-        .deletes_released_records()
-        .fault(3.0..12.0, StoreSlow(vec![Assembler(1)], seconds(0.8)))
-        .check();
+    for script in [topic().reach_seconds(0.1), Script::topic(3)] {
+        script
+            .small_collectors()
+            .traffic(0.0..15.0)
+            .layout(|layout| layout.collectors.iter_mut().for_each(|it| it.index_bytes = 0))
+            .deletes_released_records()
+            .fault(3.0..12.0, StoreSlow(vec![Assembler(1)], seconds(0.8)))
+            .check();
+    }
 }
 
 #[test]

@@ -128,5 +128,7 @@ fn an_error_that_a_paused_receiver_stores_after_the_lookback_is_no_unmarked_frag
     let [root] = failure(0, 21.0);
     let child = SdkSpan::new(Role::Internal).child_of(0).enters(1, 21.0);
     let script = short(2).impatient_senders().sdk_trace(&failure(0, 5.0)).sdk_trace(&[root, child]);
-    script.exports(3.0..130.0, 1.0).fault(20.0..120.0, Fault::Pause(Receiver(0))).check();
+    let script = script.exports(3.0..130.0, 1.0).fault(20.0..120.0, Fault::Pause(Receiver(0)));
+    script.check();
+    script.true_clocks().check();
 }

@@ -1,6 +1,6 @@
 //! A lookback of minutes, which is searched through the postings of the table of traces.
 
-use etg_core::Format;
+use etg_core::{Format, StreamPlan};
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::{Script, TableDamage, error, seconds, span};
@@ -110,4 +110,7 @@ fn with_many_partitions_windows_read_little_more_than_the_lookback() {
         times.fold(script, |script, at| script.trace(&[span(0, at)])).trickle(0.0..1.0).check();
     let read_millis = record.plans.iter().map(|plan| plan.time.since(plan.reads_from));
     assert!(read_millis.clone().max() < Some(135_000), "{:?}", read_millis.max());
+    let kept = |it: &StreamPlan| it.totals.positions - it.needed_from.position.0;
+    let kept_max = record.plans.iter().map(|plan| kept(&plan.streams[0])).max();
+    assert!(kept_max < Some(135_000 / 400), "{kept_max:?} records were needed at once");
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use etg_core::Doubt::{self, *};
 use etg_sim::Fault::{Crash, Tables};
-use etg_sim::Host::Assembler;
+use etg_sim::Host::{Assembler, Collector};
 use etg_sim::Role::{Call, Internal, Server, Timeout};
 use etg_sim::{Record, Script, SdkSpan, TableDamage, run};
 
@@ -153,7 +153,8 @@ fn a_short_log_releases_held_traces_and_refuses_nothing() {
 fn a_short_log_whose_saved_table_is_lost_still_marks_the_trace_that_lost_a_span() {
     let script =
         short_log(&[&slow_failure(20.0, 100.0)]).fault(80.1..80.1, Tables(TableDamage::AllLost));
-    let script = script.fault_of_each(80.0..80.5, Crash, &[Assembler(0), Assembler(1)]);
+    let nodes = [Assembler(0), Assembler(1), Collector(0), Collector(1), Collector(2)];
+    let script = script.fault_of_each(80.0..80.5, Crash, &nodes);
     let again = script.clone().fault_of_each(95.0..95.5, Crash, &[Assembler(0), Assembler(1)]);
     for script in [script, again] {
         assert_eq!(marked(&script.check(), LookbackShortened), [0]);

@@ -96,7 +96,7 @@ fn a_table_without_memory_decides_the_same() {
 }
 
 #[test]
-fn an_assembler_dies_at_each_step_of_saving_a_checkpoint() {
+fn an_assembler_is_killed_at_each_step_of_saving_a_checkpoint() {
     let fault_at = |moment: &Moment| writes_table(moment).then_some(Crash(moment.host));
     let script = with_traces(store(1), 1..8);
     for skip in (0..90).step_by(2) {
@@ -201,8 +201,8 @@ fn the_number_of_assemblers_changes_again_before_the_new_shards_are_saved() {
 #[test]
 fn new_shards_do_without_the_damaged_files_of_the_old() {
     for damage in TableDamage::ALL {
-        let at = if damage == TableDamage::RolledBack { 8.0 } else { 20.0 };
-        let script = shop(3).fault(20.0.., Assemblers(2)).fault(at..20.1, Tables(damage));
+        let at = if damage == TableDamage::RolledBack { 8.0 } else { 20.45 };
+        let script = shop(3).fault(20.45.., Assemblers(2)).fault(at..20.5, Tables(damage));
         assert_eq!(shard_counts(&unmarked(&script)), [3, 2]);
     }
 }

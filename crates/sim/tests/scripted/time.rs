@@ -25,6 +25,11 @@ fn with_tight_traces(script: Script) -> Script {
 #[test]
 fn spans_that_are_the_whole_reach_apart_come_out_together() {
     with_tight_traces(five_seconds()).waits_at_most(6.0).check();
+
+    // Here no other trace makes a window look back further.
+    let alone = (0..20).map(|number| 1.0 + 12.07 * f64::from(number));
+    let script = Script::files(2).reach_seconds(4.9).waits_at_most(6.0);
+    alone.fold(script, |script, at| script.trace(&[span(0, at), error(1, at + 4.9)])).check();
 }
 
 /// Such a cut proves much less than its request or its answer alone would suggest.
@@ -55,6 +60,11 @@ fn a_span_that_is_retried_after_an_outage_is_waited_for() {
 fn an_error_that_is_retried_after_an_outage_finds_its_earlier_spans() {
     let script = five_seconds().outage(1, 6.0..15.0).trickle(0.5..30.0);
     script.trace(&[span(0, 2.0), error(1, 7.0).retried_at(20.0)]).check();
+
+    // Here the span was owned before the outage began, and is within the lookback of when the error was due.
+    let script = five_seconds().lookback_seconds(12.0).outage(1, 11.0..20.0);
+    let record = script.trace(&[span(0, 1.0), error(1, 12.0).retried_at(24.0)]).check();
+    assert_eq!(record.output.split(|&byte| byte == b'\n').count(), 4, "a span is missing");
 }
 
 /// The span and the error are further apart than the reach, but within the lookback.

@@ -7,7 +7,7 @@ use etg_cluster::{AssemblerLimits, Retention};
 use etg_core::{Fingerprint, Format, Shard, TraceId};
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{CallKind, Script, ScriptedSpan, Step, Trap, error, seconds, span};
+use etg_sim::{CallKind, Moment, Script, ScriptedSpan, Step, Trap, error, seconds, span};
 
 /// Two streams that gain a line every 0.1 s. The trace that starts at a position of the first has its
 /// other span `distance` lines further on in the second.
@@ -121,15 +121,17 @@ fn traces_with_the_same_fingerprint_are_told_apart() {
 fn a_part_is_not_written_while_no_collector_can_read_one_of_its_streams() {
     let script =
         Script::files(2).nodes(1, 1).reach_seconds(2.0).trace(&[error(0, 0.5), span(1, 0.5)]);
-    let trap = Trap {
-        fault_at: |moment| {
-            let is_pull = matches!(moment.step, Step::Serves(Call::Assemble { .. }));
-            is_pull.then_some(CopyMissing(Collector(0), 1))
-        },
-        skip: 0,
-        lasts: Some(seconds(3.0)),
+    let when_asked_for_a_part: fn(&Moment) -> _ = |moment| {
+        matches!(moment.step, Step::Serves(Call::Assemble { .. }))
+            .then_some(CopyMissing(Collector(0), 1))
     };
-    assert!(script.trap(trap).check().trap_has_sprung);
+    let when_pulling: fn(&Moment) -> _ = |moment| {
+        matches!(moment.step, Step::Serves(Call::Pull(_))).then_some(CopyMissing(Collector(0), 1))
+    };
+    for fault_at in [when_asked_for_a_part, when_pulling] {
+        let trap = Trap { fault_at, skip: 0, lasts: Some(seconds(3.0)) };
+        assert!(script.clone().trap(trap).check().trap_has_sprung);
+    }
 }
 
 #[test]
