@@ -145,6 +145,41 @@ in the list. An outage of 1.15 s made a span late in a trial script, as only one
 | Conflicts in merges | The stricter side was kept, such as 0.25 s and not 0.5 s for a collector that is cut off |
 | The guarantees lost "No acknowledged span is lost" when all processes are killed | Restored |
 
+### Tests that changed with the table of traces
+
+Someone who had not written [the table](table-of-traces.md) read each change to a test, a checker, a generator or a frozen scenario. Reading was not
+enough. Planting the old bugs again showed that a dozen scripts had become too easy although nobody had touched them, and those are listed too.
+
+| Change | Verdict |
+|---|---|
+| Three scripts on a lookback in lines, or on a reach in lines and in time at once, are gone, and the seeds draw neither | Right, as those settings are gone. `an_end_that_no_copy_reaches…` keeps its limit with the reach in time alone |
+| Frozen scenarios: `segment_plans` and `item_bytes` became `table_bytes` and `open_bytes`. One lookback of 25 lines became 30 s, and one beside a reach in lines is gone | As strict. Compared field by field, no stream, fault, seed or limit on waits has changed |
+| `held_traces_pass_between…` asserted only that there are several shards, which is now always so | Replaced. The number of assemblers changes twice while traces are held |
+| `a_leaked_trace_id…` lost its assertion on the list of traces | Replaced by the mark, and by a limit on the bytes that are pulled |
+| The backlog with a held trace lost its assertion on postponed windows | Replaced: several windows must catch up while the trace is held. Its twin with a limit of 3.5 is gone, as the limit of 3 is kept |
+| `an_error_just_before_the_hold_expires…` asks that no row is left | As strict |
+| `an_assembler_that_shuts_down…` counts pulls, and `a_restarted_collector…` has errors that need the backlog | As strict. Each still catches its planted bug |
+| Without a lookback, any late record was allowed once a trace had a further error | Tightened. Without a fault, the error must come after the release and the span must be near it. Each error must now be output |
+| Two scripts cut the collectors off from the store, which they no longer use | Both were pointless. One now loses the saved tables. In the other, a collector loses just one broker |
+| `with_many_partitions…` measured `reads_from`, which no longer depends on the planner's summaries | It also measures the records that are needed |
+| Nine scripts no longer met their bug: on the edge of the lookback, a retried error, a quiet topic, released records, a failed pull, an unknown write, spilled IDs, spans pulled by chance, and plans ahead of the parts | Each has a further case or assertion that does. None has lost its old case |
+| `trimming_spares…` no longer meets the moment that it was written for | The planner's model asserts at every step that the newest finished window stays repairable |
+| The collector's cache lost its test of a cyclic scan, and now evicts in the order of arrival | The new tests are of the new policy. With a reach in lines and an index that is too small for it, a script read its stream 60 times, where it had read it 30 times |
+| `larger_settings…` gives a span to the one world that has none | The test was wrong, as streams on which nothing happens get no plans |
+
+The checkers had excuses that only the old design needed. A second trace, or a span that is output twice, is now excused only once retention has deleted
+the first trace, or a day has passed. Three excuses are new, and each needs the mark `lookback_shortened` and its cause:
+
+- A trace may lack an acknowledged span from over a reach before its error, and its hold may end early, if the log can have been short of room.
+- A trace may lack a span from before the shorter lookback that its snapshot has shown.
+- A part need not come out the same if it was made after both the saved postings and their blocks were lost.
+
+Two more follow from settings that apply at once. What an open transaction hides comes under the settings of the time when it ends. And a lookback that is
+shortened marks the traces that lose by it only as far back as it had come to reach, or for the old reach if that is more.
+
+Making each part again with the smallest limits took 217 s in the largest script. Large worlds now do that for some windows, and use large limits for the
+others. Worlds that hold no traces were never made again, and now a sample of their windows is.
+
 ### The benchmarks at their full rates
 
 `etg-lab bench SCENARIO` at d3c93a9, on an otherwise idle machine of 32 cores that also ran the broker and the generator. Every answer was right.

@@ -29,6 +29,8 @@ scenario fixes the streams, the nodes' limits and the faults. Named checkers jud
 | 5,000,000,000 | OTLP with real trace structure, in a store that [holds traces](#held-traces) |
 | 6,000,000,000 | [Senders, receivers and the log of requests](simulated-deployment.md), with a short hold and lookback |
 | 7,000,000,000 | The same with the default settings, for longer than the lookback |
+| 8,000,000,000 | Held traces or lines, with right and wrong clocks, spans long after the lookback, damaged saved tables and a changing number of assemblers |
+| 9,000,000,000 | Receivers, with such clocks and such faults |
 
 One seed in ten is calm, and two have one fault of one node. Most others have up to twenty faults and absurd limits, such as
 blocks of one line, no room for an index, and pages of one byte. A run fails if for 30 s it gains neither output nor a plan that

@@ -296,9 +296,7 @@ plant log-is-never-trimmed 'goes_on_trimming a_full_log_is_trimmed' \
     'needed == trimmed' 'true'
 
 file=core/src/planner/progress.rs
-plant trimming-prevents-a-repair trimming_spares \
-    'plan.table.is_some() && plan.shards > 0' 'false'
-plant trimming-ignores-the-lookback 'keeps_its_segments all_collectors_or_all_assemblers' \
+plant trimming-ignores-the-lookback 'trimming_spares keeps_its_segments all_collectors_or_all_assemblers' \
     'it.needed_from.offset' 'it.indexed.offset'
 
 file=cluster/src/plan_log.rs
@@ -375,8 +373,6 @@ plant snapshots-are-written-again an_outage_that_holds_every \
     'pending.shown.is_none_or(|(_, spans)| spans < findings.spans)' 'true'
 plant large-trace-is-not-marked 'grows_too_large a_leaked_id_in_a_backlog' \
     'findings.is_large && window.can_hold() && !window.has_ended' 'false'
-plant large-trace-is-held grows_too_large \
-    'self.bytes > TRACE_BYTES_MAX || self.has_overflowed' 'self.has_overflowed'
 plant links-are-ignored a_consumer_in_another_trace \
     'self.pulled.hashes.contains(&link) || self.ahead.iter().any(|it| it.1 == link)' 'false'
 plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_joined_it' \
@@ -409,6 +405,8 @@ plant released-trace-is-not-watched a_span_within_the_lookback \
 file=cluster/src/assembler/table/examining.rs
 plant silent-peers-are-awaited a_silent_peer_is_not_awaited \
     '&hold.silent_peers[..]' '&hold.silent_peers[..0]'
+plant large-trace-is-held grows_too_large \
+    'due.is_chosen || kept.row.must_go(window)' 'window.is_last'
 plant further-error-renews-nothing a_lookback_of_its_own \
     'released.has_failed_again' 'false'
 plant late-spans-are-not-remembered whatever_the_clock \
@@ -527,8 +525,6 @@ plant unfinished-windows-need-nothing the_plans_are_ahead_of_the_parts \
     'unfinished.chain(self.table.needs).reduce(Needs::and)' 'self.table.needs'
 plant due-trace-makes-no-window a_hold_expires_on_silent_streams \
     'self.table.next_due.is_some_and(|due| due <= indexed_until)' 'false'
-plant quiet-tables-are-saved-for-ever hours_of_silence \
-    'self.table.has_unsaved' 'true'
 plant old-lookback-is-not-searched a_shorter_lookback_marks \
     'self.revision.searched_millis(owed_from)' '0'
 plant shorter-lookback-frees-nothing a_mistyped_lookback \
@@ -557,13 +553,13 @@ plant clock-that-is-ahead-counts a_clock_that_is_ahead \
 # What it costs.
 file=core/src/planner/planning.rs
 plant blocks-ripen-with-the-lookback 'does_not_wait_for_the_lookback held_traces_keep_their_waits a_backlog_waits_no_longer
-    ever_further_behind a_lookback_that_collectors_cannot_keep' \
+    ever_further_behind a_lookback_that_collectors_cannot_keep spans_that_were_pulled_before' \
     'self.setup.settings.bounds.reach' 'self.setup.settings.bounds.behind()'
 plant backlog-is-owned-at-once 'a_backlog_of_any_size only_a_little_too_large' \
     'windows.piece(&ripe_end, self.next_window(), is_small)' 'ripe_end.clone()'
 
 file=core/src/table/row.rs
-plant late-span-has-its-trace-searched 'long_lived_traces a_leaked_trace_id spans_that_were_pulled_before' \
+plant late-span-has-its-trace-searched 'long_lived_traces a_leaked_trace_id' \
     'row.pulled.is_complete = true' '()'
 
 file=cluster/src/assembler/table/search.rs

@@ -59,6 +59,8 @@ pub enum Fault {
     BrokerSlow(usize, Duration),
     /// No request of this collector to any broker is ever answered.
     SourceHangs(Host),
+    /// The same for its requests to this broker alone.
+    BrokerHungFor(Host, usize),
     /// This partition changes its leader. It has none for the first 300 ms. After that, the new leader
     /// does not know yet which transactions have ended, and reports an old last stable offset.
     LeaderChange(usize),

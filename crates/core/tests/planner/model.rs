@@ -176,6 +176,9 @@ impl World {
             let since = |window: etg_core::WindowId| store[window.0 as usize..].iter();
             since(last.first_plan_needed)
                 .for_each(|(plan, blocks)| planner.replay(plan.window, blocks));
+            if let Some(finished) = last.finished_below.0.checked_sub(1) {
+                planner.recall_finished(store[finished as usize].0.clone());
+            }
             since(last.finished_below).for_each(|(plan, _)| planner.adopt(plan.clone(), now));
         }
         planner
@@ -311,6 +314,7 @@ impl Run<'_> {
                 }
             }
         }
+        self.check_release();
         if self.requests_seen < self.requests_made() {
             self.requests_seen = self.requests_made();
             self.pending.push(Pending::Settings(self.requests_seen));
@@ -336,6 +340,19 @@ impl Run<'_> {
                 }
                 other => self.pending.push(Pending::Other(other)),
             }
+        }
+    }
+
+    /// A takeover reads the records of the newest finished window, so that must stay repairable.
+    fn check_release(&self) {
+        let progress = self.planner.progress();
+        let finished = self.store.len().checked_sub(1 + progress.windows_open as usize);
+        let finished =
+            finished.map(|it| &self.store[it].0).filter(|it| it.table.is_some() && it.shards > 0);
+        for (stream, planned) in
+            progress.streams.iter().zip(finished.iter().flat_map(|it| &it.streams))
+        {
+            assert!(stream.needed_offset <= planned.needed_from.offset);
         }
     }
 

@@ -61,7 +61,11 @@ impl Topic {
                 _ => None,
             });
             sleep(millis(1) + delay.unwrap_or_default()).await;
-            let hangs = [Fault::BrokerHung(broker), Fault::SourceHangs(self.host)];
+            let hangs = [
+                Fault::BrokerHung(broker),
+                Fault::SourceHangs(self.host),
+                Fault::BrokerHungFor(self.host, broker),
+            ];
             while sim.has(|fault| hangs.contains(fault)) {
                 sleep(millis(100)).await;
             }

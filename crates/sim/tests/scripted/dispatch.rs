@@ -57,11 +57,10 @@ fn a_collector_that_is_ten_times_slower_delays_no_trace_for_long() {
 #[test]
 fn a_call_to_a_collector_that_alone_has_lost_the_brokers_is_hedged() {
     let script = Script::topic(1).nodes(4, 2).reach_seconds(1.0).trickle(0.5..20.0);
-    let script = script.fault(3.0.., SourceHangs(Collector(0))).waits_at_most(5.0);
-    script.check();
+    script.clone().fault(3.0.., SourceHangs(Collector(0))).waits_at_most(5.0).check();
 
-    // The broker is so slow for the others that comparing them shows nothing.
-    script.fault(2.0.., BrokerSlow(0, seconds(1.05))).waits_at_most(25.0).check();
+    // It still reaches the other brokers, so comparing the collectors shows nothing.
+    script.fault(3.0.., BrokerHungFor(Collector(0), 0)).waits_at_most(5.0).check();
 }
 
 /// Its calls hang, and it answers probes. Collectors 0 and 1 stand for one machine.

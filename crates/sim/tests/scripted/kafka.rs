@@ -1,5 +1,6 @@
 //! Transactions, deletion and failing brokers.
 
+use etg_core::StreamPlan;
 use etg_core::planner::Cause;
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
@@ -70,6 +71,12 @@ fn a_quiet_topic_survives_ordinary_retention_and_a_restart() {
         let script = (0..3).fold(script, |it, number| it.fault(40.0..40.0, RecordsDeleted(number)));
         let record = with_all_nodes_down(script, 41.0..42.0).trace(&[error(0, 45.0)]).check();
         assert_eq!(record.halts, [""; 0]);
+        let is_quiet = |streams: &[StreamPlan]| streams[0].totals.spans == streams[2].totals.spans;
+        let last = record.plans.iter().rfind(|plan| is_quiet(&plan.streams)).unwrap();
+        assert!(
+            last.streams.iter().all(|it| it.needed_from.position.0 == it.totals.positions),
+            "{last:?}"
+        );
     }
 }
 

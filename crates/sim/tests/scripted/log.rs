@@ -27,7 +27,9 @@ fn receivers_that_begin_on_one_slot_lose_no_request() {
 #[test]
 fn a_write_with_an_unknown_outcome_is_settled_by_reading_it_back() {
     let script = short(1).exports(3.0..40.0, 12.0);
-    script.fault(5.0..40.0, Fault::LogErratic(vec![Receiver(0)], 5)).keeps_traces_whole().check();
+    for fault in [Fault::LogErratic(vec![Receiver(0)], 5), Fault::StoreUnsure(vec![Receiver(0)])] {
+        script.clone().fault(5.0..40.0, fault).keeps_traces_whole().check();
+    }
 }
 
 /// The first receiver is idle while the second takes its slot over. The number that it was going to create

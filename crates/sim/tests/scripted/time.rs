@@ -26,9 +26,9 @@ fn with_tight_traces(script: Script) -> Script {
 fn spans_that_are_the_whole_reach_apart_come_out_together() {
     with_tight_traces(five_seconds()).waits_at_most(6.0).check();
 
-    // Here no other trace makes a window look back further.
+    // The same for the lookback. Here no other trace makes a window look back further.
     let alone = (0..20).map(|number| 1.0 + 12.07 * f64::from(number));
-    let script = Script::files(2).reach_seconds(4.9).waits_at_most(6.0);
+    let script = Script::files(2).reach_seconds(1.0).lookback_seconds(4.9).waits_at_most(6.0);
     alone.fold(script, |script, at| script.trace(&[span(0, at), error(1, at + 4.9)])).check();
 }
 

@@ -100,11 +100,14 @@ fn a_part_with_more_trace_ids_than_fit_in_memory_is_written() {
     let script =
         Script::topic(1).reach_seconds(1.0).nodes(2, 1).one_trace_fails_in(2).backlog(8_000);
     let script = script.layout(|layout| {
-        layout.pace.error_bytes_max = 2_000;
         (layout.assemblers[0].set_bytes, layout.assemblers[0].sort_bytes) = (256, 20_000);
         layout.assemblers[0].plan_cache_bytes = 2_000;
     });
-    assert!(script.check().plans.iter().all(|plan| plan.shards <= 1));
+    // With the smaller allowance, the errors make their rows a few at a time.
+    for bytes in [2_000, 16 << 20] {
+        let script = script.clone().layout(|layout| layout.pace.error_bytes_max = bytes);
+        assert!(script.check().plans.iter().all(|plan| plan.shards <= 1));
+    }
 }
 
 #[test]
