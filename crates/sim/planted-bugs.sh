@@ -410,7 +410,9 @@ plant large-trace-is-held grows_too_large \
 plant further-error-renews-nothing a_lookback_of_its_own \
     'released.has_failed_again' 'false'
 plant late-spans-are-not-remembered whatever_the_clock \
-    '!kept.row.pulled.has_overflowed' 'false'
+    'hash.kind() == EntryKind::Span' 'false'
+plant copies-are-not-remembered-anew a_chain_of_copies \
+    'hash.kind() == EntryKind::Span' 'hash.kind() == EntryKind::Span && is_new(**hash)'
 plant large-traces-hashes-are-dropped copies_of_a_large_trace \
     '(&[][..], &hashes[..])' '(&[][..], &hashes[..0])'
 plant only-the-errors-start-counts although_it_began_after \

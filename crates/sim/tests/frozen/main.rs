@@ -39,6 +39,10 @@ frozen! {
     receiver_flaps_every_two_seconds,
     // A receiver stores a minute's requests at once, and the collectors have no room for them.
     uncached_backlog_on_a_slow_bucket,
+    // A short log drops what a part has read before the part's records are in a checkpoint.
+    short_log_outruns_the_checkpoints,
+    // Two receivers were given the same number. One restarts, and is taken for the replacement of the other.
+    restart_hides_a_silent_receiver_with_the_same_number,
 }
 
 #[test]

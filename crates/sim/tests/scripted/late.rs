@@ -3,7 +3,7 @@
 use etg_sim::Role::{Call, Internal, Server};
 use etg_sim::{Script, SdkSpan, error, span};
 
-use crate::hold::{busy, failed_root, store, timeout};
+use crate::hold::{busy, failed_root, store, timeout, with_short_retention};
 
 /// Other traces keep coming, as they do in a shop.
 fn short_lookback(trace: &[SdkSpan]) -> Script {
@@ -64,6 +64,13 @@ fn a_copy_of_a_late_span_is_recognised_beyond_the_lookback_whatever_the_clock() 
     for ahead in [0.0, 3_600.0] {
         assert_eq!(short_lookback(&spans).clocks_ahead_by(ahead).check().counts.late_spans, 2);
     }
+}
+
+/// Each copy comes within the lookback of the one before it, and keeps the trace from being forgotten.
+#[test]
+fn a_chain_of_copies_is_recognised_although_retention_has_deleted_the_trace() {
+    let root = [9.0, 17.0, 25.0, 33.0].iter().fold(failed_root(1.0), |it, &at| it.enters(1, at));
+    assert_eq!(with_short_retention(short_lookback(&[root])).check().counts.late_spans, 0);
 }
 
 /// The record of a release has no room for so many hashes.

@@ -11,7 +11,9 @@ use etg_core::table::{
     Decision, Findings, HASHES_MAX, IndexKind, Origin, Record, State, TRACE_BYTES_MAX, Window,
     held_bytes, late_span_key,
 };
-use etg_core::{Doubts, EntryHash, Format, Position, Rules, StreamId, TraceId, TraceKey, WindowId};
+use etg_core::{
+    Doubts, EntryHash, EntryKind, Format, Position, Rules, StreamId, TraceId, TraceKey, WindowId,
+};
 use etg_hold::{SpanFacts, open_ends};
 use etg_store::{PartWriter, Section};
 
@@ -204,10 +206,10 @@ impl<'p, 'a> Examiner<'p, 'a> {
         } else {
             self.sort_large(spans, kept, Survey::new(id, None), is_new).await?;
         }
-        let hashes = self.write(spans, Section::Late, (id, kept.row.late_doubts())).await?;
-        if !kept.row.pulled.has_overflowed {
-            self.remember(indexes, number, key, &hashes).await?;
-        }
+        self.write(spans, Section::Late, (id, kept.row.late_doubts())).await?;
+        // Copies are remembered anew, as retention may let the first record of their spans expire.
+        let pulled = kept.row.pulled.hashes.iter().filter(|hash| hash.kind() == EntryKind::Span);
+        self.remember(indexes, number, key, &Vec::from_iter(pulled.copied())).await?;
         if released.has_failed_again {
             self.record(
                 indexes,
