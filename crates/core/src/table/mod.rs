@@ -38,6 +38,7 @@
 //!    need, and no plan gives that up. When the log of requests is short of room, it gives up the lookback, but
 //!    never what entered within a reach of a row's first error, nor a block whose postings are not saved.
 
+mod allowance;
 mod plan;
 mod records;
 mod row;
@@ -45,6 +46,7 @@ mod sorted_file;
 #[cfg(test)]
 mod tests;
 
+pub use self::allowance::SnapshotAllowance;
 pub use self::plan::{Needs, Sharding, TablePlan, TableSummary};
 pub use self::records::{BlockId, IndexKind, Past, Posting, Record, late_span_key};
 pub use self::row::{

@@ -149,8 +149,8 @@ pub struct Pulled {
     pub blocks: Vec<BlockId>,
     /// When the oldest of those blocks entered.
     pub oldest: Option<Range<LogicalTime>>,
-    /// The hashes of the spans, unless they are more than [`HASHES_MAX`], and of the links.
-    pub hashes: BTreeSet<EntryHash>,
+    /// The hashes of the spans, unless they are more than [`HASHES_MAX`], and of the links. They are sorted.
+    pub hashes: Vec<EntryHash>,
     /// The [`held_bytes`] of the spans without their copies.
     pub bytes: u64,
     /// It has had too many spans to remember them.
@@ -176,11 +176,21 @@ impl Pulled {
         }
         self.doubts =
             self.doubts.with(Doubt::UndecodableSpan, hash.kind() == EntryKind::Undecodable);
-        let is_new = self.has_overflowed || self.hashes.insert(hash);
+        let place = self.hashes.binary_search(&hash).err();
+        if let Some(place) = place.filter(|_| !self.has_overflowed) {
+            self.hashes.insert(place, hash);
+        }
+        let is_new = place.is_some();
         self.bytes += if is_new && hash.kind() == EntryKind::Span { held_bytes(bytes) } else { 0 };
         if self.hashes.len() > HASHES_MAX {
-            (self.hashes, self.has_overflowed) = (BTreeSet::new(), true);
+            (self.hashes, self.has_overflowed) = (Vec::new(), true);
         }
+    }
+
+    /// Whether it remembers an entry with this `hash`.
+    #[inline]
+    pub fn has(&self, hash: EntryHash) -> bool {
+        self.hashes.binary_search(&hash).is_ok()
     }
 
     /// Whether the trace is too large to be held.
@@ -293,14 +303,12 @@ impl Row {
 
     /// About the memory that it holds besides itself.
     pub fn heap_bytes(&self) -> usize {
-        const TREE_BYTES_PER_HASH: usize = 24;
         let released = match &self.state {
             State::Pending(_) => 0,
             State::Released(it) => size_of::<Released>() + size_of_val(&it.past.hashes[..]),
         };
         16 * (self.ahead.capacity() + self.unread.capacity())
-            + 8 * self.pulled.blocks.capacity()
-            + TREE_BYTES_PER_HASH * self.pulled.hashes.len().next_multiple_of(5)
+            + 8 * (self.pulled.blocks.capacity() + self.pulled.hashes.capacity())
             + released
     }
 
@@ -368,7 +376,7 @@ impl Row {
     /// Whether a consumer links to the trace's span with this ID.
     pub fn is_linked(&self, span_id: [u8; 8]) -> bool {
         let link = EntryHash::of_link(span_id);
-        self.pulled.hashes.contains(&link) || self.ahead.iter().any(|it| it.1 == link)
+        self.pulled.has(link) || self.ahead.iter().any(|it| it.1 == link)
     }
 
     /// Whether a reach has passed since the first error, and every block that is as old has been pulled. The
@@ -380,9 +388,7 @@ impl Row {
 
     /// The spans ahead that are not copies of a pulled one.
     fn new_spans(&self) -> impl Iterator<Item = (BlockId, EntryHash)> {
-        let is_new = |it: &(_, EntryHash)| {
-            it.1.kind() == EntryKind::Span && !self.pulled.hashes.contains(&it.1)
-        };
+        let is_new = |it: &(_, EntryHash)| it.1.kind() == EntryKind::Span && !self.pulled.has(it.1);
         self.ahead.iter().copied().filter(is_new)
     }
 

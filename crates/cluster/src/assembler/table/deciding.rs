@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 
-use etg_core::table::{BlockId, IndexKind, NextStep, Pulled, State, Window, late_span_key};
+use etg_core::table::{
+    BlockId, IndexKind, NextStep, Pulled, SnapshotAllowance, State, Window, late_span_key,
+};
 use etg_core::{EntryKind, Plan, TraceId, TraceKey, WindowId};
 use etg_store::PartWriter;
 use futures::TryStreamExt;
@@ -18,9 +20,8 @@ use crate::assembler::sorter::{Sorter, SpillError};
 use crate::assembler::yield_now_and_then;
 use crate::protocol::CallError;
 
-/// A snapshot of a trace that is still growing takes a pull of its own. One part makes so many of them for traces
-/// whose error it owns, and so many for others. That covers a small system, and costs a large one little.
-const CHOSEN_MAX: [u32; 2] = [8, 4];
+/// A part with so many rows to decide on is compressed on another thread.
+const BACKGROUND_ROWS_MIN: usize = 256;
 
 /// A row that the window is about to decide on.
 #[derive(Clone, Copy)]
@@ -49,7 +50,8 @@ impl<'a> Table<'a> {
             self.search(plan, Vec::new()).await?;
         }
         let mut sorter = std::mem::replace(&mut self.sorter, Sorter::new(0));
-        let (mut sorted, mut chosen, mut steps) = (sorter.sorted().await?, CHOSEN_MAX, 0);
+        let (mut sorted, mut allowance, mut steps) =
+            (sorter.sorted().await?, SnapshotAllowance::new(plan), 0);
         let mut examiner = Examiner::new(self.assembler, part);
         loop {
             let mut batch = Vec::new();
@@ -62,8 +64,11 @@ impl<'a> Table<'a> {
             if batch.is_empty() {
                 break;
             }
+            if batch.len() >= BACKGROUND_ROWS_MIN {
+                examiner.write_in_background();
+            }
             self.complete(&window, &mut batch).await?;
-            self.pull_ahead(&window, &mut batch, &mut chosen).await?;
+            self.pull_ahead(&window, &mut batch, &mut allowance).await?;
             let copies = self.late_copies(plan, &batch).await?;
             for due in batch {
                 self.conclude(&window, due, &copies, &mut examiner).await?;
@@ -151,21 +156,19 @@ impl<'a> Table<'a> {
     }
 
     /// Takes the rows that turn out to wait out of `batch`, and pulls what is ahead for those that need it.
-    /// `chosen` counts down the snapshots that may be pulled ahead for.
     async fn pull_ahead(
         &mut self,
         window: &Window<'_>,
         batch: &mut Vec<Due>,
-        chosen: &mut [u32; 2],
+        allowance: &mut SnapshotAllowance,
     ) -> Result<(), CallError> {
         let (mut wanted, mut kept) = (Wanted::default(), Vec::with_capacity(batch.len()));
         for mut due @ Due { key, id, .. } in batch.drain(..) {
             let look = |Kept { row, .. }: &mut Kept| {
                 let is_ready = row.as_pending().is_none() || row.is_ready(window);
-                let left = &mut chosen[usize::from(!due.is_error_new)];
-                due.is_chosen =
-                    is_ready && *left > 0 && row.wants_snapshot(window, due.is_error_new);
-                *left -= u32::from(due.is_chosen);
+                due.is_chosen = is_ready
+                    && row.wants_snapshot(window, due.is_error_new)
+                    && allowance.take(row, due.is_error_new);
                 let may_have_leaked =
                     row.as_pending().filter(|_| row.pulled.is_large() && window.can_hold());
                 is_ready.then(|| (row.next_step(window), may_have_leaked.map(|it| it.since)))

@@ -114,6 +114,10 @@ impl<'p, 'a> Examiner<'p, 'a> {
         }
     }
 
+    pub fn write_in_background(&mut self) {
+        self.part.write_in_background();
+    }
+
     /// Decides on a pending row, and writes what follows from that. Returns whether the trace is released.
     pub async fn decide(
         &mut self,
@@ -250,7 +254,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
                         span.hash,
                         Buffered { start_time: 0, place: span.place, pushed_at, at: end },
                     );
-                    if is_wanted(hash) && !(is_ahead && kept.row.pulled.hashes.contains(&hash)) {
+                    if is_wanted(hash) && !(is_ahead && kept.row.pulled.has(hash)) {
                         let place = *self.places.entry(hash.0).or_insert(self.buffered.len());
                         if let Some(first) = self.buffered.get_mut(place) {
                             *first = Buffered { at: first.at, ..found.min(*first) };
@@ -320,7 +324,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
                     let (Span { hash, place: (stream, position), context, bytes }, length) =
                         spans.parse(&chunk[at..]);
                     if is_wanted(hash)
-                        && !(is_ahead && kept.row.pulled.hashes.contains(&hash))
+                        && !(is_ahead && kept.row.pulled.has(hash))
                         && let Some(start_time) =
                             survey.add(format, bytes, Facts::of(format, bytes, None))
                     {
