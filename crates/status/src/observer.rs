@@ -115,6 +115,7 @@ impl Observer {
         let warnings = assemblers.iter().flatten().filter_map(|report| report.warning.clone());
         let warnings = warnings
             .chain(receivers::warning(&detail.receivers))
+            .chain(detail.shortened_lookback_seconds.map(receivers::short_log_warning))
             .chain(nodes::store_warning(detail.store_seconds))
             .chain(of_disk)
             .chain(detail.readers.iter().filter_map(ReaderStatus::warning));

@@ -63,6 +63,15 @@ pub fn statuses(progress: &Progress) -> Vec<ReceiverStatus> {
     statuses
 }
 
+/// The warning for a log of requests that has room for only so many seconds of the lookback.
+pub fn short_log_warning(kept_seconds: f64) -> String {
+    format!(
+        "The log of requests has room for only {}, so the lookback is shortened to that. Traces that lose by it \
+         are marked lookback_shortened. Raise --log-size, or give the log more of its disk.",
+        crate::words::seconds(kept_seconds)
+    )
+}
+
 /// What is wrong with the first of `receivers` that has a problem, and how many more have one.
 fn problems<'a>(receivers: impl Iterator<Item = &'a ReceiverStatus>) -> Option<String> {
     let mut problems = receivers.filter_map(ReceiverStatus::problem);

@@ -57,6 +57,8 @@ pub struct Detail {
     pub store_seconds: f64,
     /// Whether the last has failed, or has had no answer for seconds.
     pub has_lost_store: bool,
+    /// How far back the log of requests reaches, while it is too small for the lookback.
+    pub shortened_lookback_seconds: Option<f64>,
     pub streams: Vec<StreamStatus>,
     pub receivers: Vec<ReceiverStatus>,
     pub readers: Vec<ReaderStatus>,
