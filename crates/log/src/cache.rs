@@ -321,8 +321,8 @@ impl SegmentCache {
             let entry = header.entries_from(at.skip_bytes).first()?;
             Some(((stream.0, at.offset), page_of(&header, entry, page_bytes.max(1) as u32)))
         };
-        let is_listed = |&it| body(it).is_some_and(|it| self.find(it.0, &it.1).is_some());
-        if next.iter().all(is_listed) {
+        let extent = |record| body(record).and_then(|(segment, range)| self.find(segment, &range));
+        if next.iter().all(|&it| extent(it).is_some_and(|it| it.bytes.initialized())) {
             return;
         }
         let (mut records, mut starts) = (Vec::<(StreamId, Cursor)>::new(), Vec::new());
