@@ -29,7 +29,7 @@ const SMALL_BYTES_MAX: usize = 4 << 20;
 /// A collector reserves address space for the whole window. Common encoders choose 8 MiB or less.
 const WINDOW_BYTES_MAX: u64 = 32 << 20;
 
-/// This costs about as much time as it saves in writing, and leaves a fifth of the bytes.
+/// This costs about as much time as it saves in writing, and leaves under a third of the bytes.
 const ZSTD_LEVEL: i32 = -3;
 
 pub struct Decompressor {

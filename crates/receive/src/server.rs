@@ -35,7 +35,7 @@ use crate::wire::Wire;
 
 /// How HTTP/2's preface begins, and no request in HTTP/1.
 const HTTP2_START: &[u8] = b"PRI";
-const BACKLOG: u32 = 1024;
+const BACKLOG: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How long uploads may go on once the receiver is stopping. Their senders retry elsewhere after it.

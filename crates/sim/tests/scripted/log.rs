@@ -46,9 +46,11 @@ fn nodes_that_start_on_a_drained_log_find_its_end() {
     script.fault_of_each(100.0..101.0, Fault::Crash, &hosts).keeps_traces_whole().check();
 }
 
+/// The log fills up because the work is behind. A lack of room for the lookback would not fill it.
 #[test]
 fn a_full_log_is_trimmed_and_takes_requests_again() {
     let script = (3..60).fold(short(2), |it, at| it.sdk_trace(&failure(at % 2, at as f64)));
+    let script = script.fault_of_each(10.0..40.0, Fault::Pause, &[Assembler(0), Assembler(1)]);
     assert!(of_size(script, 100_000).keeps_traces_whole().check().log.refusals() > 0);
 }
 
