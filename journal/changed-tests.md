@@ -165,6 +165,7 @@ enough. Planting the old bugs again showed that a dozen scripts had become too e
 | Nine scripts no longer met their bug: on the edge of the lookback, a retried error, a quiet topic, released records, a failed pull, an unknown write, spilled IDs, spans pulled by chance, and plans ahead of the parts | Each has a further case or assertion that does. None has lost its old case |
 | `trimming_spares…` no longer meets the moment that it was written for | The planner's model asserts at every step that the newest finished window stays repairable |
 | The collector's cache lost its test of a cyclic scan, and now evicts in the order of arrival | The new tests are of the new policy. With a reach in lines and an index that is too small for it, a script read its stream 60 times, where it had read it 30 times |
+| The fuzz target `requests` no longer compares when a block was indexed | The field is new, and is a reading of the collector's clock |
 | `larger_settings…` gives a span to the one world that has none | The test was wrong, as streams on which nothing happens get no plans |
 
 The checkers had excuses that only the old design needed. A second trace, or a span that is output twice, is now excused only once retention has deleted

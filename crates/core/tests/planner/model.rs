@@ -163,7 +163,9 @@ impl World {
                 turn_bytes: 60,
                 window_spans_max: 12,
                 // In half of the worlds, the table has room for the rows of only a few errors.
-                error_bytes_max: if self.block_lines % 2 == 0 && bounds.reach.millis.is_some() {
+                error_bytes_max: if self.block_lines.is_multiple_of(2)
+                    && bounds.reach.millis.is_some()
+                {
                     600
                 } else {
                     Pace::default().error_bytes_max

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use arbitrary::Unstructured;
 use etg_cluster::Node;
 use etg_cluster::protocol::{Answer, Call, Pull, decode};
-use etg_core::planner::Capacity;
+use etg_core::planner::{Capacity, IndexOutcome};
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 
@@ -38,10 +38,15 @@ pub fn requests(input: &[u8]) {
     });
 }
 
-/// A collector's estimate of its capacity rightly depends on what it was asked before.
+/// A collector's estimate of its capacity rightly depends on what it was asked before, and its clock runs on.
 fn without_estimates(answer: Answer) -> Answer {
     match answer {
-        Answer::Indexed(outcomes, _) => {
+        Answer::Indexed(mut outcomes, _) => {
+            for outcome in &mut outcomes {
+                if let IndexOutcome::Block(indexed, _) = outcome {
+                    indexed.indexed_at_millis = 0;
+                }
+            }
             Answer::Indexed(outcomes, Capacity { searchable_spans: 0, pullable_spans: 0 })
         }
         other => other,
