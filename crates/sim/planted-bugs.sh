@@ -358,7 +358,7 @@ file=core/src/table/row.rs
 plant last-window-holds-traces the_end_of_the_streams_releases \
     'time <= self.plan.indexed_until || self.is_last' 'time <= self.plan.indexed_until'
 plant copies-count-as-arrivals copies_neither_prolong \
-    '!self.pulled.hashes.contains(&it.1)' 'true'
+    '!self.pulled.has(it.1)' 'true'
 plant reach-runs-from-first-span each_further_span_restarts \
     '!has_open_ends && last_arrival.is_none()' '!has_open_ends && last_arrival.is_none() && false'
 plant chatter-outlasts-the-hold each_further_span_restarts \
@@ -374,7 +374,7 @@ plant snapshots-are-written-again an_outage_that_holds_every \
 plant large-trace-is-not-marked 'grows_too_large a_leaked_id_in_a_backlog' \
     'findings.is_large && window.can_hold() && !window.has_ended' 'false'
 plant links-are-ignored a_consumer_in_another_trace \
-    'self.pulled.hashes.contains(&link) || self.ahead.iter().any(|it| it.1 == link)' 'false'
+    'self.pulled.has(link) || self.ahead.iter().any(|it| it.1 == link)' 'false'
 plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_joined_it' \
     'hash.kind() == EntryKind::Undecodable' 'false'
 plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it' \
@@ -410,7 +410,9 @@ plant large-trace-is-held grows_too_large \
 plant further-error-renews-nothing a_lookback_of_its_own \
     'released.has_failed_again' 'false'
 plant late-spans-are-not-remembered whatever_the_clock \
-    '!kept.row.pulled.has_overflowed' 'false'
+    'hash.kind() == EntryKind::Span' 'false'
+plant copies-are-not-remembered-anew a_chain_of_copies \
+    'hash.kind() == EntryKind::Span' 'hash.kind() == EntryKind::Span && is_new(**hash)'
 plant large-traces-hashes-are-dropped copies_of_a_large_trace \
     '(&[][..], &hashes[..])' '(&[][..], &hashes[..0])'
 plant only-the-errors-start-counts although_it_began_after \
