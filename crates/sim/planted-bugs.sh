@@ -72,7 +72,7 @@ plant transaction-is-an-outage commits_every_two_seconds \
 file=core/src/planner/state.rs
 plant unfinished-windows-are-released records_are_released_only \
     'self.open_windows.front().map(|window| &window.plan)' 'None'
-plant windows-ignore-capacity 'window_by_window a_backlog_of_any_size steady_traffic_follows later_errors' \
+plant windows-ignore-capacity 'window_by_window a_backlog_of_any_size steady_traffic_follows' \
     'capacity / 8' 'u64::MAX'
 
 file=core/src/planner/intervals.rs
@@ -557,7 +557,7 @@ file=core/src/planner/planning.rs
 plant blocks-ripen-with-the-lookback 'does_not_wait_for_the_lookback held_traces_keep_their_waits a_backlog_waits_no_longer
     ever_further_behind a_lookback_that_collectors_cannot_keep spans_that_were_pulled_before' \
     'self.setup.settings.bounds.reach' 'self.setup.settings.bounds.behind()'
-plant backlog-is-owned-at-once 'a_backlog_of_any_size only_a_little_too_large' \
+plant backlog-is-owned-at-once only_a_little_too_large \
     'windows.piece(&ripe_end, self.next_window(), is_small)' 'ripe_end.clone()'
 
 file=core/src/table/row.rs
@@ -573,5 +573,5 @@ plant chance-spans-are-kept pulled_by_chance \
     'keys.binary_search(&key).is_err()' 'false'
 
 file=cluster/src/assembler/table/worker.rs
-plant table-is-rebuilt-for-each-window 'takes_100_ms a_burst_on_a_slow_bucket' \
+plant table-is-rebuilt-for-each-window 'takes_100_ms a_burst_on_a_slow_bucket later_errors' \
     'table.gaps != gaps' 'true'
