@@ -165,6 +165,9 @@ enough. Planting the old bugs again showed that a dozen scripts had become too e
 | Nine scripts no longer met their bug: on the edge of the lookback, a retried error, a quiet topic, released records, a failed pull, an unknown write, spilled IDs, spans pulled by chance, and plans ahead of the parts | Each has a further case or assertion that does. None has lost its old case |
 | `trimming_spares…` no longer meets the moment that it was written for | The planner's model asserts at every step that the newest finished window stays repairable |
 | The collector's cache lost its test of a cyclic scan, and now evicts in the order of arrival | The new tests are of the new policy. With a reach in lines and an index that is too small for it, a script read its stream 60 times, where it had read it 30 times |
+| Tests of real processes that used a lookback in lines now use a reach and a lookback in time, and both reaches at once must be refused | As strict. `under_traffic_and_with_leaders_killed…` no longer changes a lookback, which only the simulator now does under faults |
+| A shorter hold releases a held trace at once, with a mark, where the trace had to outlive it | It follows the new promise, and the rest of the test is kept |
+| A giant trace's copy of an early span is now recognised, and one of a span beyond its first 65,536 is a late record | Stricter, as the list is now exact. The limit is a real one |
 | The fuzz target `requests` no longer compares when a block was indexed | The field is new, and is a reading of the collector's clock |
 | `larger_settings…` gives a span to the one world that has none | The test was wrong, as streams on which nothing happens get no plans |
 
