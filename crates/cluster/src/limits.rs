@@ -57,8 +57,12 @@ impl CollectorLimits {
         if manifest.input != Format::Lines {
             let shared_bytes = limits.index_bytes + limits.reading.cached_bytes;
             let shared_bytes = shared_bytes.saturating_sub(GIANT_RECORD_BYTES).max(BATCH_BYTES);
-            (limits.index_bytes, limits.reading.open_bytes) = (shared_bytes / 4, shared_bytes / 4);
-            limits.reading.cached_bytes = shared_bytes / 2;
+            // The shards pull from a record up to a second apart, and it should be decompressed once for all.
+            // A log's cache holds compressed bytes, and so needs less than a topic's.
+            let open_fifths = if manifest.log.is_some() { 3 } else { 2 };
+            limits.index_bytes = shared_bytes / 5;
+            limits.reading.open_bytes = shared_bytes / 5 * open_fifths;
+            limits.reading.cached_bytes = shared_bytes / 5 * (4 - open_fifths);
         }
         // Files are cached by the kernel.
         if !manifest.has_record_offsets() {
@@ -132,12 +136,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_default_budget_holds_five_minutes_each_way_of_a_sale_for_two_collectors() {
+    fn the_default_budget_holds_a_reach_of_five_minutes_of_a_sale_for_two_collectors() {
         let bounds = Bounds { reach: Distance::millis(300_000), lookback: None };
         for topic in [None, Some(Default::default())] {
             let manifest = Manifest::new(1, Vec::new(), Settings::new(bounds, Vec::new()));
             let limits = CollectorLimits::for_store(512_000_000, &Manifest { topic, ..manifest });
-            assert!(limits.index_bytes > 2 * 605 * 31_250 * 8);
+            assert!(limits.index_bytes > 2 * 305 * 31_250 * 8);
         }
     }
 }

@@ -147,7 +147,11 @@ fn add_leader(scrape: &mut Scrape, overview: &Overview) {
 /// The receivers and the readers. These series exist even where there are none, with the value 0.
 fn add_ends(scrape: &mut Scrape, detail @ Detail { receivers, readers, .. }: &Detail) {
     let kept_seconds = detail.shortened_lookback_seconds.unwrap_or(0.0);
-    scrape.gauge("etg_shortened_lookback_seconds", "What a log that is too small keeps, or else 0", kept_seconds);
+    scrape.gauge(
+        "etg_shortened_lookback_seconds",
+        "What a log that is too small keeps, or else 0",
+        kept_seconds,
+    );
     let in_state = ReceiverState::VARIANTS.iter().map(|&state| {
         let count = receivers.iter().filter(|receiver| receiver.state == state).count();
         (label("state", state.into()), count as f64)

@@ -283,7 +283,10 @@ impl Watch {
             suspected_assemblers: state.suspected_assemblers.clone(),
             store_seconds: state.store_seconds[0].min(state.store_seconds[1]),
             has_lost_store: state.has_lost_store,
-            shortened_lookback_seconds: progress.as_ref().and_then(|it| it.shortened_lookback).map(|it| it.as_secs_f64()),
+            shortened_lookback_seconds: progress
+                .as_ref()
+                .and_then(|it| it.shortened_lookback)
+                .map(|it| it.as_secs_f64()),
             streams,
             receivers: progress.as_ref().map(receivers::statuses).unwrap_or_default(),
             readers,

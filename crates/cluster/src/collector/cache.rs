@@ -61,6 +61,16 @@ impl Cache {
         }
     }
 
+    /// The same for a block that was read again for the window rule. Each window goes through its blocks in order, so
+    /// such a block must not push out the later ones. It stays only until a quarter of the others have left.
+    pub fn insert_briefly(&mut self, listed_in: WindowId, cached: Arc<CachedBlock>) {
+        let key = key(&cached.block);
+        self.insert(listed_in, cached);
+        if self.by_age.pop_back_if(|last| *last == key).is_some() {
+            self.by_age.insert(self.by_age.len() / 4, key);
+        }
+    }
+
     /// Drops the oldest blocks while only plans before `first_plan_needed` list them, and any excess over the limit.
     pub fn forget_before(&mut self, first_plan_needed: WindowId) {
         self.evict(self.bytes_max, first_plan_needed);

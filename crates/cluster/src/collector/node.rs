@@ -45,6 +45,8 @@ const PLANS_UNTIL_LISTED: u64 = 2;
 pub struct Collector {
     reader: BlockReader,
     limits: CollectorLimits,
+    /// Whether the reach is in time.
+    has_table: bool,
     cache: Mutex<Cache>,
     /// When it started, on the wall clock in milliseconds and on the monotonic one.
     started: (u64, Instant),
@@ -72,6 +74,7 @@ impl Collector {
         Self {
             reader: BlockReader::new(source, manifest.input, manifest.secret(), limits.reading),
             limits,
+            has_table: manifest.settings.bounds.reach.millis.is_some(),
             cache: Mutex::new(Cache::new(limits.index_bytes)),
             started: (started_millis, Instant::now()),
             rereading: (0..limits.reading.readers).map(|_| Default::default()).collect(),
@@ -288,7 +291,8 @@ impl Collector {
         let cached = self.reader.index_again(slice.block).await;
         let cached =
             Arc::new(cached.map_err(|error| CallError::Source(slice.block.stream, error))?);
-        self.cache.lock().unwrap().insert(slice.listed_in, cached.clone());
+        let insert = if self.has_table { Cache::insert } else { Cache::insert_briefly };
+        insert(&mut self.cache.lock().unwrap(), slice.listed_in, cached.clone());
         Ok(cached)
     }
 

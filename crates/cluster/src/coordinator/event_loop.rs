@@ -119,12 +119,18 @@ impl Driver<'_> {
         Ok(planner)
     }
 
-    /// The plan of the newest window that `latest` knows to be finished, if the store has a table of traces.
+    /// The plan of the oldest finished window whose parts a takeover needs, or else of the newest, if the store has a table of traces.
     /// Without that plan the window could not be repaired anyway, so its loss stops nothing.
     async fn last_finished(&self, latest: &Plan) -> Result<Option<Arc<Plan>>, StoreError> {
-        let has_table = latest.table.is_some();
-        let Some(window) = latest.finished_below.0.checked_sub(1).filter(|_| has_table) else {
+        let Some((table, newest)) =
+            latest.table.as_ref().zip(latest.finished_below.0.checked_sub(1))
+        else {
             return Ok(None);
+        };
+        let window = if table.finished.has_unsaved {
+            newest.min(table.finished.saved_below.0)
+        } else {
+            newest
         };
         match self.assembler.plans.read(WindowId(window)).await {
             Err(error @ StoreError::Unavailable(_)) => Err(error),

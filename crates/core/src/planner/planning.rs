@@ -20,9 +20,9 @@ impl Planner {
         self.open(plan, true, now);
     }
 
-    /// Learns the plan of the window before the oldest that it adopts.
+    /// Learns the plan of the oldest finished window whose parts must stay repairable.
     pub fn recall_finished(&mut self, plan: Arc<Plan>) {
-        self.last_finished = Some(plan);
+        self.repairable.push_back(plan);
     }
 
     /// The plan of the oldest window that is not finished, or else the newest plan.
@@ -85,8 +85,12 @@ impl Planner {
         let Some(reach) = self.setup.settings.bounds.reach.lines else {
             // A link from another trace can release a held trace at once. On busy streams this adds no
             // window, as the watermark advances whenever a cut has been indexed.
+            let has_new_cut = self
+                .stored
+                .as_ref()
+                .is_none_or(|it| it.indexed_until < self.cuts.indexed_until.logical);
             let may_settle_held_trace =
-                self.unplanned.has_moved && self.requests_under_way == 0 && self.table.held != 0;
+                self.unplanned.has_moved && has_new_cut && self.table.held != 0;
             return lines > 0 || self.is_held_trace_due() || may_settle_held_trace;
         };
         // The blocks of one cut come in one by one, and should make one window.
@@ -282,7 +286,7 @@ impl Planner {
                 let part_summaries = self.finished_parts.clone();
                 self.ready.push_back(Action::Finish { last: plan.window, part_summaries });
             }
-            self.last_finished = Some(plan);
+            self.keep_repairable(plan);
         }
     }
 }

@@ -1,11 +1,12 @@
 //! The planner's account of how far it has got and what it is waiting for.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::messages::Wait;
 use super::receivers::ReceiverProgress;
 use super::state::Planner;
-use crate::{Counts, Offset, OutputCounts, Position, Settings, StreamId};
+use crate::{Counts, Offset, OutputCounts, Plan, Position, Settings, StreamId};
 
 /// A snapshot of a planner. Nothing that is output depends on it.
 #[derive(Clone, Debug)]
@@ -104,8 +105,8 @@ impl Planner {
         let is_finished = self.open_windows.is_empty();
         let output_position = oldest
             .map_or(Position(0), |it| if is_finished { it.owned.end } else { it.owned.start });
-        let repairable =
-            self.last_finished.as_ref().filter(|plan| plan.table.is_some() && plan.shards > 0);
+        let is_idle = |plan: &&Arc<Plan>| plan.shards == 0 && !self.table.has_unsaved;
+        let repairable = self.repairable.front().filter(|plan| !is_idle(plan));
         let needed = repairable.map_or(oldest, |plan| plan.streams.get(index));
         let start_offset = self.setup.start_offsets.get(index).copied().unwrap_or(0);
         StreamProgress {

@@ -92,8 +92,9 @@ pub struct Planner {
     pub(super) open_windows: VecDeque<OpenWindow>,
     /// The newest window is to be finished before the next is planned.
     pub(super) is_in_lockstep: bool,
-    /// The plan of the newest window that is finished, with all before it.
-    pub(super) last_finished: Option<Arc<Plan>>,
+    /// With a table of traces: the plans of the newest finished window, and of those before it whose records are in no
+    /// checkpoint. A takeover needs their parts, so the streams must keep what it takes to repair them.
+    pub(super) repairable: VecDeque<Arc<Plan>>,
     /// The parts of the windows that have finished since the last plan.
     pub(super) finished_parts: Vec<PartSummary>,
     /// What the newest finished window has left in the table of traces.
@@ -147,7 +148,7 @@ impl Planner {
             ready: VecDeque::new(),
             waits: BTreeMap::new(),
             stored,
-            last_finished: None,
+            repairable: VecDeque::new(),
             setup,
         };
         let planned_streams = planner.stored.as_ref().map_or(0, |plan| plan.streams.len());

@@ -2,6 +2,7 @@
 //! the lookback when the log of requests has no room for it.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::history::History;
 use super::state::Planner;
@@ -17,6 +18,8 @@ const LOG_PERCENT_MAX: u64 = 70;
 const PLANNED_BYTES_PER_ROW: usize = 128;
 /// A window that owns more time than this is catching up.
 const LIVE_WINDOW_MILLIS_MAX: u64 = 1_500;
+/// While no checkpoint is saved, the planner keeps so many plans. The oldest of them stands for the rest.
+const REPAIRABLE_MAX: usize = 32;
 /// On quiet streams, a window is made after this long just so that the tables save what they have.
 const SAVE_AFTER_MILLIS: u64 = 5_000;
 
@@ -179,6 +182,19 @@ impl Planner {
                 (wanted, Some(last.sharding))
             }
             _ => (last.sharding, last.earlier_sharding.filter(|_| !is_saved)),
+        }
+    }
+
+    /// Takes in the plan of a window that has finished.
+    pub(super) fn keep_repairable(&mut self, plan: Arc<Plan>) {
+        let TableSummary { saved_below, has_unsaved, .. } = self.table;
+        let needed_from = if has_unsaved { saved_below } else { plan.window };
+        if self.repairable.len() == REPAIRABLE_MAX {
+            self.repairable.pop_back();
+        }
+        self.repairable.extend(plan.table.is_some().then_some(plan));
+        while self.repairable.get(1).is_some_and(|next| next.window <= needed_from) {
+            self.repairable.pop_front();
         }
     }
 

@@ -20,6 +20,8 @@ use crate::protocol::CallError;
 
 /// A takeover asks the collectors again for the entries of about this much time.
 const CHECKPOINT_MILLIS: u64 = 4_000;
+/// A log that is short of room is trimmed only behind the checkpoints, so they are then made more often.
+const CHECKPOINT_MILLIS_SHORT: u64 = 1_000;
 const FILES_MERGED: usize = 8;
 const FILE_BYTES_MAX: usize = 4 << 20;
 const READS_AT_ONCE: usize = 16;
@@ -48,8 +50,9 @@ impl Saver<'_> {
             .filter(|it| !is_stored(it))
             .map(|it| it.about.index.end as usize)
             .sum();
-        let is_old =
-            self.plan.indexed_until.since(state.checkpoint.saved_until) >= CHECKPOINT_MILLIS;
+        let interval =
+            table_of(self.plan).kept_millis.map_or(CHECKPOINT_MILLIS, |_| CHECKPOINT_MILLIS_SHORT);
+        let is_old = self.plan.indexed_until.since(state.checkpoint.saved_until) >= interval;
         let is_new_sharding =
             state.checkpoint.below == WindowId(0) && table_of(self.plan).earlier_sharding.is_some();
         state.checkpoint.below <= self.plan.window

@@ -269,11 +269,28 @@ impl Receivers {
     }
 
     /// How long after the last report of `receiver` another process with its ID has started.
+    ///
+    /// Receivers that were started by hand may share an ID. So each process stands in for one other only: the last
+    /// that had fallen silent when it started.
     fn replaced_after(&self, receiver: &Receiver) -> Option<u64> {
         let last = receiver.report?;
-        let others = self.known.values().filter_map(|it| it.report);
-        let successors = others.filter(|it| it.id == last.id && it.process != last.process);
-        successors.filter_map(|it| it.started_at.checked_sub(last.made_at())).min()
+        let mut namesakes = Vec::from_iter(
+            self.known.values().filter_map(|it| it.report).filter(|it| it.id == last.id),
+        );
+        namesakes.sort_by_key(|it| it.started_at);
+        let mut unreplaced = Vec::<ReceiverReport>::new();
+        for successor in namesakes {
+            let ended = unreplaced
+                .iter()
+                .enumerate()
+                .filter(|(_, it)| it.made_at() <= successor.started_at);
+            let replaced = ended.max_by_key(|(_, it)| it.made_at()).map(|(place, _)| place);
+            if replaced.is_some_and(|place| unreplaced.remove(place).process == last.process) {
+                return Some(successor.started_at - last.made_at());
+            }
+            unreplaced.push(successor);
+        }
+        None
     }
 
     /// Allows for the times in which no receiver was accepting, also those between two cuts.

@@ -35,5 +35,7 @@ fn a_log_that_is_too_small_for_the_lookback_refuses_nothing() {
         shop.send(&Vec::from_iter((0..470).map(healthy)));
         shop.await_marker();
     }
-    world.await_status("the warning", |status| status["warnings"].to_string().contains("the lookback is shortened"));
+    world.await_status("the warning", |status| {
+        status["warnings"].to_string().contains("the lookback is shortened")
+    });
 }
