@@ -303,6 +303,7 @@ pub(crate) async fn get_page(
 
 /// The state of a part, as far as its header shows.
 #[derive(Clone, Copy, Debug)]
+#[allow(clippy::large_enum_variant, reason = "it is looked at at once, and never stored")]
 pub enum PartStatus {
     /// There is no such part.
     Absent,

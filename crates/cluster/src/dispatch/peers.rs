@@ -97,6 +97,7 @@ pub enum CallStatus<'a> {
 }
 
 /// What happens to one node's attempt at a call.
+#[allow(clippy::large_enum_variant, reason = "nearly every update is an answer")]
 enum Update {
     Working,
     Silent,

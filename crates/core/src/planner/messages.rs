@@ -57,6 +57,7 @@ pub struct IndexRequest {
 
 /// What became of an [`IndexRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly every outcome is a block")]
 pub enum IndexOutcome {
     /// A block, and why it ends where it does. Unless it is full, it may be empty.
     Block(IndexedBlock, Stop),

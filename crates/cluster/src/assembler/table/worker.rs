@@ -257,7 +257,10 @@ impl Worker {
                 Publish::Part { part, published, reply } => {
                     let digest = part.digest();
                     let summary = watchdog.during(part.finish()).await?;
-                    reply.map(|reply| reply.send(summary));
+                    if let Some(reply) = reply {
+                        // The caller may have hung up, and will then find the part in the store.
+                        reply.send(summary).ok();
+                    }
                     if summary.digest != digest {
                         return Err(CallError::Declined(
                             "its part differs from the one that was published".into(),
