@@ -12,6 +12,9 @@ pub(crate) const SENDER_TIMEOUT_MILLIS: u64 = 10_000;
 /// that they sent before then takes as long again.
 pub(crate) const FAILOVER_MILLIS: u64 = 2 * SENDER_TIMEOUT_MILLIS;
 
+/// A Collector gives a request up once it has retried it for this long.
+const RETRY_MILLIS_MAX: u64 = 300_000;
+
 /// A reading of the store's clock, in milliseconds.
 ///
 /// The clock starts at 0 and is handed from planner to planner in the plans. It stands still while
@@ -82,6 +85,10 @@ pub struct Outages {
     losses: Vec<Range<LogicalTime>>,
     /// In order and disjoint. Each ends when the last request to the absent receiver has timed out.
     absences: Vec<Range<LogicalTime>>,
+    /// The times during which the log of requests was full, in order and disjoint. Each ends when the senders
+    /// have retried. They delay nothing, as the log drains only while time passes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    refusals: Vec<Range<LogicalTime>>,
 }
 
 impl Outages {
@@ -115,6 +122,10 @@ impl Outages {
         Self::unite(&mut self.absences, absence);
     }
 
+    pub(crate) fn record_refusal(&mut self, refusal: Range<LogicalTime>) {
+        Self::unite(&mut self.refusals, refusal);
+    }
+
     /// Inserts `range` into a list of disjoint ranges, as one with all that it touches.
     fn unite(list: &mut Vec<Range<LogicalTime>>, mut range: Range<LogicalTime>) {
         list.retain(|other| {
@@ -142,7 +153,8 @@ impl Outages {
 
     /// Forgets what has no bearing on what entered at `time` or later.
     pub(crate) fn forget_before(&mut self, time: LogicalTime, reach_millis: u64) {
-        for list in [&mut self.outages, &mut self.failovers, &mut self.losses, &mut self.absences] {
+        let Self { outages, failovers, losses, absences, refusals } = self;
+        for list in [outages, failovers, losses, absences, refusals] {
             list.retain(|range| time <= range.end.plus(reach_millis));
         }
     }
@@ -187,6 +199,13 @@ impl Outages {
         let absence = self.absences.iter().find(|it| entered <= it.end.plus(reach_millis));
         let first_tried = LogicalTime(entered.0.saturating_sub(SENDER_TIMEOUT_MILLIS));
         absence.map_or(before_outages, |it| it.start.max(first_tried).min(before_outages))
+    }
+
+    /// When a span may first have been sent that was `due` then or later, if a full log has refused it since. The
+    /// lookback counts from that time.
+    pub(crate) fn first_sent(&self, due: LogicalTime) -> LogicalTime {
+        let refusal = self.refusals.iter().find(|it| due <= it.end);
+        refusal.map_or(due, |it| it.start.clamp(due.minus(RETRY_MILLIS_MAX), due))
     }
 
     /// Whether senders may have given up on a span that they meant to deliver during `times`.

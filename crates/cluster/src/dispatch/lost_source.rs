@@ -11,12 +11,13 @@
 //! timed by the collector, so neither its load nor the network between the nodes can make one hang.
 //!
 //! Such a collector is a suspect until one of its pings succeeds, and the calls that it has are hedged at
-//! once. With a source that answers in milliseconds, all this takes 0.4 s, where a dead collector takes 0.3 s.
+//! once. With a source that answers in milliseconds, all this takes 0.3 s, as it does for a dead collector.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{join_all, select_ok};
+use futures::future::{join, join_all, select_ok};
 use tokio::time::{Instant, sleep_until, timeout};
 use tracing::warn;
 
@@ -46,23 +47,34 @@ pub async fn watch(collectors: &Peers) -> Infallible {
         if doubtful.is_empty() || collectors.count() == 1 {
             continue;
         }
-        // Others may be behind the same link, and should not each cost a call its time.
-        if compare(collectors, doubtful, round).await {
-            compare(collectors, all().collect(), round).await;
-        }
+        compare(collectors, doubtful, round).await;
         round += 1;
         sleep_until(next_round).await;
     }
 }
 
-/// Pings the `doubtful` collectors, and returns whether any has newly lost its source.
-async fn compare(collectors: &Peers, mut doubtful: Vec<usize>, round: usize) -> bool {
+/// Pings the `doubtful` collectors. As soon as a ping begins to hang, all others are pinged too: they may be behind
+/// the same link, and should not each cost a call its time.
+async fn compare(collectors: &Peers, mut doubtful: Vec<usize>, round: usize) {
     let before = quickest_ping(collectors, round).await;
     let limit = collectors.probe_limit().max(before.unwrap_or_default() * HANG_FACTOR);
     doubtful.retain(|&node| before.is_some() || collectors.has_lost_source(node));
-    let pings = join_all(doubtful.iter().map(|&node| ping(collectors, node, limit))).await;
+    let (lost, slow) = doubtful.iter().partition(|&&node| collectors.has_lost_source(node));
+    let slow_and_others = async {
+        let mut slow = pin!(judge(collectors, slow, limit, round));
+        if timeout(limit / 2, &mut slow).await.is_err() {
+            let others = (0..collectors.count()).filter(|node| !doubtful.contains(node));
+            join(slow, judge(collectors, others.collect(), limit, round)).await;
+        }
+    };
+    join(judge(collectors, lost, limit, round), slow_and_others).await;
+}
+
+/// Pings `nodes`, and records which have lost their source. Others must just have pinged well within `limit`.
+async fn judge(collectors: &Peers, nodes: Vec<usize>, limit: Duration, round: usize) {
+    let pings = join_all(nodes.iter().map(|&node| ping(collectors, node, limit))).await;
     let mut hanging = Vec::new();
-    for (node, result) in doubtful.into_iter().zip(pings) {
+    for (node, result) in nodes.into_iter().zip(pings) {
         match result {
             Ok(()) => collectors.set_lost_source(node, false),
             Err(CallError::TimedOut) if !collectors.has_lost_source(node) => hanging.push(node),
@@ -80,7 +92,6 @@ async fn compare(collectors: &Peers, mut doubtful: Vec<usize>, round: usize) -> 
         collectors.suspect(node, "it is cut off");
         collectors.found_cut_off.notify_waiters();
     }
-    is_proven
 }
 
 /// How long the quickest of a few collectors takes to ping. Each round asks others.

@@ -265,7 +265,8 @@ impl Peers {
 
     fn on_working(&self, attempt: &mut Attempt) {
         attempt.record_answer();
-        if attempt.started.elapsed() > self.silence() / 2 {
+        // That includes the first regular probe, so that a ping hangs no later than a probe would.
+        if attempt.started.elapsed() > self.silence() / 4 {
             self.states.lock().unwrap()[attempt.node].is_slow = true;
             self.found_slow.notify_one();
         }

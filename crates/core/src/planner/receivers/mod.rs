@@ -16,7 +16,7 @@
 //!    While another receiver is accepting, the outage is a failover, and adds only its length to any wait.
 //! 3. **While no receiver is accepting, the clock stands still**, at a time within an outage. Nothing can
 //!    enter, so no reach, hold or lookback is used up. The exception is a full log, which drains only
-//!    as the lookback passes.
+//!    as reaches and holds pass. There the lookback counts from when the refusals began.
 //! 4. **A fault of [`LOSS_MILLIS_MIN`] or more is recorded as a time in which spans may have been lost**,
 //!    before its outage ends. So is any later time in which that receiver reports that it has refused a
 //!    request, since some sender is then still using it. The traces that such times touch are marked.
@@ -327,6 +327,7 @@ impl Receivers {
         }
         if self.is_log_full() {
             outages.record_loss(self.confirmed..times.answered.plus(OUTAGE_MILLIS));
+            outages.record_refusal(self.confirmed..times.answered.plus(BACKOFF_MILLIS_MAX));
         }
     }
 
