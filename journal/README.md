@@ -24,7 +24,8 @@ was doing other work too. Every answer was right.
 - [When a real trace is over](when-a-real-trace-is-over.md): when nothing has arrived for 6 s and no span is awaited. Modelled on real SDKs.
 - [Changing the settings](reconfigure.md): a log of requests in the store, and the larger of old and new until the old has passed.
 - [Whole traces, measured](whole-traces-measured.md): the real program on real SDKs, beside `tail_sampling`, and what holding costs.
-- [Where to hold a trace](where-to-hold.md): in the assemblers, as a list that each window hands on to the next.
+- [Where to hold a trace](where-to-hold.md): in the assemblers, as a list that each window hands on to the next. The next entry replaces it.
+- [A table of traces](table-of-traces.md): with a reach in time, each shard is a fold over the plans, and a window costs what is new in it.
 
 ## Reading
 
@@ -38,7 +39,7 @@ was doing other work too. Every answer was right.
 ## Faults
 
 - [No leader election](no-leader-election.md): the store's "create if absent" decides each window.
-- [A long lookback](long-lookback.md): old blocks are searched through merged indexes, which are saved in the store.
+- [A long lookback](long-lookback.md): old blocks are searched through merged indexes, which are saved in the store. The table of traces has replaced them.
 - [Takeover](takeover.md): a late call is also sent to the next node, with no heartbeats.
 - [Catching up](catching-up.md): a backlog keeps its times by sightings, and a lost horizon is read again once, by all.
 - [Finding nodes](finding-nodes.md): an ordered list of names, read again from the configuration file.

@@ -1,6 +1,8 @@
 # A table of traces
 
-This entry was written before the code. It states the design and its invariants, so that they could be attacked first.
+The sections up to the invariants were written before the code, and were attacked independently first. They have the corrections from that
+attack. [What building it showed](#what-building-it-showed) has the later changes, the measurements and what is still missing. The current
+description is in `crates/core/src/table/mod.rs`.
 
 ## The problem
 
@@ -71,3 +73,61 @@ again by the usual search.
     count as released.
 12. Everything in an assembler is bounded: spans and local files spill to temporary files, rows to a temporary database, and the filters of
     sorted files are a cache.
+
+## What building it showed
+
+### Wrong answers that the tests found
+
+Invariant 1 is what makes the design testable. The simulator makes windows a second time, on a fresh assembler with tiny limits, and
+compares the digests. Most defects below showed up as two parts that differed.
+
+- **Snapshots depended on history.** Whether a snapshot was stored depended on what the assembler had pulled already, which a takeover
+  changes. The choice is now made from the index entries alone, and the records say which snapshots were shown.
+- **A checkpoint claimed more than it had.** The planner trims the log by what the summaries call saved, so they now report only a checkpoint
+  that is in the store. The planner also keeps what every window since that checkpoint has read, since a takeover may have to make those again.
+- **Copies of a late span were output twice** when a host's clock was ahead, or when retention deleted the trace in the middle of a chain of
+  copies. Records are now looked up by the age of the release, not of the span, and each copy renews them.
+- **A reach that was shortened twice, or in a young store,** cut traces short without a mark.
+- **A full log lost acknowledged spans without a mark.** The clock runs on while the log is full, as nothing else drains it, but an outage lasts only
+  20 s. An error that had been refused for 26 s so counted as new, and its relatives had left the lookback. Plans now record the refusals, and the
+  lookback counts from their start. They must not move `owed_from` as an outage does: then nothing could be trimmed, and the log would stay full.
+
+### Costs that the design had missed
+
+| What we saw | Cause | Change |
+|---|---|---|
+| A backlog with 1.25M errors took 133 s on assemblers of 64MiB | Every listed error made a row at once, and the rows went to disk | A plan *admits* the errors of earlier plans shortly before they are owned: about 20 s |
+| A backlog was fetched once for each shard | A quick shard got whole windows ahead, so the collectors' caches never served two | In a backlog, each window is finished before the next is planned |
+| Blocks were fetched again just before they were pulled | A block is read when it is listed and again a reach later. Evicting the least recently used drops exactly the block that is due next | The collectors evict in the order of arrival |
+| An outage that holds every trace stored many times its output | Every held trace had snapshots | An allowance for snapshots in each window. Beyond it, a held trace is not shown until it is released |
+| Windows waited for round trips | A call for each block | One call for each collector and step |
+| Four assemblers fell 19.6 s behind in the burst | They were short of CPU | Live OTLP has as many assemblers as collectors by default, up to 8 |
+
+The order of arrival is dearer for a reach in lines when the index does not fit a collector. In the simulator, with 100, 200 and 260 KiB for
+the index, the streams are read 120, 75 and 60 times, where it was 88, 54 and 30. With 320 KiB it is 1.75 times, where it was 7.7.
+
+### First measurements
+
+These are single runs on 32 cores that did other work too, so they show only where we stand roughly. Every answer was right. A floor is one
+inflation and one walk of the same requests, measured in the same run. The command is `etg-lab bench SCENARIO`, at 2M spans/s through receivers.
+
+| Scenario | Longest wait | CPU in floors | Aim |
+|---|---|---|---|
+| `real-sale`, on a folder | 7.4 s | 3.8 to 3.9 | 3 |
+| `real-burst`, on a folder | 9.7 s | 10.8 | 6 |
+| `real-timeouts`, on a folder, for 45 s | **12.7 s**, and 35 to 50 s while the machine was overloaded | 11.5 | 7.5 |
+| `real-sale`, with 50 ms to the bucket | **29 s** | | |
+| The same at 500,000 spans/s, with 100 ms | **13 s** | | |
+| `real-bare`, 100,000 spans/s for ten minutes | 7.4 s | | |
+
+The burst kept its 10 s at eight times the former rate. The receivers alone take 2.3 floors.
+
+### Not done yet
+
+- **A slow bucket.** A receiver has one write in flight, and a takeover makes too many requests one after another.
+- **Held traces are recovered only by pulling them again.** Storing their spans was to be tried too. Without it, a log that is too small for
+  the hold shortens the hold, and marks the traces that lose by that.
+- **A posting names a block, not a piece of it.** A collector that has lost its cache reads the whole block for one old span, where it
+  used to read 128 kB.
+- An outage delays ripeness, and so trimming, by up to 26 s. A log that holds little more than a reach of traffic so refuses for a long time, once it has refused at all.
+- Parts still repeat a span's resource, and the engine has grown instead of shrinking.
