@@ -200,6 +200,9 @@ impl BlockReader {
         }));
         let starts = Vec::from_iter(copies.iter().map(|copy| copy.to));
         out.resize(end, b'\n');
+        // All shards want a block at about the same time. One fetches it, and the others find it cached.
+        let _one_at_a_time =
+            OptionFuture::from(self.cache.is_some().then(|| block.opening.lock())).await;
         let has_fetched = self.copy(block, &mut copies, out).await?;
         let is_unchanged = |(&line, start)| block.index.recognises(line, &out[start..]);
         match lines.iter().zip(starts).all(is_unchanged) {

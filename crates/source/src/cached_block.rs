@@ -26,7 +26,7 @@ pub struct CachedBlock {
     pub index: BlockIndex,
     /// In a remote source, the whole block in order. Otherwise none.
     pub(crate) chunks: Vec<Chunk>,
-    /// Held while records of it are opened, so that pulls which want the same ones wait for one reading.
+    /// Held while its lines are fetched or its records are opened, so that pulls which want the same ones wait for one reading.
     pub(crate) opening: tokio::sync::Mutex<()>,
 }
 

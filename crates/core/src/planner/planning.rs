@@ -163,9 +163,10 @@ impl Planner {
     /// The plan of the next window for the table of traces, if the blocks up to `ripe_end` are ripe.
     fn plan_by_time(&self, ripe_end: Vec<Position>, has_ended: bool, now: Instant) -> Plan {
         let windows = self.windows();
-        let is_small = |it: Counts| {
-            it.spans <= self.window_spans() && it.errors <= self.admitted_errors_max() / 2
-        };
+        // What the first shard makes a collector fetch must stay cached until the last has pulled from it.
+        let spans_max = self.window_spans().min(self.capacity.pullable_spans / 2).max(1);
+        let is_small =
+            |it: Counts| it.spans <= spans_max && it.errors <= self.admitted_errors_max() / 2;
         let end = windows.piece(&ripe_end, self.next_window(), is_small);
         let has_parts = !self.unplanned.entries.is_empty()
             || end != windows.start()
