@@ -16,6 +16,8 @@ const GIANT_RECORD_BYTES: usize = 20 << 20;
 const BATCH_BYTES: usize = 8 << 20;
 /// What one reader of a remote source takes for a fetch and its decompression.
 const FETCH_BYTES: usize = 6 << 20;
+/// With such a reach, a topic's lines have left the cache by the time that they are pulled.
+const LONG_REACH_MILLIS: u64 = 60_000;
 
 /// What a budget leaves for data, after the program itself, its connections, the messages on their
 /// way, and the allocator's waste.
@@ -69,6 +71,11 @@ impl CollectorLimits {
             let spare_bytes = std::mem::take(&mut limits.reading.cached_bytes);
             let is_lines = manifest.input == Format::Lines;
             limits.index_bytes += if is_lines { spare_bytes / 2 } else { spare_bytes };
+        } else if manifest.input == Format::Lines
+            && manifest.settings.bounds.reach.millis >= Some(LONG_REACH_MILLIS)
+        {
+            limits.reading.cached_bytes /= 2;
+            limits.index_bytes += limits.reading.cached_bytes;
         }
         limits
     }
@@ -141,7 +148,7 @@ mod tests {
         for topic in [None, Some(Default::default())] {
             let manifest = Manifest::new(1, Vec::new(), Settings::new(bounds, Vec::new()));
             let limits = CollectorLimits::for_store(512_000_000, &Manifest { topic, ..manifest });
-            assert!(limits.index_bytes > 2 * 305 * 31_250 * 8);
+            assert!(limits.index_bytes > 2 * 305 * 31_250 * 12);
         }
     }
 }
