@@ -82,9 +82,8 @@ fn slow_senders_neither_swell_the_receiver_nor_keep_others_out() {
     let receiver = Receiver::start(&world, "--memory 64MiB");
     let sizes = [15 * MIB; 6].into_iter().chain([MIB; 40]).chain([0, 50_000].repeat(150));
     let _stalled: Vec<_> = sizes.map(|bytes| stall(&receiver, bytes)).collect();
-    for bytes in [100, 15 * MIB] {
-        let body = protobuf(large_failure(1, bytes));
-        assert_eq!(deliver(&receiver, PROTOBUF, "identity", &body), 200);
+    for span in [large_failure(1, 100), large_failure(1, 15 * MIB), noisy_failure(15 * MIB)] {
+        assert_eq!(deliver(&receiver, PROTOBUF, "identity", &protobuf(span)), 200);
     }
     assert!(receiver.metric("etg_receiver_evicted_connections_total") > 0.0);
     assert!(receiver.process.peak_memory_bytes() < SMALL_BUDGET_BYTES);
@@ -111,6 +110,7 @@ fn bombs_and_the_largest_requests_at_once_fit_the_smallest_budget() {
         (PROTOBUF, "zstd", zstd(&large), 200),
         (PROTOBUF, "zstd", zstd(&request(vec![incompressible]).encode_to_vec()), 200),
         (PROTOBUF, "identity", large, 200),
+        (PROTOBUF, "identity", protobuf(noisy_failure(15 * MIB)), 200),
     ];
     thread::scope(|scope| {
         for (content_type, encoding, body, status) in cases.iter().chain(&cases) {
