@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Traffic, World, count_traces, linger, span, wait_for};
+use crate::harness::{Process, Traffic, World, count_traces, linger, span, wait_for};
 
 #[track_caller]
 fn reconfigure(world: &World, flags: &str) -> String {
@@ -32,10 +32,11 @@ impl Drop for StopOnDrop<'_> {
     }
 }
 
-#[test]
-fn under_traffic_and_with_leaders_killed_every_trace_comes_out_once_and_whole() {
+/// Makes the `changes` under traffic, and kills the leader during every second one. The traffic goes on until
+/// `settle` returns, which is called with the number of each revision once that is adopted.
+fn change_while_leaders_are_killed(flags: &str, changes: [&str; 4], settle: impl Fn(&World, u64)) {
     let (world, source) = (World::new(3), World::new(3));
-    let mut up = world.up_live("--collectors 3 --assemblers 2 --reach 100");
+    let mut up = world.up_live(&format!("--collectors 3 --assemblers 2 {flags}"));
     let (is_over, written) = (AtomicBool::new(false), AtomicU64::new(0));
     // A world cannot be shared, so the traffic's thread gets one whose streams are links to ours.
     for stream in 0..3 {
@@ -52,7 +53,6 @@ fn under_traffic_and_with_leaders_killed_every_trace_comes_out_once_and_whole() 
                 thread::sleep(Duration::from_millis(20));
             }
         });
-        let changes = ["--reach 400", "--reach 100", "--reach 250", "--reach 100"];
         for (revision, flags) in (1..).zip(changes) {
             let mut command = world.etg(&format!("reconfigure --store store {flags}"));
             if revision % 2 == 0 {
@@ -61,12 +61,32 @@ fn under_traffic_and_with_leaders_killed_every_trace_comes_out_once_and_whole() 
             command.succeeds();
             let adopted = format!("revision {revision} applies from window");
             up.runs_until(&adopted, || reconfigure(&world, flags).contains(&adopted));
+            settle(&world, revision);
         }
-        world.await_status("the old reach to pass", |status| status["reach"] == "100 lines");
     });
     assert!(count_traces(&world.finish(&mut up)) > 0);
     assert_eq!(world.etg("cat --store store --late").succeeds().stdout(), b"");
     world.etg("verify --streams streams --store store").succeeds();
+}
+
+#[test]
+fn under_traffic_and_with_leaders_killed_every_trace_comes_out_once_and_whole() {
+    let changes = ["--reach 400", "--reach 100", "--reach 250", "--reach 100"];
+    change_while_leaders_are_killed("--reach 100", changes, |world, revision| {
+        if revision == 4 {
+            world.await_status("the old reach to pass", |status| status["reach"] == "100 lines");
+        }
+    });
+}
+
+/// Only a store with a lookback has late records, in which a span that missed its trace would show.
+#[test]
+fn under_traffic_and_with_leaders_killed_changes_of_the_lookback_split_no_trace() {
+    let changes = ["--lookback 0", "--lookback 1h", "--lookback 1m", "--lookback 4s"];
+    change_while_leaders_are_killed("--reach-time 2s --lookback 10s", changes, |world, _| {
+        let before = count_traces(&world.cat());
+        wait_for("more traces", || (count_traces(&world.cat()) > before).then_some(()));
+    });
 }
 
 #[test]
@@ -117,34 +137,54 @@ fn a_rule_applies_to_the_spans_that_enter_after_the_change() {
     assert_eq!(verify.exits().code(), Some(4));
 }
 
-#[test]
-fn a_held_trace_outlives_its_rule_and_its_lookback_and_a_shorter_hold_releases_it_at_once() {
+fn append_otlp_span(world: &World, span_id: &str, parent_id: &str, code: &str) {
+    let span = json!({
+        "traceId": "a".repeat(32), "spanId": span_id.repeat(16), "parentSpanId": parent_id.repeat(16),
+        "name": "pay", "kind": 1, "startTimeUnixNano": "1", "endTimeUnixNano": "2",
+        "attributes": [{"key": "code", "value": {"stringValue": code}}],
+    });
+    world.append(
+        0,
+        format!("{}\n", json!({"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]})),
+    );
+}
+
+/// A trace of two spans that is still held for its parent, after its rule and the lookback were removed.
+fn hold_a_trace_beyond_its_rule_and_its_lookback() -> (World, Process) {
     let world = World::new(1);
     let flags =
         "--input otlp-json --reach-time 200ms --lookback 1s --hold 1h --error-rule code=500";
-    let mut up = world.up_live(&format!("--collectors 1 {flags}"));
-    let append = |span_id: &str, parent_id: &str, code: &str| {
-        let span = json!({
-            "traceId": "a".repeat(32), "spanId": span_id.repeat(16), "parentSpanId": parent_id.repeat(16),
-            "name": "pay", "kind": 1, "startTimeUnixNano": "1", "endTimeUnixNano": "2",
-            "attributes": [{"key": "code", "value": {"stringValue": code}}],
-        });
-        world.append(
-            0,
-            format!("{}\n", json!({"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]})),
-        );
-    };
+    let up = world.up_live(&format!("--collectors 1 {flags}"));
     // Its parent is missing, so it is held.
-    append("2", "1", "500");
+    append_otlp_span(&world, "2", "1", "500");
     linger(3);
     reconfigure(&world, "--no-error-rules --lookback 0");
     // A new span makes a window look at it again.
-    append("3", "1", "200");
+    append_otlp_span(&world, "3", "1", "200");
     linger(4);
     assert_eq!(world.cat(), b"");
+    (world, up)
+}
 
+#[test]
+fn a_held_trace_outlives_its_rule_and_its_lookback_and_is_whole_once_its_parent_comes() {
+    let (world, mut up) = hold_a_trace_beyond_its_rule_and_its_lookback();
+    append_otlp_span(&world, "1", "", "200");
+    let output = world.await_traces(&mut up, 1);
+    let lines = output.iter().filter(|&&byte| byte == b'\n').count();
+    assert_eq!(lines, 4, "three spans and an empty line");
+    let said = world.etg("cat --store store").succeeds().stderr();
+    assert!(!said.contains("possibly incomplete"), "{said}");
+    world.end_streams();
+    up.succeeds();
+    assert_eq!(world.cat(), output);
+}
+
+#[test]
+fn a_held_trace_outlives_its_rule_and_its_lookback_and_a_shorter_hold_releases_it_at_once() {
+    let (world, mut up) = hold_a_trace_beyond_its_rule_and_its_lookback();
     // Its parent is still missing.
-    append("4", "1", "200");
+    append_otlp_span(&world, "4", "1", "200");
     linger(2);
     reconfigure(&world, "--hold 0s");
     let output = world.await_traces(&mut up, 1);
