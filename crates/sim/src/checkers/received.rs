@@ -54,7 +54,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         ("wait_after_acknowledgement_is_bounded", wait_after_acknowledgement_is_bounded),
         ("output_resumes_after_faults", output_resumes_after_faults),
     ];
-    combine([held::check(&entered, record), judge(checkers, &evidence)])
+    combine([held::check(&entered, record, scenario.limits.wait_max), judge(checkers, &evidence)])
 }
 
 /// The longest that a trace without an open end waited after its last acknowledgement.
