@@ -22,6 +22,7 @@ pub const BUDGET_BYTES: usize = 512_000_000;
 const WINDOWS_SAMPLED: u64 = 12;
 /// With small limits, such a table takes a step of its own for each row and each block. So in a large world only
 /// some windows get the opposite limits, as many as amount to this many spans, and the others get large ones.
+/// If the variable `CI` is set, all windows get the opposite limits.
 const CRAMPED_SPANS_MAX: u64 = 150_000;
 
 /// Stops the cluster, and describes each part that does not come out as it was stored.
@@ -48,7 +49,8 @@ pub async fn parts_that_differ(sim: &Arc<Sim>) -> Vec<String> {
     let holds_traces = sim.scenario.world.sdk_traffic.is_some();
     let step = if holds_traces { 1 } else { windows / WINDOWS_SAMPLED + 1 };
     let spans = sim.scenario.world.streams.iter().flat_map(|it| &it.lines).flatten().count() as u64;
-    let opposite_step = if holds_traces { windows * spans / CRAMPED_SPANS_MAX + 1 } else { 1 };
+    let saves_time = holds_traces && std::env::var_os("CI").is_none();
+    let opposite_step = if saves_time { windows * spans / CRAMPED_SPANS_MAX + 1 } else { 1 };
     // A table that has lost both a block and its postings marks every trace that may have had a span there.
     let Record { tables_damaged, offsets_released, .. } = sim.state().record;
     let has_lost_postings = tables_damaged > 0 && offsets_released > 0;
