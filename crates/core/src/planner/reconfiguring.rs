@@ -35,15 +35,15 @@ impl Planner {
                 grows_from.and_then(|millis| time.0.checked_sub(millis).map(LogicalTime));
             let old_reach =
                 old.bounds.reach.millis.filter(|&it| Some(it) > requested.bounds.reach.millis);
-            let covered = self
-                .stored
-                .as_ref()
-                .and_then(|it| it.table.as_ref())
-                .map(|it| it.owed_from.since(it.looks_back_from));
+            let last = self.stored.as_ref().and_then(|it| it.table.as_ref());
+            let (looks_back_from, owed_from) =
+                last.map(|it| (it.looks_back_from, it.owed_from)).unwrap_or_default();
+            // The lookback has gone on filling since the last plan.
+            let filled = old_millis.map(|millis| millis.min(time.since(looks_back_from)));
+            let covered = filled.max(Some(owed_from.since(looks_back_from)));
             // In a young store that is next to nothing, but a trace that began before now was promised its reach.
             // An earlier change may have promised more.
-            let owed_from = self.stored.as_ref().and_then(|it| Some(it.table.as_ref()?.owed_from));
-            let searched = self.revision.searched_millis(owed_from.unwrap_or_default());
+            let searched = self.revision.searched_millis(owed_from);
             let covered = covered.max(old.bounds.reach.millis.map(|reach| reach.max(searched)));
             let covered = covered.filter(|_| requested.bounds.behind().millis < old_millis);
             let mut settings = requested.clone();

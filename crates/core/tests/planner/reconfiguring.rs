@@ -6,11 +6,14 @@
 
 use std::collections::BTreeSet;
 
-use etg_core::{Bounds, Distance};
+use etg_core::{Bounds, Distance, Plan};
 use proptest::collection::vec;
 use proptest::prelude::*;
+use proptest::strategy::ValueTree;
+use proptest::test_runner::TestRunner;
 
 use crate::model::{Place, Plans, Request, Span, World};
+use crate::table::Table;
 use crate::worlds::{HEALTHY_TRACE, count_of_200, in_time, worlds_in_lines, worlds_in_time};
 
 /// The bounds of revision 0 are those of the first request, which is taken out of the list.
@@ -50,6 +53,8 @@ fn changing_lines() -> impl Strategy<Value = (Bounds, World)> {
 struct Period {
     request: Request,
     times: std::ops::Range<u64>,
+    /// For how long it was in force, in logical time, of which a restart may lose some.
+    lasted: u64,
 }
 
 fn periods(first: Bounds, world: &World, plans: &Plans, stored_at: &[u64]) -> Vec<Period> {
@@ -58,7 +63,11 @@ fn periods(first: Bounds, world: &World, plans: &Plans, stored_at: &[u64]) -> Ve
         let plan = plans.iter().position(|(plan, _)| plan.revision.number == number as u64);
         let from = if number == 0 { 0 } else { stored_at[plan?] + 1 };
         let until = world.requests.get(number).map_or(u64::MAX, |next| next.at);
-        Some(Period { request, times: from..until })
+        let revisions = || plans.iter().map(|(plan, _)| &plan.revision);
+        let began = plan.map(|it| plans[it].0.revision.time).unwrap_or_default();
+        let ended = revisions().find(|it| it.number > number as u64);
+        let lasted = ended.map_or(u64::MAX, |it| it.time.since(began));
+        Some(Period { request, times: from..until, lasted })
     };
     requests.chain(world.requests.iter().cloned()).enumerate().filter_map(period).collect()
 }
@@ -71,14 +80,35 @@ fn is_within(world: &World, places: &[Place], distance: Distance) -> bool {
         && distance.millis.is_none_or(|millis| spread(&|&it| world.span(it).entered) <= millis)
 }
 
-fn check(first: Bounds, world: &World) -> Result<(), TestCaseError> {
+/// The revision of the first window by which the trace is released, and all its spans are owned.
+fn last_revision_met(plans: &Plans, table: &Table, trace: usize, places: &[Place]) -> usize {
+    let is_over = |plan: &Plan| {
+        let is_owned = |&(stream, position): &Place| {
+            plan.streams.get(stream).is_some_and(|it| position < it.owned.end.0)
+        };
+        table.released_in(trace) <= Some(plan.window) && places.iter().all(is_owned)
+    };
+    let (plan, _) = plans.iter().find(|it| is_over(&it.0)).unwrap_or(&plans[plans.len() - 1]);
+    plan.revision.number as usize
+}
+
+/// Which of its earlier spans a trace must have, or else be marked, if it meets a shorter lookback.
+#[derive(Clone, Copy, PartialEq)]
+enum Owed {
+    /// All within the old lookback.
+    OldLookback,
+    /// Those no further back than the old settings had lasted.
+    TimeInForce,
+}
+
+fn check(first: Bounds, world: &World, owed: Owed) -> Result<(), TestCaseError> {
     let (plans, stored_at) = world.plans_and_times(first);
     let (periods, (traces, late)) =
         (periods(first, world, &plans, &stored_at), world.output(&plans));
     let period_at = |time| periods.iter().find(|period| period.times.contains(&time));
 
     let is_in_time = first.reach.millis.is_some();
-    let marked = if is_in_time { world.table(&plans).marked } else { BTreeSet::new() };
+    let table = if is_in_time { world.table(&plans) } else { Table::default() };
     let mut errors = BTreeSet::new();
     for entry in plans.iter().flat_map(|(_, blocks)| blocks) {
         let (stream, first) = (entry.indexed.block.stream.index(), entry.first.0);
@@ -106,18 +136,28 @@ fn check(first: Bounds, world: &World) -> Result<(), TestCaseError> {
         prop_assert!(!output.is_empty(), "trace {trace} is lost");
         prop_assert!(output.len() == 1 || !is_in_time, "trace {trace} is output twice");
         let began = places.iter().map(|&place| world.span(place).entered).min().unwrap();
-        let Some(bounds) = period_at(began).map(|it| it.request.bounds) else { continue };
-        let later = || world.requests.iter().filter(|it| it.at > began).map(|it| it.bounds);
+        let Some(Period { request, lasted, .. }) = period_at(began) else { continue };
+        let bounds = request.bounds;
+        let met = &world.requests[..last_revision_met(&plans, &table, trace, &places)];
+        let later = || met.iter().filter(|it| it.at > began).map(|it| it.bounds);
         let has_shrunk = later().any(|it| {
             it.reach.millis < bounds.reach.millis || it.behind().millis < bounds.behind().millis
         });
         let is_watched = |it: Bounds| it.lookback.is_some_and(|far| is_within(world, &places, far));
-        if is_within(world, &places, bounds.reach) && !(has_shrunk && marked.contains(&trace)) {
+        let is_excused = has_shrunk && table.marked.contains(&trace);
+        if is_within(world, &places, bounds.reach) && !is_excused {
             prop_assert_eq!((output, late), (vec![places], Vec::new()), "trace {}", trace);
         } else if later().chain([bounds]).all(is_watched) {
             let mut all = [output, late].concat().concat();
             all.sort_unstable();
             prop_assert_eq!(all, places, "trace {}", trace);
+        } else if is_watched(bounds) && !is_excused {
+            let entered = |place: &Place| world.span(*place).entered;
+            let failed = places.iter().filter(|it| errors.contains(it)).map(entered).min();
+            let is_owed = |distance| owed == Owed::OldLookback || distance <= *lasted;
+            let distance = |place: &Place| failed?.checked_sub(entered(place));
+            let mut earlier = places.iter().filter(|it| distance(it).is_some_and(is_owed));
+            prop_assert!(earlier.all(|it| output[0].contains(it)), "trace {trace} lacks its start");
         }
     }
     check_read_ranges(&plans)
@@ -154,12 +194,21 @@ proptest! {
 
     #[test]
     fn each_trace_keeps_the_promise_in_time_under_which_it_began((first, world) in changing_times()) {
-        check(first, &world)?;
+        check(first, &world, Owed::TimeInForce)?;
     }
 
     #[test]
     fn each_trace_keeps_the_promise_in_lines_under_which_it_began((first, world) in changing_lines()) {
-        check(first, &world)?;
+        check(first, &world, Owed::OldLookback)?;
+    }
+}
+
+#[test]
+fn a_trace_that_meets_a_shorter_lookback_has_all_its_earlier_spans_or_is_marked() {
+    let (worlds, mut runner) = (changing_times(), TestRunner::deterministic());
+    for _ in 0..2000 {
+        let (first, world) = worlds.new_tree(&mut runner).unwrap().current();
+        check(first, &world, Owed::OldLookback).unwrap();
     }
 }
 
@@ -170,15 +219,16 @@ fn larger_settings_and_removed_rules_are_given_up_in_the_end() {
             let request = |at, bounds, has_rule| Request { at, bounds, has_rule };
             let requests = vec![request(0, old, true), request(60, new, false)];
             let mut world = World { requests, ends_at: world.ends_at + 1_000, ..world.clone() };
-            // Streams on which nothing ever happens get no plan that could show it.
+            // Streams on which nothing ever happens get a plan for the change, but no later one without the rule.
             if old.reach.millis.is_some() && world.streams.iter().all(Vec::is_empty) {
+                let plans = world.plans(old);
+                assert!(plans.iter().any(|(it, _)| it.settings.bounds == new && !it.is_last()));
                 let (trace, entered) = (HEALTHY_TRACE, 500);
                 world.streams[0].push(Span { trace, is_error: false, is_suspect: false, entered });
             }
             let plans = world.plans(old);
-            let is_new = |plan: &etg_core::Plan| {
-                plan.settings.bounds == new && plan.error_rules().next().is_none()
-            };
+            let is_new =
+                |plan: &Plan| plan.settings.bounds == new && plan.error_rules().next().is_none();
             plans.iter().any(|(plan, _)| is_new(plan) && !plan.is_last())
         })
     };

@@ -52,6 +52,11 @@ impl Block {
 }
 
 impl Table {
+    /// The window that released `trace`.
+    pub fn released_in(&self, trace: usize) -> Option<WindowId> {
+        self.released.get(&trace).map(|it| it.0)
+    }
+
     /// Takes in the next plan, which lists `blocks`.
     pub fn step(&mut self, world: &World, plan: &Plan, blocks: &[BlockEntry]) {
         let table = plan.table.as_ref().unwrap();
