@@ -184,6 +184,26 @@ shortened marks the traces that lose by it only as far back as it had come to re
 Making each part again with the smallest limits took 217 s in the largest script. Large worlds now do that for some windows, and use large limits for the
 others. Worlds that hold no traces were never made again, and now a sample of their windows is.
 
+### What a second review of those changes found
+
+An independent review found that the table above was too lenient in seven places. All are restored, and one restored test is a known failure.
+
+| What was eased | What is demanded now | Result |
+|---|---|---|
+| With a short log, `hold_expired` and `lookback_shortened` excused each other | There must be a hold longer than the reach, and the trace must come out before the full hold and the allowed delay have passed. That delay has no limit only after a fault in a run without a limit on waits | Passes |
+| Without a lookback, a second error excused any late record in every run that has no limit on waits | A fault, a trap or an outage must have begun by then | Passes |
+| In the planner's model, any later and smaller lookback ended the check of a trace | Only a change during the trace's life counts, and then the trace has its earlier spans or the mark | Found two defects, see below |
+| `larger_settings…` left out the world without spans. The verdict above was wrong, as such streams do get a plan for a change | That world must get the new bounds. Its copy with one span must also give up the rule | Passes |
+| The test of a collector's budget counted 8 bytes a line, and a line now takes 12 | 12 bytes | A topic needed 229 MB and had 179 MB. With lines and a reach of a minute or more, half of its cache now goes to indexes, which makes 257 MB |
+| The receiver's largest plain requests now compress to nothing | Both tests of memory also send 15 MiB of noise | Pass |
+| No test with real processes changed a lookback while leaders were killed, and a held trace's parent never came | A twin with a reach in time changes the lookback four times. The parent comes after the rule and the lookback are removed, and the trace must be whole and unmarked. The hold stays, as a shorter one now applies at once | Pass |
+| Large worlds made only some windows again with tiny limits, and the largest none | If `CI` is set, every window of a world that holds traces gets the opposite limits | Passes. The scripts then take about 2 minutes instead of 20 s |
+
+Both defects lose a trace's first spans without a mark when the lookback is shortened. First, the planner measured how far the old lookback had filled
+at its last plan, which may be old or missing. It now measures that at the change. Second, a lookback that has not filled yet is searched only as far as it has
+come. Searching all of it would keep postings for the whole length of a mistyped lookback, so that remains a known failure, with a test at full
+strength. Meanwhile the model's random test demands the spans as far back as the old settings had lasted.
+
 ### The benchmarks at their full rates
 
 `etg-lab bench SCENARIO` at d3c93a9, on an otherwise idle machine of 32 cores that also ran the broker and the generator. Every answer was right.
