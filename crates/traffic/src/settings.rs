@@ -7,7 +7,6 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Command, FromArgMatches, ValueEnum};
 
 use crate::encoding::Encoding;
-use crate::traces::{LEAKED_TRACE_NUMBER, long_lived_trace_number, otlp_trace_id};
 
 /// A tile of text lines is laid out in memory, and can have a quarter of this many spans.
 const REACH_TIMES_STREAMS_MAX: u64 = 200_000_000;
@@ -172,14 +171,6 @@ impl Settings {
     /// The position that the streams are due to reach `elapsed` after the start.
     pub fn position_at(&self, elapsed: Duration) -> u64 {
         (elapsed.as_secs_f64() * self.rate as f64 / self.streams as f64) as u64
-    }
-
-    /// The IDs of the traces that go on for as long as the traffic: those of `--long-lived` and
-    /// `--leaked`.
-    pub fn endless_trace_ids(&self) -> impl Iterator<Item = u128> {
-        let leaked = (self.leaked > 0.0).then_some(LEAKED_TRACE_NUMBER);
-        let numbers = (0..self.long_lived).map(long_lived_trace_number).chain(leaked);
-        numbers.map(|number| otlp_trace_id(self, number))
     }
 
     /// Says what is wrong with these settings, if anything.

@@ -42,3 +42,13 @@ pub fn otlp_trace_id(settings: &Settings, number: u64) -> u128 {
 pub fn long_lived_trace_number(index: u32) -> u64 {
     LEAKED_TRACE_NUMBER + 1 + u64::from(index)
 }
+
+impl Settings {
+    /// The IDs of the traces that go on for as long as the traffic: those of `--long-lived` and
+    /// `--leaked`.
+    pub fn endless_trace_ids(&self) -> impl Iterator<Item = u128> {
+        let leaked = (self.leaked > 0.0).then_some(LEAKED_TRACE_NUMBER);
+        let numbers = (0..self.long_lived).map(long_lived_trace_number).chain(leaked);
+        numbers.map(|number| otlp_trace_id(self, number))
+    }
+}

@@ -8,6 +8,7 @@
 mod fetch;
 mod node;
 mod pull;
+mod queues;
 mod sorter;
 mod table;
 mod window_rule;

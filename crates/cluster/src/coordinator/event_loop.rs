@@ -9,10 +9,11 @@ use etg_store::StoreError;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::driver::{Driver, Outcome, Performed};
 use super::halt::{Halt, retry};
+use super::retention::oldest_remembered;
 use crate::assembler::Assembler;
 
 /// The calls that index one cut of busy files are spread over this time. Collectors that share a kernel
@@ -64,6 +65,22 @@ impl Driver<'_> {
             *known = stored_windows.0.checked_sub(1).map(WindowId);
             if let Some(outcome) = performed? {
                 return Ok(outcome);
+            }
+        }
+    }
+
+    /// Tells the planner which records need no longer count. Never returns.
+    async fn watch_expiry(&self) -> Performed {
+        if self.assembler.manifest.settings.bounds.reach.millis.is_none() {
+            return std::future::pending().await;
+        }
+        loop {
+            sleep(self.retainer.expiry_interval()).await;
+            let newest =
+                self.with_planner(|it| it.oldest_plan().map(|plan| (plan.window, plan.time)));
+            // Nothing is lost if records count for longer, and an outage is reported by the tasks that it delays.
+            if let Ok(window) = oldest_remembered(&self.assembler.store, newest).await {
+                self.handle(Event::Expired(window));
             }
         }
     }

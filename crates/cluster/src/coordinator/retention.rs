@@ -8,14 +8,12 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use etg_core::planner::Event;
-use etg_core::{Plan, WindowId};
+use etg_core::{LogicalTime, Plan, WindowId};
 use etg_store::{Disk, LowWatermark, Store, StoreError, StoredPlan};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use super::driver::{Driver, Performed};
 use crate::throttle::Throttle;
 
 /// How often the leader looks which records of the table of traces have expired, unless retention looks more often.
@@ -176,39 +174,24 @@ impl Retainer {
     }
 }
 
-impl Driver<'_> {
-    /// Tells the planner which records need no longer count. Never returns.
-    pub async fn watch_expiry(&self) -> Performed {
-        if self.assembler.manifest.settings.bounds.reach.millis.is_none() {
-            return std::future::pending().await;
-        }
-        let Retainer { retention, .. } = self.retainer;
-        loop {
-            sleep(if self.retainer.is_off() {
-                EXPIRY_INTERVAL
-            } else {
-                retention.interval.min(EXPIRY_INTERVAL)
-            })
-            .await;
-            // Nothing is lost if records count for longer, and an outage is reported by the tasks that it delays.
-            if let Ok(window) = self.oldest_remembered().await {
-                self.handle(Event::Expired(window));
-            }
-        }
+impl Retainer {
+    /// How often the planner should be told [which records](oldest_remembered) still count.
+    pub fn expiry_interval(&self) -> Duration {
+        if self.is_off() { EXPIRY_INTERVAL } else { self.retention.interval.min(EXPIRY_INTERVAL) }
     }
+}
 
-    async fn oldest_remembered(&self) -> Result<WindowId, StoreError> {
-        let store = &self.assembler.store;
-        let low_watermark = store.low_watermark().await?.window;
-        let newest = self.with_planner(|it| it.oldest_plan().map(|plan| (plan.window, plan.time)));
-        match newest.filter(|&(window, time)| window > low_watermark && time.0 > REMEMBERED_MILLIS)
-        {
-            Some((window, time)) => {
-                last(store, low_watermark, window, |it| time.since(it.time) > REMEMBERED_MILLIS)
-                    .await
-            }
-            None => Ok(low_watermark),
+/// The first window whose records still count. `newest` is a recent window with the time of its plan.
+pub async fn oldest_remembered(
+    store: &Store,
+    newest: Option<(WindowId, LogicalTime)>,
+) -> Result<WindowId, StoreError> {
+    let low_watermark = store.low_watermark().await?.window;
+    match newest.filter(|&(window, time)| window > low_watermark && time.0 > REMEMBERED_MILLIS) {
+        Some((window, time)) => {
+            last(store, low_watermark, window, |it| time.since(it.time) > REMEMBERED_MILLIS).await
         }
+        None => Ok(low_watermark),
     }
 }
 

@@ -2,11 +2,10 @@
 
 use super::json::{self, Reader};
 use super::protobuf::{Fields, Value};
-use super::walk_protobuf::{SPAN_ATTRIBUTE, SPAN_KIND, key_and_value};
+use super::walk_protobuf::{SPAN_ATTRIBUTE, SPAN_KIND, SPAN_LINK, key_and_value};
 use crate::rules::Attribute;
 use crate::{Format, TraceId};
 
-pub(super) const SPAN_LINK: u32 = 13;
 const LINK_TRACE_ID: u32 = 1;
 const LINK_SPAN_ID: u32 = 2;
 const SPAN_KIND_CONSUMER: u64 = 5;

@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 
-use super::links::SPAN_LINK;
 use super::protobuf::{Fields, Value};
 use super::visitor::{BadSpan, Facts, Level, STATUS_CODE_ERROR, Visitor};
 use crate::rules::Attribute;
@@ -17,6 +16,7 @@ pub(super) const SPAN_KIND: u32 = 6;
 const SPAN_START_TIME: u32 = 7;
 const SPAN_END_TIME: u32 = 8;
 pub(super) const SPAN_ATTRIBUTE: u32 = 9;
+pub(super) const SPAN_LINK: u32 = 13;
 const SPAN_STATUS: u32 = 15;
 const STATUS_CODE: u32 = 3;
 const KEY: u32 = 1;

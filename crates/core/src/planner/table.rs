@@ -78,13 +78,15 @@ impl Planner {
         let lookback = self.setup.settings.bounds.behind().millis.unwrap_or(0);
         let owed_from = windows.earliest_due(&start);
         let searched = self.revision.searched_millis(owed_from).max(lookback);
-        let first_sent = |due| self.cuts.outages.first_sent(due);
-        let looks_back_from = first_sent(owed_from).minus(searched).max(last.looks_back_from);
+        // Refusals keep postings for longer, so that a trace which lacks a span is marked. They keep no blocks, as
+        // the log must drain.
+        let first_sent = self.cuts.outages.first_sent(owed_from);
+        let looks_back_from = first_sent.minus(searched).max(last.looks_back_from);
         let admits = self.admits(windows, end, has_parts);
         let own = Needs { window: admits.start, owed_from, looks_back_from };
         let needs = self.needs().map_or(own, |needs| needs.and(own));
 
-        let wanted_from = first_sent(needs.owed_from).minus(lookback).max(needs.looks_back_from);
+        let wanted_from = needs.owed_from.minus(lookback).max(needs.looks_back_from);
         let affordable_from = self.affordable_from(windows, wanted_from);
         // A dropped block is known only by its postings, so those must be safe first.
         let droppable_until =

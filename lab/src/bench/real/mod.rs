@@ -12,6 +12,7 @@
 //! All times are counted from the *opening*, the whole second of the wall clock at which the first
 //! request of the traffic begins. The spans' own timestamps count from the same second.
 
+mod demands;
 mod flags;
 mod judge;
 mod reader;
@@ -24,6 +25,7 @@ mod usage;
 mod walk;
 mod wire;
 
+pub use demands::Demands;
 pub use flags::Flags;
-pub use scenarios::{Demands, SCENARIOS};
+pub use scenarios::SCENARIOS;
 pub use trial::run;

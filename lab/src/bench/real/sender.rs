@@ -17,9 +17,9 @@ use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
-use super::tape::{Request, Tape};
+use super::tape::Tape;
 use super::walk;
-use super::wire::{Connection, Packing};
+use super::wire::{Connection, Packing, Request};
 
 /// To all receivers together. At 2M spans a second, this allows for answers that take half a second.
 const HTTP_CONNECTIONS_MAX: usize = 6_000;

@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 
 use super::walk::{self, Digest, TraceId};
-use super::wire::Packing;
+use super::wire::{Packing, Request};
 
 pub const LEAD_MAX: Duration = Duration::from_secs(100);
 /// The requests that SDKs export within one step are spread evenly over it.
@@ -24,14 +24,6 @@ const PAUSE_MAX: Duration = Duration::from_secs(45);
 /// What one core generates and compresses in a second, with a margin for a busy machine.
 const SPANS_PER_CORE_SECOND: u64 = 120_000;
 const SHARDS: usize = 16;
-
-/// One export of one SDK, ready to be sent.
-pub struct Request {
-    pub due: Duration,
-    pub stream: usize,
-    pub spans: u64,
-    pub body: Vec<u8>,
-}
 
 /// What was sent of one trace.
 #[derive(Clone, Copy, Debug, Default)]

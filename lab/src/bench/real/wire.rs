@@ -12,8 +12,15 @@ use prost::encoding::{decode_varint, encode_varint};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use super::tape::Request;
 use crate::bench::broker::TOPIC;
+
+/// One export of one SDK, ready to be sent.
+pub struct Request {
+    pub due: Duration,
+    pub stream: usize,
+    pub spans: u64,
+    pub body: Vec<u8>,
+}
 
 /// How an OTLP request becomes the body of what is sent. That also decides the protocol.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use etg_core::{EntryKind, Plan, TraceId, TraceKey, WindowId};
 use etg_store::PartWriter;
 use futures::TryStreamExt;
 
-use super::examining::Examiner;
+use super::examining::{Due, Examiner};
 use super::pulling::Wanted;
 use super::rows::Kept;
 use super::search::is_stale;
@@ -22,19 +22,6 @@ use crate::protocol::CallError;
 
 /// A part with so many rows to decide on is compressed on another thread.
 const BACKGROUND_ROWS_MIN: usize = 256;
-
-/// A row that the window is about to decide on.
-#[derive(Clone, Copy)]
-pub struct Due {
-    pub key: TraceKey,
-    pub id: TraceId,
-    /// The window owns its first error.
-    is_error_new: bool,
-    /// It is pulled ahead for the sake of a snapshot.
-    pub is_chosen: bool,
-    /// It has all that is listed, if it is released.
-    pub has_all_listed: bool,
-}
 
 impl<'a> Table<'a> {
     pub(super) async fn decide_touched(

@@ -17,13 +17,25 @@ use etg_core::{
 use etg_hold::{SpanFacts, open_ends};
 use etg_store::{PartWriter, Section};
 
-use super::deciding::Due;
 use super::indexes::{Additions, Indexes};
 use super::rows::{Kept, KeyMap};
 use super::spans::{Span, Spans};
 use crate::assembler::sorter::{SortKey, Sorter, SpillError};
 use crate::assembler::{Assembler, yield_now_and_then};
 use crate::protocol::CallError;
+
+/// A row that the window is about to decide on.
+#[derive(Clone, Copy)]
+pub struct Due {
+    pub key: TraceKey,
+    pub id: TraceId,
+    /// The window owns its first error.
+    pub is_error_new: bool,
+    /// It is pulled ahead for the sake of a snapshot.
+    pub is_chosen: bool,
+    /// It has all that is listed, if it is released.
+    pub has_all_listed: bool,
+}
 
 /// A part takes no further snapshot once they have this size.
 const SNAPSHOTS_BYTES_MAX: usize = 1 << 20;

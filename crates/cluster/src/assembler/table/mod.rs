@@ -40,7 +40,6 @@ use self::arena::Extent;
 use self::indexes::Indexes;
 use self::rows::Rows;
 use self::spans::Spans;
-pub use self::worker::Tables;
 use super::Assembler;
 use super::sorter::{SortKey, Sorter};
 use crate::protocol::CallError;

@@ -10,18 +10,16 @@
 //! Parts are published in order. If one fails, or turns out to differ from the one that another assembler has
 //! published, the table is dropped with all that came after, and the next call builds it again.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use etg_core::table::Sharding;
-use etg_core::{Gaps, PartSummary, Plan, Shard, WindowId};
+use etg_core::{Plan, WindowId};
 use etg_store::{PartStatus, PartWriter, StoredPlan};
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 use tracing::{info, warn};
 
@@ -29,41 +27,9 @@ use super::indexes::Indexes;
 use super::saving::Saver;
 use super::{Table, table_of};
 use crate::assembler::Assembler;
+use crate::assembler::queues::{Reply, Request, Worker};
 use crate::protocol::CallError;
 use crate::throttle::Throttle;
-
-/// A table is dropped once its shard has gone to others for so many windows.
-const IDLE_WINDOWS_MAX: u64 = 8;
-
-type Reply = oneshot::Sender<PartSummary>;
-
-struct Request {
-    plan: StoredPlan,
-    gaps: Gaps,
-    reply: Reply,
-}
-
-/// The shards that an assembler works on.
-#[derive(Default)]
-pub struct Tables {
-    queues: Mutex<BTreeMap<(Sharding, u32), Queue>>,
-    /// Workers that have a queue, and are yet to be run.
-    unstarted: Mutex<Vec<(Worker, mpsc::UnboundedReceiver<Request>)>>,
-    has_unstarted: Notify,
-}
-
-struct Queue {
-    requests: mpsc::UnboundedSender<Request>,
-    /// The newest window that was asked for.
-    window: WindowId,
-    /// Why the shard's table was last dropped.
-    failure: Arc<Mutex<Option<CallError>>>,
-}
-
-struct Worker {
-    shard: Shard,
-    failure: Arc<Mutex<Option<CallError>>>,
-}
 
 /// What the publisher is to do next, and who waits for it.
 enum Publish<'a> {
@@ -79,43 +45,6 @@ enum Publish<'a> {
 /// A table's indexes, and the newest plan whose part it has published.
 #[derive(Clone)]
 struct Published(Arc<Indexes>, Arc<Plan>);
-
-impl Tables {
-    pub fn count(&self) -> usize {
-        self.queues.lock().unwrap().len()
-    }
-
-    /// Has the part of `shard` written, and all before it.
-    pub async fn request(
-        &self,
-        plan: StoredPlan,
-        shard: Shard,
-        gaps: Gaps,
-    ) -> Result<PartSummary, CallError> {
-        let (reply, answer) = oneshot::channel();
-        let failure = {
-            let mut queues = self.queues.lock().unwrap();
-            let (table, window) = (table_of(&plan), plan.window);
-            let queue = queues.entry((table.sharding, shard.index())).or_insert_with(|| {
-                let ((requests, queued), failure) =
-                    (mpsc::unbounded_channel(), Arc::<Mutex<_>>::default());
-                self.unstarted
-                    .lock()
-                    .unwrap()
-                    .push((Worker { shard, failure: failure.clone() }, queued));
-                self.has_unstarted.notify_one();
-                Queue { requests, window, failure }
-            });
-            let (follows, failure) = (table.follows, queue.failure.clone());
-            queue.window = queue.window.max(window);
-            _ = queue.requests.send(Request { plan, gaps, reply });
-            queues.retain(|_, queue| queue.window.0 + IDLE_WINDOWS_MAX >= follows.0);
-            failure
-        };
-        let dropped = || CallError::Declined("it has dropped its table".into());
-        answer.await.map_err(|_| failure.lock().unwrap().clone().unwrap_or_else(dropped))
-    }
-}
 
 impl Assembler {
     /// Does the work on the tables of traces. It must be running for as long as this assembler takes calls.
