@@ -32,6 +32,7 @@ frozen! {
     record_larger_than_the_caches,
     // A bucket takes 20 or 100 ms, and whoever takes over makes its requests one after another.
     leader_loses_a_slow_store,
+    leader_with_a_table_loses_a_slow_store,
     stand_in_rereads_a_slow_bucket,
     // A bucket takes 100 ms, and that comes on top of the outage of a receiver.
     receiver_is_lost_on_a_slow_bucket,

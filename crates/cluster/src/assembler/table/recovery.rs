@@ -167,8 +167,12 @@ impl<'a> Table<'a> {
         let dropped_until =
             listing.blocks.iter().filter(|it| is_remembered(it)).map(|it| it.entered.end).max();
         if let Some(dropped_until) = dropped_until.filter(|_| lacks_postings) {
+            // Or the window is being repaired, and is older than the checkpoint's postings. Its part was made with
+            // those, so it must not be guessed at.
+            let is_repair = self.indexes.state.lock().unwrap().checkpoint.postings_from
+                > plan.first_plan_needed;
             match self.add_entries(&listing.plan, true, is_remembered).await {
-                Err(CallError::StreamChanged(_)) => {
+                Err(CallError::StreamChanged(_)) if !is_repair => {
                     let unknown_before = &mut self.indexes.state.lock().unwrap().unknown_before;
                     *unknown_before = dropped_until.plus(1).max(*unknown_before);
                 }
