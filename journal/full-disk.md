@@ -45,3 +45,12 @@ several times the traces. A first version counted the whole folder of the store,
 
 The price is that space which others take for good is never made up for. Receivers then refuse until someone lowers the limit or frees space,
 and the status says so. An early deletion is noted in its low watermark, so the warning outlives the process.
+
+## The lookback, given up for nothing
+
+Once the lookback had become a cache, a check on separate machines let another program fill the disk for 45 s. The receivers reported a limit of one
+byte, the planner gave up the whole lookback at once, and 257 traces came out partial and marked. It gained nothing, as no log would have fitted.
+
+Now a receiver keeps its last limit while no trimming could make room, and reports a smaller one only after 10 s, so that it does not follow a disk
+that is being filled. We did not try to tell who takes the space, as the leader does for traces: a receiver does not know the store's size, and
+a wrong guess would stop the clock for good on a disk that `etg` has filled itself. So a program that fills the disk slowly still shortens the lookback.

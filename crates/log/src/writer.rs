@@ -17,6 +17,9 @@ const ATTEMPTS_MAX: u32 = 3;
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(50);
 /// While the log is full, its size is measured again no more often than this.
 const FULL_INTERVAL: Duration = Duration::from_secs(1);
+/// A smaller share of the disk counts only once it has lasted this long. The planner gives up the lookback for it,
+/// which cannot be undone, and is in vain if another program is about to fill the disk.
+const SHRINK_AFTER: Duration = Duration::from_secs(10);
 /// Between two measurements of the log's size, all writers together add at most its limit divided by this.
 const MEASUREMENTS_PER_LIMIT: u64 = 16;
 /// With less free space than this, the store on the same disk is about to refuse plans.
@@ -73,8 +76,10 @@ pub struct Writer {
     unmeasured_bytes: u64,
     /// The size of the last segment that it tried to write.
     last_bytes: u64,
-    /// The size of the log at which it would refuse a segment, as of its last look at the disk.
+    /// The size that the planner is to keep the log within. See [`Self::update_limit`].
     pub limit_bytes: u64,
+    /// When `limit_bytes` was last found to be right, if it ever was.
+    limit_confirmed_at: Option<Instant>,
 }
 
 impl Writer {
@@ -91,6 +96,7 @@ impl Writer {
             unmeasured_bytes: 0,
             last_bytes: 0,
             limit_bytes: log_bytes_max,
+            limit_confirmed_at: None,
         }
     }
 
@@ -231,8 +237,25 @@ impl Writer {
         if is_due {
             self.measure().await?;
         }
-        self.limit_bytes = self.log_bytes_max.min(disk.map_or(u64::MAX, |it| self.share_of(it)));
-        self.room_for(bytes, disk)
+        let room = self.room_for(bytes, disk);
+        // If no trimming can make room, the disk has an outage, which must use up no lookback.
+        let is_outage = matches!(room, Err(AppendError::Unavailable(_)));
+        let share_bytes = disk.filter(|_| !is_outage).map(|it| self.share_of(it));
+        self.update_limit(share_bytes);
+        room
+    }
+
+    /// Follows the log's share of its disk, if it has one: upwards at once, and downwards after [`SHRINK_AFTER`].
+    fn update_limit(&mut self, share_bytes: Option<u64>) {
+        let Some(bytes) = share_bytes.map(|it| it.min(self.log_bytes_max)) else {
+            self.limit_confirmed_at = Some(Instant::now());
+            return;
+        };
+        if bytes >= self.limit_bytes
+            || self.limit_confirmed_at.is_none_or(|at| at.elapsed() >= SHRINK_AFTER)
+        {
+            (self.limit_bytes, self.limit_confirmed_at) = (bytes, Some(Instant::now()));
+        }
     }
 
     /// The size of the log at which [`Self::room_for`] finds too little left of `disk`. It is never 0.

@@ -34,6 +34,10 @@ frozen! {
     leader_loses_a_slow_store,
     leader_with_a_table_loses_a_slow_store,
     stand_in_rereads_a_slow_bucket,
+    // The saved tables are lost, and so are the blocks that their postings were made from.
+    repair_without_tables_on_a_short_log,
+    // A write that was made before the cut is answered a second after it.
+    slow_reply_arrives_after_the_log_is_cut_off,
     // A bucket takes 100 ms, and that comes on top of the outage of a receiver.
     receiver_is_lost_on_a_slow_bucket,
     // The bucket is fast, and a trace waited 35.3 s when it had to wait for the end of a failover.
