@@ -127,3 +127,12 @@ records up to 64 of the cuts that have waited for over a second. Ordinary plans 
 - A sender that backs off for longer than 16 s after a total outage. Its trace is marked and its span is a late record.
 - A client whose connection has never delivered a request begins no outage when it is refused for lack of memory. Otherwise a stranger's stalled uploads
   could delay and mark every trace.
+
+## A request that the network delivers late
+
+A check on separate machines cut the bucket off for 400 s, with senders that give up after 300 s. 29 traces came out partial and unmarked, 78 to 99 s
+after the recovery. Their errors had never been acknowledged. Most likely they had waited in abandoned TCP connections, which retransmit for minutes.
+We took a trace to have begun a reach before its error entered, and by then the recorded loss was over.
+
+A longer loss would only have moved the limit, and marked more healthy traces. Instead, a trace's age by the wall clocks now counts too. A host whose clock is
+behind so gets marks for longer after a loss, and at no other time.

@@ -32,7 +32,7 @@ pub fn faults(nodes: &[NodeStatus]) -> Vec<String> {
     let mut leaders = nodes.iter().filter(|node| node.state == NodeState::Planning);
     faults.extend(leaders.next().zip(leaders.next()).map(|(first, second)| {
         let (first, second) = (first.id, second.id);
-        format!("Assemblers {first} and {second} both plan, so they are cut off from each other.")
+        format!("Assemblers {first} and {second} both plan: they are cut off from each other, or neither gets on.")
     }));
     faults
 }

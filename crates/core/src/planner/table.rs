@@ -95,6 +95,7 @@ impl Planner {
 
         let (sharding, earlier_sharding) = self.sharding(&last, has_parts);
         let forgotten = self.histories.iter().map(|it| it.ended_before(looks_back_from));
+        let indexed_at = self.unplanned.entries.iter().map(|it| it.indexed.indexed_at_millis);
         let table = TablePlan {
             sharding,
             earlier_sharding,
@@ -107,6 +108,7 @@ impl Planner {
             looks_back_from,
             remembers_from: needs.looks_back_from,
             forgotten_until_millis: forgotten.fold(last.forgotten_until_millis, Ord::max),
+            indexed_at_millis: indexed_at.max().unwrap_or(last.indexed_at_millis),
             kept_millis: affordable_from.map(|from| self.cuts.indexed_until.logical.since(from)),
             is_catching_up: self.is_plan_full(),
             finished: self.table,

@@ -35,6 +35,9 @@ pub struct TablePlan {
     /// When the newest span ended that entered before `looks_back_from`, in milliseconds on its host's clock.
     /// A trace that began before that may have had spans which can no longer be found.
     pub forgotten_until_millis: u64,
+    /// When the newest block was indexed that this plan or an earlier one lists, on its collector's wall clock.
+    #[serde(default)]
+    pub indexed_at_millis: u64,
     /// Set while the log of requests is too small for the lookback: how far back it reaches.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_millis: Option<u64>,

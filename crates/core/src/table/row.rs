@@ -90,6 +90,19 @@ pub struct Origin {
     pub needs: Needs,
     /// That plan's [`TablePlan::forgotten_until_millis`].
     pub forgotten_until_millis: u64,
+    /// That plan's [`TablePlan::indexed_at_millis`].
+    pub indexed_at_millis: u64,
+}
+
+impl Origin {
+    /// The [`Findings::age_millis`] of a trace whose first span began at this time on its host's clock. An age of
+    /// over a day is taken to come from a replay or a wrong clock, and says nothing.
+    pub fn age_millis(&self, start_millis: u64) -> u64 {
+        const DAY_MILLIS: u64 = 24 * 3_600_000;
+        Some(self.indexed_at_millis.saturating_sub(start_millis))
+            .filter(|&it| it < DAY_MILLIS)
+            .unwrap_or(0)
+    }
 }
 
 /// A trace that has an error.
@@ -223,6 +236,8 @@ pub struct Findings {
     pub longest_millis: u64,
     /// The time from the first start to the last.
     pub starts_millis: u64,
+    /// The time from the first start until the first error was indexed, by the clocks of their hosts.
+    pub age_millis: u64,
     /// One of them began before [`Origin::forgotten_until_millis`], so the trace may have had spans then.
     pub has_old_start: bool,
     /// One of the errors ended within a lookback of that time, and so should have found those spans.
@@ -482,10 +497,10 @@ impl Row {
         let (plan, reach) = (window.plan, window.reach());
         let Pending { first_error: (first_error, _), first_error_after, .. } =
             *self.as_pending().expect("it is");
-        // The trace began no earlier than a reach before its first error entered, less its own length. Clocks
-        // that disagree make that estimate longer, and so can only add a mark.
+        // The trace began no earlier than a reach before its first error entered, less its own length, unless
+        // the network has held its error up, which its age shows. Clocks that disagree can only add a mark.
         let length = findings.starts_millis.saturating_add(findings.longest_millis);
-        let began = first_error_after.minus(reach.saturating_add(length));
+        let began = first_error_after.minus(reach.saturating_add(length).max(findings.age_millis));
         let lookback = plan.lookback_millis(first_error).unwrap_or(reach);
         let first_entry = self.pulled.oldest.as_ref().map_or(first_error_after, |it| it.start);
         let was_hurried = plan.revision.shortened_reach.is_some_and(|(changed_at, old_reach)| {

@@ -21,6 +21,7 @@ const QUIET: Findings = Findings {
     has_open_ends: false,
     longest_millis: 0,
     starts_millis: 0,
+    age_millis: 0,
     has_old_error: false,
     has_old_start: false,
 };

@@ -1,5 +1,6 @@
 //! The log of requests: its protocol, its trimming, and what it costs to read.
 
+use etg_core::Doubt;
 use etg_sim::Host::{Assembler, Receiver};
 use etg_sim::{Fault, Role, Script, SdkSpan};
 
@@ -135,4 +136,15 @@ fn an_error_that_a_paused_receiver_stores_after_the_lookback_is_no_unmarked_frag
     let script = script.exports(3.0..130.0, 1.0).fault(20.0..120.0, Fault::Pause(Receiver(0)));
     script.check();
     script.true_clocks().check();
+}
+
+/// The network holds the error up until the loss is long over, and the lookback is not. The sender of the trace's
+/// other span has given up.
+#[test]
+fn an_error_that_comes_long_after_a_loss_is_marked_by_its_own_age() {
+    let root = SdkSpan::new(Role::Server).failed().enters(0, 130.0).ended_at(21.0);
+    let child = SdkSpan::new(Role::Internal).child_of(0).enters(1, 21.0);
+    let script = Script::receivers(2).impatient_senders().sdk_trace(&[root, child]).true_clocks();
+    let script = script.fault_of_each(20.0..40.0, Fault::Crash, &[Receiver(0), Receiver(1)]);
+    assert_eq!(script.check().counts.by_doubt[Doubt::ReceiverOutage as usize], 1);
 }

@@ -70,16 +70,16 @@ struct Buffered {
 /// Adds up the [`Findings`] of one trace.
 struct Survey<'a> {
     id: TraceId,
-    /// The rules and the time by which to tell an old error, if there can be one.
-    old_errors: Option<(&'a Window<'a>, u64)>,
+    /// What the spans' own times are compared with, if the trace is pending.
+    pending: Option<(&'a Window<'a>, &'a Origin)>,
     rules: Option<Rules>,
     starts: (u64, u64),
     findings: Findings,
 }
 
 impl<'a> Survey<'a> {
-    fn new(id: TraceId, old_errors: Option<(&'a Window<'a>, u64)>) -> Self {
-        Self { id, old_errors, rules: None, starts: (u64::MAX, 0), findings: Findings::default() }
+    fn new(id: TraceId, pending: Option<(&'a Window<'a>, &'a Origin)>) -> Self {
+        Self { id, pending, rules: None, starts: (u64::MAX, 0), findings: Findings::default() }
     }
 
     /// Takes in a span and returns its start time, unless it is of another trace with the same key.
@@ -97,7 +97,11 @@ impl<'a> Survey<'a> {
         findings.starts_millis = (self.starts.1 - self.starts.0) / 1_000_000;
         findings.longest_millis =
             findings.longest_millis.max(end_nanos.saturating_sub(start_nanos).div_ceil(1_000_000));
-        if let Some((window, forgotten_millis)) = self.old_errors.filter(|_| start_nanos > 0) {
+        let Some((window, origin)) = self.pending.filter(|_| start_nanos > 0) else {
+            return Some(start_nanos);
+        };
+        findings.age_millis = findings.age_millis.max(origin.age_millis(start_nanos / 1_000_000));
+        if let forgotten_millis @ 1.. = origin.forgotten_until_millis {
             let lookback_millis = window.plan.settings.bounds.behind().millis.unwrap_or(0);
             findings.has_old_start |= start_nanos / 1_000_000 <= forgotten_millis;
             if end_nanos / 1_000_000 <= forgotten_millis.saturating_add(lookback_millis) {
@@ -141,9 +145,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         due: Due,
         kept: &mut Kept,
     ) -> Result<bool, CallError> {
-        let survey = || {
-            Survey::new(due.id, Some((window, origin.forgotten_until_millis)).filter(|it| it.1 > 0))
-        };
+        let survey = || Survey::new(due.id, Some((window, origin)));
         let findings = match self.read_small(spans, kept, |_| true)? {
             true => self.survey_small(
                 spans,

@@ -163,6 +163,7 @@ impl<'a> Table<'a> {
                     let origin = Origin {
                         needs: Needs::of(table),
                         forgotten_until_millis: table.forgotten_until_millis,
+                        indexed_at_millis: table.indexed_at_millis,
                     };
                     self.origins.entry(admitted_by.window).or_insert((origin, 0)).1 += 1;
                     if size_of::<TraceId>() * self.unsearched.len()
