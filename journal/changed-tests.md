@@ -186,7 +186,7 @@ others. Worlds that hold no traces were never made again, and now a sample of th
 
 ### What a second review of those changes found
 
-An independent review found that the table above was too lenient in seven places. All are restored, and one restored test is a known failure.
+An independent review found that the table above was too lenient in seven places. All are restored.
 
 | What was eased | What is demanded now | Result |
 |---|---|---|
@@ -200,9 +200,8 @@ An independent review found that the table above was too lenient in seven places
 | Large worlds made only some windows again with tiny limits, and the largest none | If `CI` is set, every window of a world that holds traces gets the opposite limits | Passes. The scripts then take about 2 minutes instead of 20 s |
 
 Both defects lose a trace's first spans without a mark when the lookback is shortened. First, the planner measured how far the old lookback had filled
-at its last plan, which may be old or missing. It now measures that at the change. Second, a lookback that has not filled yet is searched only as far as it has
-come. Searching all of it would keep postings for the whole length of a mistyped lookback, so that remains a known failure, with a test at full
-strength. Meanwhile the model's random test demands the spans as far back as the old settings had lasted.
+at its last plan, which may be old or missing. It now measures that at the change. Second, a lookback that had not filled yet was searched only as far as it had
+come. Searching all of it would keep postings for the whole length of a mistyped lookback, so it is now searched for up to ten minutes, or as far as it had come.
 
 ### The benchmarks at their full rates
 

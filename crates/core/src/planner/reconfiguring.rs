@@ -9,6 +9,10 @@ use super::history::History;
 use super::state::Planner;
 use crate::{LogicalTime, Revision, Rule, Settings};
 
+/// A lookback that is shortened before it has filled still marks the traces that lose by that, if it was no longer
+/// than this. One that was mistyped must not keep its postings for days.
+const UNFILLED_MILLIS_MAX: u64 = 600_000;
+
 impl Planner {
     /// The number of the newest revision of the settings that it knows.
     pub fn revision(&self) -> u64 {
@@ -39,7 +43,8 @@ impl Planner {
             let (looks_back_from, owed_from) =
                 last.map(|it| (it.looks_back_from, it.owed_from)).unwrap_or_default();
             // The lookback has gone on filling since the last plan.
-            let filled = old_millis.map(|millis| millis.min(time.since(looks_back_from)));
+            let filled = old_millis
+                .map(|millis| millis.min(time.since(looks_back_from).max(UNFILLED_MILLIS_MAX)));
             let covered = filled.max(Some(owed_from.since(looks_back_from)));
             // In a young store that is next to nothing, but a trace that began before now was promised its reach.
             // An earlier change may have promised more.

@@ -53,8 +53,6 @@ fn changing_lines() -> impl Strategy<Value = (Bounds, World)> {
 struct Period {
     request: Request,
     times: std::ops::Range<u64>,
-    /// For how long it was in force, in logical time, of which a restart may lose some.
-    lasted: u64,
 }
 
 fn periods(first: Bounds, world: &World, plans: &Plans, stored_at: &[u64]) -> Vec<Period> {
@@ -63,11 +61,7 @@ fn periods(first: Bounds, world: &World, plans: &Plans, stored_at: &[u64]) -> Ve
         let plan = plans.iter().position(|(plan, _)| plan.revision.number == number as u64);
         let from = if number == 0 { 0 } else { stored_at[plan?] + 1 };
         let until = world.requests.get(number).map_or(u64::MAX, |next| next.at);
-        let revisions = || plans.iter().map(|(plan, _)| &plan.revision);
-        let began = plan.map(|it| plans[it].0.revision.time).unwrap_or_default();
-        let ended = revisions().find(|it| it.number > number as u64);
-        let lasted = ended.map_or(u64::MAX, |it| it.time.since(began));
-        Some(Period { request, times: from..until, lasted })
+        Some(Period { request, times: from..until })
     };
     requests.chain(world.requests.iter().cloned()).enumerate().filter_map(period).collect()
 }
@@ -92,16 +86,7 @@ fn last_revision_met(plans: &Plans, table: &Table, trace: usize, places: &[Place
     plan.revision.number as usize
 }
 
-/// Which of its earlier spans a trace must have, or else be marked, if it meets a shorter lookback.
-#[derive(Clone, Copy, PartialEq)]
-enum Owed {
-    /// All within the old lookback.
-    OldLookback,
-    /// Those no further back than the old settings had lasted.
-    TimeInForce,
-}
-
-fn check(first: Bounds, world: &World, owed: Owed) -> Result<(), TestCaseError> {
+fn check(first: Bounds, world: &World) -> Result<(), TestCaseError> {
     let (plans, stored_at) = world.plans_and_times(first);
     let (periods, (traces, late)) =
         (periods(first, world, &plans, &stored_at), world.output(&plans));
@@ -136,7 +121,7 @@ fn check(first: Bounds, world: &World, owed: Owed) -> Result<(), TestCaseError> 
         prop_assert!(!output.is_empty(), "trace {trace} is lost");
         prop_assert!(output.len() == 1 || !is_in_time, "trace {trace} is output twice");
         let began = places.iter().map(|&place| world.span(place).entered).min().unwrap();
-        let Some(Period { request, lasted, .. }) = period_at(began) else { continue };
+        let Some(Period { request, .. }) = period_at(began) else { continue };
         let bounds = request.bounds;
         let met = &world.requests[..last_revision_met(&plans, &table, trace, &places)];
         let later = || met.iter().filter(|it| it.at > began).map(|it| it.bounds);
@@ -154,9 +139,8 @@ fn check(first: Bounds, world: &World, owed: Owed) -> Result<(), TestCaseError> 
         } else if is_watched(bounds) && !is_excused {
             let entered = |place: &Place| world.span(*place).entered;
             let failed = places.iter().filter(|it| errors.contains(it)).map(entered).min();
-            let is_owed = |distance| owed == Owed::OldLookback || distance <= *lasted;
             let distance = |place: &Place| failed?.checked_sub(entered(place));
-            let mut earlier = places.iter().filter(|it| distance(it).is_some_and(is_owed));
+            let mut earlier = places.iter().filter(|it| distance(it).is_some());
             prop_assert!(earlier.all(|it| output[0].contains(it)), "trace {trace} lacks its start");
         }
     }
@@ -194,12 +178,12 @@ proptest! {
 
     #[test]
     fn each_trace_keeps_the_promise_in_time_under_which_it_began((first, world) in changing_times()) {
-        check(first, &world, Owed::TimeInForce)?;
+        check(first, &world)?;
     }
 
     #[test]
     fn each_trace_keeps_the_promise_in_lines_under_which_it_began((first, world) in changing_lines()) {
-        check(first, &world, Owed::OldLookback)?;
+        check(first, &world)?;
     }
 }
 
@@ -208,7 +192,7 @@ fn a_trace_that_meets_a_shorter_lookback_has_all_its_earlier_spans_or_is_marked(
     let (worlds, mut runner) = (changing_times(), TestRunner::deterministic());
     for _ in 0..2000 {
         let (first, world) = worlds.new_tree(&mut runner).unwrap().current();
-        check(first, &world, Owed::OldLookback).unwrap();
+        check(first, &world).unwrap();
     }
 }
 

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! A [`Table`] takes one step for each window, in the three phases above. `search` finds the older spans of new
-//! rows on the way. The `worker` of a shard overlaps each step with the publishing of the part before it, and
+//! rows on the way. The `worker` of a shard takes calls from its queue, and overlaps each step with the publishing of the part before it, and
 //! with the `saving` of checkpoints. `recovery` rebuilds a table, for a takeover or after any failure.
 //!
 //! All that a table holds is bounded. `rows` overflow into a temporary database, `spans` into the temporary
