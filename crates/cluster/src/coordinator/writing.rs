@@ -22,6 +22,10 @@ const PLACEHOLDER_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// At the end, the saved tables are deleted if that takes no longer than this.
 const TIDYING_TIME_MAX: Duration = Duration::from_secs(10);
 
+/// Whoever takes a shard over in a backlog must read much of that again, which takes seconds and slows all others.
+/// So its assembler is first given this long, in which a busy machine or disk usually recovers.
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(3);
+
 impl Driver<'_> {
     pub async fn create_plan(&self, plan: Arc<Plan>, entries: Vec<BlockEntry>) -> Performed {
         let create = || self.assembler.store.create_plan(plan.clone(), &entries);
@@ -131,7 +135,9 @@ impl Driver<'_> {
             }
         };
         let call = Call::Assemble { window, shard: shard.index() };
-        match self.assemblers.ask(order, &call, on_status).await {
+        let is_backlog = self.with_planner(|planner| planner.is_in_lockstep());
+        let patience = if is_backlog { BACKLOG_PATIENCE } else { Duration::ZERO };
+        match self.assemblers.ask_patiently(order, &call, patience, on_status).await {
             Ok((_, Answer::Assembled(summary))) => Ok(summary),
             Ok(_) => Err(StepError::malformed_answer(Cause::Assemblers)),
             Err(error) => Err(with_remedy(error, window).into()),

@@ -193,6 +193,17 @@ impl Peers {
         call: &Call,
         on_status: impl Fn(CallStatus) + Send,
     ) -> Result<(usize, Answer), CallError> {
+        self.ask_patiently(nodes, call, Duration::ZERO, on_status).await
+    }
+
+    /// The same, but a node has the call to itself for at least `patience`, unless it fails.
+    pub async fn ask_patiently(
+        &self,
+        nodes: impl Iterator<Item = usize> + Send,
+        call: &Call,
+        patience: Duration,
+        on_status: impl Fn(CallStatus) + Send,
+    ) -> Result<(usize, Answer), CallError> {
         let (mut nodes, mut suspects) = (nodes.fuse(), std::collections::VecDeque::new());
         let mut next_node = || {
             for node in nodes.by_ref() {
@@ -259,7 +270,8 @@ impl Peers {
             if attempts.iter().all(|attempt| attempt.is_silent) {
                 on_status(CallStatus::Silent);
             }
-            needs_attempt = self.should_hedge(&attempts, call);
+            needs_attempt = attempts.iter().all(|it| it.started.elapsed() >= patience)
+                && self.should_hedge(&attempts, call);
         }
     }
 

@@ -116,6 +116,11 @@ impl Planner {
         (table, reads_from.max(self.stored.as_ref().map(|it| it.reads_from).unwrap_or_default()))
     }
 
+    /// Whether the newest window owns a large piece of a backlog, so that the next waits for it.
+    pub fn is_in_lockstep(&self) -> bool {
+        self.is_in_lockstep
+    }
+
     /// Whether `plan`, which is the next, owns a large piece of a backlog.
     ///
     /// A collector reads a block once for all shards only if they pull from it at about the same time. On live
