@@ -166,8 +166,24 @@ fn a_pause_of_everything_uses_up_neither_the_reach_nor_the_lookback() {
 
 #[test]
 fn a_receiver_without_its_log_refuses_and_is_not_ready_until_the_log_is_back() {
+    let states = states_while_the_log_is_away(|world| {
+        world.await_status("the receiver", |it| it["receivers"][0]["state"] == "accepting");
+    });
+    assert_eq!(states, ["unknown"], "its reports cannot be read");
+}
+
+/// The leader may not have read any report by then, and so may know of no receiver.
+#[test]
+fn the_same_holds_if_the_log_is_lost_right_after_the_start() {
+    let states = states_while_the_log_is_away(|_| {});
+    assert!(states.is_empty() || states == ["unknown"], "{states:?}");
+}
+
+/// Takes the log away for a while, checks that this costs no span, and returns what the status says of receivers meanwhile.
+fn states_while_the_log_is_away(before: impl FnOnce(&World)) -> Vec<serde_json::Value> {
     let world = World::new(0);
     let (mut up, [receiver]) = start(&world, &format!("{ONE_RECEIVER} --streams requests"));
+    before(&world);
     send_error(&receiver);
     fs::rename(world.path("requests"), world.path("elsewhere")).unwrap();
     // It finds out by itself, before any request comes.
@@ -180,13 +196,13 @@ fn a_receiver_without_its_log_refuses_and_is_not_ready_until_the_log_is_back() {
     assert!(reply.starts_with(b"HTTP/1.1 503"), "{}", String::from_utf8_lossy(&reply));
     linger(8);
     let status = world.await_condition("source_unavailable");
-    assert_eq!(status["receivers"][0]["state"], "unknown", "its reports cannot be read");
 
     fs::rename(world.path("elsewhere"), world.path("requests")).unwrap();
     up.runs_until("readiness", || is_ready(&receiver));
     linger(3);
     send_other_span(&receiver);
     assert!(comes_out_whole(&world, &mut up));
+    status["receivers"].as_array().unwrap().iter().map(|it| it["state"].clone()).collect()
 }
 
 #[test]
