@@ -215,3 +215,9 @@ come. Searching all of it would keep postings for the whole length of a mistyped
 
 `kafka-16` was the first run on its machine, and its feed offered only half the rate, so 2M spans/s on 16 partitions remains unshown. One earlier run of each
 scenario had failed too. Their figures and reasons were not captured, which is why they were run again.
+
+## A test that raced with the leader's first look
+
+`a_receiver_without_its_log_refuses…` expected a receiver in the status, and failed once on a loaded machine: the log was taken away before the leader had
+read any report. The test now waits for that. A twin keeps the old timing and all other demands, and also allows an empty list. An independent reading
+found the old test wrong and the pair as strict.
