@@ -270,8 +270,7 @@ impl Peers {
             if attempts.iter().all(|attempt| attempt.is_silent) {
                 on_status(CallStatus::Silent);
             }
-            needs_attempt = attempts.iter().all(|it| it.started.elapsed() >= patience)
-                && self.should_hedge(&attempts, call);
+            needs_attempt = self.should_hedge(&attempts, call, patience);
         }
     }
 
@@ -297,11 +296,12 @@ impl Peers {
         }
     }
 
-    fn should_hedge(&self, attempts: &[Attempt], call: &Call) -> bool {
+    fn should_hedge(&self, attempts: &[Attempt], call: &Call, patience: Duration) -> bool {
         let newest = attempts.last().expect("one has just been updated");
         let is_working = |it: &&Attempt| !it.is_silent && !self.has_lost_source(it.node);
         let working = attempts.iter().filter(is_working).count();
-        if is_part(call) && attempts.iter().any(Attempt::deserves_patience) {
+        let is_too_soon = newest.started.elapsed() < patience;
+        if is_too_soon || is_part(call) && attempts.iter().any(Attempt::deserves_patience) {
             return false;
         }
         if working == 0 {
