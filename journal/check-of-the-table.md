@@ -35,3 +35,13 @@ The table leaves out the known failure of a server span whose parent comes late.
   work. A shard of a backlog is now taken over only after 3 s. That helps against a busy machine, and not against real faults.
 - With 50 ms to the bucket, waits reach 15 s. In a burst at 250,000 spans/s on machines of one core they reach 14.6 s, and 70 s if the leader is killed.
 - `etg status` hangs while the bucket is paused, and prints no JSON while it is away.
+
+## The repeat
+
+Another independent check ran 22 of the scenarios again after the first three fixes, with the same faults and a new draw of the traffic. It did not have the
+3 s of patience yet.
+
+- A disk that another program fills for 10, 45 or 60 s now costs no span and cuts no trace short.
+- The random faults still starve the output, with waits of up to 154 s. Every answer was right.
+- **Four runs with outages of 270 to 400 s ended before the cluster had caught up**, so they prove nothing about lost spans. Thousands of traces and late
+  records were still to come, 100 s after the recovery. None of the traces that had come out was partial and unmarked. These runs must be made again with more time.
