@@ -43,5 +43,8 @@ Another independent check ran 22 of the scenarios again after the first three fi
 
 - A disk that another program fills for 10, 45 or 60 s now costs no span and cuts no trace short.
 - The random faults still starve the output, with waits of up to 154 s. Every answer was right.
-- **Four runs with outages of 270 to 400 s ended before the cluster had caught up**, so they prove nothing about lost spans. Thousands of traces and late
-  records were still to come, 100 s after the recovery. None of the traces that had come out was partial and unmarked. These runs must be made again with more time.
+- **Recovery from outages of 270 to 400 s was worse than in the first check.** All four such runs ended before the cluster had caught up. Three were then
+  restarted without load, and had lost no acknowledged span and left no partial trace unmarked. Their senders had given up more requests, so five to six times
+  as many traces were partial and marked. In the fourth, 51,760 traces were not out 110 s after the assemblers had returned, and that run is unsettled.
+- The cause of that is not known. Acknowledgements were slower and some buckets were short of CPU, so it may be the machines. But the new build also pings
+  the bucket sooner, and from all collectors once one ping hangs, which adds load to a slow bucket. The two builds must be compared side by side.
