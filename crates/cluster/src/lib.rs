@@ -24,6 +24,7 @@ mod limits;
 mod plan_log;
 pub mod protocol;
 mod repair;
+mod slowest;
 mod throttle;
 mod watchdog;
 

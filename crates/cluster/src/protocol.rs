@@ -172,8 +172,8 @@ pub enum Answer {
 pub struct Health {
     /// A collector's [`etg_core::NodeIncarnation::incarnation`].
     pub incarnation: u64,
-    /// An assembler that cannot reach the store or any collector.
-    pub is_stuck: bool,
+    /// Set by an assembler that cannot reach the store or any collector, to how long that has been so.
+    pub stuck_for: Option<Duration>,
     /// An assembler that is shutting down. It finishes the parts that it has begun.
     pub is_leaving: bool,
     /// If it is an assembler that plans: the window that its next plan is for.
@@ -183,7 +183,7 @@ pub struct Health {
 impl Health {
     /// Whether the node should be given new work, or be left to lead.
     pub fn is_fit(&self) -> bool {
-        !self.is_stuck && !self.is_leaving
+        self.stuck_for.is_none() && !self.is_leaving
     }
 }
 

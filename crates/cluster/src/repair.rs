@@ -164,7 +164,12 @@ impl Repair<'_> {
         gaps.truncate(summary.map_or(usize::MAX, |summary| summary.gaps as usize));
         store.discard_pages(window, shard).await?;
         let part = self.assembler.prepare(plan.clone(), shard, &Gaps(gaps)).await?;
-        if summary.is_some_and(|summary| summary.digest != part.digest()) {
+        let is_same = summary.map(|summary| summary.digest == part.digest());
+        if part.is_degraded() && is_same != Some(true) {
+            let reason =
+                "the streams no longer have all that it was made from, nor has the saved table";
+            return Err(RebuildError::InputIsGone(reason.into()));
+        } else if is_same == Some(false) {
             return Err(RebuildError::Differs(self.read_ranges(plan)));
         }
         store.discard_part(plan, shard).await?;

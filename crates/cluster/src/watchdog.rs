@@ -6,21 +6,28 @@
 //!
 //! A collector that answers but waits for its source counts as a sign of life. Another assembler
 //! would do no better, so the loss of a Kafka broker changes no leader.
+//!
+//! Nor would another do better when the store is slow for all, as it is while they catch up on a backlog. A takeover
+//! then only adds to the load. So an assembler takes over from one that is stuck only if its own steps go much faster.
 
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::slowest::Slowest;
+
 /// The steps that are under way.
 #[derive(Default)]
 pub struct Watchdog {
     /// When each last showed a sign of life. The entry of a step that was dropped no longer counts.
     steps: Mutex<Vec<Weak<Mutex<Instant>>>>,
+    /// The longest that a step has lately taken to show one.
+    slowest: Arc<Slowest>,
 }
 
 /// One step's entry in the watchdog, which goes when this is dropped.
-pub struct Step(Arc<Mutex<Instant>>);
+pub struct Step(Arc<Mutex<Instant>>, Arc<Slowest>);
 
 impl Watchdog {
     /// Starts timing a step.
@@ -29,26 +36,35 @@ impl Watchdog {
             (Arc::new(Mutex::new(Instant::now())), self.steps.lock().unwrap());
         steps.retain(|step| step.strong_count() > 0);
         steps.push(Arc::downgrade(&alive_at));
-        Step(alive_at)
+        Step(alive_at, self.slowest.clone())
     }
 
     /// Awaits `work` as one step.
     pub async fn during<T>(&self, work: impl Future<Output = T>) -> T {
-        let _step = self.step();
-        work.await
+        let step = self.step();
+        let outcome = work.await;
+        step.refresh();
+        outcome
     }
 
-    /// Whether any step has shown no sign of life for `limit`. The progress of other steps is no
+    /// The longest that any step has now been without a sign of life. The progress of other steps is no
     /// excuse for it, as a window needs them all.
-    pub fn is_stuck(&self, limit: Duration) -> bool {
+    pub fn stalled(&self) -> Duration {
         let steps = self.steps.lock().unwrap();
-        steps.iter().filter_map(Weak::upgrade).any(|step| step.lock().unwrap().elapsed() > limit)
+        let stalls =
+            steps.iter().filter_map(Weak::upgrade).map(|step| step.lock().unwrap().elapsed());
+        stalls.max().unwrap_or_default()
+    }
+
+    /// The same, or the longest that it was lately.
+    pub fn stalled_lately(&self) -> Duration {
+        self.stalled().max(self.slowest.get())
     }
 }
 
 impl Step {
     /// Records a sign of life.
     pub fn refresh(&self) {
-        *self.0.lock().unwrap() = Instant::now();
+        self.1.record(std::mem::replace(&mut *self.0.lock().unwrap(), Instant::now()).elapsed());
     }
 }

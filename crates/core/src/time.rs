@@ -86,7 +86,7 @@ pub struct Outages {
     /// In order and disjoint. Each ends when the last request to the absent receiver has timed out.
     absences: Vec<Range<LogicalTime>>,
     /// The times during which the log of requests was full, in order and disjoint. Each ends when the senders
-    /// have retried. They delay nothing, as the log drains only while time passes.
+    /// have retried. They lengthen holds, and delay nothing else, as the log drains only while time passes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     refusals: Vec<Range<LogicalTime>>,
 }
@@ -186,6 +186,12 @@ impl Outages {
         let failed_over = delayed(&self.failovers, FAILOVER_MILLIS);
         let retried = delayed(&self.absences, SENDER_TIMEOUT_MILLIS).max(failed_over);
         after_outages.max(retried.unwrap_or_default()).plus(reach_millis)
+    }
+
+    /// The time by which a span has entered that was `due` by then, if a full log has refused it since.
+    pub fn last_retried(&self, due: LogicalTime) -> LogicalTime {
+        let refusal = self.refusals.iter().rfind(|it| it.start < due);
+        refusal.map_or(due, |it| it.end.clamp(due, due.plus(RETRY_MILLIS_MAX)))
     }
 
     /// The earliest that a span can have been ready to be written, if it entered after `entered`.

@@ -161,8 +161,18 @@ impl<'a> PartWriter<'a> {
     pub fn push_record(&mut self, kind: IndexKind, key: TraceKey, element: &[u8]) -> bool {
         let mut encoded = Vec::with_capacity(element.len() + 16);
         crate::records::encode(kind, key, element, &mut encoded);
+        // Any assembler may save other rows, and none of that is output.
+        let digest = (kind == IndexKind::Rows).then(|| self.buffers[RECORDS].digest.clone());
         self.buffers[RECORDS].push(&encoded, self.is_in_background);
+        if let Some(digest) = digest {
+            self.buffers[RECORDS].digest = digest;
+        }
         self.is_full_after(encoded.len())
+    }
+
+    /// See [`TableSummary::is_degraded`].
+    pub fn is_degraded(&self) -> bool {
+        self.header.table.is_some_and(|it| it.is_degraded)
     }
 
     /// Records what the window has left in its table.

@@ -1,7 +1,8 @@
 //! The saved state of the [table of traces](etg_core::table): sorted files, and checkpoints that list them.
 //!
-//! All of it can be worked out again, from the records in the parts and from the streams. It is saved so
-//! that another assembler can take a shard over without doing that. Each shard has a folder:
+//! All of it can be worked out again from the records in the parts and from the streams, as far as the streams still
+//! reach. It is saved so that another assembler can take a shard over without doing that, and so that a small log can be trimmed.
+//! Each shard has a folder:
 //!
 //! | Object | Holds |
 //! |---|---|
@@ -44,8 +45,12 @@ pub struct TableCheckpoint {
     pub postings_from: WindowId,
     /// The same for records and late spans.
     pub records_from: WindowId,
-    /// Some block that entered before this time was dropped while its postings were lost.
-    pub unknown_before: LogicalTime,
+    /// The same for saved rows.
+    pub rows_from: WindowId,
+    /// The saved rows have all that any row needs of the blocks that entered before this time.
+    pub pulls_from: LogicalTime,
+    /// Some block that entered before this time was dropped while its postings were lost, as this window has found.
+    pub unknown_before: (LogicalTime, WindowId),
     /// The files.
     pub files: Vec<SortedFile>,
 }

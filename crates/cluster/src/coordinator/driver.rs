@@ -1,6 +1,7 @@
 //! The driver performs the planner's actions, and tells it what has come of them. It decides nothing
 //! itself but which node gets each call. This is what all of its actions share.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -38,6 +39,8 @@ pub struct Driver<'a> {
     pub gaps: Mutex<Arc<Gaps>>,
     /// Notified when the planner has been given an event.
     pub changed: Notify,
+    /// For each shard of the table, who has written its last part, and until when that one keeps it in any case.
+    pub keepers: Mutex<BTreeMap<u32, (usize, Instant)>>,
     pub queries: AtomicU64,
     pub malformed_reports: Throttle,
     pub late_reports: Throttle,
@@ -58,6 +61,7 @@ impl<'a> Driver<'a> {
             collectors: assembler.collectors(),
             gaps: Mutex::default(),
             changed: Notify::new(),
+            keepers: Mutex::default(),
             queries: AtomicU64::new(0),
             malformed_reports: Throttle::new(100, Duration::from_secs(1)),
             late_reports: Throttle::new(3, Duration::from_secs(10)),

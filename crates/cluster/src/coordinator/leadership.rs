@@ -74,9 +74,10 @@ impl Coordinator {
     ) -> Self {
         assert!(id < assemblers.len(), "an assembler is one of the assemblers");
         Self {
+            assemblers: Peers::new("assembler", assemblers, SILENCE_MIN)
+                .compared_with(assembler.watchdog.clone()),
             assembler,
             id,
-            assemblers: Peers::new("assembler", assemblers, SILENCE_MIN),
             pace,
             retainer: Retainer::new(retention),
             warnings: Throttle::new(2, Duration::from_secs(10)),

@@ -8,7 +8,7 @@ use etg_core::planner::{Cause, Event, Failure, Task};
 use etg_core::{BlockEntry, Format, PartSummary, Plan, Shard, WindowId};
 use etg_store::PartStatus;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
 use super::driver::{Driver, Outcome, Performed};
@@ -25,6 +25,10 @@ const TIDYING_TIME_MAX: Duration = Duration::from_secs(10);
 /// Whoever takes a shard over in a backlog must read much of that again, which takes seconds and slows all others.
 /// So its assembler is first given this long, in which a busy machine or disk usually recovers.
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Handing a shard back is a takeover too. So a stand-in keeps it for this many times as long as its own has taken.
+const KEPT_FACTOR: u32 = 8;
+const KEPT_MAX: Duration = Duration::from_secs(60);
 
 impl Driver<'_> {
     pub async fn create_plan(&self, plan: Arc<Plan>, entries: Vec<BlockEntry>) -> Performed {
@@ -123,7 +127,10 @@ impl Driver<'_> {
         let (window, count) = (plan.window, self.assemblers.count());
         // A shard of a table stays with one assembler. Other parts are given to each in turn.
         let turn = if plan.table.is_some() { 0 } else { window.0.wrapping_mul(plan.shards.into()) };
-        let first = (turn.wrapping_add(shard.index().into()) % count as u64) as usize;
+        let home = (turn.wrapping_add(shard.index().into()) % count as u64) as usize;
+        let (started, keeper) =
+            (Instant::now(), self.keepers.lock().unwrap().get(&shard.index()).copied());
+        let first = keeper.filter(|&(_, until)| started < until).map_or(home, |(node, _)| node);
         // Among many assemblers the leader is asked last, as a part would slow its planning.
         let is_spared = |&node: &usize| node == self.id && count >= 8 && plan.table.is_none();
         let order = (first..count).chain(0..first);
@@ -138,7 +145,13 @@ impl Driver<'_> {
         let is_backlog = self.with_planner(|planner| planner.is_in_lockstep());
         let patience = if is_backlog { BACKLOG_PATIENCE } else { Duration::ZERO };
         match self.assemblers.ask_patiently(order, &call, patience, on_status).await {
-            Ok((_, Answer::Assembled(summary))) => Ok(summary),
+            Ok((node, Answer::Assembled(summary))) => {
+                if plan.table.is_some() && keeper.is_none_or(|it| it.0 != node) {
+                    let until = Instant::now() + (started.elapsed() * KEPT_FACTOR).min(KEPT_MAX);
+                    self.keepers.lock().unwrap().insert(shard.index(), (node, until));
+                }
+                Ok(summary)
+            }
             Ok(_) => Err(StepError::malformed_answer(Cause::Assemblers)),
             Err(error) => Err(with_remedy(error, window).into()),
         }

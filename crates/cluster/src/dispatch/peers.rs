@@ -31,12 +31,18 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use crate::protocol::{Answer, Call, CallError, Health, Node};
+use crate::slowest::Slowest;
 use crate::throttle::Throttle;
+use crate::watchdog::Watchdog;
 
 /// A node is silent after this multiple of the usual latency, so overload alone makes none seem so.
 const SILENT_FACTOR: u32 = 4;
 /// A call to a collector that answers probes is hedged after this many times as long.
 const SLOW_FACTOR: u32 = 3;
+/// But not before it has taken this many times as long as the slowest call lately, as all are slow in a backlog.
+const SLOWEST_FACTOR: u32 = 2;
+/// An assembler counts as stuck only once it has been so this many times as long as the caller.
+const STUCK_FACTOR: u32 = 2;
 /// When so many nodes are all slow at one call, asking more will not help.
 const SLOW_ATTEMPTS_MAX: usize = 3;
 /// An assembler may be silent for this share of the time that it had worked on its part before.
@@ -63,6 +69,9 @@ pub struct Peers {
     hedges: Throttle,
     /// A moving average of how long nodes take to give a first sign of life.
     latency: Mutex<Duration>,
+    slowest_call: Slowest,
+    /// The caller's own.
+    watchdog: Arc<Watchdog>,
     states: Mutex<Vec<NodeState>>,
     /// When a node was first found silent, if no node at all has answered since.
     unanswered_since: Mutex<Option<Instant>>,
@@ -147,12 +156,19 @@ impl Peers {
             silence_min,
             hedges: Throttle::new(8 + nodes.len() / 2, HEDGE_INTERVAL),
             latency: Mutex::default(),
+            slowest_call: Slowest::default(),
+            watchdog: Arc::default(),
             unanswered_since: Mutex::default(),
             found_slow: Notify::new(),
             found_cut_off: Notify::new(),
             states: Mutex::new(vec![state; nodes.len()]),
             nodes,
         }
+    }
+
+    /// From now on, a node that calls itself stuck is compared with the caller, which has this `watchdog`.
+    pub fn compared_with(self, watchdog: Arc<Watchdog>) -> Self {
+        Self { watchdog, ..self }
     }
 
     pub fn count(&self) -> usize {
@@ -169,11 +185,11 @@ impl Peers {
         self.silence() * 2 / 3
     }
 
-    /// Whether it seems to be the caller that is cut off, as it has tried for `limit` and no node has
-    /// answered. This outlasts the calls that showed it, and ends with the first answer of any node.
-    pub fn is_cut_off(&self, limit: Duration) -> bool {
+    /// For how long it has seemed to be the caller that is cut off, as no node has answered. This outlasts
+    /// the calls that showed it, and ends with the first answer of any node.
+    pub fn cut_off_for(&self) -> Duration {
         let since = *self.unanswered_since.lock().unwrap();
-        since.is_some_and(|since| since.elapsed() + self.silence() > limit)
+        since.map_or(Duration::ZERO, |since| since.elapsed() + self.silence())
     }
 
     fn record_latency(&self, started: Instant) {
@@ -290,6 +306,7 @@ impl Peers {
             self.record_latency(winner.started);
         }
         *self.unanswered_since.lock().unwrap() = None;
+        self.slowest_call.record(winner.started.elapsed());
         self.hedges.credit(HEDGES_PER_ANSWER);
         for silent in earlier.iter().filter(|attempt| attempt.is_silent) {
             self.suspect(silent.node, "it is silent or stuck");
@@ -311,7 +328,8 @@ impl Peers {
         }
         !is_part(call)
             && working < SLOW_ATTEMPTS_MAX
-            && newest.started.elapsed() >= self.silence() * SLOW_FACTOR
+            && newest.started.elapsed()
+                >= (self.silence() * SLOW_FACTOR).max(self.slowest_call.get() * SLOWEST_FACTOR)
             && self.hedges.allows()
     }
 
@@ -322,7 +340,7 @@ impl Peers {
                 _ = timeout(self.silence() / 3, self.found_cut_off.notified()).await;
             }
             let health = self.probe_within(node, self.probe_limit()).await;
-            let is_working = health.is_some_and(|health| !health.is_stuck);
+            let is_working = health.is_some_and(|health| health.stuck_for.is_none());
             Some((if is_working { Update::Working } else { Update::Silent }, false))
         });
         let result = self.nodes[node].call(call).map(Update::Done).into_stream();
@@ -346,13 +364,14 @@ impl Peers {
 
     async fn probe_within(&self, node: usize, limit: Duration) -> Option<Health> {
         let started = Instant::now();
-        let Ok(Ok(Answer::Health(health))) = timeout(limit, self.nodes[node].call(PROBE)).await
+        let Ok(Ok(Answer::Health(mut health))) = timeout(limit, self.nodes[node].call(PROBE)).await
         else {
             return None;
         };
         self.record_latency(started);
         *self.unanswered_since.lock().unwrap() = None;
         self.states.lock().unwrap()[node].incarnation = health.incarnation;
+        health.stuck_for.take_if(|it| *it <= self.watchdog.stalled_lately() * STUCK_FACTOR);
         Some(health)
     }
 
@@ -518,7 +537,10 @@ mod tests {
                 steps_left -= u32::from(!is_stuck());
                 self.worked_millis.fetch_add(100, Relaxed);
             }
-            Ok(Answer::Health(Health { is_stuck: is_stuck(), ..Health::default() }))
+            Ok(Answer::Health(Health {
+                stuck_for: is_stuck().then_some(Duration::MAX),
+                ..Health::default()
+            }))
         }
     }
 

@@ -22,6 +22,8 @@ const LIVE_WINDOW_MILLIS_MAX: u64 = 1_500;
 const REPAIRABLE_MAX: usize = 32;
 /// On quiet streams, a window is made after this long just so that the tables save what they have.
 const SAVE_AFTER_MILLIS: u64 = 5_000;
+/// That is sooner if the log is short of room, as it is trimmed only behind what they have saved.
+const SAVE_AFTER_MILLIS_SHORT: u64 = 1_000;
 
 impl Planner {
     fn last_table_plan(&self) -> Option<&TablePlan> {
@@ -48,9 +50,12 @@ impl Planner {
 
     /// Whether the next window needs parts although it lists and owns nothing.
     pub(super) fn has_work_for_tables(&self, has_ended: bool) -> bool {
-        let is_unsaved = self.table.has_unsaved
+        let is_log_short = self.last_table_plan().is_some_and(|it| it.kept_millis.is_some());
+        let save_after = if is_log_short { SAVE_AFTER_MILLIS_SHORT } else { SAVE_AFTER_MILLIS };
+        let is_unsaved = (self.table.has_unsaved || is_log_short && self.table.needs.is_some())
             && self.open_windows.is_empty()
-            && self.cuts.indexed_until.logical >= self.parts_planned_at.plus(SAVE_AFTER_MILLIS);
+            && self.cuts.indexed_until.logical >= self.parts_planned_at.plus(save_after);
+
         let is_reconfigured =
             !self.revision.is_first() && self.revision.first_window == self.next_window();
         self.is_held_trace_due()
@@ -83,16 +88,19 @@ impl Planner {
         let first_sent = self.cuts.outages.first_sent(owed_from);
         let looks_back_from = first_sent.minus(searched).max(last.looks_back_from);
         let admits = self.admits(windows, end, has_parts);
-        let own = Needs { window: admits.start, owed_from, looks_back_from };
-        let needs = self.needs().map_or(own, |needs| needs.and(own));
-
+        let searches_from = owed_from.minus(lookback).max(looks_back_from);
+        let own = Needs { window: admits.start, owed_from, searches_from, looks_back_from };
+        let earlier = self.needs();
+        let needs = earlier.map_or(own, |needs| needs.and(own));
         let wanted_from = needs.owed_from.minus(lookback).max(needs.looks_back_from);
-        let affordable_from = self.affordable_from(windows, wanted_from);
+        let affordable_from = self.affordable_from(windows, wanted_from.min(needs.searches_from));
+        let droppable_until = affordable_from.unwrap_or_default().min(owed_from);
+        let searches_from = searches_from.max(last.searches_from).max(droppable_until);
+        let needed_from = earlier.map_or(searches_from, |it| it.searches_from);
         // A dropped block is known only by its postings, so those must be safe first.
-        let droppable_until =
-            needs.owed_from.min(self.table.saved_until).max(needs.looks_back_from);
-        let reads_from = affordable_from.unwrap_or(wanted_from).min(droppable_until);
-
+        let reads_from = needed_from
+            .max(droppable_until.min(self.table.pulls_from))
+            .min(self.table.saved_until.max(needs.looks_back_from));
         let (sharding, earlier_sharding) = self.sharding(&last, has_parts);
         let forgotten = self.histories.iter().map(|it| it.ended_before(looks_back_from));
         let indexed_at = self.unplanned.entries.iter().map(|it| it.indexed.indexed_at_millis);
@@ -106,10 +114,12 @@ impl Planner {
             records_from: last.records_from,
             owed_from,
             looks_back_from,
+            searches_from,
             remembers_from: needs.looks_back_from,
             forgotten_until_millis: forgotten.fold(last.forgotten_until_millis, Ord::max),
             indexed_at_millis: indexed_at.max().unwrap_or(last.indexed_at_millis),
             kept_millis: affordable_from.map(|from| self.cuts.indexed_until.logical.since(from)),
+
             is_catching_up: self.is_plan_full(),
             finished: self.table,
         };
@@ -227,6 +237,7 @@ impl Planner {
         // A table that was rebuilt may know less about what is saved than the one before it did.
         let saved_below = all.saved_below.max(self.table.saved_below);
         let saved_until = all.saved_until.max(self.table.saved_until);
-        self.table = TableSummary { saved_below, saved_until, ..all };
+        let pulls_from = all.pulls_from.max(self.table.pulls_from);
+        self.table = TableSummary { saved_below, saved_until, pulls_from, ..all };
     }
 }

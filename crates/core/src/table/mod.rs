@@ -35,8 +35,9 @@
 //! 5. **Keys decide when a trace is examined, and whole IDs decide what is written.** Two traces with one key
 //!    can only make each other wait.
 //! 6. **The planner waits for no part.** It learns from each [`TableSummary`], a little late, what the rows still
-//!    need, and no plan gives that up. When the log of requests is short of room, it gives up the lookback, but
-//!    never what entered within a reach of a row's first error, nor a block whose postings are not saved.
+//!    need, and no plan gives that up. What a row gets of its lookback is settled by the plan that admits it. When
+//!    the log of requests is short of room, later plans give new rows less, but never less than a reach. A block is
+//!    dropped only once its postings are saved, and so are the rows that have spans from it.
 
 mod allowance;
 mod plan;

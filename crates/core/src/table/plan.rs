@@ -30,6 +30,9 @@ pub struct TablePlan {
     pub owed_from: LogicalTime,
     /// The lookback of a trace whose first error this window admits starts at this time.
     pub looks_back_from: LogicalTime,
+    /// Such a trace gets the blocks from this time on, however long it is held. If it has anything in an earlier block
+    /// of its lookback, it is marked.
+    pub searches_from: LogicalTime,
     /// No trace that is not released yet has a lookback that starts before this time.
     pub remembers_from: LogicalTime,
     /// When the newest span ended that entered before `looks_back_from`, in milliseconds on its host's clock.
@@ -41,6 +44,7 @@ pub struct TablePlan {
     /// Set while the log of requests is too small for the lookback: how far back it reaches.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_millis: Option<u64>,
+
     /// The plan lists a piece of a backlog.
     pub is_catching_up: bool,
     /// What the newest finished window had left in the table.
@@ -70,8 +74,13 @@ pub struct TableSummary {
     pub saved_below: WindowId,
     /// So are the postings of all that entered before this time.
     pub saved_until: LogicalTime,
+    /// A checkpoint has all that the rows need of the blocks that entered before this time.
+    pub pulls_from: LogicalTime,
     /// A later window than those has listed a block or made a record.
     pub has_unsaved: bool,
+    /// Something that was saved is lost, and so are its blocks. The table has marked traces for that, which an
+    /// earlier one may not have done in the same window.
+    pub is_degraded: bool,
 }
 
 /// How far back some rows reach. Each field is the least of that field in the plans that made them.
@@ -81,6 +90,8 @@ pub struct Needs {
     pub window: WindowId,
     /// Its [`TablePlan::owed_from`].
     pub owed_from: LogicalTime,
+    /// Its [`TablePlan::searches_from`].
+    pub searches_from: LogicalTime,
     /// Its [`TablePlan::looks_back_from`].
     pub looks_back_from: LogicalTime,
 }
@@ -91,6 +102,7 @@ impl Needs {
         Self {
             window: plan.admits.start,
             owed_from: plan.owed_from,
+            searches_from: plan.searches_from,
             looks_back_from: plan.looks_back_from,
         }
     }
@@ -100,6 +112,7 @@ impl Needs {
         Self {
             window: self.window.min(more.window),
             owed_from: self.owed_from.min(more.owed_from),
+            searches_from: self.searches_from.min(more.searches_from),
             looks_back_from: self.looks_back_from.min(more.looks_back_from),
         }
     }
@@ -114,7 +127,9 @@ impl TableSummary {
             needs: self.needs.into_iter().chain(more.needs).reduce(Needs::and),
             saved_below: self.saved_below.min(more.saved_below),
             saved_until: self.saved_until.min(more.saved_until),
+            pulls_from: self.pulls_from.min(more.pulls_from),
             has_unsaved: self.has_unsaved || more.has_unsaved,
+            is_degraded: self.is_degraded || more.is_degraded,
         }
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{EntryHash, Plan, TraceId, TraceKey, WindowId};
 
-/// The three indexes of a shard.
+/// The indexes of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum IndexKind {
     /// From a trace's key to its [`Posting`]s, for all traces in the lookback.
@@ -18,11 +18,13 @@ pub enum IndexKind {
     /// From a [`late_span_key`] to the windows that have output that span. It also has the spans of large
     /// traces, so that a record stays small.
     LateSpans,
+    /// From a trace's key to the copies of its row that were saved, with their spans, while it was held.
+    Rows,
 }
 
 impl IndexKind {
-    /// All three.
-    pub const ALL: [Self; 3] = [Self::Postings, Self::Records, Self::LateSpans];
+    /// Those whose files are merged. Saved rows are large and short-lived, so theirs are not.
+    pub const MERGED: [Self; 3] = [Self::Postings, Self::Records, Self::LateSpans];
 
     /// Appends `element` to a value.
     pub fn encode(element: &impl Serialize, value: &mut Vec<u8>) {

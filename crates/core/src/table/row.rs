@@ -17,8 +17,6 @@ pub const HASHES_MAX: usize = 32 << 10;
 /// would delay every other trace, so where it could be held, it gets only what entered within a reach
 /// before its error, and the rest of the reach makes late records.
 pub const LEAKED_SPANS_MIN: u64 = 256 << 10;
-/// The time from a trace's first error until the log is trimmed behind it is at most this, beyond its hold.
-const TRIMMING_LAG_MILLIS: u64 = 4_000;
 
 /// What a span counts towards [`TRACE_BYTES_MAX`], if it has so many bytes with its resource and scope.
 pub fn held_bytes(span_bytes: usize) -> u64 {
@@ -45,17 +43,19 @@ impl Window<'_> {
         self.plan.settings.bounds.reach.millis.unwrap_or(0)
     }
 
-    /// The hold. A held trace keeps the log from being trimmed, so a log that is too small shortens it.
     fn hold(&self) -> u64 {
-        let (reach, hold) =
-            (self.reach(), self.plan.settings.hold.as_ref().map_or(0, |it| it.millis));
-        let affordable =
-            |kept: u64| kept.saturating_sub(reach + TRIMMING_LAG_MILLIS).max(reach + 1);
-        hold.min(self.table.kept_millis.map_or(hold, affordable))
+        self.plan.settings.hold.as_ref().map_or(0, |it| it.millis)
     }
 
-    fn is_hold_shortened(&self) -> bool {
-        self.plan.settings.hold.as_ref().is_some_and(|hold| self.hold() < hold.millis)
+    /// Whether the log of requests is too small for the errors of all held traces to stay in it.
+    pub fn may_outlast_log(&self) -> bool {
+        self.table.kept_millis.is_some_and(|kept| kept < self.hold() + 3 * self.reach())
+    }
+
+    /// A row is worth saving if it has a span that entered before this time. A trace that keeps the reach is released
+    /// two reaches after its first span, and would be saved in vain.
+    pub fn saves_rows_before(&self) -> LogicalTime {
+        self.plan.indexed_until.minus(self.reach() / 2 * 5)
     }
 
     /// Whether any trace can be held for longer than the reach.
@@ -65,11 +65,17 @@ impl Window<'_> {
 
     /// When the hold runs out for a trace whose first error had entered by `first_error`.
     ///
-    /// An awaited span cannot enter while the streams are out of reach. So, like a reach, a hold that would
-    /// run out during an outage lasts until producers have had time to retry.
+    /// An awaited span cannot enter while the streams are out of reach or the log is full. So a hold that would
+    /// run out during such a time lasts until producers have had time to retry.
     pub fn hold_limit(&self, first_error: LogicalTime) -> LogicalTime {
         let reach = self.reach();
-        self.plan.outages.deadline(first_error.plus(self.hold().saturating_sub(reach)), reach)
+        let (outages, hold) = (&self.plan.outages, self.hold().max(reach));
+        let limit = outages.deadline(first_error.plus(hold - reach), reach);
+        if self.can_hold() {
+            limit.max(outages.last_retried(first_error.plus(hold)))
+        } else {
+            limit
+        }
     }
 
     /// Whether `time` has come. In the last window, every time has.
@@ -88,6 +94,7 @@ impl Window<'_> {
 pub struct Origin {
     /// What they need.
     pub needs: Needs,
+
     /// That plan's [`TablePlan::forgotten_until_millis`].
     pub forgotten_until_millis: u64,
     /// That plan's [`TablePlan::indexed_at_millis`].
@@ -112,7 +119,7 @@ pub struct Row {
     pub id: TraceId,
     /// Whether it is released.
     pub state: State,
-    /// What was pulled from owned blocks. It can be dropped at any time, and found again by a search.
+    /// What was pulled from owned blocks. A rebuilt table finds it again, in a checkpoint or by a search.
     pub pulled: Pulled,
     ahead: Vec<(BlockId, EntryHash)>,
     /// Entries ahead of which only the number is known: those that were listed before the row was made, and
@@ -158,10 +165,11 @@ pub struct Released {
 pub struct Pulled {
     /// The lookback has been searched, so no owned block has anything else.
     pub is_complete: bool,
-    /// Until then, the blocks that were pulled from.
+    /// The blocks that were pulled from, in order.
     pub blocks: Vec<BlockId>,
     /// When the oldest of those blocks entered.
     pub oldest: Option<Range<LogicalTime>>,
+
     /// The hashes of the spans, unless they are more than [`HASHES_MAX`], and of the links. They are sorted.
     pub hashes: Vec<EntryHash>,
     /// The [`held_bytes`] of the spans without their copies.
@@ -181,12 +189,15 @@ impl Pulled {
         hash: EntryHash,
         bytes: usize,
     ) {
-        if !self.is_complete && !self.blocks.iter().rev().any(|&it| it == block) {
-            self.blocks.push(block);
+        if self.blocks.last() != Some(&block)
+            && let Err(place) = self.blocks.binary_search(&block)
+        {
+            self.blocks.insert(place, block);
         }
         if self.oldest.as_ref().is_none_or(|it| (entered.end, entered.start) < (it.end, it.start)) {
             self.oldest = Some(entered.clone());
         }
+
         self.doubts =
             self.doubts.with(Doubt::UndecodableSpan, hash.kind() == EntryKind::Undecodable);
         let place = self.hashes.binary_search(&hash).err();
@@ -471,10 +482,7 @@ impl Row {
         };
         if is_over {
             let is_cut_short = has_open_ends || last_arrival.is_some() && window.can_hold();
-            let is_hold_shortened =
-                is_cut_short && !findings.is_large && window.is_hold_shortened();
-            let doubts =
-                self.doubts(window, findings).with(Doubt::LookbackShortened, is_hold_shortened);
+            let doubts = self.doubts(window, findings);
             return Decision::Release(
                 doubts.with(Doubt::HoldExpired, is_cut_short && !findings.is_large),
             );

@@ -184,13 +184,10 @@ fn an_outage_lengthens_a_hold_that_would_run_out_in_it() {
 }
 
 #[test]
-fn a_short_log_shortens_the_hold_and_says_so() {
-    let keeps =
-        |millis| move |plan: &mut Plan| plan.table.as_mut().unwrap().kept_millis = Some(millis);
-    let (second, doubts) = fate_with(&[], OPEN, keeps(30_000));
-    assert!((10 + REACH..40).contains(&second) && doubts.len() > 1, "{second} {doubts:?}");
-    assert!(fate_with(&[], OPEN, keeps(0)).0 >= 10 + REACH);
-    assert_eq!(fate_with(&[], QUIET, keeps(30_000)), (16, vec![]));
+fn a_short_log_does_not_shorten_the_hold() {
+    let short = |plan: &mut Plan| plan.table.as_mut().unwrap().kept_millis = Some(1_000);
+    assert_eq!(fate_with(&[], OPEN, short), fate(&[], OPEN));
+    assert_eq!(fate_with(&[], QUIET, short), (16, vec![]));
 }
 
 #[test]

@@ -14,7 +14,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
     let output = if scenario.world.has_log() {
         combine([liveness, received::check(scenario, record), receivers::check(scenario, record)])
     } else if scenario.world.sdk_traffic.is_some() {
-        combine([liveness, held::check(scenario, record, scenario.limits.wait_max)])
+        combine([liveness, held::check(scenario, record)])
     } else if let Some(timing) = &scenario.world.timing {
         combine([liveness, by_time::check(scenario, timing, record)])
     } else {

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use super::log_bucket;
 use super::remake::{BUDGET_BYTES, opposite_of};
 use super::sim::Sim;
-use crate::record::window_of;
+use crate::record::{Record, window_of};
 
 /// So many windows are damaged. They are every other one, as each may need the records of the one before.
 const WINDOWS_DAMAGED: u64 = 8;
@@ -73,16 +73,26 @@ async fn try_once(sim: &Sim) -> Result<(), StoreError> {
     let assembler = Assembler::new(store.clone(), manifest, vec![(collector, None)], limits);
     // No later plan has the digests of the newest window yet, so those are compared here.
     let report = Repair { assembler: &assembler, trusts_streams: true }.run().await?;
-    let is_restored = digests(&store, &newest).await? == digests_before;
+    let digests_after = digests(&store, &newest).await?;
 
-    let (now, record) = (sim.now(), &mut sim.state().record.log);
+    // The marks of a part can depend on segments that a short log has dropped, of which only the saved tables know.
+    // If those are lost too, a repair must say so and publish nothing.
+    let (now, Record { log: record, tables_damaged, .. }) = (sim.now(), &mut sim.state().record);
+    let may_be_gone =
+        *tables_damaged > 0 && record.may_have_been_short(&sim.scenario.layout.receivers);
+    let mut expected = digests_before;
     record.parts_rebuilt += report.rebuilt.len();
     for (part, reason) in report.not_rebuilt {
-        if part.window >= newest.window || matches!(reason, RebuildError::Differs(_)) {
+        if may_be_gone
+            && part.window == newest.window
+            && matches!(reason, RebuildError::InputIsGone(_))
+        {
+            expected[part.shard as usize] = None;
+        } else if part.window >= newest.window || matches!(reason, RebuildError::Differs(_)) {
             record.failed_repairs.push(format!("at {now:?}, {part}: {reason}"));
         }
     }
-    if !is_restored {
+    if digests_after != expected {
         record.failed_repairs.push(format!("at {now:?}, window {} has changed", newest.window));
     }
     Ok(())

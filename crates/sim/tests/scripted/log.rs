@@ -2,7 +2,7 @@
 
 use etg_core::Doubt;
 use etg_sim::Host::{Assembler, Receiver};
-use etg_sim::{Fault, Role, Script, SdkSpan};
+use etg_sim::{Fault, Role, Script, SdkSpan, Wholeness};
 
 fn short(receivers: usize) -> Script {
     Script::receivers(receivers).hold_seconds(25.0).lookback_seconds(40.0)
@@ -57,9 +57,13 @@ fn a_full_log_is_trimmed_and_takes_requests_again() {
     assert!(of_size(script, 100_000).keeps_traces_whole().check().log.refusals() > 0);
 }
 
+/// The log holds 8 s of this traffic, and refuses requests for half a minute. Some traces fail only in a callee that
+/// ends 15 s after their other spans, which no log of this size can keep. Whatever lacks a span is marked.
 #[test]
 fn a_full_log_loses_no_acknowledged_span() {
-    of_size(short(2), 200_000).exports(3.0..30.0, 12.0).keeps_traces_whole().check();
+    let script = of_size(short(2), 200_000).exports(3.0..30.0, 12.0);
+    let script = script.limits(|limits| limits.wholeness = Wholeness::WholeAsAFullLogAllows);
+    assert!(script.check().log.refusals() > 0);
 }
 
 #[test]

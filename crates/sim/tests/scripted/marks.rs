@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use etg_core::Doubt::{self, *};
-use etg_sim::Fault::{Crash, Tables};
+use etg_sim::Fault::{Assemblers, Crash, Pause, StoreRepliesLost, Tables};
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::Role::{Call, Internal, Server, Timeout};
 use etg_sim::{Record, Script, SdkSpan, TableDamage, run};
@@ -41,13 +41,16 @@ fn a_shorter_lookback_marks_just_the_traces_that_lose_a_span() {
     }
 }
 
-/// It has pulled its first span when that is dropped, and a table that is rebuilt could not.
+/// Its first span has left the new lookback long before it is released.
 #[test]
-fn a_held_trace_loses_the_same_to_a_shorter_lookback_on_every_assembler() {
+fn a_held_trace_loses_nothing_to_a_shorter_lookback_on_any_assembler() {
     let call = SdkSpan::new(Timeout).child_of(0).enters(0, 40.0);
     let script = store().lookback_seconds(60.0).reconfigured_at(50.0, 2.0, 10.0, 30.0);
     let script = script.sdk_trace(&[&slow_failure(10.0, 40.0)[..], &[call]].concat());
-    assert_eq!(marked(&busy(script, 75).true_clocks().check(), LookbackShortened), [0]);
+    let script = busy(script, 75).true_clocks();
+    for script in [script.clone(), script.fault(60.0.., Crash(Assembler(0)))] {
+        assert!(marked(&script.check(), LookbackShortened).is_empty());
+    }
 }
 
 #[test]
@@ -134,18 +137,50 @@ fn a_short_log_marks_just_the_traces_that_lose_a_span() {
     }
 }
 
-/// Each would keep the log from being trimmed for a minute.
+/// Each is held for a minute, in which the log is trimmed behind it.
 #[test]
-fn a_short_log_releases_held_traces_and_refuses_nothing() {
+fn a_short_log_keeps_held_traces_and_refuses_nothing() {
     let held = [10.0, 50.0, 90.0].map(|at| [SdkSpan::new(Timeout).failed().enters(0, at)]);
     let script = short_log(&held.each_ref().map(|it| &it[..]));
     for script in [script.clone(), script.fault(60.0.., Crash(Assembler(0)))] {
         let record = script.check();
         assert_eq!(
             (marked(&record, HoldExpired), marked(&record, LookbackShortened)),
-            (vec![0, 1, 2], vec![0, 1, 2])
+            (vec![0, 1, 2], vec![])
         );
     }
+}
+
+/// The callee ends 50 s after its caller has failed, when the log has long lost the caller's span.
+fn held_beyond_the_log() -> Script {
+    let callee = SdkSpan::new(Server).child_of(0).enters(1, 100.0);
+    short_log(&[&[SdkSpan::new(Timeout).failed().enters(0, 50.0), callee]])
+}
+
+#[test]
+fn a_held_trace_that_has_left_a_short_log_comes_out_whole_through_any_takeover() {
+    let (script, both) = (held_beyond_the_log(), [Assembler(0), Assembler(1)]);
+    let leader_store = StoreRepliesLost(vec![Assembler(0)]);
+    for script in [
+        script.clone(),
+        script.clone().fault_of_each(90.0..91.0, Crash, &both),
+        script.clone().fault(85.0.., Assemblers(1)).fault(95.0..95.5, Crash(Assembler(0))),
+        both.iter().fold(script.clone(), |script, &host| {
+            let from = if host == both[0] { 55.0 } else { 56.5 };
+            let script = script.flapping(from..90.0, 3.0, &Pause(host));
+            script.fault(92.0..92.5, Crash(host))
+        }),
+        script.flapping(55.0..90.0, 4.0, &leader_store).fault_of_each(92.0..92.5, Crash, &both),
+    ] {
+        assert_eq!(script.keeps_traces_whole().check().counts.possibly_incomplete, 0);
+    }
+}
+
+#[test]
+fn a_held_trace_that_has_left_a_short_log_survives_the_loss_of_the_saved_tables() {
+    let script = held_beyond_the_log().fault(90.1..90.1, Tables(TableDamage::AllLost));
+    let script = script.fault_of_each(90.0..90.5, Crash, &[Assembler(0), Assembler(1)]);
+    script.keeps_traces_whole().check();
 }
 
 /// Nobody can tell any more which traces had spans in the segments that were dropped.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 
 use etg_core::table::{
-    BlockId, IndexKind, NextStep, Pulled, SnapshotAllowance, State, Window, late_span_key,
+    BlockId, IndexKind, NextStep, SnapshotAllowance, State, Window, late_span_key,
 };
 use etg_core::{EntryKind, Plan, TraceId, TraceKey, WindowId};
 use etg_store::PartWriter;
@@ -14,7 +14,7 @@ use futures::TryStreamExt;
 use super::examining::{Due, Examiner};
 use super::pulling::Wanted;
 use super::rows::Kept;
-use super::search::is_stale;
+
 use super::{Table, table_of, window_of};
 use crate::assembler::sorter::{Sorter, SpillError};
 use crate::assembler::yield_now_and_then;
@@ -127,14 +127,11 @@ impl<'a> Table<'a> {
         }))
     }
 
-    /// Sees to it that the rows of `batch` have just what a search would give them now.
+    /// Searches for the rows of `batch`, unless all are complete.
     async fn complete(&mut self, window: &Window<'_>, batch: &mut [Due]) -> Result<(), CallError> {
         let mut needed = Vec::new();
         for &mut Due { key, id, .. } in batch {
             let check = |kept: &mut Kept| {
-                if is_stale(&kept.row, window.plan.reads_from) {
-                    (kept.row.pulled, kept.spans) = (Pulled::default(), Default::default());
-                }
                 needed.extend((!kept.row.pulled.is_complete).then_some(id));
             };
             self.rows.with(key, id, check).map_err(SpillError::from)?;

@@ -13,6 +13,7 @@ use etg_core::table::{FileIndex, IndexKind, SortedFileWriter, TableSummary, page
 use etg_core::{LogicalTime, TraceKey, WindowId};
 use etg_store::{KeyRange, SortedFile, TableCheckpoint, TableFolder};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::arena::{Arena, Extent};
@@ -20,10 +21,9 @@ use crate::assembler::Assembler;
 use crate::assembler::sorter::SpillError;
 use crate::protocol::CallError;
 
-/// One read of a lookup has no more pages than this, of which so many in a row may be unwanted.
-const READ_PAGES_MAX: usize = 32;
-const GAP_PAGES_MAX: usize = 8;
+/// One read of a lookup has no more pages than fit in this, of which so many in a row may be unwanted.
 const READ_BYTES: usize = 256 << 10;
+const GAP_PAGES_MAX: usize = 8;
 const READS_AT_ONCE_MAX: usize = 64;
 
 /// A sorted file, wherever it is.
@@ -60,7 +60,10 @@ pub struct State {
     pub stored_below: WindowId,
     pub files: Vec<Arc<File>>,
     /// See [`TableCheckpoint::unknown_before`].
-    pub unknown_before: LogicalTime,
+    pub unknown_before: (LogicalTime, WindowId),
+    /// Counts the checkpoints of other assemblers that this table has adopted. Those may have saved other rows than
+    /// it has, so a row counts as saved only in the epoch in which that was done.
+    pub epoch: u32,
     arena: Arena,
     /// All local files, oldest first. A lookup may still be reading one that has been saved.
     local: VecDeque<(u64, Weak<File>)>,
@@ -135,8 +138,15 @@ impl Indexes {
             checkpoint.files.iter().map(|about| File::new(about.clone(), Place::Stored)).collect();
         let (unknown_before, arena, local) =
             (checkpoint.unknown_before, Arena::new(memory_bytes), VecDeque::new());
-        let state =
-            Mutex::new(State { checkpoint, stored_below, files, unknown_before, arena, local });
+        let state = Mutex::new(State {
+            checkpoint,
+            stored_below,
+            files,
+            unknown_before,
+            epoch: 0,
+            arena,
+            local,
+        });
         let (index_bytes_max, index_bytes, damaged_in) = Default::default();
         Self { folder, state, index_bytes_max, index_bytes, damaged_in }
     }
@@ -172,6 +182,7 @@ impl Indexes {
         TableSummary {
             saved_below: checkpoint.below,
             saved_until: checkpoint.saved_until,
+            pulls_from: checkpoint.pulls_from,
             has_unsaved,
             ..TableSummary::default()
         }
@@ -214,6 +225,8 @@ impl Indexes {
         let state = self.state.lock().unwrap();
         let files = state.files.iter().filter(|file| file.about.kind == kind).map(|file| {
             let below = match file.place {
+                // A saved row stands by itself, whichever files there are beside it.
+                _ if kind == IndexKind::Rows => windows.end,
                 Place::Local(_) => windows.end,
                 Place::Stored => state.stored_below,
                 Place::Inherited(_, below) => below,
@@ -239,6 +252,8 @@ impl Indexes {
         mut take: impl FnMut(TraceKey, &[u8], &Range<WindowId>) -> ControlFlow<()> + Send,
     ) -> Result<ControlFlow<()>, CallError> {
         let at_once = (assembler.limits.replies_bytes / READ_BYTES).clamp(2, READS_AT_ONCE_MAX);
+        // A page with a saved row can be much larger than a usual read.
+        let room = Semaphore::new(at_once * READ_BYTES);
         let lookups = self.files_for(kind, &windows).into_iter().filter_map(|(file, windows)| {
             let (first, last) = file.about.keys.ends();
             let keys = &keys
@@ -250,10 +265,17 @@ impl Indexes {
             .buffer_unordered(at_once);
         let reads = reads.map_ok(|reads| stream::iter(reads).map(Ok)).try_flatten();
         let mut reads = reads
-            .map_ok(|read| self.perform(assembler, read))
+            .map_ok(|read| async {
+                let bytes = read.bytes();
+                let room = room.acquire_many(bytes.len().min(at_once * READ_BYTES) as u32).await;
+                let bytes = assembler.watchdog.during(self.read(&read.file, bytes)).await?;
+                Ok::<_, CallError>((read, bytes, room))
+            })
             .try_buffer_unordered(at_once)
             .boxed();
-        while let Some((Read { file, windows, index, wanted }, bytes)) = reads.try_next().await? {
+        while let Some((Read { file, windows, index, wanted }, bytes, _room)) =
+            reads.try_next().await?
+        {
             for in_page in wanted.chunk_by(|a, b| a.0 == b.0) {
                 let page = index
                     .page(in_page[0].0, wanted[0].0, &bytes)
@@ -284,8 +306,9 @@ impl Indexes {
         let mut reads = Vec::<Read>::new();
         for (page, key) in index.find(keys) {
             let is_near = |it: &&mut Read| {
-                page < it.wanted[0].0 + READ_PAGES_MAX
+                index.bytes_of(&(it.wanted[0].0..page + 1)).len() <= READ_BYTES
                     && page <= it.wanted[it.wanted.len() - 1].0 + GAP_PAGES_MAX
+                    || page == it.wanted[it.wanted.len() - 1].0
             };
             match reads.last_mut().filter(is_near) {
                 Some(read) => read.wanted.push((page, key)),
@@ -298,13 +321,6 @@ impl Indexes {
             }
         }
         Ok(reads)
-    }
-
-    async fn perform(&self, assembler: &Assembler, read: Read) -> Result<(Read, Bytes), CallError> {
-        let pages = read.wanted[0].0..read.wanted[read.wanted.len() - 1].0 + 1;
-        let bytes =
-            assembler.watchdog.during(self.read(&read.file, read.index.bytes_of(&pages))).await?;
-        Ok((read, bytes))
     }
 
     pub async fn index_of(&self, file: &File) -> Result<Arc<FileIndex>, CallError> {
@@ -373,4 +389,10 @@ struct Read {
     windows: Range<WindowId>,
     index: Arc<FileIndex>,
     wanted: Vec<(usize, TraceKey)>,
+}
+
+impl Read {
+    fn bytes(&self) -> Range<u32> {
+        self.index.bytes_of(&(self.wanted[0].0..self.wanted[self.wanted.len() - 1].0 + 1))
+    }
 }

@@ -34,8 +34,9 @@ struct NewError<'a> {
 /// What the jobs that fetch entries share.
 struct Intake<'t, 'a> {
     table: &'t mut Table<'a>,
-    window: WindowId,
-    postings: Option<Additions>,
+    /// The first window that lacks postings, and those that were made for each.
+    postings_from: WindowId,
+    postings: BTreeMap<WindowId, Additions>,
 }
 
 /// The blocks of `listing` with their IDs.
@@ -49,11 +50,17 @@ pub fn blocks_of(listing: &Listing) -> impl Iterator<Item = (BlockId, &BlockEntr
 
 impl<'a> Table<'a> {
     pub(super) fn add_blocks(&mut self, listing: &Listing) {
+        let age_millis =
+            OLD_MILLIS.min(listing.plan.settings.bounds.behind().millis.unwrap_or(0) / 2);
         for (block, entry) in
             blocks_of(listing).filter(|it| !self.gaps.has_lost(&it.1.indexed.block))
         {
             Arc::make_mut(&mut self.unowned).insert(block, entry.entered.clone());
-            self.listed.insert(block, Listed { entry: without_errors(entry), keys: Vec::new() });
+            let old_millis = entry.indexed.indexed_at_millis.saturating_sub(age_millis);
+            self.listed.insert(
+                block,
+                Listed { entry: without_errors(entry), old_millis, keys: Vec::new() },
+            );
         }
     }
 
@@ -142,6 +149,8 @@ impl<'a> Table<'a> {
                 table_of(plan).records_from..plan.window,
             )
             .await?;
+        let earlier = errors.iter().filter(|it| it.admitted_by.window < plan.window);
+        let earlier = Vec::from_iter(earlier.map(|it| it.key));
         for error in errors {
             let (key, id, admitted_by) = (error.key, error.id, error.admitted_by);
             match pasts.get_mut(&(key, id)) {
@@ -162,6 +171,7 @@ impl<'a> Table<'a> {
                     let table = table_of(admitted_by);
                     let origin = Origin {
                         needs: Needs::of(table),
+
                         forgotten_until_millis: table.forgotten_until_millis,
                         indexed_at_millis: table.indexed_at_millis,
                     };
@@ -175,6 +185,7 @@ impl<'a> Table<'a> {
                 }
             }
         }
+        self.restore_rows(plan, earlier).await?;
         self.sort_touched().await
     }
 
@@ -197,37 +208,27 @@ impl<'a> Table<'a> {
         Ok(pasts)
     }
 
-    /// Fetches the shard's entries in the wanted blocks of `self.listed` that `plan` lists.
+    /// Fetches the shard's entries in the wanted blocks of `self.listed` that `windows` list. It makes postings of
+    /// those from the window `postings_from` on.
     pub(super) async fn add_entries(
         &mut self,
-        plan: &Plan,
-        has_postings: bool,
-        is_wanted: impl Fn(&BlockEntry) -> bool + Send + Sync,
+        windows: Range<WindowId>,
+        postings_from: WindowId,
+        is_wanted: impl Fn(BlockId, &BlockEntry) -> bool + Send + Sync,
     ) -> Result<(), CallError> {
         let (assembler, collectors) = (self.assembler, self.assembler.collectors());
         let (fetcher, shard) =
             (assembler.fetcher(&collectors), (self.shard.index(), self.sharding.count));
-        let listed_in = plan.window;
-        let old_millis = OLD_MILLIS.min(plan.settings.bounds.behind().millis.unwrap_or(0) / 2);
         let blocks =
-            self.listed.range(BlockId::new(listed_in, 0)..BlockId::new(listed_in.next(), 0));
-        let targets =
-            blocks.filter(|it| is_wanted(&it.1.entry)).map(|(&block, Listed { entry, .. })| {
-                Target::new(
-                    entry,
-                    listed_in,
-                    (block, entry.indexed.indexed_at_millis.saturating_sub(old_millis)),
-                )
-            });
+            self.listed.range(BlockId::new(windows.start, 0)..BlockId::new(windows.end, 0));
+        let targets = blocks
+            .filter(|(block, it)| is_wanted(**block, &it.entry))
+            .map(|(&block, it)| Target::new(&it.entry, block.window(), (block, it.old_millis)));
         let jobs = fetcher.jobs(targets);
-        let intake = Mutex::new(Intake {
-            table: self,
-            window: plan.window,
-            postings: has_postings.then(Additions::default),
-        });
+        let intake = Mutex::new(Intake { table: self, postings_from, postings: BTreeMap::new() });
         fetcher.run_all(jobs, |job| fetch_entries(&fetcher, job, shard, &intake)).await?;
-        if let Some(mut postings) = intake.into_inner().postings {
-            self.indexes.add(IndexKind::Postings, listed_in, &mut postings)?;
+        for (window, mut postings) in intake.into_inner().postings {
+            self.indexes.add(IndexKind::Postings, window, &mut postings)?;
         }
         Ok(())
     }
@@ -286,7 +287,7 @@ impl Intake<'_, '_> {
                         let is_held = !unowned.contains_key(&pending.first_error.1);
                         kept.row.add_ahead(block, hash);
                         if is_held && block.window() >= *next {
-                            kept.touch(self.window, touched);
+                            kept.touch(block.window(), touched);
                         }
                     }
                 })?;
@@ -294,15 +295,18 @@ impl Intake<'_, '_> {
         }
         keys.sort_unstable();
         let mut distinct = Vec::with_capacity(size_of_val(&keys[..]));
+        let postings_bytes_max = self.table.assembler.limits.set_bytes / self.postings.len().max(1);
+        let mut postings = (block.window() >= self.postings_from)
+            .then(|| self.postings.entry(block.window()).or_default());
         for same in keys.chunk_by(|a, b| a == b) {
             distinct.extend(same[0].0.to_le_bytes());
-            if let Some(postings) = &mut self.postings {
+            if let Some(postings) = &mut postings {
                 postings.push(same[0], |value| {
                     Posting { block, entries: same.len() as u32 }.encode(value)
                 });
             }
         }
-        let Table { listed, spans, indexes, assembler, unowned, next, .. } = self.table;
+        let Table { listed, spans, indexes, unowned, next, .. } = self.table;
         // A table that is being rebuilt needs only the postings of blocks that were owned earlier.
         if !distinct.is_empty() && (unowned.contains_key(&block) || block.window() >= *next) {
             listed
@@ -311,7 +315,7 @@ impl Intake<'_, '_> {
                 .keys
                 .push((spans.arena.append(&distinct)?, is_old));
         }
-        match self.postings.as_mut().filter(|it| it.bytes() > assembler.limits.set_bytes) {
+        match postings.filter(|it| it.bytes() > postings_bytes_max) {
             Some(postings) => indexes.add(IndexKind::Postings, block.window(), postings),
             None => Ok(()),
         }

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! A [`Table`] takes one step for each window, in the three phases above. `search` finds the older spans of new
-//! rows on the way. The `worker` of a shard takes calls from its queue, and overlaps each step with the publishing of the part before it, and
+//! rows on the way, and `held` saves the rows that stay for long. The `worker` of a shard takes calls from its queue, and overlaps each step with the publishing of the part before it, and
 //! with the `saving` of checkpoints. `recovery` rebuilds a table, for a takeover or after any failure.
 //!
 //! All that a table holds is bounded. `rows` overflow into a temporary database, `spans` into the temporary
@@ -16,6 +16,7 @@
 mod arena;
 mod deciding;
 mod examining;
+mod held;
 mod indexes;
 mod listing;
 mod pulling;
@@ -37,6 +38,7 @@ use etg_core::{
 use etg_store::{PartWriter, StoredPlan};
 
 use self::arena::Extent;
+use self::held::RowsSaved;
 use self::indexes::Indexes;
 use self::rows::Rows;
 use self::spans::Spans;
@@ -76,6 +78,9 @@ pub struct Table<'a> {
     unsearched: VecDeque<TraceId>,
     /// The time of the plan in whose window all of those were last searched.
     searched_at: LogicalTime,
+    rows_saved: RowsSaved,
+    /// See [`TableSummary::is_degraded`].
+    is_degraded: bool,
     /// The rows that the current window has touched, on their way into `sorter`.
     touched: Vec<TraceId>,
     sorter: Sorter,
@@ -85,6 +90,8 @@ pub struct Table<'a> {
 struct Listed {
     /// Without its errors.
     entry: BlockEntry,
+    /// A record in it is old if one of its spans ended before this time.
+    old_millis: u64,
     /// Sorted lists of the keys that the shard has in it, each with whether they are of old records.
     keys: Vec<(Extent, bool)>,
 }
@@ -118,10 +125,11 @@ impl<'a> Table<'a> {
         self.add_blocks(&listing);
         let owned = self.pass_owned(plan);
         self.add_errors(plan, std::slice::from_ref(&listing)).await?;
-        self.add_entries(plan, true, |_| true).await?;
+        self.add_entries(plan.window..plan.window.next(), plan.window, |_, _| true).await?;
         self.pull_owned(plan, &owned).await?;
         self.decide_touched(plan, &owned, &mut part).await?;
 
+        self.save_rows(plan, &mut part).await?;
         self.next = plan.window.next();
         if !listing.blocks.is_empty() {
             self.listed_below = self.next;
@@ -175,6 +183,7 @@ impl<'a> Table<'a> {
                 .next()
                 .map(|(&(time, _), _)| window_of(plan, &self.unowned).hold_limit(time)),
             needs: self.origins.values().map(|(origin, _)| origin.needs).reduce(|a, b| a.and(b)),
+            is_degraded: self.is_degraded,
             ..self.indexes.saved(self.listed_below)
         }
     }

@@ -240,10 +240,13 @@ impl Sink<Want> for TableSink<'_, '_> {
                 Span { hash, place, context: pulled.context, bytes: pulled.span },
                 unowned.contains_key(block),
             );
-            let add = |Kept { row, spans: owned, spans_ahead, .. }: &mut Kept| {
+            let add = |Kept { row, spans: owned, spans_ahead, gained, .. }: &mut Kept| {
                 match is_ahead {
                     true => row.add_ahead(*block, hash),
-                    false => row.pulled.add(*block, entered, hash, span.item_bytes()),
+                    false => {
+                        row.pulled.add(*block, entered, hash, span.item_bytes());
+                        *gained = Some(gained.unwrap_or(entered.end).min(entered.end));
+                    }
                 }
                 if hash.kind() != EntryKind::Span {
                     return Ok(());

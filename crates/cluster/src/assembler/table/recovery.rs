@@ -6,8 +6,10 @@
 //!    except for the traces that have a record of their release.
 //! 3. The entries of the blocks that are not owned yet say what those rows have ahead.
 //!
-//! No span is pulled here. The rows count as not searched yet, so the first step finds their spans.
+//! No span is pulled here. A row gets the spans that were saved with it, if any were. It counts as not searched yet, so
+//! the first step finds the rest.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use etg_core::table::IndexKind;
@@ -17,6 +19,7 @@ use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use tracing::warn;
 
+use super::held::RowsSaved;
 use super::indexes::{Additions, File, Indexes, Place};
 use super::listing::blocks_of;
 use super::spans::Spans;
@@ -75,6 +78,7 @@ impl<'a> Table<'a> {
         }
         let (stored_below, has_checkpoint) =
             (checkpoint.below.min(plan.window), checkpoint.below > WindowId(0));
+        let rows_saved = RowsSaved { at: checkpoint.saved_until, ..RowsSaved::default() };
         let indexes = Indexes::new(folder, checkpoint, stored_below, limits.table_bytes);
         let earlier = table.earlier_sharding.filter(|_| !has_checkpoint && !is_damaged).into_iter();
         let earlier = earlier.flat_map(|it| {
@@ -104,6 +108,8 @@ impl<'a> Table<'a> {
             first_errors,
             unsearched,
             searched_at: plan.indexed_until,
+            rows_saved,
+            is_degraded: false,
             touched,
             sorter: Sorter::new(limits.sort_bytes / 2),
         })
@@ -113,15 +119,16 @@ impl<'a> Table<'a> {
     pub(super) async fn rebuild(&mut self, plan: &Plan) -> Result<(), CallError> {
         let (assembler, table) = (self.assembler, table_of(plan));
         self.divide_memory();
-        self.spans.begin_window(WindowId(0));
+        self.spans.begin_window(plan.window);
         let (postings_from, records_from) = self.unsaved_from;
-        let pending = (table.pending_from.0..plan.window.0).map(WindowId);
-        let mut listings = assembler
-            .plans
-            .read_all(pending)
-            .try_ready_chunks(PARTS_AT_ONCE)
-            .map_err(|error| error.1)
-            .boxed();
+        let batches = |from: WindowId| {
+            let listings = assembler.plans.read_all((from.0..plan.window.0).map(WindowId));
+            listings
+                .try_chunks(assembler.plans.reads_at_once() / 2)
+                .map_err(|error| error.1)
+                .boxed()
+        };
+        let mut listings = batches(table.pending_from);
         // The first plans are fetched meanwhile.
         let (_, first) = try_join(self.read_records(plan, records_from), async {
             Ok(listings.try_next().await?)
@@ -130,51 +137,51 @@ impl<'a> Table<'a> {
         let mut listings = stream::iter(first.map(Ok)).chain(listings).boxed();
         while let Some(listings) = listings.try_next().await? {
             self.add_errors(plan, &listings).await?;
+            self.divide_memory();
         }
-        let mut listings = assembler
-            .plans
-            .read_all((postings_from.min(table.unowned_from).0..plan.window.0).map(WindowId));
-        while let Some(listing) = listings.try_next().await? {
-            self.list_again(plan, &listing, listing.plan.window >= postings_from).await?;
+        let mut listings = batches(postings_from.min(table.unowned_from));
+        while let Some(listings) = listings.try_next().await? {
+            self.list_again(plan, &listings, postings_from).await?;
             self.divide_memory();
         }
         Ok(())
     }
 
-    /// Takes in the entries of the blocks of `listing`, as they stand before the window of `plan`. Those of
-    /// blocks that are owned by then matter only if the table `lacks_postings` of them.
+    /// Takes in the entries of the blocks of `listings`, as they stand before the window of `plan`. Those of
+    /// blocks that are owned by then matter only for their postings, from the window `postings_from` on.
     async fn list_again(
         &mut self,
         plan: &Plan,
-        listing: &Listing,
-        lacks_postings: bool,
+        listings: &[Arc<Listing>],
+        postings_from: WindowId,
     ) -> Result<(), CallError> {
         let is_owned =
             |it: &BlockEntry| it.first < plan.streams[it.indexed.block.stream.index()].owned.start;
         let is_dropped = |it: &BlockEntry| is_owned(it) && it.entered.end < plan.reads_from;
-        let is_remembered =
-            |it: &BlockEntry| is_dropped(it) && it.entered.end >= table_of(plan).remembers_from;
-        let owned = Vec::from_iter(blocks_of(listing).filter(|it| is_owned(it.1)).map(|it| it.0));
-        self.add_blocks(listing);
+        let blocks = || listings.iter().flat_map(|it| blocks_of(it));
+        let owned = Vec::from_iter(blocks().filter(|it| is_owned(it.1)).map(|it| it.0));
+        listings.iter().for_each(|listing| self.add_blocks(listing));
         owned.iter().for_each(|block| _ = Arc::make_mut(&mut self.unowned).remove(block));
-        self.add_entries(&listing.plan, lacks_postings, |it| {
-            !is_owned(it) || lacks_postings && !is_dropped(it)
+        let windows = listings[0].plan.window..listings[listings.len() - 1].plan.window.next();
+        self.add_entries(windows, postings_from, |block, it| {
+            !is_owned(it) || block.window() >= postings_from && !is_dropped(it)
         })
         .await?;
-
         // No block is dropped before its postings are saved, so this happens only if a checkpoint was lost.
         // Unless the streams still have such a block, any trace may have had a span in it.
-        let dropped_until =
-            listing.blocks.iter().filter(|it| is_remembered(it)).map(|it| it.entered.end).max();
-        if let Some(dropped_until) = dropped_until.filter(|_| lacks_postings) {
-            // Or the window is being repaired, and is older than the checkpoint's postings. Its part was made with
-            // those, so it must not be guessed at.
-            let is_repair = self.indexes.state.lock().unwrap().checkpoint.postings_from
-                > plan.first_plan_needed;
-            match self.add_entries(&listing.plan, true, is_remembered).await {
-                Err(CallError::StreamChanged(_)) if !is_repair => {
+        let is_remembered =
+            |it: &BlockEntry| is_dropped(it) && it.entered.end >= table_of(plan).remembers_from;
+        for Listing { plan: listed_by, blocks } in listings.iter().map(|it| &**it) {
+            let (window, dropped) =
+                (listed_by.window, blocks.iter().filter(|it| is_remembered(it)));
+            let dropped_until = dropped.map(|it| it.entered.end).max();
+            let Some(dropped_until) = dropped_until.filter(|_| window >= postings_from) else {
+                continue;
+            };
+            match self.add_entries(window..window.next(), window, |_, it| is_remembered(it)).await {
+                Err(CallError::StreamChanged(_)) => {
                     let unknown_before = &mut self.indexes.state.lock().unwrap().unknown_before;
-                    *unknown_before = dropped_until.plus(1).max(*unknown_before);
+                    *unknown_before = (dropped_until.plus(1), plan.window).max(*unknown_before);
                 }
                 result => result?,
             }
@@ -201,17 +208,22 @@ impl<'a> Table<'a> {
                 stream::iter(shard.overlapping(count, shards).map(move |it| Ok((window, it))))
             });
         let read = |(window, part): (WindowId, Shard)| async move {
-            let (mut pages, mut additions) =
-                (watchdog.during(store.records(window, part)).await?, <[Additions; 2]>::default());
+            let (mut pages, mut additions) = (
+                watchdog.during(store.records(window, part)).await?,
+                BTreeMap::<_, Additions>::new(),
+            );
             while let Some(page) = watchdog.during(pages.next()).await? {
                 for (kind, key, element) in page.elements() {
                     if kind == IndexKind::LateSpans || key.shard(count) == shard.index() {
-                        additions[usize::from(kind == IndexKind::LateSpans)]
+                        additions
+                            .entry(kind)
+                            .or_default()
                             .push(key, |value| value.extend_from_slice(element));
                     }
                 }
-                indexes.add(IndexKind::Records, window, &mut additions[0])?;
-                indexes.add(IndexKind::LateSpans, window, &mut additions[1])?;
+                for (&kind, additions) in &mut additions {
+                    indexes.add(kind, window, additions)?;
+                }
             }
             Ok(())
         };

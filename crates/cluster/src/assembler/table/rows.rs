@@ -4,7 +4,7 @@ use std::hash::{BuildHasherDefault, Hasher};
 use std::io;
 
 use etg_core::table::Row;
-use etg_core::{FingerprintSet, TraceId, TraceKey, WindowId};
+use etg_core::{FingerprintSet, LogicalTime, TraceId, TraceKey, WindowId};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
@@ -49,11 +49,36 @@ pub struct Kept {
     pub spans_ahead: Extent,
     /// The last window that has touched it, or is to examine it.
     pub touched_in: Option<WindowId>,
+    /// The [epoch](super::indexes::State::epoch) in which it was last saved.
+    pub saved_in: Option<u32>,
+    /// When the oldest block entered that it has gained something from since.
+    pub gained: Option<LogicalTime>,
 }
 
 impl Kept {
     pub fn new(row: Row) -> Self {
-        Self { row, spans: Extent::default(), spans_ahead: Extent::default(), touched_in: None }
+        Self {
+            row,
+            spans: Extent::default(),
+            spans_ahead: Extent::default(),
+            touched_in: None,
+            saved_in: None,
+            gained: None,
+        }
+    }
+
+    /// When the oldest block entered that it needs, of all and of those that it was not saved with. Until it is
+    /// searched, that can be any.
+    fn oldest(&self) -> [Option<LogicalTime>; 2] {
+        match &self.row.pulled {
+            pulled if pulled.is_complete => [pulled.oldest.as_ref().map(|it| it.end), self.gained],
+            _ => [Some(LogicalTime(0)); 2],
+        }
+    }
+
+    /// Whether it needs a block that entered `before` this time, and is not saved with that in `epoch`.
+    pub fn is_unsaved(&self, (before, epoch): (LogicalTime, u32)) -> bool {
+        self.oldest()[usize::from(self.saved_in == Some(epoch))].is_some_and(|it| it < before)
     }
 
     /// Adds it to `touched`, unless `window` has done so already.
@@ -176,6 +201,25 @@ impl Rows {
         self.with_key(key, |rows| Some(rows.remove(rows.iter().position(|it| it.row.id == id)?)))
     }
 
+    /// The lowest `count` of the keys `from` this one on that may have an [unsaved](Kept::is_unsaved) row, in order.
+    pub fn unsaved(
+        &self,
+        (before, epoch): (LogicalTime, u32),
+        from: TraceKey,
+        count: usize,
+    ) -> io::Result<Vec<TraceKey>> {
+        let slots = self.slots.iter().filter(|it| *it.0 >= from.0);
+        let slots =
+            slots.filter(|(_, slot)| slot.rows.iter().any(|it| it.is_unsaved((before, epoch))));
+        let mut keys = Vec::from_iter(slots.map(|(&key, _)| TraceKey(key)));
+        if let Some(overflow) = &self.overflow {
+            keys.extend(overflow.unsaved((before, epoch), from, count).map_err(io::Error::other)?);
+        }
+        keys.sort_unstable();
+        keys.truncate(count);
+        Ok(keys)
+    }
+
     /// Moves the least recently used rows into the database, until an eighth of the memory is free.
     #[cold]
     fn evict(&mut self) -> rusqlite::Result<()> {
@@ -198,6 +242,15 @@ impl Rows {
     }
 }
 
+/// SQLite's integers have a sign. This keeps the order of keys.
+fn to_sql(key: TraceKey) -> i64 {
+    key.0 as i64 ^ i64::MIN
+}
+
+fn from_sql(key: i64) -> TraceKey {
+    TraceKey((key ^ i64::MIN) as u64)
+}
+
 impl Overflow {
     fn new(filter_bytes: usize) -> rusqlite::Result<Self> {
         // An empty name makes a private file, which is deleted when it is closed. Nothing in it need survive, so
@@ -205,7 +258,7 @@ impl Overflow {
         let database = Connection::open("")?;
         database.execute_batch(
             "PRAGMA journal_mode = OFF; PRAGMA cache_size = -1024;
-             CREATE TABLE rows (key INTEGER PRIMARY KEY, rows BLOB); BEGIN",
+             CREATE TABLE rows (key INTEGER PRIMARY KEY, saved_in, oldest, gained, rows BLOB); BEGIN",
         )?;
         Ok(Self {
             database,
@@ -217,9 +270,16 @@ impl Overflow {
 
     fn put(&mut self, key: TraceKey, rows: &[Kept]) -> rusqlite::Result<()> {
         let encoded = postcard::to_stdvec(rows).expect("rows are plain data");
-        self.database
-            .prepare_cached("INSERT INTO rows VALUES (?, ?)")?
-            .execute((key.0 as i64, encoded))?;
+        let [oldest, gained] =
+            [0, 1].map(|n| rows.iter().filter_map(|it| Some(it.oldest()[n]?.0 as i64)).min());
+        let saved_in = rows.iter().map(|it| it.saved_in).min().flatten();
+        self.database.prepare_cached("INSERT INTO rows VALUES (?, ?, ?, ?, ?)")?.execute((
+            to_sql(key),
+            saved_in,
+            oldest,
+            gained,
+            encoded,
+        ))?;
         self.filter.insert(key.fingerprint());
         (self.count, self.filtered.0) = (self.count + 1, self.filtered.0 + 1);
         Ok(())
@@ -233,12 +293,25 @@ impl Overflow {
             Ok(postcard::from_bytes(found.get_ref(0)?.as_blob()?).expect("we encoded it"))
         };
         let mut select = self.database.prepare_cached("SELECT rows FROM rows WHERE key = ?")?;
-        let Some(rows) = select.query_row([key.0 as i64], decode).optional()? else {
+        let Some(rows) = select.query_row([to_sql(key)], decode).optional()? else {
             return Ok(Vec::new());
         };
-        self.database.prepare_cached("DELETE FROM rows WHERE key = ?")?.execute([key.0 as i64])?;
+        self.database.prepare_cached("DELETE FROM rows WHERE key = ?")?.execute([to_sql(key)])?;
         self.count -= 1;
         Ok(rows)
+    }
+
+    fn unsaved(
+        &self,
+        (before, epoch): (LogicalTime, u32),
+        from: TraceKey,
+        count: usize,
+    ) -> rusqlite::Result<Vec<TraceKey>> {
+        let mut select = self.database.prepare_cached(
+            "SELECT key FROM rows WHERE key >= ? AND iif(saved_in IS ?, gained, oldest) < ? ORDER BY key LIMIT ?",
+        )?;
+        let values = (to_sql(from), epoch, before.0 as i64, count as i64);
+        select.query_map(values, |it| it.get(0).map(from_sql))?.collect()
     }
 
     /// A filter cannot forget, so it is made anew once it is crowded, and mostly with keys that have left.
@@ -251,7 +324,7 @@ impl Overflow {
                 .prepare("SELECT key FROM rows")?
                 .query_map([], |it| it.get::<_, i64>(0))?
             {
-                self.filter.insert(TraceKey(key? as u64).fingerprint());
+                self.filter.insert(from_sql(key?).fingerprint());
             }
             self.filtered.0 = self.count;
         }

@@ -13,15 +13,12 @@ use etg_core::{Plan, Shard, WindowId};
 use etg_store::{KeyRange, SortedFile, TableCheckpoint};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::held::RowsSaved;
 use super::indexes::{Additions, File, Indexes, Place};
 use super::table_of;
 use crate::assembler::Assembler;
 use crate::protocol::CallError;
 
-/// A takeover asks the collectors again for the entries of about this much time.
-const CHECKPOINT_MILLIS: u64 = 4_000;
-/// A log that is short of room is trimmed only behind the checkpoints, so they are then made more often.
-const CHECKPOINT_MILLIS_SHORT: u64 = 1_000;
 const FILES_MERGED: usize = 8;
 const FILE_BYTES_MAX: usize = 4 << 20;
 const READS_AT_ONCE: usize = 16;
@@ -38,6 +35,8 @@ pub struct Saver<'a> {
     /// The plan that was the newest at the checkpoint before. What it needs is kept, so that its part and the
     /// later ones can be repaired.
     pub earlier: &'a Plan,
+    /// The last saving of rows, up to the window of `plan`.
+    pub rows: RowsSaved,
 }
 
 impl Saver<'_> {
@@ -50,31 +49,30 @@ impl Saver<'_> {
             .filter(|it| !is_stored(it))
             .map(|it| it.about.index.end as usize)
             .sum();
-        let interval =
-            table_of(self.plan).kept_millis.map_or(CHECKPOINT_MILLIS, |_| CHECKPOINT_MILLIS_SHORT);
-        let is_old = self.plan.indexed_until.since(state.checkpoint.saved_until) >= interval;
+        let is_old = self.rows.at > state.checkpoint.saved_until;
         let is_new_sharding =
             state.checkpoint.below == WindowId(0) && table_of(self.plan).earlier_sharding.is_some();
         state.checkpoint.below <= self.plan.window
-            && (is_new_sharding || is_old || local_bytes > FILES_MERGED * self.file_bytes())
-    }
-
-    fn file_bytes(&self) -> usize {
-        (self.assembler.limits.set_bytes / 3).clamp(256, FILE_BYTES_MAX)
+            && (is_new_sharding
+                || is_old
+                || local_bytes > FILES_MERGED * file_bytes(self.assembler))
     }
 
     /// Makes a checkpoint, or adopts the one that another assembler has made instead.
     pub async fn save(&self) -> Result<(), CallError> {
-        let (previous, mut files, unknown_before) = {
+        let (previous, mut files, unknown_before, epoch) = {
             let state = self.indexes.state.lock().unwrap();
-            (state.checkpoint.clone(), state.files.clone(), state.unknown_before)
+            (state.checkpoint.clone(), state.files.clone(), state.unknown_before, state.epoch)
         };
+        let pulls_from = Some(self.rows.pulls_from).filter(|_| self.rows.epoch == epoch);
         let mut next = TableCheckpoint {
             number: previous.number + 1,
             below: self.plan.window.next(),
             saved_until: self.plan.indexed_until,
             postings_from: self.earlier.first_plan_needed.max(previous.postings_from),
             records_from: table_of(self.earlier).records_from.max(previous.records_from),
+            rows_from: table_of(self.earlier).pending_from.max(previous.rows_from),
+            pulls_from: pulls_from.unwrap_or_default().max(previous.pulls_from),
             unknown_before,
             files: Vec::new(),
         };
@@ -89,7 +87,7 @@ impl Saver<'_> {
             let SortedFile { keys, level, .. } = batch[0].about;
             stored.extend(self.merge(&batch, (keys, level), next.number).await?);
         }
-        let merges_max = IndexKind::ALL.len() + (stored.len() - stored_before) / 4;
+        let merges_max = IndexKind::MERGED.len() + (stored.len() - stored_before) / 4;
         for group in self.groups(&stored, &next).into_iter().take(merges_max) {
             let SortedFile { keys, level, .. } = group[0].about;
             stored.retain(|file| !group.iter().any(|merged| Arc::ptr_eq(file, merged)));
@@ -98,6 +96,7 @@ impl Saver<'_> {
         next.files = stored.iter().map(|file| file.about.clone()).collect();
         if !self.indexes.folder.append(&previous, &next).await? {
             next = self.indexes.folder.newest().await?;
+            self.indexes.state.lock().unwrap().epoch += 1;
         }
         self.adopt(next, stored);
         Ok(())
@@ -112,9 +111,13 @@ impl Saver<'_> {
             // It is damaged, or ahead of this table. The files that are in use stay so, for as long as they last.
             // No checkpoint may list them again, so they count as inherited, and are copied into the next.
             let (folder, below) = (&self.indexes.folder, state.stored_below);
+            state.files.retain(|it| !is_stored(it) || it.about.kind != IndexKind::Rows);
             for file in state.files.iter_mut().filter(|it| is_stored(it)) {
                 *file = File::new(file.about.clone(), Place::Inherited(folder.clone(), below));
             }
+            // The log may have been trimmed behind the rows that it has saved, so those must stay listed.
+            let rows = checkpoint.files.iter().filter(|it| it.kind == IndexKind::Rows);
+            state.files.extend(rows.map(|it| File::new(it.clone(), Place::Stored)));
             state.checkpoint = checkpoint;
             return;
         }
@@ -145,7 +148,8 @@ impl Saver<'_> {
         let (mut batches, mut bytes) = (Vec::<Vec<Arc<File>>>::new(), 0);
         for file in files {
             let is_local = |it: &File| matches!(it.place, Place::Local(_));
-            let fits = bytes < FILES_MERGED * self.file_bytes();
+            let fits = bytes < FILES_MERGED * file_bytes(self.assembler)
+                && IndexKind::MERGED.contains(&file.about.kind);
             match batches.last_mut().filter(|it| {
                 fits && it[0].about.kind == file.about.kind && is_local(&it[0]) && is_local(&file)
             }) {
@@ -161,7 +165,7 @@ impl Saver<'_> {
     /// expired, so none is made that covers over half of the time for which its index is kept.
     fn groups(&self, stored: &[Arc<File>], next: &TableCheckpoint) -> Vec<Vec<Arc<File>>> {
         let mut alike = BTreeMap::<_, Vec<_>>::new();
-        for file in stored {
+        for file in stored.iter().filter(|it| IndexKind::MERGED.contains(&it.about.kind)) {
             let SortedFile { kind, level, keys, .. } = file.about;
             alike.entry((std::cmp::Reverse(kind), level, keys)).or_default().push(file.clone());
         }
@@ -184,7 +188,7 @@ impl Saver<'_> {
             stream::iter(files).map(|file| self.indexes.index_of(file)).buffered(READS_AT_ONCE);
         let indexes: Vec<_> = indexes.boxed().try_collect().await?;
         let bytes: usize = indexes.iter().map(|index| index.pages_bytes() as usize).sum();
-        let ranges = stream::iter(keys.split(bytes.div_ceil(self.file_bytes()) as u64));
+        let ranges = stream::iter(keys.split(bytes.div_ceil(file_bytes(self.assembler)) as u64));
         let merged = ranges.then(|keys| self.merge_range(files, &indexes, keys));
         let stored = merged.try_filter_map(|it| std::future::ready(Ok(it))).map_ok(
             |(about, bytes, index)| async move {
@@ -245,12 +249,21 @@ impl Saver<'_> {
     }
 }
 
+/// The size at which a file is divided.
+pub fn file_bytes(assembler: &Assembler) -> usize {
+    (assembler.limits.set_bytes / 3).clamp(256, FILE_BYTES_MAX)
+}
+
 fn is_stored(file: &File) -> bool {
     matches!(file.place, Place::Stored)
 }
 
 fn kept_from(checkpoint: &TableCheckpoint, kind: IndexKind) -> WindowId {
-    if kind == IndexKind::Postings { checkpoint.postings_from } else { checkpoint.records_from }
+    match kind {
+        IndexKind::Postings => checkpoint.postings_from,
+        IndexKind::Records | IndexKind::LateSpans => checkpoint.records_from,
+        IndexKind::Rows => checkpoint.rows_from,
+    }
 }
 
 fn windows_of(files: &[Arc<File>]) -> Range<WindowId> {

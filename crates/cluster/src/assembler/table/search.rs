@@ -1,7 +1,8 @@
 //! Searches the lookback for what rows lack, and pulls it.
 //!
 //! A row that is made while the table is running gets its spans as their blocks are owned. It lacks only those
-//! that entered over a reach before its error, and most rows lack none. A row of a table that was rebuilt lacks all.
+//! that entered over a reach before its error, and most rows lack none. A row of a table that was rebuilt lacks all
+//! that was not saved with it.
 //!
 //! No decision depends on when a row is searched, so many are searched together, every few seconds. If a gateway
 //! reports all errors long after their other spans, each old block is then read two or three times, and not once
@@ -10,8 +11,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 
-use etg_core::table::{BlockId, IndexKind, LEAKED_SPANS_MIN, Posting, Row, State};
-use etg_core::{BlockEntry, Doubt, IndexedBlock, LogicalTime, Plan, TraceId, TraceKey, WindowId};
+use etg_core::table::{BlockId, IndexKind, LEAKED_SPANS_MIN, Needs, Posting, Row, State};
+use etg_core::{BlockEntry, Doubt, IndexedBlock, Plan, TraceId, TraceKey, WindowId};
 use futures::TryStreamExt;
 
 use super::indexes::Additions;
@@ -124,7 +125,9 @@ impl Table<'_> {
         };
         let (unowned, mut lacking) = (self.unowned.clone(), BTreeSet::new());
         let is_lacking = |row: &Row, block| {
-            !unowned.contains_key(&block) && !row.pulled.blocks.contains(&block) && row.wants(block)
+            !unowned.contains_key(&block)
+                && row.pulled.blocks.binary_search(&block).is_err()
+                && row.wants(block)
         };
         for &(key, id) in traces {
             let note = |it: &mut Kept| {
@@ -135,18 +138,17 @@ impl Table<'_> {
             self.rows.with(key, id, note).map_err(SpillError::from)?;
         }
         let blocks = self.describe(plan, &lacking).await?;
-        let (can_hold, unknown_before) = (
+        let (can_hold, (unknown_before, found_in)) = (
             window_of(plan, &unowned).can_hold(),
             self.indexes.state.lock().unwrap().unknown_before,
         );
         for &(key, id) in traces {
             let complete = |Kept { row, .. }: &mut Kept| {
-                let (mut from, since) = match &row.state {
-                    State::Pending(it) => {
-                        (self.origins[&it.since].0.needs.looks_back_from, it.since)
-                    }
-                    State::Released(_) => (table_of(plan).looks_back_from, WindowId(0)),
+                let (needs, since) = match &row.state {
+                    State::Pending(it) => (self.origins[&it.since].0.needs, it.since),
+                    State::Released(_) => (Needs::of(table_of(plan)), WindowId(0)),
                 };
+                let mut from = needs.looks_back_from;
                 let is_in_lookback = |block: BlockId, from| {
                     blocks.get(&block).is_none_or(|it| it.entered.end >= from)
                 };
@@ -155,20 +157,27 @@ impl Table<'_> {
                     .filter(|it| is_in_lookback(it.block, from))
                     .map(|it| u64::from(it.entries))
                     .sum();
-                let has_leaked = can_hold
-                    && earlier_spans >= LEAKED_SPANS_MIN
-                    && self.origins[&since].0.needs.owed_from > from;
+                let has_leaked =
+                    can_hold && earlier_spans >= LEAKED_SPANS_MIN && needs.owed_from > from;
                 if has_leaked {
-                    from = self.origins[&since].0.needs.owed_from;
+                    from = needs.owed_from;
                 }
-                let mut has_dropped = from < unknown_before;
+                let (mut has_dropped, mut has_lost) = (from < unknown_before, false);
+                self.is_degraded |= has_dropped && plan.window <= found_in;
                 for block in postings_of(key)
                     .map(|it| it.block)
                     .filter(|&it| is_lacking(row, it) && is_in_lookback(it, from))
                 {
                     match &blocks[&block] {
                         entry if self.gaps.has_lost(&entry.indexed.block) => {}
-                        entry if entry.entered.end < plan.reads_from => has_dropped = true,
+                        entry if entry.entered.end < needs.searches_from => has_dropped = true,
+                        // The row was saved with these spans, but that copy is lost.
+                        entry if entry.entered.end < plan.reads_from => {
+                            if entry.entered.end >= needs.owed_from {
+                                return Err(lost(id));
+                            }
+                            has_lost = true;
+                        }
                         entry => wanted.add(block, entry, [key]),
                     }
                 }
@@ -177,10 +186,12 @@ impl Table<'_> {
                     .pulled
                     .doubts
                     .with(Doubt::TooLargeToHold, has_leaked)
-                    .with(Doubt::LookbackShortened, has_dropped);
-                (row.pulled.is_complete, row.pulled.blocks) = (true, Vec::new());
+                    .with(Doubt::LookbackShortened, has_dropped || has_lost);
+                row.pulled.is_complete = true;
+                self.is_degraded |= has_lost;
+                Ok(())
             };
-            self.rows.with(key, id, complete).map_err(SpillError::from)?;
+            self.rows.with(key, id, complete).map_err(SpillError::from)?.transpose()?;
         }
         Ok(())
     }
@@ -207,9 +218,11 @@ impl Table<'_> {
     }
 }
 
-/// Whether some of what `row` has pulled has been dropped since, so that a rebuilt table would not have it.
-pub fn is_stale(row: &Row, reads_from: LogicalTime) -> bool {
-    row.pulled.oldest.as_ref().is_some_and(|entered| entered.end < reads_from)
+/// The error for a trace that has lost more than its lookback, and so perhaps its error.
+fn lost(id: TraceId) -> CallError {
+    CallError::Declined(format!(
+        "the log no longer has the spans of the held trace {id}, and both saved copies of them are lost"
+    ))
 }
 
 pub fn without_errors(entry: &BlockEntry) -> BlockEntry {

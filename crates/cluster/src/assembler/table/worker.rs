@@ -23,6 +23,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 use tracing::{info, warn};
 
+use super::held::RowsSaved;
 use super::indexes::Indexes;
 use super::saving::Saver;
 use super::{Table, table_of};
@@ -42,9 +43,9 @@ enum Publish<'a> {
     Existing(WindowId, Reply),
 }
 
-/// A table's indexes, and the newest plan whose part it has published.
+/// A table's indexes, the newest plan whose part it has published, and the last saving of rows by then.
 #[derive(Clone)]
-struct Published(Arc<Indexes>, Arc<Plan>);
+struct Published(Arc<Indexes>, Arc<Plan>, RowsSaved);
 
 impl Assembler {
     /// Does the work on the tables of traces. It must be running for as long as this assembler takes calls.
@@ -133,7 +134,7 @@ impl Worker {
                 _ = to_publish
                     .send(Publish::Part {
                         part: Box::new(part),
-                        published: Published(table.indexes.clone(), newest),
+                        published: Published(table.indexes.clone(), newest, table.rows_saved),
                         reply,
                     })
                     .await;
@@ -224,13 +225,16 @@ impl Worker {
             (None::<Arc<Plan>>, false, Throttle::new(1, Duration::from_secs(60)));
         loop {
             has_changed.notified().await;
-            let Some(Published(indexes, plan)) = newest.lock().unwrap().take() else { continue };
+            let Some(Published(indexes, plan, rows)) = newest.lock().unwrap().take() else {
+                continue;
+            };
             let saver = Saver {
                 assembler,
                 indexes: &indexes,
                 shard: self.shard,
                 plan: &plan,
                 earlier: earlier.get_or_insert(plan.clone()),
+                rows,
             };
             if !saver.is_due() {
                 continue;

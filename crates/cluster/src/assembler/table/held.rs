@@ -1,0 +1,280 @@
+//! Saves the rows that stay for long together with their spans, and gives those to a table that is being rebuilt.
+//!
+//! Without this, a takeover would decompress the whole hold's worth of the streams again for the few traces that are
+//! held, and a small log could not be trimmed behind them.
+//!
+//! A saved row says what was pulled for a trace from some blocks. A search then leaves those blocks out, and nothing
+//! else changes. So it has no say in any decision which rows are saved, or when. A row that has gained something is
+//! saved again as a whole, and its newest copy counts.
+//!
+//! The loss of the saved tables must not cost more than some of a lookback. So the log is trimmed behind the errors of
+//! held traces only if it is too small for them, and the parts then get a second copy of each saved row.
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+
+use etg_core::table::{IndexKind, Pulled};
+use etg_core::{DecodeError, EntryHash, LogicalTime, Plan, Position, StreamId, TraceKey, WindowId};
+use etg_store::PartWriter;
+use serde::{Deserialize, Serialize};
+
+use super::indexes::Additions;
+use super::rows::Kept;
+use super::saving::file_bytes;
+use super::spans::{Span, Spans};
+use super::{Table, table_of, window_of};
+use crate::assembler::sorter::SpillError;
+use crate::assembler::yield_now_and_then;
+use crate::protocol::CallError;
+
+/// Rows are saved this often, and a checkpoint follows. A takeover makes up for about this much time.
+const CHECKPOINT_MILLIS: u64 = 4_000;
+/// A log is trimmed only behind the checkpoints, so they are made more often if it is very small.
+const CHECKPOINT_MILLIS_SHORT: u64 = 1_000;
+/// Each batch of keys takes a pass over all rows, so none is smaller than this.
+const BATCH_LENGTH_MIN: usize = 4096;
+
+/// The outcome of [`Table::save_rows`].
+#[derive(Clone, Copy, Default)]
+pub struct RowsSaved {
+    /// The time of its plan.
+    pub at: LogicalTime,
+    /// See [`State::epoch`](super::indexes::State::epoch).
+    pub epoch: u32,
+    /// What a checkpoint of that epoch may give as its [`pulls_from`](etg_store::TableCheckpoint::pulls_from).
+    pub pulls_from: LogicalTime,
+    /// The parts get a second copy.
+    pub is_in_parts: bool,
+}
+
+/// An element of [`IndexKind::Rows`]. It is followed by so many bytes of compressed [`SavedSpan`]s.
+#[derive(Serialize, Deserialize)]
+struct SavedRow {
+    /// The trace's ID, and the window that made its row.
+    identity: Identity,
+    window: WindowId,
+    /// How many gaps its table was built under.
+    gaps: usize,
+    pulled: Pulled,
+    spans_bytes: usize,
+}
+
+type Identity = ((u8, u128), WindowId);
+
+#[derive(Serialize, Deserialize)]
+struct SavedSpan<'a> {
+    hash: EntryHash,
+    place: (StreamId, Position),
+    #[serde(borrow)]
+    context: [Slice<'a>; 3],
+    bytes: Slice<'a>,
+}
+
+/// Bytes that are encoded at once, and not one by one.
+#[derive(Deserialize)]
+struct Slice<'a>(&'a [u8]);
+
+impl Serialize for Slice<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+fn identity(kept: &Kept) -> Option<Identity> {
+    Some(((kept.row.id.digits(), kept.row.id.value()), kept.row.as_pending()?.since))
+}
+
+impl Table<'_> {
+    /// If a checkpoint is due, adds the rows that need old blocks to the indexes. All assemblers do so in the same
+    /// windows, so it does not matter whose `part` is published.
+    pub(super) async fn save_rows(
+        &mut self,
+        plan: &Plan,
+        part: &mut PartWriter<'_>,
+    ) -> Result<(), CallError> {
+        let (window, last) = (window_of(plan, &self.unowned), self.rows_saved);
+        let (table, is_log_short) = (window.table, window.table.kept_millis.is_some());
+        let owed_from =
+            self.origins.values().map(|it| it.0.needs.owed_from).min().unwrap_or(table.owed_from);
+        let is_in_parts = is_log_short
+            && (last.is_in_parts || window.may_outlast_log() || owed_from < table.searches_from);
+        let interval = if is_in_parts { CHECKPOINT_MILLIS_SHORT } else { CHECKPOINT_MILLIS };
+        if plan.indexed_until.0 / interval <= last.at.0 / interval {
+            return Ok(());
+        }
+        let epoch = {
+            let epoch = &mut self.indexes.state.lock().unwrap().epoch;
+            *epoch += u32::from(is_in_parts && !last.is_in_parts);
+            *epoch
+        };
+        let (before, pulls_from) = match is_in_parts {
+            true => (table.searches_from, table.searches_from),
+            false => (
+                table.searches_from.max(window.saves_rows_before()),
+                table.searches_from.min(owed_from),
+            ),
+        };
+        self.rows_saved = RowsSaved { at: plan.indexed_until, epoch, pulls_from, is_in_parts };
+        let (mut from, length) = (Some(TraceKey(0)), self.batch_length().max(BATCH_LENGTH_MIN));
+        while let Some(first) = from {
+            let keys =
+                self.rows.unsaved((before, epoch), first, length).map_err(SpillError::from)?;
+            from = keys.get(length - 1).and_then(|last| last.0.checked_add(1)).map(TraceKey);
+            if is_in_parts {
+                self.complete_all(plan, &keys).await?;
+            }
+            self.save_batch(plan, &keys, before, part).await?;
+        }
+        Ok(())
+    }
+
+    async fn complete_all(&mut self, plan: &Plan, keys: &[TraceKey]) -> Result<(), CallError> {
+        let mut ids = Vec::new();
+        for &key in keys {
+            let note = |rows: &mut Vec<Kept>| {
+                ids.extend(rows.iter().filter(|it| !it.row.pulled.is_complete).map(|it| it.row.id));
+            };
+            self.rows.with_key(key, note).map_err(SpillError::from)?;
+        }
+        if ids.is_empty() { Ok(()) } else { self.search(plan, ids).await }
+    }
+
+    /// Saves the [unsaved](Kept::is_unsaved) rows that have `keys`. Those that are not searched yet, or are too large
+    /// to be held, keep their blocks in the log instead. That is over within a reach.
+    async fn save_batch(
+        &mut self,
+        plan: &Plan,
+        keys: &[TraceKey],
+        before: LogicalTime,
+        part: &mut PartWriter<'_>,
+    ) -> Result<(), CallError> {
+        let Self { assembler, rows, spans, indexes, origins, gaps, rows_saved, .. } = self;
+        let (mut additions, mut steps, epoch) = (Additions::default(), 0, rows_saved.epoch);
+        for &key in keys {
+            let mut is_page_full = false;
+            let save = |kept: &mut Kept| {
+                let identity @ (_, since) = identity(kept).expect("it is pending");
+                if !kept.row.pulled.is_complete || kept.row.pulled.is_large() {
+                    rows_saved.pulls_from =
+                        rows_saved.pulls_from.min(origins[&since].0.needs.searches_from);
+                    return Ok(());
+                }
+                let (pulled, spans) = (kept.row.pulled.clone(), encode_spans(spans, kept)?);
+                let row = SavedRow {
+                    identity,
+                    window: plan.window,
+                    gaps: gaps.0.len(),
+                    pulled,
+                    spans_bytes: spans.len(),
+                };
+                let element = additions.push(key, |value| {
+                    IndexKind::encode(&row, value);
+                    value.extend_from_slice(&spans);
+                });
+                is_page_full =
+                    rows_saved.is_in_parts && part.push_record(IndexKind::Rows, key, element);
+                (kept.saved_in, kept.gained) = (Some(epoch), None);
+                Ok::<_, SpillError>(())
+            };
+            let save_all = |rows: &mut Vec<Kept>| {
+                rows.iter_mut().filter(|it| it.is_unsaved((before, epoch))).try_for_each(save)
+            };
+            rows.with_key(key, save_all).map_err(SpillError::from)??;
+            if is_page_full {
+                assembler.watchdog.during(part.flush_pages()).await?;
+            }
+            if additions.bytes() > file_bytes(assembler) / 4 * 3 {
+                indexes.add(IndexKind::Rows, plan.window, &mut additions)?;
+            }
+            steps += 64;
+            yield_now_and_then(&mut steps).await;
+        }
+        Ok(indexes.add(IndexKind::Rows, plan.window, &mut additions)?)
+    }
+
+    /// Gives the new rows that have `keys` what was saved of them before the window of `plan`.
+    pub(super) async fn restore_rows(
+        &mut self,
+        plan: &Plan,
+        mut keys: Vec<TraceKey>,
+    ) -> Result<(), CallError> {
+        keys.sort_unstable();
+        keys.dedup();
+        keys.retain(|&key| self.rows.may_have(key));
+        let Self { rows, spans, gaps, indexes, assembler, .. } = self;
+        let mut restored = BTreeMap::new();
+        let mut restore = |key, mut value: &[u8], windows: &Range<WindowId>| {
+            while let Ok((saved, rest)) = postcard::take_from_bytes::<SavedRow>(value) {
+                let compressed;
+                (compressed, value) =
+                    rest.split_at_checked(saved.spans_bytes).ok_or(DecodeError("row"))?;
+                let is_newest = restored.get(&saved.identity).is_none_or(|&it| it < saved.window);
+                // It may have spans from a gap that was accepted since, and is then used only as a last resort.
+                let is_usable = saved.gaps == gaps.0.len()
+                    || saved.pulled.oldest.as_ref().is_some_and(|it| it.end < plan.reads_from);
+                if !is_newest || !is_usable || !windows.contains(&saved.window) {
+                    continue;
+                }
+                restored.insert(saved.identity, saved.window);
+                let fill = |rows: &mut Vec<Kept>| {
+                    let is_it = |it: &&mut Kept| identity(it) == Some(saved.identity);
+                    let Some(kept) = rows.iter_mut().find(is_it) else { return Ok(()) };
+                    (kept.row.pulled, kept.saved_in) =
+                        (Pulled { is_complete: false, ..saved.pulled }, Some(0));
+                    decode_spans(compressed, spans, kept)
+                };
+                rows.with_key(key, fill).map_err(SpillError::from)??;
+            }
+            Ok::<_, CallError>(())
+        };
+        let mut result = Ok(());
+        let take = |key, value: &[u8], windows: &Range<WindowId>| {
+            result = restore(key, value, windows);
+            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        let index = (IndexKind::Rows, table_of(plan).pending_from..plan.window);
+        _ = indexes.find(assembler, index, &keys, take).await?;
+        result
+    }
+}
+
+/// The spans that `kept` has from owned blocks, compressed. Of a span's copies it has the one that would be output.
+fn encode_spans(spans: &Spans, kept: &Kept) -> Result<Vec<u8>, SpillError> {
+    let (mut chain, mut chunk, mut firsts) = (kept.spans, Vec::new(), BTreeMap::new());
+    while let Some((mut at, mut pushed_at)) = spans.pop_chunk(&mut chain, &mut chunk)? {
+        while at < chunk.len() {
+            let (Span { hash, place, context, bytes }, length) = spans.parse(&chunk[at..]);
+            if firsts.get(&hash).is_none_or(|(order, _)| (place, pushed_at) < *order) {
+                let span =
+                    SavedSpan { hash, place, context: context.map(Slice), bytes: Slice(bytes) };
+                let mut encoded =
+                    Vec::with_capacity(length + context.map(<[u8]>::len).iter().sum::<usize>());
+                IndexKind::encode(&span, &mut encoded);
+                firsts.insert(hash, ((place, pushed_at), encoded));
+            }
+            (at, pushed_at) = (at + length, pushed_at + length as u64);
+        }
+        chunk.clear();
+    }
+    let mut firsts = Vec::from_iter(firsts.into_values());
+    firsts.sort_unstable_by_key(|it| it.0);
+    firsts.into_iter().for_each(|(_, encoded)| chunk.extend_from_slice(&encoded));
+    Ok(lz4_flex::block::compress_prepend_size(&chunk))
+}
+
+/// Replaces the spans of `kept` by those that [`encode_spans`] has returned.
+fn decode_spans(compressed: &[u8], spans: &mut Spans, kept: &mut Kept) -> Result<(), CallError> {
+    let encoded =
+        lz4_flex::block::decompress_size_prepended(compressed).map_err(|_| DecodeError("row"))?;
+    let mut rest = &encoded[..];
+    kept.spans = Default::default();
+    while !rest.is_empty() {
+        let saved: SavedSpan;
+        (saved, rest) = postcard::take_from_bytes(rest).map_err(|_| DecodeError("row"))?;
+        let (context, bytes) = (saved.context.map(|it| it.0), saved.bytes.0);
+        let (span, ids) =
+            (Span { hash: saved.hash, place: saved.place, context, bytes }, spans.intern(context));
+        spans.push(&mut kept.spans, span, ids).map_err(SpillError::from)?;
+    }
+    Ok(())
+}
