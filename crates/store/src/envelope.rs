@@ -63,6 +63,11 @@ impl Content {
         Self { is_lazy: true, ..Self::default() }
     }
 
+    /// Its size before compression.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn push(&mut self, bytes: &[u8]) {
         self.bytes += bytes.len();
         // Split a very large span across frames. Otherwise both buffers would grow to its size.

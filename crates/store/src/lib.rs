@@ -24,6 +24,7 @@
 mod bucket;
 mod checkpoint_log;
 mod cluster_info;
+mod compact;
 mod disk;
 mod envelope;
 mod error;

@@ -2,7 +2,8 @@
 //!
 //! A part has up to three sections of spans, in this order: late records, traces, and snapshots of
 //! traces that are still arriving. Each is a sequence of framed items with an empty item after each
-//! trace. For span lines, that is exactly what `etg cat --format lines` prints. A fourth section
+//! trace. For span lines, that is exactly what is stored, and what `etg cat --format lines` prints. OTLP items are
+//! stored in a [compact](crate::compact) form. A fourth section
 //! has the records for the table of traces.
 //!
 //! Sections are split into pages at item boundaries. The last page of traces is in the part's own
@@ -12,13 +13,14 @@
 use std::io::{Read, Seek, SeekFrom, Write};
 
 use etg_core::table::TableSummary;
-use etg_core::{Doubts, OutputCounts, PartSummary, Shard, TraceId, WindowId};
+use etg_core::{Doubts, Format, OutputCounts, PartSummary, Shard, TraceId, WindowId};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange};
 use serde::{Deserialize, Serialize};
 use tempfile::SpooledTempFile;
 
+use crate::compact::Unread;
 use crate::envelope::Envelope;
 use crate::names::window_of;
 use crate::store::{part_name, window_object};
@@ -48,6 +50,8 @@ pub(crate) struct Header {
     /// The checksum of the plan that the part was made from.
     pub plan: u64,
     pub shard: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub format: Format,
     /// For each [`Section`], and then for the records: the checksums of its separate pages.
     pub pages: [Vec<u64>; 4],
     /// The doubts about every trace of the part.
@@ -129,7 +133,7 @@ pub(crate) fn page_name(window: WindowId, shard: Shard, checksum: u64) -> Path {
     window_object(window, &format!("-{}.{checksum:016x}.page", shard.index()))
 }
 
-/// A page of output: complete framed items, with an empty item after the last span of each trace. A
+/// A page of output, or a piece of one: complete framed items, with an empty item after the last span of each trace. A
 /// trace may continue in the next page.
 #[derive(Debug)]
 pub struct Page(pub Vec<u8>);
@@ -161,6 +165,9 @@ pub(crate) struct PartReader {
     decompressed: [Option<(Page, PageHeader)>; 2],
     pages_read: usize,
     page_header: PageHeader,
+    /// The rest of the page that was read last.
+    unread: Unread,
+    format: Format,
     part_doubts: Doubts,
     pub counts: OutputCounts,
     pub loss: Loss,
@@ -201,7 +208,7 @@ impl PartReader {
             }
             pages.extend((section == Section::Traces).then_some((section, None)));
         }
-        let Header { counts, part_doubts, loss, .. } = header;
+        let Header { counts, part_doubts, loss, format, .. } = header;
         let (decompressed, pages_read, page_header) = Default::default();
         Ok(Some(Self {
             name,
@@ -211,6 +218,8 @@ impl PartReader {
             decompressed,
             pages_read,
             page_header,
+            unread: Unread::default(),
+            format,
             part_doubts,
             counts,
             loss,
@@ -233,6 +242,15 @@ impl PartReader {
 
     /// The next page. After an error, another call tries the same page again.
     pub fn next_page(&mut self) -> Result<Option<Page>, StoreError> {
+        if self.unread.is_empty() {
+            let Some(Page(content)) = self.next_stored_page()? else { return Ok(None) };
+            self.unread = Unread::new(content);
+        }
+        let items = self.unread.take(self.format);
+        Ok(Some(Page(items.ok_or_else(|| StoreError::damaged(&self.name, "damaged"))?)))
+    }
+
+    fn next_stored_page(&mut self) -> Result<Option<Page>, StoreError> {
         let next = match self.decompressed.get_mut(self.pages_read).and_then(Option::take) {
             Some(next) => Some(next),
             None => self.decompress(self.pages_read)?,

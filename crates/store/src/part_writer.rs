@@ -6,6 +6,7 @@ use futures::future::try_join_all;
 use tokio::task::JoinHandle;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
+use crate::compact::{Contexts, Head};
 use crate::envelope::{CONTENT_BYTES_MAX, Content, Envelope};
 use crate::part::{Header, PageHeader, RECORDS, page_name};
 use crate::store::part_name;
@@ -50,17 +51,53 @@ struct StoredPage {
 #[derive(Default)]
 struct SectionBuffer {
     content: Option<Content>,
+    contexts: Contexts,
     doubts: Vec<(u128, Doubts)>,
     /// Covers the section's earlier pages too.
     digest: Xxh3Default,
 }
 
+fn append(content: &mut Option<Content>, bytes: &[u8], is_lazy: bool) {
+    content.get_or_insert_with(if is_lazy { Content::lazy } else { Content::default }).push(bytes);
+}
+
 impl SectionBuffer {
     fn push(&mut self, bytes: &[u8], is_lazy: bool) {
-        self.content
-            .get_or_insert_with(if is_lazy { Content::lazy } else { Content::default })
-            .push(bytes);
+        if self.content.is_none() {
+            self.contexts = Contexts::default();
+        }
+        append(&mut self.content, bytes, is_lazy);
         self.digest.update(bytes);
+    }
+
+    /// Pushes an item of so many bytes, which `push_bytes` supplies.
+    fn push_item(
+        &mut self,
+        format: Format,
+        item_bytes: usize,
+        is_lazy: bool,
+        push_bytes: impl FnOnce(&mut Self),
+    ) {
+        if format != Format::Lines {
+            Head::Item(item_bytes).encode(|head| self.push(head, is_lazy));
+        }
+        push_bytes(self);
+        if format == Format::Lines {
+            self.push(b"\n", is_lazy);
+        }
+    }
+
+    /// The numbers of contexts depend on where pages end, so the digest has their hashes instead.
+    fn push_span_in(&mut self, context: [&[u8]; 3], span: &[u8], is_lazy: bool) {
+        if self.content.is_none() {
+            self.contexts = Contexts::default();
+        }
+        let mut write = |bytes: &[u8]| append(&mut self.content, bytes, is_lazy);
+        let context = context.map(|fields| self.contexts.number(fields, &mut write));
+        Head::Span(context.map(|it| it.0), span.len()).encode(&mut write);
+        write(span);
+        let hashes = [context[0].1, context[1].1, context[2].1, xxh3_64(span)];
+        self.digest.update(hashes.map(u64::to_le_bytes).as_flattened());
     }
 }
 
@@ -78,7 +115,12 @@ impl<'a> PartWriter<'a> {
             window: plan.window,
             shard,
             format,
-            header: Header { plan: plan.checksum(), shard: shard.index(), ..Header::default() },
+            header: Header {
+                plan: plan.checksum(),
+                shard: shard.index(),
+                format,
+                ..Header::default()
+            },
             buffers: Box::default(),
             buffered_bytes: 0,
             page_bytes: page_bytes.min(CONTENT_BYTES_MAX / 2),
@@ -114,8 +156,22 @@ impl<'a> PartWriter<'a> {
     #[must_use]
     pub fn push_span(&mut self, item: &[u8]) -> bool {
         let buffer = &mut self.buffers[self.section as usize];
-        self.format.frame(item, |bytes| buffer.push(bytes, self.is_in_background));
+        let is_lazy = self.is_in_background;
+        buffer.push_item(self.format, item.len(), is_lazy, |it| it.push(item, is_lazy));
         self.count_span(item.len())
+    }
+
+    /// As [`Self::push_span`], for a span whose [context](etg_core::otlp::Item::context) is apart.
+    #[must_use]
+    pub fn push_span_in(&mut self, context: [&[u8]; 3], span: &[u8]) -> bool {
+        if self.format == Format::Lines {
+            return self.push_span(span);
+        }
+        let buffer = &mut self.buffers[self.section as usize];
+        let before = buffer.content.as_ref().map_or(0, Content::bytes);
+        buffer.push_span_in(context, span, self.is_in_background);
+        let after = buffer.content.as_ref().map_or(0, Content::bytes);
+        self.count_span(after - before)
     }
 
     /// As [`Self::push_span`], and frees `item` piece by piece as it is compressed. The smallest budget
@@ -123,14 +179,13 @@ impl<'a> PartWriter<'a> {
     #[must_use]
     pub fn push_giant_span(&mut self, mut item: Vec<u8>) -> bool {
         let (buffer, item_bytes) = (&mut self.buffers[self.section as usize], item.len());
-        let (header, trailer) = self.format.framing(item_bytes);
-        header.inspect(|header| buffer.push(header, self.is_in_background));
-        while !item.is_empty() {
-            buffer
-                .push(item.drain(..item.len().min(PIECE_BYTES)).as_slice(), self.is_in_background);
-            item.shrink_to_fit();
-        }
-        trailer.inspect(|trailer| buffer.push(trailer, self.is_in_background));
+        let is_lazy = self.is_in_background;
+        buffer.push_item(self.format, item_bytes, is_lazy, |buffer| {
+            while !item.is_empty() {
+                buffer.push(item.drain(..item.len().min(PIECE_BYTES)).as_slice(), is_lazy);
+                item.shrink_to_fit();
+            }
+        });
         self.count_span(item_bytes)
     }
 
@@ -144,7 +199,7 @@ impl<'a> PartWriter<'a> {
     /// Ends the current trace.
     pub fn end_trace(&mut self) {
         let buffer = &mut self.buffers[self.section as usize];
-        self.format.frame(&[], |bytes| buffer.push(bytes, self.is_in_background));
+        buffer.push_item(self.format, 0, self.is_in_background, |_| {});
         let doubts = self.doubted.take().unwrap_or_default().1;
         if !doubts.is_empty() {
             buffer.digest.update(&doubts.0.to_le_bytes());

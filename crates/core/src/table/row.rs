@@ -53,9 +53,10 @@ impl Window<'_> {
     }
 
     /// A row is worth saving if it has a span that entered before this time. A trace that keeps the reach is released
-    /// two reaches after its first span, and would be saved in vain.
-    pub fn saves_rows_before(&self) -> LogicalTime {
-        self.plan.indexed_until.minus(self.reach() / 2 * 5)
+    /// two reaches after its first span, and would be saved in vain. Where rows are many, saving takes more time than
+    /// is free, and is left until the usual timeouts are over too.
+    pub fn saves_rows_before(&self, are_many: bool) -> LogicalTime {
+        self.plan.indexed_until.minus(self.reach() / 2 * if are_many { 11 } else { 5 })
     }
 
     /// Whether any trace can be held for longer than the reach.

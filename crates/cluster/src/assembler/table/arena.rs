@@ -36,14 +36,24 @@ pub struct Arena {
     end: u64,
     /// By their start divided by [`FILE_BYTES`].
     files: BTreeMap<u64, File>,
+    /// One that is forgotten. Writing over it costs less than having the kernel clear fresh pages.
+    spare_file: Option<File>,
 }
 
 impl Arena {
     /// An empty arena that keeps about `memory_bytes` in memory, until it is told otherwise.
     pub fn new(memory_bytes: usize) -> Self {
         let segment_bytes = (memory_bytes / 32).next_power_of_two().clamp(64, SEGMENT_BYTES_MAX);
-        let (segments, memory_from, end, files) = Default::default();
-        Self { segment_bytes, memory_bytes_max: memory_bytes, segments, memory_from, end, files }
+        let (segments, memory_from, end, files, spare_file) = Default::default();
+        Self {
+            segment_bytes,
+            memory_bytes_max: memory_bytes,
+            segments,
+            memory_from,
+            end,
+            files,
+            spare_file,
+        }
     }
 
     /// It keeps to this as it is appended to.
@@ -85,7 +95,7 @@ impl Arena {
             let file = match self.files.entry(self.memory_from / FILE_BYTES) {
                 std::collections::btree_map::Entry::Occupied(file) => file.into_mut(),
                 std::collections::btree_map::Entry::Vacant(place) => {
-                    place.insert(tempfile::tempfile()?)
+                    place.insert(self.spare_file.take().map_or_else(tempfile::tempfile, Ok)?)
                 }
             };
             file.write_all_at(&oldest, self.memory_from % FILE_BYTES)?;
@@ -127,8 +137,12 @@ impl Arena {
             self.memory_from += self.segment_bytes as u64;
         }
         match start >= self.memory_from {
-            true => self.files.clear(),
-            false => self.files.retain(|&number, _| (number + 1) * FILE_BYTES > start),
+            true => (self.files, self.spare_file) = Default::default(),
+            false => {
+                for (_, file) in self.files.extract_if(..start / FILE_BYTES, |_, _| true) {
+                    self.spare_file = Some(file);
+                }
+            }
         }
     }
 }

@@ -55,7 +55,6 @@ pub struct Examiner<'p, 'a> {
     buffered: Vec<Buffered>,
     places: KeyMap<usize>,
     sorter: Option<Sorter>,
-    item: Vec<u8>,
 }
 
 /// In the order of the output.
@@ -116,8 +115,7 @@ impl<'a> Survey<'a> {
 
 impl<'p, 'a> Examiner<'p, 'a> {
     pub fn new(assembler: &'a Assembler, part: &'p mut PartWriter<'a>) -> Self {
-        let (additions, snapshots_bytes, buffer, buffered, places, sorter, item) =
-            Default::default();
+        let (additions, snapshots_bytes, buffer, buffered, places, sorter) = Default::default();
         Self {
             assembler,
             format: assembler.manifest.input,
@@ -128,7 +126,6 @@ impl<'p, 'a> Examiner<'p, 'a> {
             buffered,
             places,
             sorter,
-            item,
         }
     }
 
@@ -372,15 +369,14 @@ impl<'p, 'a> Examiner<'p, 'a> {
         (id, doubts): (TraceId, Doubts),
     ) -> Result<Vec<EntryHash>, CallError> {
         let (watchdog, mut hashes) = (&self.assembler.watchdog, Vec::new());
-        let Self { format, part, item, .. } = self;
+        let part = &mut *self.part;
         part.select(section);
         part.set_trace_doubts(id, doubts);
         for buffered in &self.buffered {
             let (span, _) = spans.parse(&self.buffer[buffered.at..]);
-            item.clear();
-            write_item(*format, span.context, span.bytes, |piece| item.extend_from_slice(piece));
+
             hashes.push(span.hash);
-            if part.push_span(item) {
+            if part.push_span_in(span.context, span.bytes) {
                 watchdog.during(part.flush_pages()).await?;
             }
         }

@@ -31,6 +31,8 @@ use crate::protocol::CallError;
 const CHECKPOINT_MILLIS: u64 = 4_000;
 /// A log is trimmed only behind the checkpoints, so they are made more often if it is very small.
 const CHECKPOINT_MILLIS_SHORT: u64 = 1_000;
+/// Saving so many usual rows takes about half a second.
+const ROWS_MANY: u64 = 16 << 10;
 /// Each batch of keys takes a pass over all rows, so none is smaller than this.
 const BATCH_LENGTH_MIN: usize = 4096;
 
@@ -107,10 +109,11 @@ impl Table<'_> {
             *epoch += u32::from(is_in_parts && !last.is_in_parts);
             *epoch
         };
+        let are_many = self.first_errors.values().sum::<u64>() > ROWS_MANY;
         let (before, pulls_from) = match is_in_parts {
             true => (table.searches_from, table.searches_from),
             false => (
-                table.searches_from.max(window.saves_rows_before()),
+                table.searches_from.max(window.saves_rows_before(are_many)),
                 table.searches_from.min(owed_from),
             ),
         };

@@ -1,0 +1,107 @@
+//! How a page holds OTLP spans: with each resource and scope once.
+//!
+//! A resource is often three times as large as a span, and a page has hundreds of spans with the same one. Left to
+//! zstd, those repeats cost more time than everything else that an assembler does. So a page is a sequence of
+//! [`Head`]s, each followed by its bytes. Readers get whole items all the same, a few at a time.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use etg_core::Format;
+use etg_core::otlp::write_item;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A reader takes no further item at once when it has this much.
+const EXPANDED_BYTES: usize = 1 << 20;
+
+/// Says what follows it, and how many bytes that has.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Head {
+    /// A whole item, or an empty one that ends a trace.
+    Item(usize),
+    /// One of the three contexts of an [`Item`](etg_core::otlp::Item). Those of a page are numbered from 0.
+    Context(usize),
+    /// A span with the contexts of these numbers.
+    Span([u32; 3], usize),
+}
+
+impl Head {
+    pub fn encode(self, write: impl FnOnce(&[u8])) {
+        write(postcard::to_slice(&self, &mut [0; 32]).expect("it fits"));
+    }
+}
+
+/// The contexts of the page that is being written, by their hashes.
+#[derive(Default)]
+pub(crate) struct Contexts {
+    known: BTreeMap<u64, (u32, Box<[u8]>)>,
+    count: u32,
+}
+
+impl Contexts {
+    /// The number and the hash of `context`. If the page lacks it, it is passed to `write`.
+    pub fn number(&mut self, context: &[u8], mut write: impl FnMut(&[u8])) -> (u32, u64) {
+        let hash = xxh3_64(context);
+        if let Some((number, _)) = self.known.get(&hash).filter(|it| *it.1 == *context) {
+            return (*number, hash);
+        }
+        Head::Context(context.len()).encode(&mut write);
+        write(context);
+        self.known.insert(hash, (self.count, context.into()));
+        self.count += 1;
+        (self.count - 1, hash)
+    }
+}
+
+/// The content of a page that is being read.
+#[derive(Debug, Default)]
+pub(crate) struct Unread {
+    content: Vec<u8>,
+    at: usize,
+    contexts: Vec<Range<usize>>,
+}
+
+impl Unread {
+    pub fn new(content: Vec<u8>) -> Self {
+        Self { content, ..Self::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.at == self.content.len()
+    }
+
+    /// The next few items with their framing, or `None` if the page is malformed. Lines are stored as they are.
+    pub fn take(&mut self, format: Format) -> Option<Vec<u8>> {
+        if format == Format::Lines {
+            return Some(std::mem::take(&mut self.content));
+        }
+        let (mut at, mut framed) = (self.at, Vec::new());
+        framed.reserve(self.content.len().min(EXPANDED_BYTES) / 4 * 5);
+        while at < self.content.len() && framed.len() < EXPANDED_BYTES {
+            let (head, rest) = postcard::take_from_bytes(&self.content[at..]).ok()?;
+            let (Head::Item(length) | Head::Context(length) | Head::Span(_, length)) = head;
+            let bytes = rest.get(..length)?;
+            at = self.content.len() - rest.len() + length;
+            match head {
+                Head::Item(_) => format.frame(bytes, |it| framed.extend_from_slice(it)),
+                Head::Context(_) => self.contexts.push(at - length..at),
+                Head::Span(numbers, _) => {
+                    let [a, b, c] = numbers.map(|it| self.contexts.get(it as usize).cloned());
+                    let context = [a?, b?, c?].map(|it| &self.content[it]);
+                    let mut item_bytes = 0;
+                    write_item(format, context, bytes, |it| item_bytes += it.len());
+                    let (header, trailer) = format.framing(item_bytes);
+                    framed.extend(header.iter().flatten());
+                    write_item(format, context, bytes, |it| framed.extend_from_slice(it));
+                    framed.extend(trailer.iter().flatten());
+                }
+            }
+        }
+        self.at = at;
+        if self.is_empty() {
+            *self = Self::default();
+        }
+        Some(framed)
+    }
+}
