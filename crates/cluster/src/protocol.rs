@@ -58,6 +58,9 @@ pub enum Call {
     /// Assembler to collector: does your source answer within this time? Answered with
     /// [`Answer::Pinged`], or with [`CallError::TimedOut`] if it does not.
     Ping(Duration),
+    /// Planner to collector: the traces in this encoded [`etg_core::Filter`] have failed. It is only a hint for
+    /// the collector's cache. Answered with [`Answer::Pinged`].
+    Expect(Bytes),
 }
 
 impl Call {
@@ -163,7 +166,7 @@ pub enum Answer {
     Assembled(PartSummary),
     /// The entries that were listed.
     Entries(Entries),
-    /// The collector's source has answered.
+    /// The collector's source has answered, or there was nothing to ask it.
     Pinged,
 }
 

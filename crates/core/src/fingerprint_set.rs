@@ -31,6 +31,11 @@ impl FingerprintSet {
         Self { bits, words: vec![0; words], listed: Some(Vec::new()) }
     }
 
+    /// The same without a list.
+    pub fn unlisted(self) -> Self {
+        Self { listed: None, ..self }
+    }
+
     /// Adds a fingerprint.
     pub fn insert(&mut self, fingerprint: Fingerprint) {
         let (word, mask) = self.place(fingerprint);

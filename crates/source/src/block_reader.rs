@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etg_core::planner::{IndexRequest, Stop};
-use etg_core::{Block, ErrorSpans, Format, Interval, MalformedLine, OpenRecord, Rules, Secret};
+use etg_core::{
+    Block, ErrorSpans, Fingerprint, Format, Interval, MalformedLine, OpenRecord, Rules, Secret,
+};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
@@ -242,15 +244,30 @@ impl BlockReader {
         copy.await.map_err(shrunk_if_short).map(|()| self.source.is_remote())
     }
 
+    /// Notes that these traces have failed, so that their spans are likely to be pulled, and no others.
+    pub fn expect(&self, traces: &[Fingerprint]) {
+        self.open_records.lock().unwrap().expect(traces);
+    }
+
     /// Opens the first few of these OTLP records of `block`, which are in order, and at least one. Also
     /// returns whether any had to be read. The caller means to go on with the `later` records of other blocks.
+    /// A record may lack all spans but those that are `found`, each given by its record and its number in the block.
     pub async fn open_records(
         &self,
         block: &CachedBlock,
         lines: &[u32],
+        found: &[(u32, usize)],
         later: Upcoming<'_>,
     ) -> Result<(Vec<Arc<OpenRecord>>, bool), SourceError> {
-        let held = |&line: &u32| self.open_records.lock().unwrap().get(&block.block, line);
+        let wanted = |line: u32| {
+            let first = block.index.entries_in(&(line..line + 1)).start;
+            let found = found[found.partition_point(|it| it.0 < line)..].iter();
+            found.take_while(move |it| it.0 == line).map(move |it| it.1 - first)
+        };
+        let held = |&line: &u32| {
+            let record = self.open_records.lock().unwrap().get(&block.block, line);
+            record.filter(|it| !wanted(line).any(|number| it.lacks(number)))
+        };
         let group = || {
             let (is_held, mut bytes) = (held(&lines[0]).is_some(), 0);
             let in_group = |line: &&u32| {
@@ -273,7 +290,17 @@ impl BlockReader {
         if is_held {
             return Ok((group.iter().filter_map(held).collect(), false));
         }
-        Ok((self.read_records(block, group).await.map_err(shrunk_if_short)?, true))
+        let records = self.read_records(block, group).await.map_err(shrunk_if_short)?;
+        let open_records = &mut *self.open_records.lock().unwrap();
+        for &line in group {
+            open_records.shrink_record(
+                &block.block,
+                line,
+                block.index.fingerprints_of(line),
+                wanted(line),
+            );
+        }
+        Ok((records, true))
     }
 
     /// A server sends whole batches, so what comes with the wanted records is kept for the next pull.

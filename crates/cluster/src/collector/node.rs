@@ -387,6 +387,10 @@ impl Node for Collector {
                 Ok(Answer::Health(Health { incarnation: self.started.0, ..Health::default() }))
             }
             Call::Ping(limit) => self.ping(limit).await,
+            Call::Expect(traces) => {
+                self.reader.expect(&Filter::list(&traces, u32::BITS)?);
+                Ok(Answer::Pinged)
+            }
             Call::Ends(streams) => self.ends(&streams).await,
             Call::Index(index) => self.index(index).await,
             Call::ListEntries(list) => self.list_entries(list).await,

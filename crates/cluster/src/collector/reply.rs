@@ -131,7 +131,8 @@ impl<'a> Reply<'a> {
         let has_span = |found: &&[(u32, usize)]| {
             found.iter().any(|it| entry(it.1).hash.kind() == EntryKind::Span)
         };
-        let by_record = || found.chunk_by(|a, b| a.0 == b.0);
+        let all = found;
+        let by_record = || all.chunk_by(|a, b| a.0 == b.0);
         let to_open = Vec::from_iter(by_record().filter(has_span).map(|found| found[0].0));
         let (mut to_open, mut opened, mut has_fetched) =
             (&to_open[..], Vec::new().into_iter(), false);
@@ -141,7 +142,8 @@ impl<'a> Reply<'a> {
                 found.iter().all(|it| self.add_frame(place, Frame::Entry(entry(it.1), &[])));
             } else {
                 if opened.len() == 0 {
-                    let (records, is_fetched) = reader.open_records(cached, to_open, later).await?;
+                    let (records, is_fetched) =
+                        reader.open_records(cached, to_open, all, later).await?;
                     (to_open, has_fetched) = (&to_open[records.len()..], has_fetched | is_fetched);
                     opened = records.into_iter();
                 }

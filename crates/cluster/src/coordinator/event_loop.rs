@@ -165,7 +165,10 @@ impl Driver<'_> {
                     |(place, requests)| self.index(requests, STAGGER * place / count).boxed();
                 (0..).zip(calls).map(start).collect()
             }
-            Action::CreatePlan(plan, entries) => vec![self.create_plan(plan, entries).boxed()],
+            Action::CreatePlan(plan, entries) => {
+                let hint = self.hint_errors(&plan, &entries).map(FutureExt::boxed);
+                hint.into_iter().chain([self.create_plan(plan, entries).boxed()]).collect()
+            }
             Action::Assemble { plan, is_adopted } => vec![self.assemble(plan, is_adopted).boxed()],
             Action::Finish { last, part_summaries } => {
                 vec![self.finish(last, part_summaries).boxed()]

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use etg_core::planner::{Capacity, Cause, Event, IndexOutcome, IndexRequest, Stop, Task};
-use etg_core::{Interval, StreamEnd, StreamId};
+use etg_core::{BlockEntry, Filter, Interval, Plan, StreamEnd, StreamId};
 use etg_source::{Ends, SourceError};
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -22,6 +22,9 @@ use crate::protocol::{Answer, Call, CallError, Index};
 const STAGGERED_BYTES_MIN: u64 = 64 << 10;
 /// A source that claims to have more streams is not believed.
 const STREAMS_MAX: u32 = 100_000;
+
+/// So many traces fit one request.
+const HINTED_MAX: usize = 128 << 10;
 
 impl Driver<'_> {
     /// Asks one collector of each group of streams, and again for whatever that leaves open.
@@ -74,6 +77,23 @@ impl Driver<'_> {
             }
         };
         retry(&on_delay, attempt).await
+    }
+
+    /// While the shards pull much from old blocks, tells the collectors which traces have failed in `entries`.
+    pub fn hint_errors(
+        &self,
+        plan: &Plan,
+        entries: &[BlockEntry],
+    ) -> Option<impl Future<Output = Performed> + use<>> {
+        plan.table.as_ref().filter(|it| it.finished.has_deferred)?;
+        let (collectors, secret) = (self.collectors.clone(), self.assembler.manifest.secret());
+        let errors = entries.iter().flat_map(|it| it.indexed.errors.iter()).take(HINTED_MAX);
+        let traces =
+            Filter::encode(u32::BITS, errors.map(|it| it.trace_id().key(secret).fingerprint()));
+        Some(async move {
+            collectors.peers.hint(Call::Expect(traces.into())).await;
+            Ok(None)
+        })
     }
 
     /// One call for each collector, and more only where one has several intervals of the same stream.

@@ -57,6 +57,7 @@ const BACKOFF_MIN: Duration = Duration::from_secs(1);
 const BACKOFF_MAX: Duration = Duration::from_secs(8);
 const BACKOFF_RESET_AFTER: Duration = Duration::from_secs(10);
 const SUSPECT_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const HINT_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECTS_AT_ONCE: usize = 16;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE: Call = Call::Probe { is_leaving: false };
@@ -373,6 +374,13 @@ impl Peers {
         self.states.lock().unwrap()[node].incarnation = health.incarnation;
         health.stuck_for.take_if(|it| *it <= self.watchdog.stalled_lately() * STUCK_FACTOR);
         Some(health)
+    }
+
+    /// Makes `call` to every node that is no suspect. Nothing may depend on its arrival.
+    pub async fn hint(&self, call: Call) {
+        let nodes = (0..self.count()).filter(|&node| !self.is_suspect(node));
+        join_all(nodes.map(|node| timeout(HINT_TIMEOUT, self.nodes[node].call(call.clone()))))
+            .await;
     }
 
     /// Tells every node that this assembler is shutting down.

@@ -129,6 +129,11 @@ impl BlockIndex {
         all.filter(|&fingerprint| fingerprint != Fingerprint::NONE)
     }
 
+    /// The fingerprint of each entry of the record `line`, by its number there.
+    pub fn fingerprints_of(&self, line: u32) -> &[Fingerprint] {
+        &self.fingerprints[self.entries_in(&(line..line + 1))]
+    }
+
     /// The entries from number `first` on that belong to shard number `shard` of `shards`. Each comes with
     /// its number, and with whether its record has a span that ended before `old_millis`.
     pub fn entries<'a>(

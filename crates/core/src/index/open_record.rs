@@ -17,14 +17,14 @@ pub struct OpenRecord {
     layout: Layout,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Layout {
     spans: Vec<Range<u32>>,
     levels: [Messages; 3],
 }
 
 /// The messages of one [`Level`] that have spans, and other fields too.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Messages {
     /// The spans in each, and which of the `fields` are its own.
     messages: Vec<(Range<u32>, Range<u32>)>,
@@ -73,6 +73,29 @@ impl OpenRecord {
         let Layout { spans, levels } = &self.layout;
         let ranges = spans.capacity() + levels.iter().map(of_level).sum::<usize>();
         self.bytes.capacity() + ranges * size_of::<Range<u32>>()
+    }
+
+    /// A copy that has only the spans of which `keeps` is true, by their numbers.
+    pub fn with_only(&self, keeps: impl Fn(usize) -> bool) -> Self {
+        let (content, mut layout) = (self.content().unwrap_or_default(), self.layout.clone());
+        layout.spans.iter_mut().enumerate().filter(|it| !keeps(it.0)).for_each(|it| *it.1 = 0..0);
+        let fields = layout.levels.iter_mut().flat_map(|it| &mut it.fields);
+        let ranges = Vec::from_iter(layout.spans.iter_mut().chain(fields).filter(|it| it.end > 0));
+        let framing = &self.bytes[..self.bytes.len() - content.len()];
+        let mut bytes =
+            Vec::with_capacity(framing.len() + ranges.iter().map(|it| it.len()).sum::<usize>());
+        bytes.extend_from_slice(framing);
+        for range in ranges {
+            let start = (bytes.len() - framing.len()) as u32;
+            bytes.extend_from_slice(&content[range.start as usize..range.end as usize]);
+            *range = start..start + range.len() as u32;
+        }
+        Self { format: self.format, bytes, layout }
+    }
+
+    /// Whether [`Self::with_only`] has left out the span of this number.
+    pub fn lacks(&self, number: usize) -> bool {
+        self.layout.spans.get(number).is_some_and(|it| it.end == 0)
     }
 
     /// Gives its buffer back, to be used for another record.

@@ -145,7 +145,8 @@ impl Planner {
         plan.table.is_some()
             && plan.shards > 1
             && is_behind
-            && windows.estimate(&start, &end).spans > self.capacity.pullable_spans / 8
+            && (self.table.has_deferred
+                || windows.estimate(&start, &end).spans > self.capacity.pullable_spans / 8)
     }
 
     /// How many errors may have been admitted without being owned.

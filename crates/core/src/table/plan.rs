@@ -81,6 +81,8 @@ pub struct TableSummary {
     /// Something that was saved is lost, and so are its blocks. The table has marked traces for that, which an
     /// earlier one may not have done in the same window.
     pub is_degraded: bool,
+    /// Its rows want much from old blocks, which the next windows are to pull.
+    pub has_deferred: bool,
 }
 
 /// How far back some rows reach. Each field is the least of that field in the plans that made them.
@@ -130,6 +132,7 @@ impl TableSummary {
             pulls_from: self.pulls_from.min(more.pulls_from),
             has_unsaved: self.has_unsaved || more.has_unsaved,
             is_degraded: self.is_degraded || more.is_degraded,
+            has_deferred: self.has_deferred || more.has_deferred,
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What incidents cost a store that holds OTLP traces, in bytes that are fetched, pulled and stored.
 
+use etg_sim::Fault::Crash;
+use etg_sim::Host::Assembler;
 use etg_sim::Role::{Internal, Server};
 use etg_sim::{Script, SdkSpan};
 
@@ -48,4 +50,29 @@ fn a_burst_of_timeouts_is_fetched_at_most_three_times() {
     let script =
         script.layout(|it| it.collectors.iter_mut().for_each(|it| it.index_bytes = 1 << 20));
     steadily(script, 40, 40, overrun).reads_at_most(3.0).check();
+}
+
+/// Each trace is held for the whole minute, and the takeover comes when the first are about to be released.
+#[test]
+fn a_takeover_does_not_pull_the_held_traces_again() {
+    let script = steadily(with_defaults(Script::files(2)), 5, 60, timeout);
+    let restarted = script.clone().fault_of_each(60.0..60.5, Crash, &[Assembler(0), Assembler(1)]);
+    let times = restarted.check().bytes_pulled as f64 / script.check().bytes_pulled as f64;
+    assert!(times < 1.4, "{times:.2} times as much was pulled");
+}
+
+/// The collectors can keep about two seconds of this traffic open, and each search finds five.
+#[test]
+fn errors_that_all_come_late_have_the_old_records_read_a_few_times_for_all_shards() {
+    let trace = |at: f64| {
+        let call = SdkSpan::new(Internal).child_of(0).enters(1, (at * 10.0).floor() / 10.0);
+        vec![failed_root((at * 10.0).floor() / 10.0 + 20.0), call]
+    };
+    let script = steadily(with_defaults(Script::topic(2)).nodes(1, 4), 600, 15, trace);
+    let script = script.layout(|layout| {
+        let reading = &mut layout.collectors[0].reading;
+        (reading.cached_bytes, reading.open_bytes) = (0, 400 << 10);
+    });
+    let times = script.check().bytes_read as f64 / script.scenario().world.bytes() as f64;
+    assert!(times < 0.0, "the topic was read {times:.2} times");
 }

@@ -151,3 +151,12 @@ fn an_assembler_that_has_lost_all_collectors_gets_no_more_parts() {
     assert!(record.calls_of(CallKind::Assemble, 2.0..5.0).any(|call| call.to == Assembler(1)));
     assert!(record.calls_of(CallKind::Assemble, 5.0..11.0).all(|call| call.to != Assembler(1)));
 }
+
+/// A takeover would only add to what makes the store slow.
+#[test]
+fn a_store_that_is_slow_for_all_assemblers_changes_no_leader() {
+    let script = Script::files(2).reach_seconds(1.0).traffic(0.0..60.0);
+    let record =
+        script.fault(5.0..55.0, StoreSlow((0..3).map(Assembler).collect(), seconds(1.5))).check();
+    assert_eq!(record.leader_ids(), [0]);
+}

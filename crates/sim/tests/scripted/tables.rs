@@ -251,3 +251,12 @@ fn a_trace_is_remembered_for_a_day_and_no_longer() {
     let record = script.check();
     assert_eq!((record.counts.traces, record.counts.late_records), (29, 0));
 }
+
+/// The store makes each takeover last over a second.
+#[test]
+fn a_shard_is_not_handed_back_at_once_to_an_assembler_that_keeps_failing() {
+    let script = shop(2).bucket_takes(0.15).flapping(10.0..40.0, 2.0, &Crash(Assembler(1)));
+    let record = unmarked(&script);
+    let calls = record.calls_of(CallKind::Assemble, 13.0..19.0).filter(|it| it.to == Assembler(1));
+    assert_eq!(calls.count(), 0);
+}

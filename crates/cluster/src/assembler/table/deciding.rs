@@ -33,9 +33,7 @@ impl<'a> Table<'a> {
         let unowned = self.unowned.clone();
         let window = window_of(plan, &unowned);
         self.touch_due(&window).await?;
-        if self.is_search_due(plan) {
-            self.search(plan, Vec::new()).await?;
-        }
+
         let mut sorter = std::mem::replace(&mut self.sorter, Sorter::new(0));
         let (mut sorted, mut allowance, mut steps) =
             (sorter.sorted().await?, SnapshotAllowance::new(plan), 0);

@@ -42,6 +42,8 @@ const SNAPSHOTS_BYTES_MAX: usize = 1 << 20;
 /// Of a larger trace or late record, only so many spans are remembered, to recognise their copies.
 const REMEMBERED_MAX: usize = 2 * HASHES_MAX;
 
+const GIANT_BYTES_MIN: usize = 512 << 10;
+
 /// Writes the part of one window.
 pub struct Examiner<'p, 'a> {
     assembler: &'a Assembler,
@@ -319,7 +321,8 @@ impl<'p, 'a> Examiner<'p, 'a> {
         Findings { spans: self.buffered.len() as u32, has_open_ends, ..survey.findings }
     }
 
-    /// Puts the spans of `kept` that are `wanted` into a sorter, each as its item followed by its hash.
+    /// Puts the spans of `kept` that are `wanted` into a sorter, each followed by its hash and a flag for giants. A span is in the form that
+    /// [`Spans::parse`] takes, unless it is a giant. That is a whole item, so that it need not be copied again.
     async fn sort_large(
         &mut self,
         spans: &Spans,
@@ -334,16 +337,21 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 spans.pop_chunk(&mut chain, &mut chunk).map_err(SpillError::from)?
             {
                 while at < chunk.len() {
-                    let (Span { hash, place: (stream, position), context, bytes }, length) =
+                    let (span @ Span { hash, place: (stream, position), context, bytes }, length) =
                         spans.parse(&chunk[at..]);
+                    let is_giant = span.item_bytes() > GIANT_BYTES_MIN;
                     if is_wanted(hash)
                         && !(is_ahead && kept.row.pulled.has(hash))
                         && let Some(start_time) =
                             survey.add(format, bytes, Facts::of(format, bytes, None))
                     {
                         let pieces = |write: &mut dyn FnMut(&[u8])| {
-                            write_item(format, context, bytes, &mut *write);
+                            match is_giant {
+                                true => write_item(format, context, bytes, &mut *write),
+                                false => write(&chunk[at..at + length]),
+                            }
                             write(&hash.0.to_le_bytes());
+                            write(&[u8::from(is_giant)]);
                         };
                         sorter
                             .push_with(
@@ -390,12 +398,15 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 {
                     seen.clear();
                 }
-                let (bytes, hash) = item
-                    .split_last_chunk()
-                    .map(|(it, hash)| (it.len(), EntryHash(u64::from_le_bytes(*hash))))
-                    .expect("it has one");
+                let (rest, &[hash @ .., is_giant]) =
+                    item.split_last_chunk::<9>().expect("it has them");
+                let (bytes, hash) = (rest.len(), EntryHash(u64::from_le_bytes(hash)));
                 let is_full = match item {
                     _ if !seen.insert(hash) => continue,
+                    item if is_giant == 0 => {
+                        let (span, _) = spans.parse(&item);
+                        part.push_span_in(span.context, span.bytes)
+                    }
                     Cow::Borrowed(item) => part.push_span(&item[..bytes]),
                     Cow::Owned(mut item) => {
                         item.truncate(bytes);

@@ -40,6 +40,7 @@ use etg_store::{PartWriter, StoredPlan};
 use self::arena::Extent;
 use self::held::RowsSaved;
 use self::indexes::Indexes;
+use self::pulling::Wanted;
 use self::rows::Rows;
 use self::spans::Spans;
 use super::Assembler;
@@ -76,8 +77,10 @@ pub struct Table<'a> {
     first_errors: BTreeMap<(LogicalTime, BlockId), u64>,
     /// Rows whose lookback is yet to be searched. Any that do not fit are searched when they are needed.
     unsearched: VecDeque<TraceId>,
-    /// The time of the plan in whose window all of those were last searched.
-    searched_at: LogicalTime,
+    /// What searches have found, and have left for the turns of its blocks.
+    deferred: Wanted,
+    /// The time by which the last window chose those turns.
+    turned_at: LogicalTime,
     rows_saved: RowsSaved,
     /// See [`TableSummary::is_degraded`].
     is_degraded: bool,
@@ -124,9 +127,13 @@ impl<'a> Table<'a> {
 
         self.add_blocks(&listing);
         let owned = self.pass_owned(plan);
+        let is_search_due = self.take_turns(plan).await?;
         self.add_errors(plan, std::slice::from_ref(&listing)).await?;
         self.add_entries(plan.window..plan.window.next(), plan.window, |_, _| true).await?;
         self.pull_owned(plan, &owned).await?;
+        if is_search_due {
+            self.search(plan, Vec::new()).await?;
+        }
         self.decide_touched(plan, &owned, &mut part).await?;
 
         self.save_rows(plan, &mut part).await?;
@@ -184,6 +191,7 @@ impl<'a> Table<'a> {
                 .map(|(&(time, _), _)| window_of(plan, &self.unowned).hold_limit(time)),
             needs: self.origins.values().map(|(origin, _)| origin.needs).reduce(|a, b| a.and(b)),
             is_degraded: self.is_degraded,
+            has_deferred: self.deferred.keys() > 0,
             ..self.indexes.saved(self.listed_below)
         }
     }

@@ -54,6 +54,35 @@ impl Wanted {
         self.keys += wanted.len();
     }
 
+    pub fn has(&self, block: BlockId) -> bool {
+        self.blocks.contains_key(&block)
+    }
+
+    pub fn keys(&self) -> usize {
+        self.keys
+    }
+
+    /// Takes out the blocks that are `chosen`, by their IDs and by when they had entered.
+    pub fn take(&mut self, chosen: impl Fn(BlockId, LogicalTime) -> bool) -> Self {
+        let blocks = BTreeMap::from_iter(
+            self.blocks.extract_if(.., |&block, it| chosen(block, it.about.entered.end)),
+        );
+        let keys = blocks.values().map(|it| it.about.keys.len()).sum();
+        self.keys -= keys;
+        Self { blocks, keys }
+    }
+
+    pub fn append(&mut self, more: Self) {
+        self.keys += more.keys;
+        for (block, mut target) in more.blocks {
+            target
+                .about
+                .keys
+                .extend(self.blocks.remove(&block).into_iter().flat_map(|it| it.about.keys));
+            self.blocks.insert(block, target);
+        }
+    }
+
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
         self.keys * size_of::<TraceKey>() + self.blocks.len() * size_of::<Target<Want>>()

@@ -4,15 +4,18 @@
 //! that entered over a reach before its error, and most rows lack none. A row of a table that was rebuilt lacks all
 //! that was not saved with it.
 //!
-//! No decision depends on when a row is searched, so many are searched together, every few seconds. If a gateway
-//! reports all errors long after their other spans, each old block is then read two or three times, and not once
-//! for every window.
+//! No decision depends on when a row is searched, so many are searched together, every few seconds.
+//!
+//! If a gateway reports all errors long after their other spans, the rows want something from every old block. A
+//! collector can decompress those once for all shards only if the shards ask for the same few at the same time. So
+//! then a search only notes what is wanted, and each block has its *turn* whenever its age passes a multiple of three
+//! fifths of the reach. That is soon enough for every row, and a block is read two or three times in all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{ControlFlow, Range};
 
 use etg_core::table::{BlockId, IndexKind, LEAKED_SPANS_MIN, Needs, Posting, Row, State};
-use etg_core::{BlockEntry, Doubt, IndexedBlock, Plan, TraceId, TraceKey, WindowId};
+use etg_core::{BlockEntry, Doubt, IndexedBlock, LogicalTime, Plan, TraceId, TraceKey, WindowId};
 use futures::TryStreamExt;
 
 use super::indexes::Additions;
@@ -23,22 +26,53 @@ use crate::assembler::sorter::SpillError;
 use crate::plan_log::at_odds;
 use crate::protocol::CallError;
 
+/// Up to so many pairs of a row and a block, in all shards together, are pulled as soon as they are found.
+const WANTS_AT_ONCE_MAX: usize = 1024;
+
 impl Table<'_> {
-    /// Whether it is time to search for all rows. All shards agree on that, so they read the same blocks at once.
-    pub(super) fn is_search_due(&self, plan: &Plan) -> bool {
-        let period = (plan.settings.bounds.reach.millis.unwrap_or(0) / 4 * 3).max(1);
-        plan.indexed_until.0 / period > self.searched_at.0 / period
+    /// Pulls what was deferred from the blocks that have their turn in the window of `plan`. That comes first in a
+    /// step, when the shards are still close together. Returns whether it is time to search for all rows.
+    pub(super) async fn take_turns(&mut self, plan: &Plan) -> Result<bool, CallError> {
+        let reach = plan.settings.bounds.reach.millis.unwrap_or(0);
+        // Rows fall due as their errors are owned, so that is the clock to go by.
+        let owned_until = self.unowned.values().map(|it| it.start).min();
+        let now = owned_until.unwrap_or(plan.indexed_until).min(plan.indexed_until.minus(reach));
+        let before = std::mem::replace(&mut self.turned_at, now);
+        let passes = |since: LogicalTime, period: u64| {
+            now.since(since) / period.max(1) > before.since(since) / period.max(1)
+        };
+        let period = if self.deferred.keys() > 0 { reach / 5 } else { reach / 4 * 3 };
+        let due = self.deferred.take(|_, entered| passes(entered, reach / 5 * 3));
+        self.pull(due).await?;
+        Ok(passes(LogicalTime(0), period))
     }
 
-    /// Completes the rows of `needed`, and all others that wait for it.
+    /// Completes the rows of `needed`, and searches for all others that wait for it.
     pub(super) async fn search(
         &mut self,
         plan: &Plan,
         needed: Vec<TraceId>,
     ) -> Result<(), CallError> {
-        self.searched_at = plan.indexed_until;
-        let mut ids = std::mem::take(&mut self.unsearched);
-        ids.extend(needed);
+        let waiting = std::mem::take(&mut self.unsearched);
+        // What they want is deferred if it is much, and the rows then stay incomplete until they are needed.
+        let may_defer = needed.is_empty() || self.deferred.keys() > 0;
+        match may_defer {
+            true => {
+                self.search_for(plan, waiting, true).await?;
+                self.search_for(plan, needed.into(), false).await
+            }
+            false => {
+                self.search_for(plan, waiting.into_iter().chain(needed).collect(), false).await
+            }
+        }
+    }
+
+    async fn search_for(
+        &mut self,
+        plan: &Plan,
+        mut ids: VecDeque<TraceId>,
+        may_defer: bool,
+    ) -> Result<(), CallError> {
         let (mut wanted, mut length) = (Wanted::default(), self.batch_length());
         while !ids.is_empty() {
             let mut batch = Vec::new();
@@ -60,8 +94,12 @@ impl Table<'_> {
                 continue;
             };
             ids.drain(..length.min(ids.len()));
-            self.choose_blocks(plan, &batch, &mut found, &mut wanted).await?;
-            if ids.is_empty() || wanted.bytes() > 2 * self.assembler.limits.set_bytes {
+            self.choose_blocks(plan, &batch, &mut found, may_defer, &mut wanted).await?;
+            let is_full =
+                wanted.bytes() + self.deferred.bytes() > 2 * self.assembler.limits.set_bytes;
+            if ids.is_empty() || is_full {
+                let also = self.deferred.take(|block, _| is_full || wanted.has(block));
+                wanted.append(also);
                 self.pull(std::mem::take(&mut wanted)).await?;
             }
         }
@@ -108,12 +146,13 @@ impl Table<'_> {
             >= LEAKED_SPANS_MIN)
     }
 
-    /// Adds what the rows of `traces` lack to `wanted`, and counts them as complete.
+    /// Adds what the rows of `traces` lack to `wanted`, and counts them as complete, or else defers it.
     async fn choose_blocks(
         &mut self,
         plan: &Plan,
         traces: &[(TraceKey, TraceId)],
         found: &mut Additions,
+        may_defer: bool,
         wanted: &mut Wanted,
     ) -> Result<(), CallError> {
         let found = Vec::from_iter(found.sorted());
@@ -123,7 +162,7 @@ impl Table<'_> {
                 .take_while(move |it| it.0 == key);
             values.flat_map(|(_, value)| Posting::decode(value))
         };
-        let (unowned, mut lacking) = (self.unowned.clone(), BTreeSet::new());
+        let (unowned, mut lacking, mut wants) = (self.unowned.clone(), BTreeSet::new(), 0);
         let is_lacking = |row: &Row, block| {
             !unowned.contains_key(&block)
                 && row.pulled.blocks.binary_search(&block).is_err()
@@ -131,13 +170,16 @@ impl Table<'_> {
         };
         for &(key, id) in traces {
             let note = |it: &mut Kept| {
-                lacking.extend(
-                    postings_of(key).map(|it| it.block).filter(|&block| is_lacking(&it.row, block)),
-                )
+                let blocks =
+                    postings_of(key).map(|it| it.block).filter(|&block| is_lacking(&it.row, block));
+                lacking.extend(blocks.inspect(|_| wants += 1))
             };
             self.rows.with(key, id, note).map_err(SpillError::from)?;
         }
         let blocks = self.describe(plan, &lacking).await?;
+        let defers = may_defer
+            && wants > WANTS_AT_ONCE_MAX / self.sharding.count as usize
+            && self.sharding.count > 1;
         let (can_hold, (unknown_before, found_in)) = (
             window_of(plan, &unowned).can_hold(),
             self.indexes.state.lock().unwrap().unknown_before,
@@ -148,7 +190,9 @@ impl Table<'_> {
                     State::Pending(it) => (self.origins[&it.since].0.needs, it.since),
                     State::Released(_) => (Needs::of(table_of(plan)), WindowId(0)),
                 };
-                let mut from = needs.looks_back_from;
+                let can_wait = defers
+                    && row.as_pending().is_some_and(|it| unowned.contains_key(&it.first_error.1));
+                let (mut from, mut is_deferred) = (needs.looks_back_from, false);
                 let is_in_lookback = |block: BlockId, from| {
                     blocks.get(&block).is_none_or(|it| it.entered.end >= from)
                 };
@@ -178,6 +222,10 @@ impl Table<'_> {
                             }
                             has_lost = true;
                         }
+                        entry if can_wait => {
+                            self.deferred.add(block, entry, [key]);
+                            is_deferred = true;
+                        }
                         entry => wanted.add(block, entry, [key]),
                     }
                 }
@@ -187,7 +235,7 @@ impl Table<'_> {
                     .doubts
                     .with(Doubt::TooLargeToHold, has_leaked)
                     .with(Doubt::LookbackShortened, has_dropped || has_lost);
-                row.pulled.is_complete = true;
+                row.pulled.is_complete = !is_deferred;
                 self.is_degraded |= has_lost;
                 Ok(())
             };

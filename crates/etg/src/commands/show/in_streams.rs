@@ -178,7 +178,7 @@ impl Search<'_> {
             return Ok(ids.filter(|(id, _)| self.ids.contains(id)).count() as u64);
         }
         let (records, _) =
-            self.reader.open_records(block, &[line], &mut std::iter::empty()).await?;
+            self.reader.open_records(block, &[line], &[], &mut std::iter::empty()).await?;
         let first = block.index.entries_in(&(line..line + 1)).start;
         let wanted = candidates
             .iter()
