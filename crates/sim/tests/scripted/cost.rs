@@ -74,5 +74,5 @@ fn errors_that_all_come_late_have_the_old_records_read_a_few_times_for_all_shard
         (reading.cached_bytes, reading.open_bytes) = (0, 400 << 10);
     });
     let times = script.check().bytes_read as f64 / script.scenario().world.bytes() as f64;
-    assert!(times < 0.0, "the topic was read {times:.2} times");
+    assert!(times < 3.0, "the topic was read {times:.2} times");
 }

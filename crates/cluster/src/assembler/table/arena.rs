@@ -66,6 +66,11 @@ impl Arena {
         self.segments.len() * self.segment_bytes
     }
 
+    /// Whether all from `start` on is in memory, until more is appended.
+    pub fn is_in_memory(&self, start: u64) -> bool {
+        start >= self.memory_from
+    }
+
     /// Where the next byte goes.
     pub fn end(&self) -> u64 {
         self.end

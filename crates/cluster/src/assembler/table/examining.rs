@@ -17,6 +17,7 @@ use etg_core::{
 use etg_hold::{SpanFacts, open_ends};
 use etg_store::{PartWriter, Section};
 
+use super::arena::Extent;
 use super::indexes::{Additions, Indexes};
 use super::rows::{Kept, KeyMap};
 use super::spans::{Span, Spans};
@@ -43,6 +44,16 @@ const SNAPSHOTS_BYTES_MAX: usize = 1 << 20;
 const REMEMBERED_MAX: usize = 2 * HASHES_MAX;
 
 const GIANT_BYTES_MIN: usize = 512 << 10;
+
+/// How the sorter has a span of a large trace.
+mod form {
+    /// As its start and its size in the arena, which has it in memory.
+    pub const EXTENT: u8 = 0;
+    /// As a copy of those bytes, since reading a temporary file in the sorted order would be slow.
+    pub const COPY: u8 = 1;
+    /// As a whole item, so that a giant need not be copied again.
+    pub const ITEM: u8 = 2;
+}
 
 /// Writes the part of one window.
 pub struct Examiner<'p, 'a> {
@@ -321,8 +332,7 @@ impl<'p, 'a> Examiner<'p, 'a> {
         Findings { spans: self.buffered.len() as u32, has_open_ends, ..survey.findings }
     }
 
-    /// Puts the spans of `kept` that are `wanted` into a sorter, each followed by its hash and a flag for giants. A span is in the form that
-    /// [`Spans::parse`] takes, unless it is a giant. That is a whole item, so that it need not be copied again.
+    /// Puts the spans of `kept` that are `wanted` into a sorter, each in some [`form`] and followed by its hash and that.
     async fn sort_large(
         &mut self,
         spans: &Spans,
@@ -331,6 +341,9 @@ impl<'p, 'a> Examiner<'p, 'a> {
         is_wanted: impl Fn(EntryHash) -> bool,
     ) -> Result<Findings, CallError> {
         let (format, mut chunk, mut steps) = (self.format, Vec::new(), 0);
+        if kept.row.pulled.has_overflowed {
+            self.write_in_background();
+        }
         let sorter = self.sorter.insert(Sorter::new(self.assembler.limits.sort_bytes));
         for (mut chain, is_ahead) in [(kept.spans, false), (kept.spans_ahead, true)] {
             while let Some((mut at, mut pushed_at)) =
@@ -339,19 +352,26 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 while at < chunk.len() {
                     let (span @ Span { hash, place: (stream, position), context, bytes }, length) =
                         spans.parse(&chunk[at..]);
-                    let is_giant = span.item_bytes() > GIANT_BYTES_MIN;
+                    let form = match spans.arena.is_in_memory(pushed_at) {
+                        _ if span.item_bytes() > GIANT_BYTES_MIN => form::ITEM,
+                        true => form::EXTENT,
+                        false => form::COPY,
+                    };
                     if is_wanted(hash)
                         && !(is_ahead && kept.row.pulled.has(hash))
                         && let Some(start_time) =
                             survey.add(format, bytes, Facts::of(format, bytes, None))
                     {
                         let pieces = |write: &mut dyn FnMut(&[u8])| {
-                            match is_giant {
-                                true => write_item(format, context, bytes, &mut *write),
-                                false => write(&chunk[at..at + length]),
+                            match form {
+                                form::EXTENT => write(
+                                    [pushed_at, length as u64].map(u64::to_le_bytes).as_flattened(),
+                                ),
+                                form::COPY => write(&chunk[at..at + length]),
+                                _ => write_item(format, context, bytes, &mut *write),
                             }
                             write(&hash.0.to_le_bytes());
-                            write(&[u8::from(is_giant)]);
+                            write(&[form]);
                         };
                         sorter
                             .push_with(
@@ -398,12 +418,22 @@ impl<'p, 'a> Examiner<'p, 'a> {
                 {
                     seen.clear();
                 }
-                let (rest, &[hash @ .., is_giant]) =
-                    item.split_last_chunk::<9>().expect("it has them");
+                let (rest, &[hash @ .., form]) = item.split_last_chunk::<9>().expect("it has them");
                 let (bytes, hash) = (rest.len(), EntryHash(u64::from_le_bytes(hash)));
                 let is_full = match item {
                     _ if !seen.insert(hash) => continue,
-                    item if is_giant == 0 => {
+                    item if form == form::EXTENT => {
+                        let [start, length] =
+                            [0, 1].map(|it| u64::from_le_bytes(item.as_chunks().0[it]));
+                        self.buffer.clear();
+                        spans
+                            .arena
+                            .read(Extent { start, bytes: length as u32 }, &mut self.buffer)
+                            .map_err(SpillError::from)?;
+                        let (span, _) = spans.parse(&self.buffer);
+                        part.push_span_in(span.context, span.bytes)
+                    }
+                    item if form == form::COPY => {
                         let (span, _) = spans.parse(&item);
                         part.push_span_in(span.context, span.bytes)
                     }
