@@ -305,7 +305,7 @@ plant cached-plans-are-read-again is_read_once \
 
 file=log/src/health.rs
 plant cut-off-receiver-refuses-late 'a_receiver_gets_no_replies the_bucket_is_killed' \
-    'notes.without_success >= UNREACHABLE_AFTER' 'false'
+    'was_reachable && !notes.is_reachable()' 'false'
 
 file=log/src/appender.rs
 plant refusing-receiver-is-ready a_receiver_gets_no_replies \

@@ -61,10 +61,10 @@ impl CollectorLimits {
             let shared_bytes = shared_bytes.saturating_sub(GIANT_RECORD_BYTES).max(BATCH_BYTES);
             // The shards pull from a record up to a second apart, and it should be decompressed once for all.
             // A log's cache holds compressed bytes, and so needs less than a topic's.
-            let open_fifths = if manifest.log.is_some() { 3 } else { 2 };
+            let cached_percent = if manifest.log.is_some() { 25 } else { 40 };
             limits.index_bytes = shared_bytes / 5;
-            limits.reading.open_bytes = shared_bytes / 5 * open_fifths;
-            limits.reading.cached_bytes = shared_bytes / 5 * (4 - open_fifths);
+            limits.reading.open_bytes = shared_bytes / 100 * (80 - cached_percent);
+            limits.reading.cached_bytes = shared_bytes / 100 * cached_percent;
         }
         // Files are cached by the kernel.
         if !manifest.has_record_offsets() {

@@ -23,7 +23,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(8);
 /// After a write has failed, the log is tried this often while no request comes.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A segment takes no more requests once they decompress to this much. A cursor counts those bytes in 32 bits.
-const DECOMPRESSED_BYTES_MAX: usize = 256 << 20;
+const DECOMPRESSED_BYTES_MAX: usize = 1 << 30;
 /// What a request in the queue takes besides its body.
 const QUEUED_OVERHEAD_BYTES: usize = 256;
 const FOLDER_WRITE_INTERVAL: Duration = Duration::from_millis(25);
@@ -99,7 +99,7 @@ impl Log {
             false => FOLDER_WRITE_INTERVAL,
         });
         let queued_bytes_max = limits.queued_bytes_max.clamp(1, 1 << 30);
-        let health = Arc::new(Health::new(limits.log_bytes_max));
+        let health = Arc::new(Health::new(limits.log_bytes_max, self.is_billed()));
         let is_paced = !self.is_billed() && limits.write_interval.is_none();
         let per_request = if is_paced { FOLDER_INTERVAL_PER_REQUEST } else { interval };
         let pause = move |requests: usize| interval.min(per_request * requests as u32);
@@ -214,11 +214,12 @@ async fn attempt(
     health: &Health,
     write: impl Future<Output = Result<(), AppendError>>,
 ) -> Result<(), AppendError> {
+    let sent = health.running_time();
     let outcome =
         timeout(WRITE_TIMEOUT, health.while_reachable(write)).await.unwrap_or_else(|_| {
             Err(AppendError::Unavailable(format!("a write took over {WRITE_TIMEOUT:?}")))
         });
-    health.on_outcome(&outcome);
+    health.on_outcome(&outcome, sent);
     outcome
 }
 

@@ -6,6 +6,7 @@
 //!
 //! Both rounds fetch *extents*, which are ranges of a segment. An extent is listed in the cache before it has
 //! arrived, so the shards that pull at about the same time wait for one request and do not each make their own.
+//! While many traces fail, a pull from a bucket also *reads ahead*: it fetches the segments that were indexed next.
 //! Headers are kept apart and for much longer, because finding a body without its header takes a round more.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,12 +24,12 @@ use crate::floors::{Floors, SLOTS_MAX};
 use crate::log::Log;
 use crate::segment::{self, Entry, HEADER_BYTES_MAX, Header};
 
-/// No extent is larger.
+/// No extent is larger, but for the start of a segment in a large cache.
 pub const FETCH_BYTES_MAX: usize = 2 << 20;
 /// How many segments are fetched from at once.
 pub const SEGMENTS_AT_ONCE: usize = 128;
 /// Fetching this much that nobody wants costs less than another request. So wanted ranges that are no further
-/// apart share an extent.
+/// apart share an extent. From a bucket it is at most a page, so that a small cache is not flushed by it.
 const BUCKET_SPARE_BYTES: usize = 256 << 10;
 const FOLDER_SPARE_BYTES: usize = 32 << 10;
 /// A segment is fetched whole at once if the cache has room for so many like it. That is what sixteen slots
@@ -39,10 +40,10 @@ const SMALL_SEGMENTS_MIN: usize = 1024;
 const PAGE_BYTES: usize = 1 << 20;
 /// A cache that has no room for so many pages has smaller ones.
 const PAGES_MIN: usize = 128;
+/// A pull that wants so many requests of one block is no search for a few, so the next segments will be wanted too.
+const DENSE_REQUESTS_MIN: usize = 6;
 /// The start of a segment has this size until a header of its slot was read.
 const FIRST_START_BYTES: usize = 16 << 10;
-/// A folder is cached by the kernel, so it needs just enough for reading in large pieces.
-const FOLDER_CACHE_BYTES_MAX: usize = 32 << 20;
 /// About what the cache's own structures take for each header or extent.
 const OVERHEAD_BYTES: usize = 200;
 
@@ -76,6 +77,10 @@ struct State {
     extents: Fifo<ExtentKey, Arc<Extent>>,
     /// For each slot, how large the start of its next segment should be, going by the last ones.
     start_bytes: Vec<usize>,
+    /// The same for the header alone, in any slot.
+    header_bytes: usize,
+    /// The segment whose successors were last read ahead.
+    read_ahead_of: Option<SegmentId>,
 }
 
 /// A map that drops its oldest values to stay within a size.
@@ -136,12 +141,12 @@ impl State {
 
 impl SegmentCache {
     pub fn new(log: Log, bytes_max: usize) -> Self {
-        let bytes_max =
-            if log.is_billed() { bytes_max } else { bytes_max.min(FOLDER_CACHE_BYTES_MAX) };
         let state = State {
             headers: Fifo::new(bytes_max / 8),
             extents: Fifo::new(bytes_max / 8 * 5),
             start_bytes: vec![0; SLOTS_MAX as usize],
+            header_bytes: FIRST_START_BYTES,
+            read_ahead_of: None,
         };
         let prefetching = Semaphore::new(FETCH_BYTES_MAX.max(bytes_max / 4));
         Self { log, bytes_max, prefetching, state: state.into() }
@@ -153,7 +158,18 @@ impl SegmentCache {
     }
 
     fn spare_bytes(&self) -> usize {
-        if self.log.is_billed() { BUCKET_SPARE_BYTES } else { FOLDER_SPARE_BYTES }
+        match self.log.is_billed() {
+            true => BUCKET_SPARE_BYTES.min(self.bytes_max / PAGES_MIN),
+            false => FOLDER_SPARE_BYTES,
+        }
+    }
+
+    fn page_bytes(&self) -> u32 {
+        if self.log.is_billed() {
+            (self.bytes_max / PAGES_MIN).clamp(1, PAGE_BYTES) as u32
+        } else {
+            1
+        }
     }
 
     /// The start of a segment of up to this size is all of it.
@@ -164,7 +180,7 @@ impl SegmentCache {
     /// How much the start of a segment of `slot` will probably bring.
     pub fn usual_start_bytes(&self, slot: u32) -> usize {
         let usual = self.state.lock().unwrap().start_bytes.get(slot as usize).copied();
-        usual.filter(|&bytes| bytes > 0).unwrap_or(FIRST_START_BYTES).min(FETCH_BYTES_MAX)
+        usual.filter(|&bytes| bytes > 0).unwrap_or(FIRST_START_BYTES).min(self.read_ahead_bytes())
     }
 
     pub fn header(&self, segment: SegmentId) -> Option<Arc<Header>> {
@@ -198,6 +214,7 @@ impl SegmentCache {
         if let Some(usual) = state.start_bytes.get_mut(segment.0 as usize) {
             *usual = (start_bytes + start_bytes / 4).max(*usual - *usual / 16);
         }
+        state.header_bytes = (2 * header.bytes()).max(state.header_bytes - state.header_bytes / 16);
         state.headers.insert(segment, header.clone(), size_of_val(&header.entries[..]));
         Ok(header)
     }
@@ -227,7 +244,7 @@ impl SegmentCache {
                 continue;
             }
             extents.extend(run.take().map(|(segment, range)| state.add(segment, range)));
-            bytes += range.len();
+            bytes += found.as_ref().map_or(range.len(), |it| it.range.len());
             run = found.is_none().then_some((segment, range));
             extents.extend(found);
         }
@@ -294,7 +311,7 @@ impl SegmentCache {
                 if bytes > self.bytes_max / 4 || starts.len() == SEGMENTS_AT_ONCE {
                     break 'intervals;
                 }
-                starts.push(self.start(segment, start_bytes.min(FETCH_BYTES_MAX)));
+                starts.push(self.start(segment, start_bytes.min(self.read_ahead_bytes())));
             }
             ready += 1;
         }
@@ -314,12 +331,10 @@ impl SegmentCache {
         next: &[(StreamId, Cursor)],
         later: impl Iterator<Item = (StreamId, Cursor)>,
     ) {
-        let page_bytes =
-            if self.log.is_billed() { PAGE_BYTES.min(self.bytes_max / PAGES_MIN) } else { 0 };
         let body = |(stream, at): (StreamId, Cursor)| {
             let header = self.header((stream.0, at.offset))?;
             let entry = header.entries_from(at.skip_bytes).first()?;
-            Some(((stream.0, at.offset), page_of(&header, entry, page_bytes.max(1) as u32)))
+            Some(((stream.0, at.offset), page_of(&header, entry, self.page_bytes())))
         };
         let extent = |record| body(record).and_then(|(segment, range)| self.find(segment, &range));
         if next.iter().all(|&it| extent(it).is_some_and(|it| it.bytes.initialized())) {
@@ -337,7 +352,8 @@ impl SegmentCache {
             // A small segment comes whole, and of any other just the header is needed.
             let start_bytes = (is_new && body_bytes.is_none()).then(|| {
                 let usual = self.usual_start_bytes(stream.0);
-                usual.min(HEADER_BYTES_MAX.max(self.small_bytes() * 5 / 4))
+                let header_bytes = self.state.lock().unwrap().header_bytes;
+                if usual <= self.small_bytes() * 5 / 4 { usual } else { usual.min(header_bytes) }
             });
             segments += usize::from(is_new);
             bytes += body_bytes.or(start_bytes).unwrap_or(0) + usize::from(is_new) * OVERHEAD_BYTES;
@@ -353,11 +369,36 @@ impl SegmentCache {
         self.prefetch(&self.extents(bodies.into_iter(), bytes_max)).await;
     }
 
+    /// If `wanted` are many records, starts to fetch the bodies of the segments that were indexed after theirs. They
+    /// will be owned next, and their pulls then wait for no request.
+    pub fn read_ahead(self: &Arc<Self>, wanted: &[(StreamId, Cursor)]) {
+        if !self.log.is_billed() || wanted.len() < DENSE_REQUESTS_MIN {
+            return;
+        }
+        let (pulled, mut state) = ((wanted[0].0.0, wanted[0].1.offset), self.state.lock().unwrap());
+        if state.read_ahead_of.replace(pulled) == Some(pulled) {
+            return;
+        }
+        let later = state.headers.by_age.iter().skip_while(|&&it| it != pulled).skip(1);
+        let later = Vec::from_iter(
+            later.take(SEGMENTS_AT_ONCE).map(|it| (*it, state.headers.values[it].0.clone())),
+        );
+        drop(state);
+        let pages = later.iter().flat_map(|(segment, header)| {
+            let pages = header.entries.chunk_by(|a, b| {
+                a.body.start / self.page_bytes() == b.body.start / self.page_bytes()
+            });
+            pages.map(|page| (*segment, page_of(header, &page[0], self.page_bytes())))
+        });
+        let (cache, extents) = (self.clone(), self.extents(pages, self.bytes_max / 6));
+        tokio::spawn(async move { cache.prefetch(&extents).await });
+    }
+
     /// Failures are left for a reader to find, should it get that far.
     async fn prefetch(&self, extents: &[Arc<Extent>]) {
         let prefetch = async |extent: &Arc<Extent>| {
             let fetch = async || {
-                let bytes = extent.range.len().min(FETCH_BYTES_MAX);
+                let bytes = extent.range.len().min(self.read_ahead_bytes());
                 let _room = self.prefetching.acquire_many(bytes as u32).await;
                 self.fetch(extent).await
             };

@@ -11,11 +11,14 @@ use crate::writer::AppendError;
 
 /// The log counts as unreachable once no write to it has succeeded for this long. Senders are then
 /// refused well within 2 s, and still have time to go elsewhere.
+///
+/// In a bucket this counts from when the write was sent, as the way may have been cut before a slow reply arrives.
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(1750);
 
 /// Shared by an appender's handles, its writing task and its reporter.
 #[derive(Debug)]
 pub struct Health {
+    is_remote: bool,
     /// Unlike a `watch` channel, this wakes its waiters in a fixed order, as a simulation needs.
     became_unreachable: Notify,
     notes: Mutex<Notes>,
@@ -49,12 +52,19 @@ pub struct Notes {
     pub waiting_since: Option<Instant>,
     pub refused_requests: u64,
     pub replies: Replies,
-    /// How long this process has been running since a write last succeeded.
-    without_success: Duration,
+    /// How long this process has been running, and how long it had when it is last known to have reached the log.
+    running_time: Duration,
+    reached_at: Duration,
+}
+
+impl Notes {
+    fn is_reachable(&self) -> bool {
+        self.running_time - self.reached_at < UNREACHABLE_AFTER
+    }
 }
 
 impl Health {
-    pub fn new(log_limit_bytes: u64) -> Self {
+    pub fn new(log_limit_bytes: u64, is_remote: bool) -> Self {
         let notes = Notes {
             state: ReceiverState::Ready,
             log_limit_bytes,
@@ -62,20 +72,21 @@ impl Health {
             waiting_since: None,
             refused_requests: 0,
             replies: Replies::Arriving,
-            without_success: Duration::ZERO,
+            running_time: Duration::ZERO,
+            reached_at: Duration::ZERO,
         };
         let (became_unreachable, report_error) = (Notify::new(), Mutex::default());
-        Self { became_unreachable, notes: Mutex::new(notes), report_error }
+        Self { is_remote, became_unreachable, notes: Mutex::new(notes), report_error }
     }
 
     pub fn notes(&self) -> Notes {
         let notes = *self.notes.lock().unwrap();
-        let state = if self.is_reachable() { notes.state } else { ReceiverState::LogUnavailable };
+        let state = if notes.is_reachable() { notes.state } else { ReceiverState::LogUnavailable };
         Notes { state, ..notes }
     }
 
-    pub fn is_reachable(&self) -> bool {
-        self.notes.lock().unwrap().without_success < UNREACHABLE_AFTER
+    pub fn running_time(&self) -> Duration {
+        self.notes().running_time
     }
 
     /// Runs `work`, unless the log is unreachable or becomes so first.
@@ -85,7 +96,7 @@ impl Health {
     ) -> Result<T, AppendError> {
         let is_unreachable = async {
             let became_unreachable = self.became_unreachable.notified();
-            if self.is_reachable() {
+            if self.notes().is_reachable() {
                 became_unreachable.await;
             }
         };
@@ -105,11 +116,13 @@ impl Health {
         *self.report_error.lock().unwrap() = Some(error);
     }
 
-    /// Some object was written to the log.
-    pub fn on_success(&self) {
+    /// Some object was written to the log, by a request that was `sent` at this [running time](Self::running_time).
+    pub fn on_success(&self, sent: Duration) {
         *self.report_error.lock().unwrap() = None;
         let mut notes = self.notes.lock().unwrap();
-        (notes.has_reached_log, notes.without_success) = (true, Duration::ZERO);
+        notes.has_reached_log = true;
+        notes.reached_at =
+            notes.reached_at.max(if self.is_remote { sent } else { notes.running_time });
     }
 
     /// The process has been running for another `period`. Time in which it was paused must not be counted,
@@ -118,9 +131,9 @@ impl Health {
     /// Returns the reason if the log has just become unreachable.
     pub fn on_tick(&self, period: Duration) -> Option<AppendError> {
         let mut notes = self.notes.lock().unwrap();
-        let was_reachable = notes.without_success < UNREACHABLE_AFTER;
-        notes.without_success += period;
-        let has_become_unreachable = was_reachable && notes.without_success >= UNREACHABLE_AFTER;
+        let was_reachable = notes.is_reachable();
+        notes.running_time += period;
+        let has_become_unreachable = was_reachable && !notes.is_reachable();
         if has_become_unreachable {
             self.became_unreachable.notify_waiters();
         }
@@ -128,14 +141,14 @@ impl Health {
     }
 
     /// An attempt to write a segment, or to find out whether one could be written, has ended.
-    pub fn on_outcome(&self, outcome: &Result<(), AppendError>) {
+    pub fn on_outcome(&self, outcome: &Result<(), AppendError>, sent: Duration) {
         self.notes.lock().unwrap().state = match outcome {
             Ok(()) => ReceiverState::Ready,
             Err(AppendError::Full) => ReceiverState::LogFull,
             Err(AppendError::Unavailable(_)) => ReceiverState::LogUnavailable,
         };
         if outcome.is_ok() {
-            self.on_success();
+            self.on_success(sent);
         }
     }
 

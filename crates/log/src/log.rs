@@ -161,6 +161,8 @@ impl Log {
     }
 
     /// An exponential search from `known`, and then a binary search. It takes one request if nothing is new.
+    ///
+    /// A bucket is listed instead once anything is new, as the search makes a dozen requests one after another.
     async fn first_missing(&self, slot: u32, known: Offset) -> Result<Offset, StoreError> {
         let (mut present_below, mut missing) = (known, None);
         while missing != Some(present_below) {
@@ -168,6 +170,9 @@ impl Log {
             let probe = missing.map_or(leap, |missing| u64::midpoint(present_below, missing));
             if self.objects.exists(&segment::name(slot, probe)).await? {
                 present_below = probe + 1;
+                if self.is_billed() {
+                    return Ok(self.pass_holes(slot, present_below).await?.1);
+                }
             } else {
                 missing = Some(probe);
             }

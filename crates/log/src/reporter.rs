@@ -16,7 +16,8 @@ use tracing::warn;
 use crate::appender::Appender;
 use crate::health::Replies;
 
-/// In a folder a report is made at every tick. In a bucket, where each costs money, at every other.
+/// In a folder a report is made at every tick. In a bucket, where each costs money, at every other,
+/// unless requests are waiting. Traces wait less if every cut finds a new report.
 const TICK: Duration = Duration::from_millis(250);
 /// A bucket gets this long to take a report. A call to a folder cannot be abandoned, so it has no limit.
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(4);
@@ -56,7 +57,8 @@ impl Appender {
             ticks_without_report += 1;
             // After a pause, the requests that have waited in the sockets get a tick to reach the queue.
             let was_paused = reporter.advance() > 2 * TICK;
-            let is_due = ticks_without_report > u32::from(is_billed) + u32::from(was_paused);
+            let is_frugal = is_billed && self.health.notes().waiting_since.is_none();
+            let is_due = ticks_without_report > u32::from(is_frugal) + u32::from(was_paused);
             if is_due && (is_billed || writes.is_empty()) {
                 writes.push(self.replace_report(reporter.report, &written));
                 ticks_without_report = 0;
@@ -74,11 +76,12 @@ impl Appender {
         written: &Mutex<Option<ReceiverReport>>,
     ) {
         let replace = async {
+            let sent = self.health.running_time();
             if let Err(error) = self.log.write_report(&report).await {
                 self.health.on_report_failed(error.into());
                 return None;
             }
-            self.health.on_success();
+            self.health.on_success(sent);
             let older = {
                 let mut written = written.lock().unwrap();
                 let is_newest = written.is_none_or(|it| it.uptime_millis < report.uptime_millis);

@@ -210,6 +210,11 @@ impl Header {
         requests.is_none_or(|requests| start.len() < header_bytes(requests as usize))
     }
 
+    /// Its own size.
+    pub fn bytes(&self) -> usize {
+        header_bytes(self.entries.len())
+    }
+
     /// The size of the header and the indexes.
     pub fn front_bytes(&self) -> usize {
         self.entries[0].body.start as usize

@@ -1,8 +1,8 @@
 //! A log as a [`Source`], whose streams are its slots and whose offsets are segment numbers.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -27,12 +27,14 @@ const OPENED_AT_ONCE: usize = 16;
 const FOLDER_IDLE_MAX: Duration = Duration::from_secs(2);
 /// Longer, because a listing costs as much as a dozen other requests.
 const BUCKET_IDLE_MAX: Duration = Duration::from_secs(4);
+/// A folder is cached by the kernel, so it needs just enough for reading in large pieces.
+const FOLDER_CACHE_BYTES_MAX: usize = 32 << 20;
 
 /// The slots of a log, as streams in the format `otlp-proto`.
 #[derive(Debug)]
 pub struct LogSource {
     log: Log,
-    cache: SegmentCache,
+    cache: Arc<SegmentCache>,
     ending: Ending,
     /// For each slot, an end up to which its segments are known to be durable.
     known_ends: Vec<AtomicU64>,
@@ -52,7 +54,7 @@ impl Log {
     pub fn source(&self, ending: Ending) -> LogSource {
         let known_ends = (0..SLOTS_MAX).map(|_| AtomicU64::new(0)).collect();
         let seen = Mutex::new(vec![Seen::default(); SLOTS_MAX as usize]);
-        let cache = SegmentCache::new(self.clone(), 0);
+        let cache = SegmentCache::new(self.clone(), 0).into();
         LogSource { log: self.clone(), cache, ending, known_ends, seen }
     }
 }
@@ -104,9 +106,10 @@ impl Source for LogSource {
         true
     }
 
-    fn make_own_cache(&mut self, bytes: usize) -> bool {
-        self.cache = SegmentCache::new(self.log.clone(), bytes);
-        true
+    fn make_own_cache(&mut self, bytes: usize) -> Option<usize> {
+        let bytes = if self.log.is_billed() { bytes } else { FOLDER_CACHE_BYTES_MAX.min(bytes) };
+        self.cache = SegmentCache::new(self.log.clone(), bytes).into();
+        Some(bytes)
     }
 
     async fn prefetch_indexes(&self, intervals: &[Interval]) -> usize {
@@ -115,6 +118,7 @@ impl Source for LogSource {
 
     async fn prefetch_records(&self, next: &[(StreamId, Cursor)], later: Upcoming<'_>) {
         self.cache.prefetch_records(next, later).await;
+        self.cache.read_ahead(next);
     }
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use etg_store::{Disk, StoreError};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, join, try_join_all};
 use object_store::PutPayload;
 use tokio::time::{Instant, sleep};
 use tracing::info;
@@ -104,7 +104,25 @@ impl Writer {
     pub async fn write(&mut self, requests: &[Request]) -> Result<(), AppendError> {
         let bytes = segment::size(requests);
         self.last_bytes = bytes;
+        if self.measured_at.is_none() && self.log.is_billed() {
+            // This measures the log too, and the first requests should not wait for that twice.
+            self.join_slot().await?;
+        }
         self.check_room(bytes).await?;
+        // A measurement takes a bucket about as long as a write, so one that is about to be due is made meanwhile.
+        let is_due = self.log.is_billed() && self.is_measurement_due(bytes, None);
+        let early = is_due.then(|| measure(self.log.clone(), self.ends.clone()));
+        let (written, measured) =
+            join(self.append(requests, bytes), OptionFuture::from(early)).await;
+        if let (Ok(()), Some(Ok((_, ends)))) = (&written, measured) {
+            self.ends.resize(self.ends.len().max(ends.len()), Mark::default());
+            self.ends.iter_mut().zip(ends).for_each(|(known, end)| *known = end.max(*known));
+            (self.measured_at, self.unmeasured_bytes) = (Some(Instant::now()), 0);
+        }
+        written
+    }
+
+    async fn append(&mut self, requests: &[Request], bytes: u64) -> Result<(), AppendError> {
         loop {
             let at = match self.next {
                 Some(next) => next,
@@ -177,11 +195,13 @@ impl Writer {
         // This fails if the log is gone. Recording the slot would then begin a log that nobody reads.
         Floors::read(&self.log.objects).await?;
         Floors::record(&self.log.objects, self.slot, Mark::default()).await?;
-        // A write into a hole would hide that acknowledged requests are lost.
-        let slot = self.slot as usize;
-        self.ends.resize(self.ends.len().max(slot + 1), Mark::default());
-        (_, self.ends[slot].segment) =
-            self.log.pass_holes(self.slot, self.ends[slot].segment).await?;
+        // A write into a hole would hide that acknowledged requests are lost. In a bucket, measuring passes them.
+        if !self.log.is_billed() {
+            let slot = self.slot as usize;
+            self.ends.resize(self.ends.len().max(slot + 1), Mark::default());
+            (_, self.ends[slot].segment) =
+                self.log.pass_holes(self.slot, self.ends[slot].segment).await?;
+        }
         self.measure().await?;
         let vanished = || StoreError::Unavailable(format!("slot {} is not listed", self.slot));
         Ok(*self.next.insert(*self.ends.get(self.slot as usize).ok_or_else(vanished)?))
@@ -223,16 +243,12 @@ impl Writer {
             Some(folder) => Disk::measure(folder).await.map_err(StoreError::from)?,
             None => None,
         };
-        let slots = u64::from(self.floors.slot_count().max(1));
         let is_due = match self.measured_at {
             None => true,
             Some(at) if self.room_for(bytes, disk).is_err() => {
                 self.unmeasured_bytes > 0 || at.elapsed() >= FULL_INTERVAL
             }
-            Some(_) => {
-                let limit = disk.map_or(u64::MAX, |disk| disk.free_bytes).min(self.log_bytes_max);
-                self.unmeasured_bytes >= limit / MEASUREMENTS_PER_LIMIT / slots
-            }
+            Some(_) => self.is_measurement_due(0, disk),
         };
         if is_due {
             self.measure().await?;
@@ -243,6 +259,13 @@ impl Writer {
         let share_bytes = disk.filter(|_| !is_outage).map(|it| self.share_of(it));
         self.update_limit(share_bytes);
         room
+    }
+
+    /// Whether this writer will have added its share between two measurements, once it has added `bytes` more.
+    fn is_measurement_due(&self, bytes: u64, disk: Option<Disk>) -> bool {
+        let limit = disk.map_or(u64::MAX, |disk| disk.free_bytes).min(self.log_bytes_max);
+        let slots = u64::from(self.floors.slot_count().max(1));
+        self.unmeasured_bytes + bytes >= limit / MEASUREMENTS_PER_LIMIT / slots
     }
 
     /// Follows the log's share of its disk, if it has one: upwards at once, and downwards after [`SHRINK_AFTER`].
@@ -299,21 +322,29 @@ impl Writer {
         (0..).zip(&self.ends).map(of_slot).sum()
     }
 
-    /// Reads the floor and the end of every slot.
     async fn measure(&mut self) -> Result<(), StoreError> {
-        let floors = Floors::read(&self.log.objects).await?;
-        let known = |slot: u32| {
-            let end = self.ends.get(slot as usize).copied().unwrap_or_default();
-            (slot, end.segment.max(floors.of(slot).segment))
-        };
-        let (ends, floors) =
-            self.log.find_ends((0..floors.slot_count()).map(known).collect()).await?;
-        let marks =
-            try_join_all((0..).zip(ends).map(|(slot, end)| self.log.mark(slot, end))).await?;
-        let deleted =
-            || StoreError::Damaged { object: "the log's newest segment".into(), defect: "missing" };
-        self.ends = marks.into_iter().collect::<Option<_>>().ok_or_else(deleted)?;
-        (self.floors, self.measured_at, self.unmeasured_bytes) = (floors, Some(Instant::now()), 0);
+        (self.floors, self.ends) = measure(self.log.clone(), self.ends.clone()).await?;
+        (self.measured_at, self.unmeasured_bytes) = (Some(Instant::now()), 0);
         Ok(())
     }
+}
+
+/// Reads the floor and the end of every slot, given some `ends` that they have reached.
+async fn measure(log: Log, ends: Vec<Mark>) -> Result<(Floors, Vec<Mark>), StoreError> {
+    let floors = Floors::read(&log.objects).await?;
+    let known = Vec::from_iter((0..floors.slot_count()).map(|slot| {
+        let end = ends.get(slot as usize).copied().unwrap_or_default();
+        (slot, end.segment.max(floors.of(slot).segment))
+    }));
+    // The other slots have probably grown, so a bucket is listed without a look first.
+    let (ends, floors) = if log.is_billed() {
+        let listed = try_join_all(known.iter().map(|&(slot, it)| log.pass_holes(slot, it))).await?;
+        (listed.into_iter().map(|(_, end)| end).collect(), floors)
+    } else {
+        log.find_ends(known).await?
+    };
+    let marks = try_join_all((0..).zip(ends).map(|(slot, end)| log.mark(slot, end))).await?;
+    let deleted =
+        || StoreError::Damaged { object: "the log's newest segment".into(), defect: "missing" };
+    Ok((floors, marks.into_iter().collect::<Option<_>>().ok_or_else(deleted)?))
 }

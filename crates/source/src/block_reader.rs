@@ -36,7 +36,8 @@ pub struct ReaderLimits {
     pub readers: usize,
     /// How much of what was last fetched from a remote source is kept. With 0, nothing is.
     pub cached_bytes: usize,
-    /// The memory for the OTLP records that were last pulled from.
+    /// The memory for the OTLP records that were last pulled from. They also get what a source with a cache
+    /// of its own leaves of `cached_bytes`.
     pub open_bytes: usize,
 }
 
@@ -60,7 +61,7 @@ pub struct BlockReader {
     secret: Secret,
     cache: Option<ByteCache>,
     open_records: std::sync::Mutex<OpenRecords>,
-    group_bytes: usize,
+    open_bytes: usize,
     /// One permit for each of the `scratches`.
     readers: Semaphore,
     scratches: Vec<Mutex<Vec<u8>>>,
@@ -75,13 +76,13 @@ impl BlockReader {
         secret: Secret,
         limits: ReaderLimits,
     ) -> Self {
-        let has_cache = source.is_remote()
-            && limits.cached_bytes > 0
-            && !source.make_own_cache(limits.cached_bytes);
+        let taken_bytes = source.make_own_cache(limits.cached_bytes);
+        let has_cache = source.is_remote() && limits.cached_bytes > 0 && taken_bytes.is_none();
+        let open_bytes = limits.open_bytes + taken_bytes.map_or(0, |it| limits.cached_bytes - it);
         Self {
             cache: has_cache.then(|| ByteCache::new(limits.cached_bytes)),
-            open_records: OpenRecords::new(limits.open_bytes).into(),
-            group_bytes: GROUP_BYTES_MAX.min(limits.open_bytes / 2),
+            open_records: OpenRecords::new(open_bytes).into(),
+            open_bytes,
             secret,
             source,
             format,
@@ -99,6 +100,11 @@ impl BlockReader {
     /// How many of the newest bytes it keeps, if the source is remote and has no cache of its own.
     pub fn cached_bytes(&self) -> Option<usize> {
         self.cache.as_ref().map(ByteCache::capacity)
+    }
+
+    /// The memory for the OTLP records that were last pulled from.
+    pub fn open_bytes(&self) -> usize {
+        self.open_bytes
     }
 
     /// Waits for a turn to read. The first scratch memory is preferred, so others are seldom touched.
@@ -268,11 +274,12 @@ impl BlockReader {
             let record = self.open_records.lock().unwrap().get(&block.block, line);
             record.filter(|it| !wanted(line).any(|number| it.lacks(number)))
         };
+        let bytes_max = GROUP_BYTES_MAX.min(self.open_bytes / 2);
         let group = || {
             let (is_held, mut bytes) = (held(&lines[0]).is_some(), 0);
             let in_group = |line: &&u32| {
                 let has_room =
-                    bytes == 0 || bytes + block.index.bytes_of(**line).len() <= self.group_bytes;
+                    bytes == 0 || bytes + block.index.bytes_of(**line).len() <= bytes_max;
                 bytes += block.index.bytes_of(**line).len();
                 has_room && held(line).is_some() == is_held
             };

@@ -37,10 +37,10 @@ pub trait Source: Send + Sync {
         Ok(())
     }
 
-    /// Offers the source so much memory for what it has fetched, and returns whether it takes that. A log of
-    /// requests does, as it keeps them compressed. It prefetches nothing without such a cache.
-    fn make_own_cache(&mut self, _bytes: usize) -> bool {
-        false
+    /// Offers the source so much memory for what it has fetched, and returns how much it takes, if it has such a cache. A
+    /// log of requests does, as it keeps them compressed. It prefetches nothing without one.
+    fn make_own_cache(&mut self, _bytes: usize) -> Option<usize> {
+        None
     }
 
     /// Fetches at once the stored indexes of the first few of `intervals`, and returns of how many.

@@ -1,11 +1,12 @@
 //! Reads the output back page by page, in window and shard order, without silently skipping a part.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use etg_core::{Doubts, OutputCounts, Shard, TraceId, WindowId};
-use futures::future::{OptionFuture, join3};
+use futures::future::{OptionFuture, join3, select};
 use tracing::warn;
 
 use crate::part::PartReader;
@@ -229,6 +230,7 @@ impl Output {
         plan: &Arc<StoredPlan>,
         shard: Option<Shard>,
     ) -> Result<Option<PartReader>, StoreError> {
+        let must_wait = shard.is_some_and(|shard| !self.prefetcher.has(plan, shard));
         let prefetched = shard.map(|shard| (shard, self.prefetcher.take(plan, shard)));
         self.prefetch(plan);
         let (store, sections) = (&self.store, self.sections);
@@ -240,7 +242,7 @@ impl Output {
         });
         let looks_ahead = self.next_plan.is_none()
             && self.last_shard.is_none()
-            && (shard.is_some() || !self.is_plan_retained);
+            && (must_wait || !self.is_plan_retained);
         let (retained, part, next_plan) = join3(
             OptionFuture::from((!self.is_plan_retained).then(|| store.check_retained(plan.window))),
             OptionFuture::from(open),
@@ -260,8 +262,27 @@ impl Output {
     /// After [`Next::Pending`]: fails if the awaited plan or part will never come, because it was
     /// written and then lost, or was deleted by retention.
     pub async fn check_not_lost(&self) -> Result<(), StoreError> {
-        let found = self.check_not_missing().await;
-        self.store.check_retained(self.window).await.and(found)
+        let check = async {
+            let found = self.check_not_missing().await;
+            self.store.check_retained(self.window).await.and(found)
+        };
+        // The check can take a dozen requests one after another, and must not hold up what comes meanwhile.
+        let arrival = async {
+            let awaited = self
+                .awaited_shard()
+                .map_or(plan_name(self.window), |it| part_name(self.window, it));
+            loop {
+                tokio::time::sleep(self.poll_interval()).await;
+                if self.store.is_visible(&awaited).await? {
+                    return Ok(());
+                }
+            }
+        };
+        select(pin!(check), pin!(arrival)).await.factor_first().0
+    }
+
+    fn awaited_shard(&self) -> Option<Shard> {
+        Shard::new(self.shard, self.plan.as_ref()?.shards)
     }
 
     /// A rate-limited [`Self::check_not_lost`]. The first call always checks. Later calls check
@@ -277,8 +298,7 @@ impl Output {
 
     async fn check_not_missing(&self) -> Result<(), StoreError> {
         let store = &self.store;
-        let shard = self.plan.as_ref().and_then(|plan| Shard::new(self.shard, plan.shards));
-        let (awaited, was_written) = match shard {
+        let (awaited, was_written) = match self.awaited_shard() {
             Some(shard) => {
                 let latest = store.latest_plan().await?;
                 let is_passed = latest.is_some_and(|latest| latest.finished_below > self.window);

@@ -10,6 +10,7 @@
 //! object. Every other page is a separate object, which the part's header lists and which is written
 //! first. So a part of any size appears atomically, and no one holds more than a page in memory.
 
+use std::collections::VecDeque;
 use std::io::{Read, Seek, SeekFrom, Write};
 
 use etg_core::table::TableSummary;
@@ -28,8 +29,12 @@ use crate::{Store, StoreError, StoredPlan};
 
 /// A reader keeps up to this many bytes of a part's pages in memory, and more in a temporary file.
 const SPOOL_BYTES: usize = 4 << 20;
-/// So many pages of a part are fetched at once.
-const PAGES_AT_ONCE: usize = 4;
+/// So many pages of a part are fetched at once, or more if they come to no more than so many bytes.
+const PAGES_AT_ONCE_MIN: u64 = 4;
+const PAGES_AT_ONCE_MAX: u64 = 32;
+const FETCHED_BYTES: u64 = 8 << 20;
+/// No further page is decompressed in advance once they have this size.
+const DECOMPRESSED_BYTES: usize = 16 << 20;
 /// How much of the end of a part is fetched first. It covers the header of a part of 3,000 pages.
 const TAIL_BYTES: u64 = 64 << 10;
 
@@ -162,7 +167,7 @@ pub(crate) struct PartReader {
     pages: Vec<(Section, Option<(u64, u64)>)>,
     own_object: Envelope,
     /// The first pages, if a prefetch has decompressed them and they are unread.
-    decompressed: [Option<(Page, PageHeader)>; 2],
+    decompressed: VecDeque<(Page, PageHeader)>,
     pages_read: usize,
     page_header: PageHeader,
     /// The rest of the page that was read last.
@@ -194,13 +199,15 @@ impl PartReader {
             return Ok(None);
         };
         let (mut spool, mut pages) = (SpooledTempFile::new(SPOOL_BYTES), Vec::new());
+        let page_count = header.pages.iter().flatten().count() as u64;
+        let at_once = FETCHED_BYTES * page_count / header.pages_bytes.max(1);
         for &section in sections.list() {
             let fetch = |checksum| async move {
                 get_page(store, &page_name(plan.window, shard, checksum), checksum).await
             };
             let mut fetched = stream::iter(header.pages[section as usize].clone())
                 .map(fetch)
-                .buffered(PAGES_AT_ONCE);
+                .buffered(at_once.clamp(PAGES_AT_ONCE_MIN, PAGES_AT_ONCE_MAX) as usize);
             while let Some(page) = fetched.try_next().await? {
                 let start = spool.stream_position()?;
                 spool.write_all(&page.bytes())?;
@@ -251,7 +258,7 @@ impl PartReader {
     }
 
     fn next_stored_page(&mut self) -> Result<Option<Page>, StoreError> {
-        let next = match self.decompressed.get_mut(self.pages_read).and_then(Option::take) {
+        let next = match self.decompressed.pop_front() {
             Some(next) => Some(next),
             None => self.decompress(self.pages_read)?,
         };
@@ -260,9 +267,14 @@ impl PartReader {
         Ok(Some(page))
     }
 
-    /// Decompresses the first two pages in advance. Only a very large part has more.
+    /// Decompresses the first pages in advance. Only a very large part has more.
     pub fn with_first_pages_decompressed(mut self) -> Self {
-        self.decompressed = std::array::from_fn(|page| self.decompress(page).ok().flatten());
+        while self.decompressed.iter().map(|(page, _)| page.0.len()).sum::<usize>()
+            < DECOMPRESSED_BYTES
+            && let Ok(Some(page)) = self.decompress(self.decompressed.len())
+        {
+            self.decompressed.push_back(page);
+        }
         self
     }
 

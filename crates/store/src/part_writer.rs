@@ -2,7 +2,9 @@
 
 use etg_core::table::{IndexKind, TableSummary};
 use etg_core::{Doubts, Format, PartSummary, Shard, TraceId, TraceKey, WindowId};
-use futures::future::try_join_all;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::task::JoinHandle;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
@@ -28,23 +30,17 @@ pub struct PartWriter<'a> {
     header: Header,
     /// In the order of [`Header::pages`].
     buffers: Box<[SectionBuffer; 4]>,
-    buffered_bytes: usize,
     page_bytes: usize,
     section: Section,
     /// The current trace, if there are doubts about it.
     doubted: Option<(u128, Doubts)>,
-    /// Pages that are compressed, and wait to be stored together with others.
-    sealed: Vec<(usize, Envelope)>,
     /// See [`Self::write_in_background`].
     is_in_background: bool,
-    /// The pages that are being compressed and stored meanwhile.
-    background: Option<JoinHandle<Result<Vec<StoredPage>, StoreError>>>,
-}
-
-struct StoredPage {
-    section: usize,
-    checksum: u64,
-    bytes: u64,
+    /// The pages that are being compressed meanwhile, each with the number of its section.
+    compressing: Option<JoinHandle<Vec<(usize, Envelope)>>>,
+    /// Each of these stores a compressed page, and returns its size.
+    unstored: FuturesUnordered<BoxFuture<'static, Result<usize, StoreError>>>,
+    unstored_bytes: usize,
 }
 
 /// The page of one section that is being filled.
@@ -122,13 +118,13 @@ impl<'a> PartWriter<'a> {
                 ..Header::default()
             },
             buffers: Box::default(),
-            buffered_bytes: 0,
             page_bytes: page_bytes.min(CONTENT_BYTES_MAX / 2),
             section: Section::Traces,
             doubted: None,
-            sealed: Vec::new(),
             is_in_background: false,
-            background: None,
+            compressing: None,
+            unstored: FuturesUnordered::new(),
+            unstored_bytes: 0,
         }
     }
 
@@ -158,7 +154,7 @@ impl<'a> PartWriter<'a> {
         let buffer = &mut self.buffers[self.section as usize];
         let is_lazy = self.is_in_background;
         buffer.push_item(self.format, item.len(), is_lazy, |it| it.push(item, is_lazy));
-        self.count_span(item.len())
+        self.count_span()
     }
 
     /// As [`Self::push_span`], for a span whose [context](etg_core::otlp::Item::context) is apart.
@@ -168,10 +164,8 @@ impl<'a> PartWriter<'a> {
             return self.push_span(span);
         }
         let buffer = &mut self.buffers[self.section as usize];
-        let before = buffer.content.as_ref().map_or(0, Content::bytes);
         buffer.push_span_in(context, span, self.is_in_background);
-        let after = buffer.content.as_ref().map_or(0, Content::bytes);
-        self.count_span(after - before)
+        self.count_span()
     }
 
     /// As [`Self::push_span`], and frees `item` piece by piece as it is compressed. The smallest budget
@@ -186,14 +180,14 @@ impl<'a> PartWriter<'a> {
                 item.shrink_to_fit();
             }
         });
-        self.count_span(item_bytes)
+        self.count_span()
     }
 
-    fn count_span(&mut self, item_bytes: usize) -> bool {
+    fn count_span(&mut self) -> bool {
         let buffer = &mut self.buffers[self.section as usize];
         buffer.doubts.extend(self.doubted.filter(|it| buffer.doubts.last() != Some(it)));
         self.header.counts.late_spans += u64::from(self.section == Section::Late);
-        self.is_full_after(item_bytes + 1)
+        self.buffered_bytes() >= self.page_bytes
     }
 
     /// Ends the current trace.
@@ -222,7 +216,7 @@ impl<'a> PartWriter<'a> {
         if let Some(digest) = digest {
             self.buffers[RECORDS].digest = digest;
         }
-        self.is_full_after(encoded.len())
+        self.buffered_bytes() >= self.page_bytes
     }
 
     /// See [`TableSummary::is_degraded`].
@@ -235,9 +229,8 @@ impl<'a> PartWriter<'a> {
         self.header.table = Some(summary);
     }
 
-    fn is_full_after(&mut self, bytes: usize) -> bool {
-        self.buffered_bytes += bytes;
-        self.buffered_bytes >= self.page_bytes
+    fn buffered_bytes(&self) -> usize {
+        self.buffers.iter().flat_map(|it| &it.content).map(Content::bytes).sum()
     }
 
     /// A hash of the content so far. It does not depend on the size of pages.
@@ -245,44 +238,66 @@ impl<'a> PartWriter<'a> {
         xxh3_64(self.buffers.each_ref().map(|it| it.digest.digest().to_le_bytes()).as_flattened())
     }
 
-    /// Makes a page of each section of what is buffered, which frees most of its memory. Pages are stored
-    /// several at once, as a bucket takes long whatever their size.
+    /// Makes a page of each section that has much of what is buffered, which frees most of its memory. Pages are
+    /// stored several at once, as a bucket takes long whatever their size.
     pub async fn flush_pages(&mut self) -> Result<(), StoreError> {
-        self.await_background().await?;
+        self.seal(self.buffered_bytes() / 8).await;
+        self.store_until(self.page_bytes / 2).await
+    }
+
+    /// Makes a page of each section that has at least `bytes_min` buffered.
+    async fn seal(&mut self, bytes_min: usize) {
+        self.await_compression().await;
         let take = |(section, buffer): (usize, &mut SectionBuffer)| {
-            let content = buffer.content.take()?;
+            let content = buffer.content.take_if(|it| it.bytes() >= bytes_min)?;
             Some((section, PageHeader { doubts: std::mem::take(&mut buffer.doubts) }, content))
         };
         let pages = Vec::from_iter(self.buffers.iter_mut().enumerate().filter_map(take));
-        self.buffered_bytes = 0;
         let compress = move || {
             let pages = pages.into_iter();
             pages
                 .map(|(section, header, content)| (section, Envelope::new(&header, content)))
                 .collect()
         };
-        let (window, shard) = (self.window, self.shard);
-        if self.is_in_background {
-            let (compressed, store) = (tokio::task::spawn_blocking(compress), self.store.clone());
-            self.background = Some(tokio::spawn(async move {
-                create_pages(&store, window, shard, compressed.await.expect(NO_PANIC)).await
-            }));
-        } else {
-            self.sealed.append(&mut compress());
-            if self.sealed.iter().map(|(_, page)| page.bytes().len()).sum::<usize>()
-                > self.page_bytes / 2
-            {
-                self.store_sealed().await?;
-            }
+        match self.is_in_background {
+            true => self.compressing = Some(tokio::task::spawn_blocking(compress)),
+            false => self.add_sealed(compress()),
         }
-        Ok(())
     }
 
-    async fn store_sealed(&mut self) -> Result<(), StoreError> {
-        let pages =
-            create_pages(self.store, self.window, self.shard, std::mem::take(&mut self.sealed))
-                .await?;
-        self.list(pages);
+    async fn await_compression(&mut self) {
+        if let Some(task) = self.compressing.take() {
+            self.add_sealed(task.await.expect(NO_PANIC));
+        }
+    }
+
+    /// Lists `pages` in the header, each in the section of its number, and has them stored.
+    fn add_sealed(&mut self, pages: Vec<(usize, Envelope)>) {
+        for (section, page) in pages {
+            let (checksum, bytes) = (page.checksum(), page.bytes().len());
+            self.header.pages[section].push(checksum);
+            // The table keeps a copy of the records in its sorted files for as long as the part is kept.
+            let copies = if section == RECORDS { bytes as u64 } else { 0 };
+            self.header.pages_bytes += crate::envelope::in_blocks(bytes as u64) + copies;
+            let (store, name) = (self.store.clone(), page_name(self.window, self.shard, checksum));
+            let create = async move { store.create(&name, &page).await.map(|_| bytes) };
+            self.unstored.push(match self.is_in_background {
+                true => tokio::spawn(create).map(|it| it.expect(NO_PANIC)).boxed(),
+                false => create.boxed(),
+            });
+            self.unstored_bytes += bytes;
+        }
+    }
+
+    /// If more than `bytes_max` of pages are not stored yet, waits until they are. Those that are stored in the
+    /// background are awaited only until the rest fits.
+    async fn store_until(&mut self, bytes_max: usize) -> Result<(), StoreError> {
+        let is_over = self.unstored_bytes > bytes_max;
+        let left_bytes = if is_over && !self.is_in_background { 0 } else { bytes_max };
+        while self.unstored_bytes > left_bytes {
+            self.unstored_bytes -=
+                self.unstored.next().await.expect("some page has those bytes")?;
+        }
         Ok(())
     }
 
@@ -297,34 +312,14 @@ impl<'a> PartWriter<'a> {
         }
     }
 
-    async fn await_background(&mut self) -> Result<(), StoreError> {
-        if self.is_in_background {
-            self.store_sealed().await?;
-        }
-        if let Some(task) = self.background.take() {
-            self.list(task.await.expect(NO_PANIC)?);
-        }
-        Ok(())
-    }
-
-    /// Lists stored pages in the header.
-    fn list(&mut self, pages: Vec<StoredPage>) {
-        for StoredPage { section, checksum, bytes } in pages {
-            self.header.pages[section].push(checksum);
-            // The table keeps a copy of the records in its sorted files for as long as the part is kept.
-            let copies = if section == RECORDS { bytes } else { 0 };
-            self.header.pages_bytes += crate::envelope::in_blocks(bytes) + copies;
-        }
-    }
-
     /// Publishes the part and returns its summary. If another writer published the part first, the
     /// summary describes that writer's part.
     pub async fn finish(mut self) -> Result<PartSummary, StoreError> {
         let traces = &mut self.buffers[Section::Traces as usize];
         let (content, doubts) = (traces.content.take(), std::mem::take(&mut traces.doubts));
-        self.flush_pages().await?;
-        self.await_background().await?;
-        self.store_sealed().await?;
+        self.seal(0).await;
+        self.await_compression().await;
+        self.store_until(0).await?;
         let header = Header { digest: self.digest(), doubts, ..self.header };
         let part = Envelope::new(&header, content.unwrap_or_default());
         if !self.store.create(&part_name(self.window, self.shard), &part).await?
@@ -335,19 +330,4 @@ impl<'a> PartWriter<'a> {
         }
         Ok(header.part_summary(self.window, part.bytes().len() as u64))
     }
-}
-
-/// Stores `pages`, each of which comes with the number of its section.
-async fn create_pages(
-    store: &Store,
-    window: WindowId,
-    shard: Shard,
-    pages: Vec<(usize, Envelope)>,
-) -> Result<Vec<StoredPage>, StoreError> {
-    try_join_all(pages.into_iter().map(|(section, page)| async move {
-        let (checksum, bytes) = (page.checksum(), page.bytes().len() as u64);
-        store.create(&page_name(window, shard, checksum), &page).await?;
-        Ok(StoredPage { section, checksum, bytes })
-    }))
-    .await
 }

@@ -58,6 +58,12 @@ impl Prefetcher {
         }
     }
 
+    /// Whether a part has arrived.
+    pub fn has(&mut self, plan: &StoredPlan, shard: Shard) -> bool {
+        let fetch = self.parts.get_mut(&(plan.checksum(), shard.index()));
+        fetch.is_some_and(|fetch| !has_failed(fetch) && matches!(fetch, MaybeDone::Done(_)))
+    }
+
     /// Hands over the fetch of a part, if one was started.
     pub fn take(
         &mut self,

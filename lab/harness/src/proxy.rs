@@ -35,6 +35,8 @@ impl Proxy {
         judge: impl Fn(&str, &str) -> Fate + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
+        // Beyond the usual backlog of 128, a connection would be dropped and tried again a second later.
+        rustix::net::listen(&listener, 4096)?;
         let proxy = Self { port: listener.local_addr()?.port(), is_closed: Arc::default() };
         let (judge, is_closed): (Arc<Judge>, _) = (Arc::new(judge), proxy.is_closed.clone());
         thread::spawn(move || {

@@ -196,7 +196,7 @@ impl Collector {
         // Where a record must be decompressed to be pulled from, only those that are open come free.
         let is_compressed =
             self.reader.source().is_remote() && self.reader.format() != Format::Lines;
-        let open_bytes = is_compressed.then_some(self.limits.reading.open_bytes);
+        let open_bytes = is_compressed.then_some(self.reader.open_bytes());
         let cached_spans = self
             .reader
             .cached_bytes()

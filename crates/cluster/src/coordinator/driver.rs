@@ -1,13 +1,13 @@
 //! The driver performs the planner's actions, and tells it what has come of them. It decides nothing
 //! itself but which node gets each call. This is what all of its actions share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use etg_core::Gaps;
-use etg_core::planner::{Event, Failure, Planner, Task};
+use etg_core::planner::{Event, Failure, IndexRequest, Planner, Task};
 use etg_store::StoreError;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -42,6 +42,8 @@ pub struct Driver<'a> {
     /// For each shard of the table, who has written its last part, and until when that one keeps it in any case.
     pub keepers: Mutex<BTreeMap<u32, (usize, Instant)>>,
     pub queries: AtomicU64,
+    /// The newest requests for the slots of a log, each with its turn among those of all slots.
+    pub turns: Mutex<VecDeque<(IndexRequest, u64)>>,
     pub malformed_reports: Throttle,
     pub late_reports: Throttle,
 }
@@ -62,6 +64,7 @@ impl<'a> Driver<'a> {
             gaps: Mutex::default(),
             changed: Notify::new(),
             keepers: Mutex::default(),
+            turns: Mutex::default(),
             queries: AtomicU64::new(0),
             malformed_reports: Throttle::new(100, Duration::from_secs(1)),
             late_reports: Throttle::new(3, Duration::from_secs(10)),

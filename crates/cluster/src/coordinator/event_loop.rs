@@ -32,17 +32,18 @@ impl Driver<'_> {
         known: &mut Option<WindowId>,
         on_failure: impl Fn(Failure) + Sync,
     ) -> Result<Outcome, Halt> {
-        let Assembler { store, manifest, watchdog, leadership, .. } = self.assembler;
-        let latest = || {
-            OptionFuture::from(known.map(|window| store.existing_plan(window)))
-                .map(Option::transpose)
-        };
+        let Assembler { plans, manifest, watchdog, leadership, .. } = self.assembler;
+        let latest =
+            || OptionFuture::from(known.map(|window| plans.read(window))).map(Option::transpose);
         let latest = watchdog.during(retry(&on_failure, latest)).await?;
-        let latest = latest.map(|plan| (plan.shared(), plan.bytes()));
+        // The plan was made before this assembler first read it, so the planner's clock may count from then. Only
+        // receivers tell afterwards whether spans could enter in that time.
+        let started = latest.as_ref().filter(|_| manifest.log.is_some()).map(|it| it.read_at);
+        let latest = latest.map(|it| (it.plan.clone(), it.stored_bytes));
         let settings = latest.as_ref().map_or(&manifest.settings, |(plan, _)| &plan.settings);
         // A failure counts against this node until the store has let it get further.
         let step = watchdog.step();
-        let resume = || self.resume(latest.clone(), settings, pace, || step.refresh());
+        let resume = || self.resume(latest.clone(), settings, pace, started, || step.refresh());
         *leadership.lock().unwrap() = Some(Some(retry(&on_failure, resume).await?));
         drop(step);
 
@@ -91,6 +92,7 @@ impl Driver<'_> {
         latest: Option<(Arc<Plan>, u64)>,
         settings: &Settings,
         pace: Pace,
+        started: Option<Instant>,
         on_progress: impl Fn(),
     ) -> Result<Planner, StoreError> {
         let Assembler { store, manifest, plans, .. } = self.assembler;
@@ -114,7 +116,8 @@ impl Driver<'_> {
         };
         *self.gaps.lock().unwrap() = Arc::new(gaps);
         latest.iter().try_for_each(|(plan, _)| manifest.check_plan(plan))?;
-        let mut planner = Planner::new(setup, latest.clone(), Instant::now().into_std());
+        let mut planner =
+            Planner::new(setup, latest.clone(), started.unwrap_or_else(Instant::now).into_std());
         if let Some((revision, settings)) = requested {
             planner.handle(Instant::now().into_std(), Event::Settings { revision, settings });
         }

@@ -20,6 +20,8 @@ use crate::protocol::{Answer, Call, CallError, Index};
 
 /// A shorter read is not staggered, as it is over before it can get in another's way.
 const STAGGERED_BYTES_MIN: u64 = 64 << 10;
+/// A slot's turn ends if it has had none of so many requests.
+const TURNS_MAX: usize = 256;
 /// A source that claims to have more streams is not believed.
 const STREAMS_MAX: u32 = 100_000;
 
@@ -99,14 +101,42 @@ impl Driver<'_> {
     /// One call for each collector, and more only where one has several intervals of the same stream.
     pub fn index_calls(&self, requests: Vec<IndexRequest>) -> Vec<Vec<IndexRequest>> {
         let (mut calls, mut counts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, usize>::new());
-        for request in requests {
+        for mut request in requests {
             let stream = request.interval.stream;
+            if self.assembler.manifest.log.is_some() {
+                // The placement adds the number of the slot.
+                request.turn = self.shared_turn(request).wrapping_sub(stream.0.into());
+            }
             let destination = self.collectors.destination(Route::Index(stream, request.turn));
             let count = counts.entry((destination, stream)).or_default();
             calls.entry((*count, destination)).or_default().push(request);
             *count += 1;
         }
         calls.into_values().collect()
+    }
+
+    /// The slots of a log share all collectors, and so take them in one rotation. Otherwise some collectors would
+    /// have several large segments of a window to decompress, while others have none.
+    ///
+    /// A segment that makes several blocks stays with the collector that has fetched its index for the first.
+    fn shared_turn(&self, request: IndexRequest) -> u64 {
+        let (Interval { stream, from, until }, mut turns) =
+            (request.interval, self.turns.lock().unwrap());
+        let goes_on = |it: &IndexRequest| match from.skip_bytes {
+            0 => it.turn == request.turn,
+            _ => it.interval.until == until,
+        };
+        let earlier =
+            turns.iter().rev().find(|(it, _)| it.interval.stream == stream && goes_on(it));
+        let next = || turns.iter().map(|it| it.1 + 1).max().unwrap_or(0);
+        let shared = earlier.map_or_else(next, |it| it.1);
+        if from.skip_bytes == 0 {
+            turns.push_back((request, shared));
+        }
+        if turns.len() > TURNS_MAX {
+            turns.pop_front();
+        }
+        shared
     }
 
     pub async fn index(&self, mut requests: Vec<IndexRequest>, stagger: Duration) -> Performed {

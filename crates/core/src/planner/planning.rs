@@ -11,6 +11,8 @@ use crate::{Counts, LogicalTime, PartSummary, Plan, Position, Positions, StreamP
 
 /// A guess at how many spans are output for each error span. Only speed depends on it.
 const SPANS_PER_ERROR: u64 = 5;
+/// With a reach in time, ripe blocks that would fill more windows than this are a backlog.
+const LIVE_WINDOWS_MAX: u64 = 4;
 /// A window has at most this many shards for each assembler.
 const SHARDS_PER_ASSEMBLER: u64 = 8;
 
@@ -163,8 +165,13 @@ impl Planner {
     /// The plan of the next window for the table of traces, if the blocks up to `ripe_end` are ripe.
     fn plan_by_time(&self, ripe_end: Vec<Position>, has_ended: bool, now: Instant) -> Plan {
         let windows = self.windows();
-        // What the first shard makes a collector fetch must stay cached until the last has pulled from it.
-        let spans_max = self.window_spans().min(self.capacity.pullable_spans / 2).max(1);
+        // In a backlog, what the first shard makes a collector fetch must stay cached until the last has pulled
+        // from it. What a hiccup leaves behind is owned at once, as every window has to wait for a slow bucket.
+        let live_spans_max = LIVE_WINDOWS_MAX * self.window_spans();
+        let spans_max = match windows.estimate(&windows.start(), &ripe_end).spans > live_spans_max {
+            true => self.window_spans().min(self.capacity.pullable_spans / 2).max(1),
+            false => live_spans_max,
+        };
         let is_small =
             |it: Counts| it.spans <= spans_max && it.errors <= self.admitted_errors_max() / 2;
         let end = windows.piece(&ripe_end, self.next_window(), is_small);

@@ -23,6 +23,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
+use tokio::runtime::Builder;
 
 use crate::{log, terminal};
 
@@ -81,7 +82,10 @@ pub fn run(command: Command, mut cli: clap::Command) -> Result<ExitCode> {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Up(args) => return block_on(up::run(*args)),
         Command::Query(args) => block_on(query::run(args)),
-        Command::Cat(args) => block_on(cat::run(args)),
+        Command::Cat(args) => {
+            // Printing blocks this thread, and the next parts must be fetched meanwhile.
+            block_on_runtime(Builder::new_multi_thread().worker_threads(1), cat::run(args))
+        }
         Command::Show(args) => return block_on(show::run(args)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Top(flags) => block_on(status::top::run(flags)),
@@ -113,8 +117,10 @@ pub fn run(command: Command, mut cli: clap::Command) -> Result<ExitCode> {
 /// Runs `work` on a single-threaded runtime. Handing a node's small tasks between threads would
 /// cost more than the tasks themselves.
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    builder.on_thread_park(etg_receive::nap_if_busy);
+    block_on_runtime(Builder::new_current_thread().on_thread_park(etg_receive::nap_if_busy), work)
+}
+
+fn block_on_runtime<T>(builder: &mut Builder, work: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = builder.enable_all().max_blocking_threads(16).build()?;
     let result = runtime.block_on(work);
     runtime.shutdown_background();

@@ -42,7 +42,7 @@ impl Source for EndingSource {
         self.source.is_remote()
     }
 
-    fn make_own_cache(&mut self, bytes: usize) -> bool {
+    fn make_own_cache(&mut self, bytes: usize) -> Option<usize> {
         self.source.make_own_cache(bytes)
     }
 

@@ -172,7 +172,7 @@ impl<'a> Table<'a> {
         // Unless the streams still have such a block, any trace may have had a span in it.
         let is_remembered =
             |it: &BlockEntry| is_dropped(it) && it.entered.end >= table_of(plan).remembers_from;
-        for Listing { plan: listed_by, blocks } in listings.iter().map(|it| &**it) {
+        for Listing { plan: listed_by, blocks, .. } in listings.iter().map(|it| &**it) {
             let (window, dropped) =
                 (listed_by.window, blocks.iter().filter(|it| is_remembered(it)));
             let dropped_until = dropped.map(|it| it.entered.end).max();
