@@ -12,7 +12,9 @@ use crate::{Counts, LogicalTime, PartSummary, Plan, Position, Positions, StreamP
 /// A guess at how many spans are output for each error span. Only speed depends on it.
 const SPANS_PER_ERROR: u64 = 5;
 /// With a reach in time, ripe blocks that would fill more windows than this are a backlog.
-const LIVE_WINDOWS_MAX: u64 = 4;
+const HICCUP_WINDOWS_MAX: u64 = 4;
+/// With more spans than this for each error span, few records are wanted by several shards.
+const SPARSE_SPANS_PER_ERROR: u64 = 256;
 /// A window has at most this many shards for each assembler.
 const SHARDS_PER_ASSEMBLER: u64 = 8;
 
@@ -62,6 +64,7 @@ impl Planner {
             return None;
         }
         self.is_in_lockstep = self.needs_lockstep(&plan);
+        self.was_plan_full = self.is_plan_full();
         for (history, stream) in self.histories.iter_mut().zip(&plan.streams) {
             (history.owned_until, history.read) = (stream.owned.end, stream.read.clone());
         }
@@ -165,12 +168,14 @@ impl Planner {
     /// The plan of the next window for the table of traces, if the blocks up to `ripe_end` are ripe.
     fn plan_by_time(&self, ripe_end: Vec<Position>, has_ended: bool, now: Instant) -> Plan {
         let windows = self.windows();
-        // In a backlog, what the first shard makes a collector fetch must stay cached until the last has pulled
-        // from it. What a hiccup leaves behind is owned at once, as every window has to wait for a slow bucket.
-        let live_spans_max = LIVE_WINDOWS_MAX * self.window_spans();
-        let spans_max = match windows.estimate(&windows.start(), &ripe_end).spans > live_spans_max {
-            true => self.window_spans().min(self.capacity.pullable_spans / 2).max(1),
-            false => live_spans_max,
+        // What the first shard makes a collector fetch must stay cached until the last has pulled from it. But
+        // with few errors the shards want different records. What a hiccup leaves behind is then owned at once,
+        // as small windows that each wait for a slow bucket would never catch up.
+        let ripe = windows.estimate(&windows.start(), &ripe_end);
+        let is_hiccup = ripe.spans <= HICCUP_WINDOWS_MAX * self.window_spans();
+        let spans_max = match is_hiccup && ripe.errors < ripe.spans / SPARSE_SPANS_PER_ERROR {
+            true => ripe.spans,
+            false => self.window_spans().min(self.capacity.pullable_spans / 2).max(1),
         };
         let is_small =
             |it: Counts| it.spans <= spans_max && it.errors <= self.admitted_errors_max() / 2;

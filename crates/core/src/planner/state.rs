@@ -92,6 +92,8 @@ pub struct Planner {
     pub(super) open_windows: VecDeque<OpenWindow>,
     /// The newest window is to be finished before the next is planned.
     pub(super) is_in_lockstep: bool,
+    /// The last plan was full, so the next has more of the same backlog, if only its remainder.
+    pub(super) was_plan_full: bool,
     /// With a table of traces: the plans of the newest finished window, and of those before it whose records are in no
     /// checkpoint. A takeover needs their parts, so the streams must keep what it takes to repair them.
     pub(super) repairable: VecDeque<Arc<Plan>>,
@@ -135,6 +137,7 @@ impl Planner {
             planned_at: now,
             open_windows: VecDeque::new(),
             is_in_lockstep: false,
+            was_plan_full: false,
             finished_parts: Vec::new(),
             table: stored
                 .as_ref()

@@ -120,7 +120,7 @@ impl Planner {
             indexed_at_millis: indexed_at.max().unwrap_or(last.indexed_at_millis),
             kept_millis: affordable_from.map(|from| self.cuts.indexed_until.logical.since(from)),
 
-            is_catching_up: self.is_plan_full(),
+            is_catching_up: self.is_plan_full() || self.was_plan_full,
             finished: self.table,
         };
         (table, reads_from.max(self.stored.as_ref().map(|it| it.reads_from).unwrap_or_default()))
