@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use etg_core::{Cursor, Interval, StreamEnd, StreamId};
 use etg_log::{Compression, Log, Request};
@@ -9,6 +10,7 @@ use etg_source::{Change, Ending, Source, open_one};
 use fastrand::Rng;
 use futures::future::try_join_all;
 use object_store::memory::InMemory;
+use tokio::time::Instant;
 
 use crate::bucket::{Bucket, Fate, Verb};
 use crate::common::{COMPRESSIONS, appender, compressed, in_folder, in_memory, plain, read};
@@ -163,4 +165,27 @@ async fn a_segment_that_is_damaged_lost_or_trimmed_is_reported() {
         std::fs::remove_file(file).unwrap();
         assert_eq!([read(3).await, read(4).await], [(); 2].map(|()| Err(Change::Shrunk.into())));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_bucket_is_not_searched_one_request_after_another() {
+    const DELAY: Duration = Duration::from_millis(100);
+    let (log, objects) = in_memory().await;
+    let slow = Log::new(Bucket::over(&objects, |_, _| Fate::after(DELAY)));
+    // With this limit, the log's size is measured after every write.
+    let (writer, other) = (appender(&slow, 0, 32 * 4096), appender(&log, 1, u64::MAX));
+    writer.append(plain("a")).await.unwrap();
+    other.append(plain("b")).await.unwrap();
+    let (source, slots) = (slow.source(Ending::Never), [0, 1].map(StreamId));
+    source.ends(&slots).await.unwrap();
+    for _ in 0..20 {
+        other.append(plain("b")).await.unwrap();
+    }
+
+    let started = Instant::now();
+    assert_eq!(source.ends(&slots).await.unwrap().ends[1].as_ref().unwrap().offset, 21);
+    assert!(started.elapsed() < 4 * DELAY, "the ends took {:?}", started.elapsed());
+    let started = Instant::now();
+    writer.append(plain("a")).await.unwrap();
+    assert!(started.elapsed() < 4 * DELAY, "the write took {:?}", started.elapsed());
 }
