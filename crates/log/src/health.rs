@@ -121,8 +121,11 @@ impl Health {
         *self.report_error.lock().unwrap() = None;
         let mut notes = self.notes.lock().unwrap();
         notes.has_reached_log = true;
-        notes.reached_at =
-            notes.reached_at.max(if self.is_remote { sent } else { notes.running_time });
+        let sent = if self.is_remote { sent } else { notes.running_time };
+        // A slow reply from before the log became unreachable does not show that it is back.
+        if notes.is_reachable() || sent >= notes.reached_at + UNREACHABLE_AFTER {
+            notes.reached_at = notes.reached_at.max(sent);
+        }
     }
 
     /// The process has been running for another `period`. Time in which it was paused must not be counted,

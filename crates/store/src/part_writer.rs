@@ -305,7 +305,8 @@ impl<'a> PartWriter<'a> {
     ///
     /// That is worth it only in a large part, because bytes are cheapest to compress while they are in
     /// the processor's cache. Pages become a third as large, so that the one being filled, the one
-    /// being compressed and its compressed form together take no more memory than was allowed.
+    /// being compressed and its compressed form together take no more memory than was allowed. Those that
+    /// wait for the store take half a page more.
     pub fn write_in_background(&mut self) {
         if !self.is_in_background && self.page_bytes >= BACKGROUND_PAGE_BYTES_MIN {
             (self.is_in_background, self.page_bytes) = (true, self.page_bytes / 3);

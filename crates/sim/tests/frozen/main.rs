@@ -38,6 +38,7 @@ frozen! {
     repair_without_tables_on_a_short_log,
     // A write that was made before the cut is answered a second after it.
     slow_reply_arrives_after_the_log_is_cut_off,
+    slow_reply_arrives_after_a_refusal,
     // A bucket takes 100 ms, and that comes on top of the outage of a receiver.
     receiver_is_lost_on_a_slow_bucket,
     // The bucket is fast, and a trace waited 35.3 s when it had to wait for the end of a failover.
