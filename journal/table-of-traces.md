@@ -124,7 +124,7 @@ The burst kept its 10 s at eight times the former rate. The receivers alone take
 
 ### Not done yet
 
-- **A slow bucket.** A receiver has one write in flight, and a takeover makes too many requests one after another.
+- **The burst on [a slow bucket](slow-bucket.md).**
 - **Held traces are recovered only by pulling them again.** Storing their spans was to be tried too. Without it, a log that is too small for
   the hold shortens the hold, and marks the traces that lose by that.
 - **A posting names a block, not a piece of it.** A collector that has lost its cache reads the whole block for one old span, where it
