@@ -32,7 +32,7 @@ A receiver now counts its 2 s without the log from when its last successful writ
 |---|---|---|
 | `real-sale`, 50 ms | 29 s | 9.0 s |
 | `real-sale`, 100 ms | Over 20 s | 9.4 s |
-| `real-burst`, 50 ms | Over 70 s | BURST |
+| `real-burst`, 50 ms | Over 70 s | 13 to 37 s |
 
 With 100 ms, the median block of the sale spends 0.5 s on its way into the log, 0.2 s until a cut, the reach and 1.05 s until its plan, 0.2 s storing
 that, 0.7 s in the assemblers and 0.1 s in the reader.
@@ -46,7 +46,8 @@ that, 0.7 s in the assemblers and 0.1 s in the reader.
 
 ## Still missing
 
-**The burst misses the 10 s.** A window comes every 0.4 s, and its step takes 0.40 to 0.50 s: 0.02 s for entries, 0.15 s for the pull, 0.17 s for examining, and
+**The burst misses the 10 s.** It waited 13, 16, 22 and 37 s in four runs of builds with most of these changes, beside much other work.
+A window comes every 0.4 s, and its step takes 0.40 to 0.50 s: 0.02 s for entries, 0.15 s for the pull, 0.17 s for examining, and
 0.07 s to pull what is ahead for snapshots. Looking up records or postings in the bucket adds 0.03 to 0.1 s. So any delay is never made up for. The last
 two are round trips in the step's path, which an assembler could avoid or overlap.
 
