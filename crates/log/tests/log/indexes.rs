@@ -107,7 +107,7 @@ async fn shards_that_pull_from_many_segments_share_one_round_of_requests() {
         let mut lines = Vec::from_iter((shard..block.block.counts.positions as u32).step_by(8));
         while !lines.is_empty() {
             let later = &mut std::iter::empty();
-            lines.drain(..reader.open_records(&block, &lines, later).await.unwrap().0.len());
+            lines.drain(..reader.open_records(&block, &lines, &[], later).await.unwrap().0.len());
         }
     };
     let (_, trips) = round_trips(futures::future::join_all((0..8).map(pull))).await;
