@@ -51,4 +51,4 @@ A window comes every 0.4 s, and its step takes 0.40 to 0.50 s: 0.02 s for entrie
 0.07 s to pull what is ahead for snapshots. Looking up records or postings in the bucket adds 0.03 to 0.1 s. So any delay is never made up for. The last
 two are round trips in the step's path, which an assembler could avoid or overlap.
 
-Of 1,200 fresh seeds with receivers, four wait 10.1 to 10.8 s when the leader is lost with 100 ms to the bucket.
+Of 1,200 fresh seeds with receivers, four wait 10.1 to 10.8 s when the leader is lost with 100 ms to the bucket. Two frozen seeds wait 10.04 s.
