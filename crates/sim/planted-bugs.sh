@@ -229,7 +229,7 @@ plant plan-below-low-watermark-counts created_again_after_retention \
 
 file=store/src/part_writer.rs
 plant failed-page-counts whose_outcome_is_unknown \
-    'store.create(&page_name(window, shard, checksum), &page).await?' 'store.create(&page_name(window, shard, checksum), &page).await.unwrap_or(true)'
+    'store.create(&name, &page).await' 'store.create(&name, &page).await.or(Ok::<_, StoreError>(true))'
 
 file=store/src/output.rs
 plant reader-skips-missing-part a_part_is_not_written \
@@ -305,7 +305,7 @@ plant cached-plans-are-read-again is_read_once \
 
 file=log/src/health.rs
 plant cut-off-receiver-refuses-late 'a_receiver_gets_no_replies the_bucket_is_killed' \
-    'notes.without_success >= UNREACHABLE_AFTER' 'false'
+    'was_reachable && !notes.is_reachable()' 'false'
 
 file=log/src/appender.rs
 plant refusing-receiver-is-ready a_receiver_gets_no_replies \
