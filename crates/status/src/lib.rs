@@ -39,7 +39,7 @@ pub mod words;
 pub use followers::Followers;
 pub use http::serve_http;
 pub use monitor::Monitor;
-pub use observer::Observer;
+pub use observer::{Observer, STORE_TIMEOUT};
 pub use report::Addresses;
 pub use snapshot::{
     ClusterStatus, Condition, Counts, NodeState, NodeStatus, ReaderState, ReaderStatus, Reasons,

@@ -23,13 +23,17 @@ use crate::verdict::malformed_input;
 use crate::words::{bytes, sanitize};
 use crate::{nodes, receivers};
 
-const STORE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A store that leaves one request unanswered for this long is reported as unavailable.
+pub const STORE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Reading the progress from the store takes about a dozen requests.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// However many people are looking, the assemblers are asked no more often than this.
 const STATUS_TTL: Duration = Duration::from_millis(500);
 /// The collectors, of which there may be a thousand, are asked no more often than this.
 const COLLECTORS_TTL: Duration = Duration::from_secs(2);
 /// Without a leader, a snapshot takes about a dozen store requests, and a bucket charges for each.
 const BILLED_TTL: Duration = Duration::from_secs(5);
+const SILENT_STORE: &str = "the store does not answer";
 const TEXT_CHARS_MAX: usize = 600;
 
 type Answers = Vec<Result<NodeReport, String>>;
@@ -60,6 +64,11 @@ impl Observer {
         let credentials = Credentials { store_id: manifest.id, tls };
         let state = Mutex::new(State { credentials, remotes, addresses, collectors, pings, last });
         Self { store, manifest, asks_collectors: true, state }
+    }
+
+    /// The ID of the store whose nodes it asks.
+    pub fn store_id(&self) -> u64 {
+        self.manifest.id
     }
 
     /// An observer that makes no calls to collectors, and omits them from its snapshots.
@@ -93,10 +102,10 @@ impl Observer {
     /// have moved, so the addresses are read from the store and those assemblers are asked instead.
     async fn take(&self, state: &mut State) -> ClusterStatus {
         let mut assemblers = state.ask_assemblers().await;
-        let mut info = None;
+        let (mut info, mut is_store_silent) = (None, false);
         if !best_overview(&assemblers).is_some_and(|overview| overview.is_planning) {
             let read = timeout(STORE_TIMEOUT, self.store.cluster_info::<ClusterInfo>()).await;
-            info = read.ok().and_then(Result::ok).flatten();
+            (is_store_silent, info) = (read.is_err(), read.ok().and_then(Result::ok).flatten());
             if info.as_ref().is_some_and(|info| state.set_addresses(&info.addresses)) {
                 assemblers = state.ask_assemblers().await;
             }
@@ -135,7 +144,9 @@ impl Observer {
             (status.verdict, status.counts) = (overview.verdict, overview.counts);
             (status.streams, status.history) = (overview.detail.streams, overview.detail.history);
         }
-        if planner.is_none() {
+        if is_store_silent {
+            status.verdict = without_planner(&Err(SILENT_STORE.into()), None, false, false, false);
+        } else if planner.is_none() {
             let lacks_tls = state.addresses.uses_tls && state.credentials.tls.is_none();
             self.fill_from_store(&mut status, info, lacks_tls).await;
         }
@@ -173,12 +184,12 @@ impl Observer {
     ) {
         let is_running = status.nodes.iter().any(|node| node.state != NodeState::Unreachable);
         let (stored, halt) = tokio::join!(
-            timeout(STORE_TIMEOUT, StoredProgress::read(&self.store, &self.manifest)),
+            timeout(PROGRESS_TIMEOUT, StoredProgress::read(&self.store, &self.manifest)),
             timeout(STORE_TIMEOUT, self.store.halt())
         );
         let stored = match stored {
             Ok(stored) => stored.map_err(|error| error.to_string()),
-            Err(_) => Err("the store does not answer".into()),
+            Err(_) => Err(SILENT_STORE.into()),
         };
         let halt = halt.ok().and_then(Result::ok).flatten();
         status.verdict = without_planner(&stored, halt, info.is_some(), is_running, no_tls);
@@ -207,6 +218,15 @@ impl Observer {
         if !is_running {
             status.nodes.clear();
         }
+    }
+}
+
+impl ClusterStatus {
+    /// All that is known if the store cannot even be opened, for this `reason`.
+    pub fn without_store(reason: &str) -> Self {
+        let sentence = format!("The store does not answer, so no node can be found: {reason}.");
+        let verdict = Condition::StoreUnavailable.because(sentence);
+        sanitized(Self { time_millis: now_millis(), verdict, ..Self::default() })
     }
 }
 

@@ -117,14 +117,19 @@ pub struct Situation<'a> {
     /// How many lines or records were malformed since the last span.
     pub malformed_streak: u64,
     pub oldest_error_seconds: f64,
+    /// Whether the leader's last check of the store has failed. That needs no work to stall.
+    pub has_lost_store: bool,
 }
 
 impl Situation<'_> {
     pub fn verdict(&self) -> Verdict {
         use Cause::*;
-        [Store, Collectors, Source, OpenTransaction, Assemblers]
-            .into_iter()
-            .find_map(|cause| self.fault(cause))
+        let lost_store =
+            || Condition::StoreUnavailable.because("The store does not answer the leader.");
+        let others = [Collectors, Source, OpenTransaction, Assemblers];
+        self.fault(Store)
+            .or_else(|| self.has_lost_store.then(lost_store))
+            .or_else(|| others.into_iter().find_map(|cause| self.fault(cause)))
             .or_else(|| receivers::verdict(self.progress))
             .or_else(|| malformed_input(self.manifest, self.counts))
             .or_else(|| self.input_turned_malformed())
@@ -306,6 +311,7 @@ mod tests {
             counts,
             malformed_streak: 0,
             oldest_error_seconds: age,
+            has_lost_store: false,
         }
         .verdict()
         .condition

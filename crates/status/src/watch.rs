@@ -270,6 +270,7 @@ impl Watch {
                     counts,
                     malformed_streak,
                     oldest_error_seconds,
+                    has_lost_store: state.has_lost_store,
                 }
                 .verdict()
             }

@@ -7,8 +7,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use etg_harness::{Fate, Proxy, S3};
+use rustix::process::Signal;
+use serde_json::Value;
 
-use crate::harness::{SMALL_BUDGET_BYTES, Traffic, World, linger, long_span, noise};
+use crate::harness::{SMALL_BUDGET_BYTES, Traffic, World, linger, long_span, noise, send};
 
 const FLAGS: &str = "--collectors 2 --reach 100";
 
@@ -163,6 +165,35 @@ fn output_waits_while_the_bucket_is_away() {
     assert!(up.is_running());
     switch.store(false, Ordering::Relaxed);
     assert!(world.assert_completes(&mut up).starts_with(&earlier));
+}
+
+/// Fails unless both forms of `etg status` succeed within 5 s, and blame the store.
+#[track_caller]
+fn assert_status_blames_the_store(world: &World, usual: &Value) {
+    let started = std::time::Instant::now();
+    let mut commands = ["", "--json"].map(|it| world.etg(&format!("status --store store {it}")));
+    let [text, json] = commands.each_mut().map(|command| command.succeeds().stdout());
+    assert!(started.elapsed() < Duration::from_secs(5), "it took {:?}", started.elapsed());
+    let text = String::from_utf8(text).unwrap();
+    assert!(text.contains("The store does not answer") && !text.contains("0 spans"), "{text}");
+    let status: Value = serde_json::from_slice(&json).unwrap();
+    assert_eq!(status["verdict"]["condition"], "store_unavailable");
+    assert!(status.as_object().unwrap().keys().eq(usual.as_object().unwrap().keys()), "{status}");
+}
+
+#[test]
+fn the_status_names_a_bucket_that_is_paused_or_gone() {
+    let mut world = World::new(2);
+    let server = S3::start(&world.path("s3"), "traces").unwrap();
+    world.use_store("s3://traces/prefix", S3::variables(server.port));
+    let _up = world.up_live(FLAGS);
+    let usual = world.await_condition("flowing");
+    send(server.daemon.pid(), Signal::STOP);
+    assert_status_blames_the_store(&world, &usual);
+    send(server.daemon.pid(), Signal::CONT);
+    world.await_condition("flowing");
+    drop(server);
+    assert_status_blames_the_store(&world, &usual);
 }
 
 #[test]

@@ -3,9 +3,10 @@
 use std::fs;
 use std::process::Command;
 
-use etg_harness::run;
+use etg_harness::{S3, run};
+use rustix::process::Signal;
 
-use crate::harness::{Traffic, World, count_traces, padding, span, wait_for};
+use crate::harness::{Traffic, World, count_traces, padding, send, span, wait_for};
 
 const FLAGS: &str = "--collectors 2 --reach 100";
 const SLOW: &str =
@@ -213,4 +214,31 @@ fn top_follows_a_cluster_through_a_restart_and_a_new_store() {
     }
     terminal.tmux(&["send", "q"]);
     assert!(!terminal.await_text("finished").contains("q quit"));
+}
+
+/// No span is sent, so no work stalls that would give the fault away.
+#[test]
+fn top_shows_the_nodes_while_the_bucket_is_paused_and_can_be_started_then() {
+    let mut world = World::new(2);
+    let server = S3::start(&world.path("s3"), "traces").unwrap();
+    let variables = S3::variables(server.port);
+    let line = String::from_iter(variables.iter().map(|(name, value)| format!("{name}={value} ")));
+    world.use_store("s3://traces/prefix", variables);
+    let _up = world.up_live(FLAGS);
+    world.await_condition("flowing");
+    send(server.daemon.pid(), Signal::STOP);
+    let line = line + "etg top --store s3://traces/prefix";
+    let Some(terminal) = Terminal::open(&world, &line) else { return };
+    terminal.await_text("The store does not answer");
+    send(server.daemon.pid(), Signal::CONT);
+    terminal.await_text("Nothing is holding output up");
+    terminal.tmux(&["send", "Tab"]);
+
+    send(server.daemon.pid(), Signal::STOP);
+    let screen = terminal.await_text("The store does not answer");
+    assert!(screen.contains("planning") && screen.contains("serving"), "{screen}");
+    world.kill_everything();
+    terminal.await_text("No leader answers, and the store does not answer");
+    send(server.daemon.pid(), Signal::CONT);
+    terminal.await_text("No node answers");
 }

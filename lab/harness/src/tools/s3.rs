@@ -13,7 +13,8 @@ use crate::{Daemon, free_port};
 pub struct S3 {
     /// Where it listens, on loopback.
     pub port: u16,
-    _daemon: Daemon,
+    /// Its process.
+    pub daemon: Daemon,
 }
 
 impl S3 {
@@ -29,7 +30,7 @@ impl S3 {
         command.args(["--port", &format!("127.0.0.1:{port}"), "--quiet", "posix"]).arg(root);
         let mut daemon = Daemon::start(&command, &root.join("s3.log"))?;
         daemon.wait_for_port(port)?;
-        Ok(Self { port, _daemon: daemon })
+        Ok(Self { port, daemon })
     }
 
     /// The variables that lead a client to `port`: a server's, or a proxy's in front of it.

@@ -7,8 +7,9 @@ use std::fmt::Write;
 
 use anyhow::{Result, ensure};
 use etg_status::words::{seconds, several};
-use etg_status::{ClusterStatus, Observer};
-use etg_store::{Manifest, Store};
+use etg_status::{ClusterStatus, Observer, STORE_TIMEOUT};
+use etg_store::{Manifest, Store, StoreError};
+use tokio::time::timeout;
 use unicode_width::UnicodeWidthStr;
 
 use self::tables::Table;
@@ -33,6 +34,20 @@ impl ClusterFlags {
     pub fn observer(&self, store: Store, manifest: Manifest) -> Result<Observer> {
         Ok(Observer::new(store, manifest, self.tls.as_deref().map(TlsFlags::read).transpose()?))
     }
+
+    /// An observer of the store, or else the status of a store that does not answer. The store alone
+    /// knows the nodes' addresses, so nothing more can be found out then.
+    async fn find_cluster(&self) -> Result<Result<Observer, ClusterStatus>> {
+        let reason = match timeout(STORE_TIMEOUT, self.store.open()).await {
+            Ok(Ok((store, manifest))) => return self.observer(store, manifest).map(Ok),
+            Ok(Err(error)) => match error.downcast()? {
+                StoreError::Unavailable(reason) => reason,
+                error => return Err(error.into()),
+            },
+            Err(_) => format!("nothing has come within {STORE_TIMEOUT:?}"),
+        };
+        Ok(Err(ClusterStatus::without_store(&reason)))
+    }
 }
 
 #[derive(clap::Args)]
@@ -51,12 +66,15 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (store, manifest) = args.cluster.store.open().await?;
     if let Some(name) = args.forget {
+        let (store, _) = args.cluster.store.open().await?;
         ensure!(store.forget_reader(&name).await?, "no exporter or index is called {name}");
         return terminal::print(&format!("{name} is forgotten, unless it reports again.\n"));
     }
-    let status = args.cluster.observer(store, manifest)?.status().await;
+    let status = match args.cluster.find_cluster().await? {
+        Ok(observer) => observer.status().await,
+        Err(status) => status,
+    };
     if args.json {
         return terminal::print_json(&status);
     }

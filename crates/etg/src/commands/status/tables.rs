@@ -87,6 +87,10 @@ impl Table {
 
 /// The age of the oldest error and the totals, each with its label.
 pub fn figures(status: &ClusterStatus) -> Vec<(&'static str, String)> {
+    if status.verdict.condition == Condition::StoreUnavailable && status.streams.is_empty() {
+        // Neither a leader nor the store has told any.
+        return Vec::new();
+    }
     let counts = status.counts;
     let recent = &status.history[status.history.len().saturating_sub(RATE_SAMPLES)..];
     let rate = |of: fn(&etg_status::Sample) -> f64| match recent.len() {

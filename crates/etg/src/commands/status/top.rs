@@ -1,4 +1,4 @@
-//! `etg top`: a live view of the status. It survives restarts of the cluster, and even a new store.
+//! `etg top`: a live view of the status. It survives restarts of the cluster, outages of the store, and even a new store.
 
 use std::io::IsTerminal;
 use std::time::Duration;
@@ -27,8 +27,7 @@ const PAGE_ROWS: isize = 10;
 pub async fn run(flags: ClusterFlags) -> Result<()> {
     ensure!(std::io::stdout().is_terminal(), "this needs a terminal; try `etg status --json`");
     // Report invalid flags before switching to the alternate screen.
-    let (store, manifest) = flags.store.open().await?;
-    let watched = (manifest.id, flags.observer(store, manifest)?);
+    let watched = flags.find_cluster().await?;
     let result = show(&mut ratatui::try_init()?, &flags, watched).await;
     ratatui::restore();
     result
@@ -37,7 +36,7 @@ pub async fn run(flags: ClusterFlags) -> Result<()> {
 async fn show(
     terminal: &mut DefaultTerminal,
     flags: &ClusterFlags,
-    watched: (u64, Observer),
+    watched: Result<Observer, ClusterStatus>,
 ) -> Result<()> {
     let snapshots =
         futures::stream::unfold((watched, Duration::ZERO), async |(mut watched, delay)| {
@@ -67,18 +66,22 @@ async fn show(
 }
 
 /// Takes a snapshot. Nodes respond only for their own store, so if none responds, this checks
-/// whether the store was replaced.
+/// whether the store was replaced. The known addresses are kept while the store does not answer.
 async fn take_snapshot(
     flags: &ClusterFlags,
-    (store_id, observer): &mut (u64, Observer),
+    watched: &mut Result<Observer, ClusterStatus>,
 ) -> ClusterStatus {
-    let status = observer.status().await;
+    let status = match watched {
+        Ok(observer) => observer.status().await,
+        Err(status) => status.clone(),
+    };
     if status.nodes.is_empty()
-        && let Ok((store, manifest)) = flags.store.open().await
-        && std::mem::replace(store_id, manifest.id) != manifest.id
-        && let Ok(new) = flags.observer(store, manifest)
+        && let Ok(found) = flags.find_cluster().await
+        && watched.as_ref().ok().is_none_or(|known| {
+            found.as_ref().is_ok_and(|found| found.store_id() != known.store_id())
+        })
     {
-        *observer = new;
+        *watched = found;
     }
     status
 }
