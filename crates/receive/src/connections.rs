@@ -34,7 +34,7 @@ const PROGRESS_BYTES: usize = 32 << 10;
 const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// The memory is measured again after so many reads or new connections, which cannot add more than 5 MiB.
 const EVENTS_PER_MEASUREMENT: u32 = 32;
-/// About what closing a connection in HTTP/2 gives back.
+/// About what closing a busy connection in HTTP/2 gives back.
 const FREED_BYTES: usize = 40 << 10;
 
 pub struct Connections {
@@ -92,6 +92,11 @@ impl Connections {
 
     pub fn count(&self) -> usize {
         self.table.lock().unwrap().open.len()
+    }
+
+    /// Whether more are open than the budget is sure to have room for.
+    pub fn has_spare(&self) -> bool {
+        self.count() > self.spare.assured_connections
     }
 
     /// The ID and the socket of each connection that has had a request accepted.

@@ -5,6 +5,7 @@
 //! [`Access`] rules, and give both to [`serve`]. A request then passes through these modules:
 //!
 //! 1. `server` accepts its connection, and `connections` keeps their number and their memory bounded.
+//!    `http2` lets an idle connection do without the library's buffers.
 //! 2. `access` checks the client's certificate or token. Without those, `host` keeps web sites out.
 //! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
 //! 4. `body` reads the body into memory that `pool` accounts for.
@@ -25,6 +26,7 @@ mod decompress;
 #[cfg(test)]
 mod fuzz;
 mod host;
+mod http2;
 mod limits;
 mod lost_replies;
 mod metrics;

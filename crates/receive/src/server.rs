@@ -2,7 +2,7 @@
 //!
 //! Most connections are idle most of the time. The library keeps up to 100 kB of buffers for one in HTTP/1, so it
 //! is given the stream only from the first byte of a request until the reply has left. HTTP/2 has state that
-//! outlasts a request, and so keeps about 40 kB.
+//! outlasts a request, which takes time to restore. So it is taken back only while there are spare connections.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -10,8 +10,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -28,6 +28,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connections::{Connection, GRACE, Place};
+use crate::http2::{Observed, Session};
 use crate::limits::{CONNECTION_BUFFER_BYTES, HEADER_BYTES_MAX, STREAMS_PER_CONNECTION};
 use crate::lost_replies;
 use crate::receiver::{BodyWasRead, Receiver};
@@ -200,27 +201,75 @@ async fn serve_http1<S: AsyncRead + AsyncWrite + Unpin>(
 }
 
 async fn serve_http2(
-    wire: Wire<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
+    mut wire: Wire<impl AsyncRead + AsyncWrite + Unpin + Send>,
+    receiver: &Arc<Receiver>,
+    connection: &Arc<Connection>,
+    mut closing: Pin<&mut impl Future<Output = Duration>>,
+) {
+    let session = Mutex::new(Session::new());
+    while Box::pin(serve_streams(&mut wire, &session, receiver, connection, closing.as_mut())).await
+    {
+        let resume = async {
+            wire.fill(1).await.then_some(())?;
+            let credit = session.lock().unwrap().resume();
+            wire.send(&credit).await.ok()
+        };
+        let grace = tokio::select! {
+            biased;
+            resumed = resume => if resumed.is_some() { continue } else { return },
+            grace = &mut closing => grace,
+        };
+        // The client closes the connection. To do so first could keep the frame from a client that is just sending.
+        let go_away = session.lock().unwrap().go_away();
+        let close = async {
+            _ = wire.send(&go_away).await;
+            while wire.fill(1).await {
+                wire.unread = Bytes::new();
+            }
+        };
+        _ = timeout(grace, close).await;
+        return;
+    }
+}
+
+/// Serves HTTP/2 until the connection ends, or is idle while there are spare ones. Returns whether it is open.
+async fn serve_streams(
+    wire: &mut Wire<impl AsyncRead + AsyncWrite + Unpin + Send>,
+    session: &Mutex<Session>,
     receiver: &Arc<Receiver>,
     connection: &Arc<Connection>,
     closing: impl Future<Output = Duration>,
-) {
+) -> bool {
+    let is_blocked = wire.is_blocked.clone();
     let service = service_fn(|request| {
         receiver.clone().handle(request, connection.clone()).map(Ok::<_, Infallible>)
     });
     let mut http = http2::Builder::new(TokioExecutor::new())
         .max_concurrent_streams(STREAMS_PER_CONNECTION)
         .max_header_list_size(HEADER_BYTES_MAX)
+        .header_table_size(0)
         .initial_connection_window_size(CONNECTION_BUFFER_BYTES)
         .initial_stream_window_size(CONNECTION_BUFFER_BYTES)
-        .serve_connection(TokioIo::new(wire), service);
+        .serve_connection(TokioIo::new(Observed(wire, session)), service);
+    let is_open = poll_fn(|context| {
+        while http.poll_unpin(context).is_pending() {
+            let mut session = session.lock().unwrap();
+            if !session.end_replay() {
+                let is_idle = session.is_idle() && !is_blocked.load(Relaxed);
+                let is_done = is_idle && receiver.connections.has_spare();
+                return if is_done { Poll::Ready(true) } else { Poll::Pending };
+            }
+        }
+        Poll::Ready(false)
+    });
     let grace = tokio::select! {
         biased;
-        _ = &mut http => return,
+        is_open = is_open => return is_open,
         grace = closing => grace,
     };
     Pin::new(&mut http).graceful_shutdown();
     finish(&mut http, connection, grace).await;
+    false
 }
 
 /// Runs a connection that takes no new request, until those that have reached the log have their replies.

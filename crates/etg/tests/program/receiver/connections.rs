@@ -1,6 +1,7 @@
 //! A fleet of SDKs, each with a connection of its own that is mostly idle.
 
 use std::io::{Read, Write};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -9,9 +10,9 @@ use prost::Message;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tonic::transport::Channel;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
-use super::{PROTOBUF, Receiver, failure, large_failure, protobuf, request};
+use super::{PROTOBUF, Receiver, TLS_FLAGS, failure, large_failure, protobuf, request};
 use crate::harness::{World, wait_for};
 
 const CONNECTIONS: usize = 15_000;
@@ -31,13 +32,12 @@ enum Sender {
 }
 
 impl Sender {
-    async fn connect(address: &str, is_grpc: bool) -> Self {
-        match is_grpc {
-            true => {
-                Self::Grpc(TraceServiceClient::connect(format!("http://{address}")).await.unwrap())
-            }
-            false => Self::Http(TcpStream::connect(address).await.unwrap()),
-        }
+    async fn http(address: &str) -> Self {
+        Self::Http(TcpStream::connect(address).await.unwrap())
+    }
+
+    async fn grpc(endpoint: &Endpoint) -> Self {
+        Self::Grpc(TraceServiceClient::new(endpoint.connect().await.unwrap()))
     }
 
     async fn export(&mut self, bytes: usize) {
@@ -66,18 +66,55 @@ fn can_open(connections: usize) -> bool {
     can_open
 }
 
-/// Every other sender speaks gRPC. The larger requests fill the buffers of their connections.
+/// Every other sender speaks gRPC.
 #[test]
 fn a_receiver_of_the_default_size_keeps_15_000_connections() {
+    let world = World::new(0);
+    let receiver = Receiver::start(&world, "");
+    let endpoint = Endpoint::from_shared(format!("http://{}", receiver.address)).unwrap();
+    assert_keeps_all(&receiver, 500, async |number| match number % 2 {
+        0 => Sender::grpc(&endpoint).await,
+        _ => Sender::http(&receiver.address).await,
+    });
+}
+
+#[test]
+fn it_keeps_15_000_connections_that_are_all_grpc() {
+    let world = World::new(0);
+    let receiver = Receiver::start(&world, "");
+    let endpoint = Endpoint::from_shared(format!("http://{}", receiver.address)).unwrap();
+    assert_keeps_all(&receiver, 50_000, async |_| Sender::grpc(&endpoint).await);
+}
+
+#[test]
+fn it_keeps_15_000_connections_that_are_all_grpc_over_tls() {
+    let world = World::new(0);
+    world.etg("certs tls").succeeds();
+    let receiver = Receiver::start(&world, TLS_FLAGS);
+    let authority = Certificate::from_pem(std::fs::read(world.path("tls/ca.crt")).unwrap());
+    let tls = ClientTlsConfig::new().ca_certificate(authority).domain_name("etg-node");
+    let endpoint = Endpoint::from_shared(format!("https://{}", receiver.address)).unwrap();
+    let endpoint = endpoint.tls_config(tls).unwrap();
+    assert_keeps_all(&receiver, 50_000, async |_| Sender::grpc(&endpoint).await);
+}
+
+/// The larger requests fill the buffers of their connections. If the first ones are large, later connections
+/// are given memory that has been used before, as in a receiver that has been running for a while.
+fn assert_keeps_all(
+    receiver: &Receiver,
+    first_bytes: usize,
+    connect: impl AsyncFn(usize) -> Sender,
+) {
+    // The senders of two fleets may be more than this process can open.
+    static ONE_FLEET: Mutex<()> = Mutex::new(());
+    let _only = ONE_FLEET.lock();
     if !can_open(CONNECTIONS) {
         return;
     }
-    let world = World::new(0);
-    let receiver = Receiver::start(&world, "");
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let connect = async |number: usize| {
-            let mut sender = Sender::connect(&receiver.address, number.is_multiple_of(2)).await;
-            sender.export(500).await;
+            let mut sender = connect(number).await;
+            sender.export(first_bytes).await;
             sender
         };
         let senders = stream::iter(0..CONNECTIONS).map(connect).buffer_unordered(SENDING_AT_ONCE);
@@ -93,6 +130,7 @@ fn a_receiver_of_the_default_size_keeps_15_000_connections() {
         assert_eq!(counts, [CONNECTIONS as f64, 0.0]);
     });
     let peak_bytes = receiver.process.peak_memory_bytes();
+    eprintln!("the receiver took {peak_bytes} bytes");
     assert!(peak_bytes < BUDGET_BYTES, "it took {peak_bytes} bytes");
 }
 

@@ -3,6 +3,7 @@
 mod access;
 mod connections;
 mod hostile;
+mod idle_http2;
 mod lifecycle;
 mod pressure;
 mod protocols;

@@ -1,0 +1,291 @@
+//! What must be remembered of an HTTP/2 connection, so that the library need not keep it while it is idle.
+//!
+//! The library holds about 40 kB for a connection, and cannot give them back. So a [`Session`] watches the
+//! frames that pass in both directions. Once no stream is open, the library's connection may be dropped. When
+//! the client sends again, a new one is first fed a replay of a few frames, and its answers to those are
+//! discarded. The client notices nothing of this, because each kind of state is accounted for:
+//!
+//! | State | How it is restored |
+//! |---|---|
+//! | The client's settings | They are replayed |
+//! | The streams that are closed | The last is replayed as a malformed request, which closes all up to it |
+//! | The table for the client's headers | There is none: our settings give it a size of 0 |
+//! | The table for our headers | A new encoder refers only to its own entries, which the client evicts last |
+//! | The window for the client's data | The client is sent what it lacks of a full window |
+//! | The window for our data | Any credit beyond the initial window is replayed |
+//!
+//! The session only observes. Every frame is still checked by the library, and a connection on which the library
+//! has found an error stays with it, so that its limit on errors holds.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::pin::Pin;
+use std::sync::Mutex;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::limits::{CONNECTION_BUFFER_BYTES, STREAMS_PER_CONNECTION};
+
+/// The names and numbers are those of RFC 9113.
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+const HEADER_BYTES: usize = 9;
+const INITIAL_WINDOW_BYTES: i64 = 65_535;
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
+const GOAWAY: u8 = 7;
+const WINDOW_UPDATE: u8 = 8;
+const CONTINUATION: u8 = 9;
+const END_STREAM: u8 = 1;
+const ACK: u8 = 1;
+const END_HEADERS: u8 = 4;
+/// A block of headers that only sets the size of their table to 0.
+const EMPTY_TABLE: [u8; 1] = [0x20];
+
+/// So much of a frame is kept, which is enough for 16 settings.
+const KEPT_BYTES: usize = HEADER_BYTES + 16 * 6;
+/// A new connection of the library believes that it may send a whole initial window, and cannot be told
+/// otherwise. That does no harm while this much is left: a reply has 5 bytes, and clients renew their credit
+/// when half of it is used.
+const SEND_WINDOW_BYTES_MIN: i64 = 16 << 10;
+
+/// The state of a connection, as far as it outlasts a request.
+#[derive(Default)]
+pub struct Session {
+    received: Splitter,
+    sent: Splitter,
+    state: State,
+    /// Whether the library's last read has found nothing, so that it has handled every whole frame.
+    is_drained: bool,
+    /// What the library has yet to read of the replay. Until this is `None`, it is kept from the stream.
+    replay: Option<io::Cursor<Vec<u8>>>,
+}
+
+#[derive(Default)]
+struct State {
+    settings: BTreeMap<u16, [u8; 6]>,
+    has_acknowledged_settings: bool,
+    last_stream: u32,
+    /// The streams that have neither been answered nor reset.
+    open_streams: Vec<u32>,
+    expects_continuation: bool,
+    /// By how much the connection's flow-control windows differ from the initial one.
+    send_credit_bytes: i64,
+    receive_credit_bytes: i64,
+    /// Whether something has happened that a replay would not restore.
+    is_irregular: bool,
+}
+
+/// Finds the frames in one direction of a connection.
+struct Splitter {
+    /// The start of the current frame, and how much of all of it has passed.
+    start: [u8; KEPT_BYTES],
+    passed_bytes: usize,
+}
+
+struct Frame<'a> {
+    kind: u8,
+    flags: u8,
+    stream: u32,
+    length: usize,
+    /// It is cut off if the frame is longer than [`KEPT_BYTES`].
+    payload: &'a [u8],
+}
+
+impl Session {
+    pub fn new() -> Self {
+        // The preface is passed over as if it were the payload of a frame, of a kind that means nothing.
+        let mut session = Self::default();
+        session.received.start[2..4].copy_from_slice(&[PREFACE.len() as u8, 0xff]);
+        session.received.passed_bytes = HEADER_BYTES;
+        session
+    }
+
+    /// Whether the library's connection may be dropped, provided that it has nothing left to write.
+    pub fn is_idle(&self) -> bool {
+        let state = &self.state;
+        self.is_drained
+            && self.received.passed_bytes + self.sent.passed_bytes == 0
+            && state.has_acknowledged_settings
+            && state.open_streams.is_empty()
+            && INITIAL_WINDOW_BYTES + state.send_credit_bytes >= SEND_WINDOW_BYTES_MIN
+            && !(state.expects_continuation || state.is_irregular)
+    }
+
+    /// Begins the replay for a new connection of the library. Returns what the client must be sent first.
+    pub fn resume(&mut self) -> Vec<u8> {
+        let state = &mut self.state;
+        let settings = Vec::from_iter(state.settings.values().flatten().copied());
+        let mut replay = [PREFACE, &encode(SETTINGS, 0, 0, &settings)].concat();
+        replay.extend(encode(SETTINGS, ACK, 0, &[]));
+        replay.extend(window_update(state.send_credit_bytes));
+        if state.last_stream > 0 {
+            let flags = END_STREAM | END_HEADERS;
+            replay.extend(encode(HEADERS, flags, state.last_stream, &EMPTY_TABLE));
+        }
+        self.replay = Some(io::Cursor::new(replay));
+        let full = i64::from(CONNECTION_BUFFER_BYTES) - INITIAL_WINDOW_BYTES;
+        window_update(full - std::mem::replace(&mut state.receive_credit_bytes, full))
+    }
+
+    /// Call this after each poll of the library. Returns whether that poll has dealt with the replay alone.
+    pub fn end_replay(&mut self) -> bool {
+        self.replay.take().is_some()
+    }
+
+    /// The frame that tells the client of an idle connection to send further requests on another.
+    pub fn go_away(&self) -> Vec<u8> {
+        encode(GOAWAY, 0, 0, [self.state.last_stream.to_be_bytes(), [0; 4]].as_flattened())
+    }
+}
+
+impl State {
+    fn on_received(&mut self, frame: Frame) {
+        self.expects_continuation =
+            matches!(frame.kind, HEADERS | CONTINUATION) && frame.flags & END_HEADERS == 0;
+        match frame.kind {
+            DATA => self.receive_credit_bytes -= frame.length as i64,
+            HEADERS if frame.stream > self.last_stream && !self.is_irregular => {
+                self.last_stream = frame.stream;
+                self.open_streams.push(frame.stream);
+                self.is_irregular = self.open_streams.len() > 2 * STREAMS_PER_CONNECTION as usize;
+            }
+            RST_STREAM => self.open_streams.retain(|&open| open != frame.stream),
+            SETTINGS if frame.flags & ACK != 0 => self.has_acknowledged_settings = true,
+            SETTINGS => {
+                self.is_irregular |= frame.payload.len() < frame.length;
+                for &setting in frame.payload.as_chunks::<6>().0 {
+                    // The library ignores all others.
+                    if let [0, id @ 1..=8, ..] = setting {
+                        self.settings.insert(id.into(), setting);
+                    }
+                }
+            }
+            WINDOW_UPDATE if frame.stream == 0 => self.send_credit_bytes += frame.number(),
+            GOAWAY => self.is_irregular = true,
+            _ => {}
+        }
+    }
+
+    fn on_sent(&mut self, frame: Frame) {
+        match frame.kind {
+            DATA => self.send_credit_bytes -= frame.length as i64,
+            RST_STREAM => self.is_irregular |= frame.number() != 0,
+            WINDOW_UPDATE if frame.stream == 0 => self.receive_credit_bytes += frame.number(),
+            GOAWAY => self.is_irregular = true,
+            _ => {}
+        }
+        let is_end = matches!(frame.kind, DATA | HEADERS) && frame.flags & END_STREAM != 0;
+        if is_end || frame.kind == RST_STREAM {
+            self.open_streams.retain(|&open| open != frame.stream);
+        }
+    }
+}
+
+impl Default for Splitter {
+    fn default() -> Self {
+        Self { start: [0; KEPT_BYTES], passed_bytes: 0 }
+    }
+}
+
+impl Splitter {
+    /// Takes the next `bytes`, and calls `on_frame` for each frame that ends in them.
+    fn pass(&mut self, mut bytes: &[u8], mut on_frame: impl FnMut(Frame)) {
+        while !bytes.is_empty() {
+            let part;
+            (part, bytes) = bytes.split_at(bytes.len().min(self.end() - self.passed_bytes));
+            let room = self.start.iter_mut().skip(self.passed_bytes);
+            room.zip(part).for_each(|(kept, byte)| *kept = *byte);
+            self.passed_bytes += part.len();
+            if self.passed_bytes == self.end() {
+                let end = std::mem::take(&mut self.passed_bytes);
+                on_frame(Frame {
+                    kind: self.start[3],
+                    flags: self.start[4],
+                    stream: number(&self.start[5..]),
+                    length: end - HEADER_BYTES,
+                    payload: &self.start[HEADER_BYTES..end.min(KEPT_BYTES)],
+                });
+            }
+        }
+    }
+
+    /// The size of the current frame, or of its header until that has passed.
+    fn end(&self) -> usize {
+        let length = u32::from_be_bytes([0, self.start[0], self.start[1], self.start[2]]);
+        HEADER_BYTES + if self.passed_bytes < HEADER_BYTES { 0 } else { length as usize }
+    }
+}
+
+impl Frame<'_> {
+    /// The increment of a window, or the code of an error.
+    fn number(&self) -> i64 {
+        number(self.payload).into()
+    }
+}
+
+/// The number of 31 bits at the start of `bytes`.
+fn number(bytes: &[u8]) -> u32 {
+    bytes.first_chunk().map_or(0, |&bytes| u32::from_be_bytes(bytes) & u32::MAX >> 1)
+}
+
+fn encode(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+fn window_update(bytes: i64) -> Vec<u8> {
+    if bytes > 0 { encode(WINDOW_UPDATE, 0, 0, &(bytes as u32).to_be_bytes()) } else { Vec::new() }
+}
+
+/// The stream as the library is given it.
+pub struct Observed<'a, S>(pub &'a mut S, pub &'a Mutex<Session>);
+
+impl<S: AsyncRead + Unpin> AsyncRead for Observed<'_, S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let Self(stream, session) = &mut *self;
+        let (session, start) = (&mut *session.lock().unwrap(), buffer.filled().len());
+        if let Some(replay) = &mut session.replay {
+            ready!(Pin::new(replay).poll_read(context, buffer))?;
+            return if buffer.filled().len() > start { Poll::Ready(Ok(())) } else { Poll::Pending };
+        }
+        let poll = Pin::new(stream).poll_read(context, buffer);
+        session.is_drained = poll.is_pending();
+        session.received.pass(&buffer.filled()[start..], |frame| session.state.on_received(frame));
+        poll
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Observed<'_, S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let Self(stream, session) = &mut *self;
+        let session = &mut *session.lock().unwrap();
+        if session.replay.is_some() {
+            return Poll::Ready(Ok(bytes.len()));
+        }
+        let written = ready!(Pin::new(stream).poll_write(context, bytes))?;
+        session.sent.pass(&bytes[..written], |frame| session.state.on_sent(frame));
+        Poll::Ready(Ok(written))
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        if self.1.lock().unwrap().replay.is_some() {
+            return Poll::Ready(Ok(()));
+        }
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
