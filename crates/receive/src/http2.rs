@@ -31,6 +31,8 @@ use crate::limits::{CONNECTION_BUFFER_BYTES, STREAMS_PER_CONNECTION};
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEADER_BYTES: usize = 9;
 const INITIAL_WINDOW_BYTES: i64 = 65_535;
+// The library must never grant more than this, as a new connection of it would not know of the excess.
+const _: () = assert!(CONNECTION_BUFFER_BYTES as i64 == INITIAL_WINDOW_BYTES);
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
@@ -126,8 +128,7 @@ impl Session {
             replay.extend(encode(HEADERS, flags, state.last_stream, &EMPTY_TABLE));
         }
         self.replay = Some(io::Cursor::new(replay));
-        let full = i64::from(CONNECTION_BUFFER_BYTES) - INITIAL_WINDOW_BYTES;
-        window_update(full - std::mem::replace(&mut state.receive_credit_bytes, full))
+        window_update(-std::mem::take(&mut state.receive_credit_bytes))
     }
 
     /// Call this after each poll of the library. Returns whether that poll has dealt with the replay alone.

@@ -8,7 +8,7 @@ const BUDGET_BYTES_MIN: usize = 64 * MIB;
 /// How many requests one HTTP/2 connection may have in flight.
 pub(crate) const STREAMS_PER_CONNECTION: u32 = 16;
 /// HTTP/2's flow-control window, and the read buffer of an HTTP/1 connection.
-pub(crate) const CONNECTION_BUFFER_BYTES: u32 = 64 << 10;
+pub(crate) const CONNECTION_BUFFER_BYTES: u32 = (64 << 10) - 1;
 /// The most that the headers of one HTTP/2 request may take.
 pub(crate) const HEADER_BYTES_MAX: u32 = 8 << 10;
 /// The most that one connection takes: its buffers, its TLS session and the tasks of its requests.
