@@ -69,17 +69,15 @@ pub fn is_consumer(format: Format, span: &[u8]) -> bool {
     let (mut has_kind, mut has_attribute) = (false, false);
     if format == Format::OtlpProto {
         for field in Fields(span).intact() {
-            match field {
-                (SPAN_KIND, Value::Varint(kind)) => has_kind = kind == SPAN_KIND_CONSUMER,
-                (SPAN_ATTRIBUTE, Value::Bytes(pair)) => {
-                    if let Some((key, Attribute::Text(text))) = key_and_value(pair) {
-                        has_attribute |= takes_messages(key, text);
-                    }
-                }
-                _ => {}
+            if let (SPAN_KIND, Value::Varint(kind)) = field {
+                has_kind = kind == SPAN_KIND_CONSUMER;
             }
         }
-        return has_kind || has_attribute;
+        return has_kind
+            || Fields(span).intact().any(|field| {
+                let (SPAN_ATTRIBUTE, Value::Bytes(pair)) = field else { return false };
+                matches!(key_and_value(pair), Some((key, Attribute::Text(text))) if takes_messages(key, text))
+            });
     }
     Reader::new(span).members(|reader, key| match key {
         b"kind" => reader.value().map(|kind| {
