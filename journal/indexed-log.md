@@ -82,7 +82,7 @@ quarter is the kernel, and 7% each are the allocator and hashing.
 | HTTP/2, with DATA frames split to keep the read buffer small | 35 kB |
 
 Splitting frames was dropped, as it still did not fit 15,000. So a receiver of 512 MB keeps 15,000 connections of which half are gRPC, in 369 MB,
-but only about 10,000 that are all gRPC. TLS was not measured.
+but only about 10,000 that are all gRPC. TLS was not measured. [A later change](idle-connections.md) has removed this limit.
 
 Charging each connection its worst case of 160 kB had allowed 891. Charging less would let hostile clients break the budget, and the libraries
 do not tell what they hold. So those 891 remain assured, and further ones are kept only while the resident memory allows.

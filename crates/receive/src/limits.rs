@@ -13,7 +13,7 @@ pub(crate) const CONNECTION_BUFFER_BYTES: u32 = (64 << 10) - 1;
 pub(crate) const HEADER_BYTES_MAX: u32 = 8 << 10;
 /// The most that one connection takes: its buffers, its TLS session and the tasks of its requests.
 const CONNECTION_BYTES: usize = 160 << 10;
-/// What one may take on average. An idle one takes half of this with TLS, and less without.
+/// What one may take on average. An idle one has less than half of this in use, even with TLS.
 const USUAL_CONNECTION_BYTES: usize = 24 << 10;
 /// Every budget has room for converting a JSON request of this size, which takes so many times as much.
 pub(crate) const JSON_BYTES_MIN: usize = 4 * MIB;

@@ -11,6 +11,14 @@ use rustix::process::Signal;
 use super::{PROTOBUF, Receiver, large_failure, protobuf};
 use crate::harness::{World, wait_for};
 
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
+const PING: u8 = 6;
+const GOAWAY: u8 = 7;
+const WINDOW_UPDATE: u8 = 8;
+
 /// A receiver, and more connections to it than are assured.
 fn crowded(world: &World) -> (Receiver, Vec<TcpStream>) {
     let receiver = Receiver::start(world, "--memory 128MiB");
@@ -64,8 +72,22 @@ fn settings_and_both_windows_outlast_the_pauses_between_requests() {
     });
 }
 
-fn frame(kind: u8, flags: u8, stream: u8, payload: &[u8]) -> Vec<u8> {
-    [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream], payload].concat()
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    [&[0, 0, payload.len() as u8, kind, flags][..], &stream.to_be_bytes(), payload].concat()
+}
+
+/// A connection on which stream 5 has been answered.
+fn connect_by_hand(receiver: &Receiver) -> TcpStream {
+    let mut socket = TcpStream::connect(&receiver.address).unwrap();
+    socket.set_nodelay(true).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let (settings, acknowledgement) = (frame(SETTINGS, 0, 0, &[]), frame(SETTINGS, 1, 0, &[]));
+    // `GET http://localhost/`.
+    let get = frame(HEADERS, 5, 5, b"\x82\x86\x84\x01\x09localhost");
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    socket.write_all(&[preface, settings, acknowledgement, get].concat()).unwrap();
+    while !matches!(read_frame(&mut socket), (DATA, 1, _)) {}
+    socket
 }
 
 /// The kind, the flags and the payload of the next frame.
@@ -79,22 +101,11 @@ fn read_frame(socket: &mut TcpStream) -> (u8, u8, Vec<u8>) {
 
 #[test]
 fn late_frames_and_pings_are_handled_as_ever_and_a_stop_is_announced() {
-    const DATA: u8 = 0;
-    const PING: u8 = 6;
-    const GOAWAY: u8 = 7;
     let world = World::new(0);
     let (mut receiver, _crowd) = crowded(&world);
-    let mut socket = TcpStream::connect(&receiver.address).unwrap();
-    socket.set_nodelay(true).unwrap();
-    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    let (settings, acknowledgement) = (frame(4, 0, 0, &[]), frame(4, 1, 0, &[]));
-    // `GET http://localhost/` on stream 5.
-    let get = frame(1, 5, 5, b"\x82\x86\x84\x01\x09localhost");
-    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
-    socket.write_all(&[preface, settings, acknowledgement, get].concat()).unwrap();
-    while !matches!(read_frame(&mut socket), (DATA, 1, _)) {}
-
-    let (credit, reset) = (frame(8, 0, 5, &[0, 0, 0, 9]), frame(3, 0, 5, &[0, 0, 0, 8]));
+    let mut socket = connect_by_hand(&receiver);
+    let (credit, reset) =
+        (frame(WINDOW_UPDATE, 0, 5, &[0, 0, 0, 9]), frame(RST_STREAM, 0, 5, &[0, 0, 0, 8]));
     for late in [credit, reset, frame(0xee, 0, 0, &[7; 200])] {
         for byte in [late, frame(PING, 0, 0, b"12345678")].concat() {
             socket.write_all(&[byte]).unwrap();
@@ -105,4 +116,16 @@ fn late_frames_and_pings_are_handled_as_ever_and_a_stop_is_announced() {
     receiver.process.signal(Signal::TERM);
     assert_eq!(read_frame(&mut socket), (GOAWAY, 0, vec![0, 0, 0, 5, 0, 0, 0, 0]));
     receiver.process.succeeds();
+}
+
+#[test]
+fn pausing_between_malformed_requests_does_not_evade_the_limit_on_them() {
+    let world = World::new(0);
+    let (receiver, _crowd) = crowded(&world);
+    let mut socket = connect_by_hand(&receiver);
+    let is_sent_away = (7..4_000).step_by(2).any(|stream| {
+        socket.write_all(&frame(HEADERS, 5, stream, &[])).unwrap();
+        read_frame(&mut socket).0 == GOAWAY
+    });
+    assert!(is_sent_away);
 }

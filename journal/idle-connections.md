@@ -1,0 +1,79 @@
+# Idle gRPC connections, and the receiver's time
+
+## 15,000 connections
+
+**Problem.** A receiver of 512 MB held only [about 10,000 gRPC connections](indexed-log.md#15000-connections), and most SDKs speak gRPC.
+
+**What one costs.** A walk of the heap, with 7,500 idle gRPC connections that had each sent 100 kB, found this resident for each:
+
+| Use | Resident memory |
+|---|---|
+| The library's buffers for writing and reading | 15 kB |
+| Its buffer for decoding headers | 4 kB |
+| Its other state, and ours | 12 kB |
+| Gaps that growing buffers have left in the heap | 13 kB |
+
+The library has no setting for any of them.
+
+| Option | Outcome |
+|---|---|
+| Keep the read buffer small by splitting frames | 35 kB, measured earlier |
+| Return the unused pages of the buffers to the kernel | Not built. By the table, 24 kB or more would stay, and TLS adds 8 kB and its own gaps. There is room for 28 kB |
+| Our own server for HTTP/2 | Not built. We would have to defend it against every known attack on the protocol ourselves |
+| **Drop the library's connection while it is idle, and restore it by a replay** | Chosen. The library still checks every frame. [`http2.rs`](../crates/receive/src/http2.rs) explains it |
+
+| 15,000 connections that each send five requests | Peak before | Peak after |
+|---|---|---|
+| Half gRPC, half HTTP/1.1 | 370 MB | 100 MB |
+| All gRPC | Connections were closed | 112 MB |
+| All gRPC, over TLS | Connections were closed | 419 to 424 MB |
+
+With TLS only 11 kB of each are in use. The rest are gaps in the heap, probably from the TLS library's buffer, which grows and shrinks in place.
+Their whole pages are returned before any connection is closed for memory.
+
+**What it costs.** Restoring a connection takes up to 70 µs in a debug build, and sends one more small packet. So it is done only while more
+connections are open than the budget is sure to have room for, which is 891 by default. Every client is told to keep no table of headers, so
+each request carries its headers in full. A client that ignores this setting has its connection broken off once it has been restored.
+
+**Other clients.** With a build that restores a connection after every pause, gRPC for Go, Python and Node.js, and nghttp2, each sent 5,000
+requests or more without a failure. The test shop passed too. Java and .NET were not tried.
+
+**Wrong guess.** The window of 65,536 bytes was one more than the protocol's initial one. A new connection of the library does not grant that
+byte at once, so a client that had it already broke the flow control. The window is now 65,535.
+
+## The receiver's time
+
+In `real-sale` the receivers take 2.1 to 2.2 floors over a whole run, and all nodes 3.5 to 3.6 against an aim of 3. **That aim is still missed.**
+On a shared machine, floors vary by a tenth between runs. So the parts below are samples of `perf`, with those of inflating as 100.
+The sender speaks HTTP/1.1, and a request has about 170 spans in 14 kB.
+
+| Part | Before | After |
+|---|---|---|
+| Inflating | 100 | 100 |
+| Walking, and the keys of traces | 25 | 23 |
+| Links | 4.6 | 2.8 |
+| Hashing spans and trace IDs | 11 | 11 |
+| CRC-32C | 4.8 | 3.7 |
+| HTTP, the runtime and our own handling | 23 | 21 |
+| The allocator and copies | 19 | 15 |
+| Kernel: writing segments | 20 | 21 |
+| Kernel: sending replies, which on loopback includes waking the sender | 19 | 17 |
+| Kernel: reading requests | 5.9 | 3.5 |
+| Kernel: sleeping, switching and the rest | 17 | 15 |
+| All | 249 | 233 |
+
+Only the links and the reading were changed. The other differences are noise: the same code gave 237 to 249, apart from the links.
+
+| Option | Effect on those 240 | Kept |
+|---|---|---|
+| Read the attributes of a span with links only if its kind does not show a consumer | -1.8 | Yes |
+| A first read of 64 kB in place of 8 kB, with the body allocated at once | -1.5 for reading | The read, at 32 kB. Allocating ahead would let a client take memory without sending |
+| A nap of 4 ms in place of 1 ms | -7 | No. The slowest answer went from 0.06 s to 0.11 s, and a gRPC connection gets one window in each nap |
+| A write every 50 ms in place of 25 ms | -2 for switching, and nothing in all | No |
+| Leave an HTTP/1.1 connection with the library between requests | None | No |
+| Join a segment into one buffer, for one `write` in place of 150 | -0.6 for writing, and +17 for page faults and copying | No |
+| XXH3 with AVX2, from `twox-hash` | -1.7, within the noise | No. It would be a second library for the same hash |
+| CRC-32C from `crc-fast` | -1.5, within the noise | No |
+
+Inflating and walking are half of the receiver's time, and the kernel a quarter. In the rest, no function has more than 3% of the whole. To reach
+the aim by the receivers alone, they would have to shed over half of all that they spend beyond the floor.
