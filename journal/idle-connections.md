@@ -43,31 +43,32 @@ byte at once, so a client that had it already broke the flow control. The window
 
 ## The receiver's time
 
-In `real-sale` the receivers take 2.1 to 2.2 floors over a whole run, and all nodes 3.5 to 3.6 against an aim of 3. **That aim is still missed.**
+In `real-sale` the receivers take 2.2 floors over a whole run of 12 to 20 s, and all nodes 3.6 to 3.8 against an aim of 3. **That aim is still missed.**
 On a shared machine, floors vary by a tenth between runs. So the parts below are samples of `perf`, with those of inflating as 100.
 The sender speaks HTTP/1.1, and a request has about 170 spans in 14 kB.
 
-| Part | Before | After |
-|---|---|---|
-| Inflating | 100 | 100 |
-| Walking, and the keys of traces | 25 | 23 |
-| Links | 4.6 | 2.8 |
-| Hashing spans and trace IDs | 11 | 11 |
-| CRC-32C | 4.8 | 3.7 |
-| HTTP, the runtime and our own handling | 23 | 21 |
-| The allocator and copies | 19 | 15 |
-| Kernel: writing segments | 20 | 21 |
-| Kernel: sending replies, which on loopback includes waking the sender | 19 | 17 |
-| Kernel: reading requests | 5.9 | 3.5 |
-| Kernel: sleeping, switching and the rest | 17 | 15 |
-| All | 249 | 233 |
+| Part | Samples, in three runs |
+|---|---|
+| Inflating | 100 |
+| Walking, and the keys of traces | 25 to 26 |
+| Links | 4.6 to 5.9 |
+| Hashing spans and trace IDs | 11 |
+| CRC-32C | 4.0 to 4.8 |
+| HTTP, the runtime and our own handling | 19 to 23 |
+| The allocator and copies | 14 to 19 |
+| Kernel: writing segments | 20 to 23 |
+| Kernel: sending replies, which on loopback includes waking the sender | 17 to 19 |
+| Kernel: reading requests | 4.5 to 5.9 |
+| Kernel: sleeping, switching and the rest | 17 |
+| All | 240 to 249 |
 
-Only the links and the reading were changed. The other differences are noise: the same code gave 237 to 249, apart from the links.
+Each option had one run, and those on links and on the first read had three. None changes the floors measurably.
 
 | Option | Effect on those 240 | Kept |
 |---|---|---|
-| Read the attributes of a span with links only if its kind does not show a consumer | -1.8 | Yes |
-| A first read of 64 kB in place of 8 kB, with the body allocated at once | -1.5 for reading | The read, at 32 kB. Allocating ahead would let a client take memory without sending |
+| Read the attributes of a span with links only if its kind does not show a consumer | -2.3 | Yes |
+| A first read of 32 or 64 kB in place of 8 kB | -1 for reading, and +1 for copying | No |
+| Allocate a body at once | Within the noise | No. A client could take memory without sending |
 | A nap of 4 ms in place of 1 ms | -7 | No. The slowest answer went from 0.06 s to 0.11 s, and a gRPC connection gets one window in each nap |
 | A write every 50 ms in place of 25 ms | -2 for switching, and nothing in all | No |
 | Leave an HTTP/1.1 connection with the library between requests | None | No |
@@ -75,5 +76,5 @@ Only the links and the reading were changed. The other differences are noise: th
 | XXH3 with AVX2, from `twox-hash` | -1.7, within the noise | No. It would be a second library for the same hash |
 | CRC-32C from `crc-fast` | -1.5, within the noise | No |
 
-Inflating and walking are half of the receiver's time, and the kernel a quarter. In the rest, no function has more than 3% of the whole. To reach
+Inflating and walking are half of the receiver's time, and the kernel a quarter. In the last quarter, no function has more than 3% of the whole. To reach
 the aim by the receivers alone, they would have to shed over half of all that they spend beyond the floor.

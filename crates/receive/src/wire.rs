@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use crate::connections::Connections;
 
 /// Most requests come whole with the first read.
-const FIRST_READ_BYTES: usize = 32 << 10;
+const FIRST_READ_BYTES: usize = 8 << 10;
 
 /// A stream that can take back what was read from it, and that breaks when the receiver is out of memory.
 pub struct Wire<S> {
