@@ -24,9 +24,9 @@ The library has no setting for any of them.
 
 | 15,000 connections that each send five requests | Peak before | Peak after |
 |---|---|---|
-| Half gRPC, half HTTP/1.1 | 370 MB | 100 MB |
-| All gRPC | Connections were closed | 112 MB |
-| All gRPC, over TLS | Connections were closed | 419 to 424 MB |
+| Half gRPC, half HTTP/1.1 | 370 MB | 95 to 100 MB |
+| All gRPC | Connections were closed | 112 to 122 MB |
+| All gRPC, over TLS | Connections were closed | 419 to 428 MB |
 
 With TLS only 11 kB of each are in use. The rest are gaps in the heap, probably from the TLS library's buffer, which grows and shrinks in place.
 Their whole pages are returned before any connection is closed for memory.
