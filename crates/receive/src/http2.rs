@@ -9,13 +9,13 @@
 //! |---|---|
 //! | The client's settings | They are replayed |
 //! | The streams that are closed | The last is replayed as a malformed request, which closes all up to it |
-//! | The table for the client's headers | There is none: our settings give it a size of 0 |
-//! | The table for our headers | A new encoder refers only to its own entries, which the client evicts last |
+//! | The table for the client's headers | Most clients keep none. Otherwise its entries are replayed, as [`HeaderTable`] explains |
+//! | The table for our headers | A new encoder sets its size to 0 |
 //! | The window for the client's data | The client is sent what it lacks of a full window |
-//! | The window for our data | Any credit beyond the initial window is replayed |
+//! | The window for our data | Any credit beyond the initial window is replayed. For a lack of it, see [`Session::is_short_of_credit`] |
 //!
 //! The session only observes. Every frame is still checked by the library, and a connection on which the library
-//! has found an error stays with it, so that its limit on errors holds.
+//! has reset a stream stays with it, so that its limit on errors holds and it ignores that stream's late frames.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -25,6 +25,7 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::header_table::HeaderTable;
 use crate::limits::{CONNECTION_BUFFER_BYTES, STREAMS_PER_CONNECTION};
 
 /// The names and numbers are those of RFC 9113.
@@ -43,11 +44,13 @@ const CONTINUATION: u8 = 9;
 const END_STREAM: u8 = 1;
 const ACK: u8 = 1;
 const END_HEADERS: u8 = 4;
-/// A block of headers that only sets the size of their table to 0.
-const EMPTY_TABLE: [u8; 1] = [0x20];
+const PADDED: u8 = 8;
+const PRIORITY: u8 = 0x20;
+/// The setting that gives the table for our headers a size of 0, which suits any client.
+const NO_TABLE: [u8; 6] = [0, 1, 0, 0, 0, 0];
 
-/// So much of a frame is kept, which is enough for 16 settings.
-const KEPT_BYTES: usize = HEADER_BYTES + 16 * 6;
+/// So much of a frame's payload is kept until the frame ends, unless it is data.
+const KEPT_BYTES: usize = 4 << 10;
 /// A new connection of the library believes that it may send a whole initial window, and cannot be told
 /// otherwise. That does no harm while this much is left: a reply has 5 bytes, and clients renew their credit
 /// when half of it is used.
@@ -73,17 +76,22 @@ struct State {
     /// The streams that have neither been answered nor reset.
     open_streams: Vec<u32>,
     expects_continuation: bool,
+    header_table: HeaderTable,
     /// By how much the connection's flow-control windows differ from the initial one.
     send_credit_bytes: i64,
     receive_credit_bytes: i64,
+    /// Whether the library's present connection was begun with less than an initial window for our data.
+    overestimates_window: bool,
     /// Whether something has happened that a replay would not restore.
     is_irregular: bool,
 }
 
 /// Finds the frames in one direction of a connection.
+#[derive(Default)]
 struct Splitter {
-    /// The start of the current frame, and how much of all of it has passed.
-    start: [u8; KEPT_BYTES],
+    /// What is kept of the current frame, and how much of all of it has passed.
+    header: [u8; HEADER_BYTES],
+    payload: Vec<u8>,
     passed_bytes: usize,
 }
 
@@ -92,7 +100,7 @@ struct Frame<'a> {
     flags: u8,
     stream: u32,
     length: usize,
-    /// It is cut off if the frame is longer than [`KEPT_BYTES`].
+    /// It is cut off at [`KEPT_BYTES`], and empty for data.
     payload: &'a [u8],
 }
 
@@ -100,7 +108,7 @@ impl Session {
     pub fn new() -> Self {
         // The preface is passed over as if it were the payload of a frame, of a kind that means nothing.
         let mut session = Self::default();
-        session.received.start[2..4].copy_from_slice(&[PREFACE.len() as u8, 0xff]);
+        session.received.header[2..4].copy_from_slice(&[PREFACE.len() as u8, 0xff]);
         session.received.passed_bytes = HEADER_BYTES;
         session
     }
@@ -113,19 +121,29 @@ impl Session {
             && state.has_acknowledged_settings
             && state.open_streams.is_empty()
             && INITIAL_WINDOW_BYTES + state.send_credit_bytes >= SEND_WINDOW_BYTES_MIN
+            && !matches!(state.header_table, HeaderTable::Unknown)
             && !(state.expects_continuation || state.is_irregular)
+    }
+
+    /// Whether the connection must be closed, as the library would soon exceed the window of a client that
+    /// renews its credit late. What is left is enough for the replies to the open streams.
+    pub fn is_short_of_credit(&self) -> bool {
+        self.state.overestimates_window
+            && INITIAL_WINDOW_BYTES + self.state.send_credit_bytes < SEND_WINDOW_BYTES_MIN / 2
     }
 
     /// Begins the replay for a new connection of the library. Returns what the client must be sent first.
     pub fn resume(&mut self) -> Vec<u8> {
         let state = &mut self.state;
+        state.overestimates_window = state.send_credit_bytes < 0;
+        state.settings.insert(NO_TABLE[1].into(), NO_TABLE);
         let settings = Vec::from_iter(state.settings.values().flatten().copied());
         let mut replay = [PREFACE, &encode(SETTINGS, 0, 0, &settings)].concat();
         replay.extend(encode(SETTINGS, ACK, 0, &[]));
         replay.extend(window_update(state.send_credit_bytes));
         if state.last_stream > 0 {
             let flags = END_STREAM | END_HEADERS;
-            replay.extend(encode(HEADERS, flags, state.last_stream, &EMPTY_TABLE));
+            replay.extend(encode(HEADERS, flags, state.last_stream, &state.header_table.replay()));
         }
         self.replay = Some(io::Cursor::new(replay));
         window_update(-std::mem::take(&mut state.receive_credit_bytes))
@@ -146,6 +164,10 @@ impl State {
     fn on_received(&mut self, frame: Frame) {
         self.expects_continuation =
             matches!(frame.kind, HEADERS | CONTINUATION) && frame.flags & END_HEADERS == 0;
+        if frame.kind == HEADERS {
+            let is_whole = !self.expects_continuation && frame.payload.len() == frame.length;
+            self.header_table.observe(frame.headers().unwrap_or_default(), is_whole);
+        }
         match frame.kind {
             DATA => self.receive_credit_bytes -= frame.length as i64,
             HEADERS if frame.stream > self.last_stream && !self.is_irregular => {
@@ -173,21 +195,13 @@ impl State {
     fn on_sent(&mut self, frame: Frame) {
         match frame.kind {
             DATA => self.send_credit_bytes -= frame.length as i64,
-            RST_STREAM => self.is_irregular |= frame.number() != 0,
             WINDOW_UPDATE if frame.stream == 0 => self.receive_credit_bytes += frame.number(),
-            GOAWAY => self.is_irregular = true,
+            RST_STREAM | GOAWAY => self.is_irregular = true,
             _ => {}
         }
-        let is_end = matches!(frame.kind, DATA | HEADERS) && frame.flags & END_STREAM != 0;
-        if is_end || frame.kind == RST_STREAM {
+        if matches!(frame.kind, DATA | HEADERS) && frame.flags & END_STREAM != 0 {
             self.open_streams.retain(|&open| open != frame.stream);
         }
-    }
-}
-
-impl Default for Splitter {
-    fn default() -> Self {
-        Self { start: [0; KEPT_BYTES], passed_bytes: 0 }
     }
 }
 
@@ -197,17 +211,19 @@ impl Splitter {
         while !bytes.is_empty() {
             let part;
             (part, bytes) = bytes.split_at(bytes.len().min(self.end() - self.passed_bytes));
-            let room = self.start.iter_mut().skip(self.passed_bytes);
-            room.zip(part).for_each(|(kept, byte)| *kept = *byte);
+            if self.passed_bytes < HEADER_BYTES {
+                self.header[self.passed_bytes..][..part.len()].copy_from_slice(part);
+            } else if self.header[3] != DATA {
+                self.payload.extend(&part[..part.len().min(KEPT_BYTES - self.payload.len())]);
+            }
             self.passed_bytes += part.len();
             if self.passed_bytes == self.end() {
-                let end = std::mem::take(&mut self.passed_bytes);
                 on_frame(Frame {
-                    kind: self.start[3],
-                    flags: self.start[4],
-                    stream: number(&self.start[5..]),
-                    length: end - HEADER_BYTES,
-                    payload: &self.start[HEADER_BYTES..end.min(KEPT_BYTES)],
+                    kind: self.header[3],
+                    flags: self.header[4],
+                    stream: number(&self.header[5..]),
+                    length: std::mem::take(&mut self.passed_bytes) - HEADER_BYTES,
+                    payload: &std::mem::take(&mut self.payload),
                 });
             }
         }
@@ -215,13 +231,22 @@ impl Splitter {
 
     /// The size of the current frame, or of its header until that has passed.
     fn end(&self) -> usize {
-        let length = u32::from_be_bytes([0, self.start[0], self.start[1], self.start[2]]);
+        let length = u32::from_be_bytes([0, self.header[0], self.header[1], self.header[2]]);
         HEADER_BYTES + if self.passed_bytes < HEADER_BYTES { 0 } else { length as usize }
     }
 }
 
 impl Frame<'_> {
-    /// The increment of a window, or the code of an error.
+    /// The payload of a frame of headers, without its padding and its priority.
+    fn headers(&self) -> Option<&[u8]> {
+        let is_padded = self.flags & PADDED != 0;
+        let padding_bytes = if is_padded { *self.payload.first()? } else { 0 };
+        let start = usize::from(is_padded) + if self.flags & PRIORITY != 0 { 5 } else { 0 };
+        let end = self.length.checked_sub(padding_bytes.into())?;
+        self.payload.get(start..end.min(KEPT_BYTES))
+    }
+
+    /// The increment of a window.
     fn number(&self) -> i64 {
         number(self.payload).into()
     }

@@ -25,6 +25,7 @@ mod connections;
 mod decompress;
 #[cfg(test)]
 mod fuzz;
+mod header_table;
 mod host;
 mod http2;
 mod limits;

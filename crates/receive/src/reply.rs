@@ -83,6 +83,7 @@ fn grpc_refusal(refusal: &Refusal) -> Reply {
     };
     let mut reply = reply(Protocol::Grpc, Empty::new().boxed());
     status.add_header(reply.headers_mut()).expect("a status is encoded as visible ASCII");
+    never_index(reply.headers_mut());
     reply
 }
 
@@ -91,6 +92,7 @@ fn grpc_body(message: &[u8]) -> BoxBody<Bytes, Infallible> {
     let data = [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat();
     let mut trailers = HeaderMap::new();
     trailers.insert("grpc-status", HeaderValue::from_static("0"));
+    never_index(&mut trailers);
     let frames = [Frame::data(data.into()), Frame::trailers(trailers)];
     StreamBody::new(stream::iter(frames.map(Ok))).boxed()
 }
@@ -106,6 +108,13 @@ fn reply(protocol: Protocol, body: BoxBody<Bytes, Infallible>) -> Reply {
     headers.insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
     if protocol == Protocol::Grpc {
         headers.insert("grpc-accept-encoding", HeaderValue::from_static("gzip,zstd"));
+        never_index(headers);
     }
     reply
+}
+
+/// Keeps `headers` out of HTTP/2's dynamic table. We tell a client to keep no table for its own headers, and gRPC
+/// for Java with OkHttp then drops the one for ours instead.
+fn never_index(headers: &mut HeaderMap) {
+    headers.values_mut().for_each(|value| value.set_sensitive(true));
 }

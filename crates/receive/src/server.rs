@@ -248,12 +248,17 @@ async fn serve_streams(
         .max_concurrent_streams(STREAMS_PER_CONNECTION)
         .max_header_list_size(HEADER_BYTES_MAX)
         .header_table_size(0)
+        // The library would add the date to the table for our headers, which replies keep out of.
+        .auto_date_header(false)
         .initial_connection_window_size(CONNECTION_BUFFER_BYTES)
         .initial_stream_window_size(CONNECTION_BUFFER_BYTES)
         .serve_connection(TokioIo::new(Observed(wire, session)), service);
     let is_open = poll_fn(|context| {
         while http.poll_unpin(context).is_pending() {
             let mut session = session.lock().unwrap();
+            if session.is_short_of_credit() {
+                connection.evict();
+            }
             if !session.end_replay() {
                 let is_idle = session.is_idle() && !is_blocked.load(Relaxed);
                 let is_done = is_idle && receiver.connections.has_spare();
