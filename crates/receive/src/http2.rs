@@ -12,9 +12,9 @@
 //! | The table for the client's headers | Most clients keep none. Otherwise its entries are replayed, as [`HeaderTable`] explains |
 //! | The table for our headers | A new encoder sets its size to 0 |
 //! | The window for the client's data | The client is sent what it lacks of a full window |
-//! | The window for our data | Any credit beyond the initial window is replayed. For a lack of it, see [`Session::is_short_of_credit`] |
+//! | The window for our data | Any credit beyond the initial window is replayed. A lack of it is deducted from the next credit |
 //!
-//! The session only observes. Every frame is still checked by the library, and a connection on which the library
+//! Apart from that deduction, the session only observes. Every frame is still checked by the library, and a connection on which the library
 //! has reset a stream stays with it, so that its limit on errors holds and it ignores that stream's late frames.
 
 use std::collections::BTreeMap;
@@ -51,9 +51,9 @@ const NO_TABLE: [u8; 6] = [0, 1, 0, 0, 0, 0];
 
 /// So much of a frame's payload is kept until the frame ends, unless it is data.
 const KEPT_BYTES: usize = 4 << 10;
-/// A new connection of the library believes that it may send a whole initial window, and cannot be told
-/// otherwise. That does no harm while this much is left: a reply has 5 bytes, and clients renew their credit
-/// when half of it is used.
+/// A new connection of the library believes that it may send a whole initial window, until the client's next
+/// credit lets us correct that. That does no harm while this much is left: a reply has 5 bytes, and most clients
+/// renew their credit when half of it is used.
 const SEND_WINDOW_BYTES_MIN: i64 = 16 << 10;
 
 /// The state of a connection, as far as it outlasts a request.
@@ -66,6 +66,8 @@ pub struct Session {
     is_drained: bool,
     /// What the library has yet to read of the replay. Until this is `None`, it is kept from the stream.
     replay: Option<io::Cursor<Vec<u8>>>,
+    /// What the client has sent and the library has yet to read, while credit is being deducted.
+    backlog: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -80,8 +82,8 @@ struct State {
     /// By how much the connection's flow-control windows differ from the initial one.
     send_credit_bytes: i64,
     receive_credit_bytes: i64,
-    /// Whether the library's present connection was begun with less than an initial window for our data.
-    overestimates_window: bool,
+    /// By how much the library overestimates the window for our data.
+    excess_bytes: i64,
     /// Whether something has happened that a replay would not restore.
     is_irregular: bool,
 }
@@ -100,6 +102,8 @@ struct Frame<'a> {
     flags: u8,
     stream: u32,
     length: usize,
+    /// Whether it adds to the connection's window.
+    is_credit: bool,
     /// It is cut off at [`KEPT_BYTES`], and empty for data.
     payload: &'a [u8],
 }
@@ -128,14 +132,14 @@ impl Session {
     /// Whether the connection must be closed, as the library would soon exceed the window of a client that
     /// renews its credit late. What is left is enough for the replies to the open streams.
     pub fn is_short_of_credit(&self) -> bool {
-        self.state.overestimates_window
+        self.state.excess_bytes > 0
             && INITIAL_WINDOW_BYTES + self.state.send_credit_bytes < SEND_WINDOW_BYTES_MIN / 2
     }
 
     /// Begins the replay for a new connection of the library. Returns what the client must be sent first.
     pub fn resume(&mut self) -> Vec<u8> {
         let state = &mut self.state;
-        state.overestimates_window = state.send_credit_bytes < 0;
+        state.excess_bytes = (-state.send_credit_bytes).max(0);
         state.settings.insert(NO_TABLE[1].into(), NO_TABLE);
         let settings = Vec::from_iter(state.settings.values().flatten().copied());
         let mut replay = [PREFACE, &encode(SETTINGS, 0, 0, &settings)].concat();
@@ -157,6 +161,31 @@ impl Session {
     /// The frame that tells the client of an idle connection to send further requests on another.
     pub fn go_away(&self) -> Vec<u8> {
         encode(GOAWAY, 0, 0, [self.state.last_stream.to_be_bytes(), [0; 4]].as_flattened())
+    }
+
+    /// Adds the client's next `bytes` to the backlog, and deducts the excess from any credit in them. Otherwise the
+    /// library's window would overflow when a client raises it to the maximum, as HAProxy does.
+    fn deduct_excess(&mut self, bytes: &[u8]) {
+        self.backlog.extend(bytes);
+        self.received.pass(bytes, |frame, following_bytes| {
+            // An increment of 0 would be an error.
+            let deduction = self.state.excess_bytes.min(frame.number() - 1);
+            if frame.is_credit && deduction > 0 {
+                self.state.excess_bytes -= deduction;
+                let end = self.backlog.len() - following_bytes;
+                let increment = (frame.number() - deduction) as u32;
+                self.backlog[end - 4..end].copy_from_slice(&increment.to_be_bytes());
+            }
+            self.state.on_received(frame);
+        });
+    }
+
+    /// Takes up to `bytes_max` from the backlog. An increment stays there until it is whole.
+    fn take_backlog(&mut self, bytes_max: usize) -> Vec<u8> {
+        let held_bytes = if self.received.is_credit() { self.received.payload.len() } else { 0 };
+        let free_bytes = self.backlog.len().saturating_sub(held_bytes);
+        let rest = self.backlog.split_off(free_bytes.min(bytes_max));
+        std::mem::replace(&mut self.backlog, rest)
     }
 }
 
@@ -186,7 +215,7 @@ impl State {
                     }
                 }
             }
-            WINDOW_UPDATE if frame.stream == 0 => self.send_credit_bytes += frame.number(),
+            _ if frame.is_credit => self.send_credit_bytes += frame.number(),
             GOAWAY => self.is_irregular = true,
             _ => {}
         }
@@ -195,7 +224,7 @@ impl State {
     fn on_sent(&mut self, frame: Frame) {
         match frame.kind {
             DATA => self.send_credit_bytes -= frame.length as i64,
-            WINDOW_UPDATE if frame.stream == 0 => self.receive_credit_bytes += frame.number(),
+            _ if frame.is_credit => self.receive_credit_bytes += frame.number(),
             RST_STREAM | GOAWAY => self.is_irregular = true,
             _ => {}
         }
@@ -206,8 +235,8 @@ impl State {
 }
 
 impl Splitter {
-    /// Takes the next `bytes`, and calls `on_frame` for each frame that ends in them.
-    fn pass(&mut self, mut bytes: &[u8], mut on_frame: impl FnMut(Frame)) {
+    /// Takes the next `bytes`, and calls `on_frame` for each frame that ends in them, with how many follow it.
+    fn pass(&mut self, mut bytes: &[u8], mut on_frame: impl FnMut(Frame, usize)) {
         while !bytes.is_empty() {
             let part;
             (part, bytes) = bytes.split_at(bytes.len().min(self.end() - self.passed_bytes));
@@ -218,15 +247,21 @@ impl Splitter {
             }
             self.passed_bytes += part.len();
             if self.passed_bytes == self.end() {
-                on_frame(Frame {
+                let frame = Frame {
+                    is_credit: self.is_credit(),
                     kind: self.header[3],
                     flags: self.header[4],
                     stream: number(&self.header[5..]),
                     length: std::mem::take(&mut self.passed_bytes) - HEADER_BYTES,
                     payload: &std::mem::take(&mut self.payload),
-                });
+                };
+                on_frame(frame, bytes.len());
             }
         }
+    }
+
+    fn is_credit(&self) -> bool {
+        matches!(self.header, [0, 0, 4, WINDOW_UPDATE, ..]) && number(&self.header[5..]) == 0
     }
 
     /// The size of the current frame, or of its header until that has passed.
@@ -281,10 +316,22 @@ impl<S: AsyncRead + Unpin> AsyncRead for Observed<'_, S> {
             ready!(Pin::new(replay).poll_read(context, buffer))?;
             return if buffer.filled().len() > start { Poll::Ready(Ok(())) } else { Poll::Pending };
         }
-        let poll = Pin::new(stream).poll_read(context, buffer);
-        session.is_drained = poll.is_pending();
-        session.received.pass(&buffer.filled()[start..], |frame| session.state.on_received(frame));
-        poll
+        loop {
+            let backlog = session.take_backlog(buffer.remaining());
+            if !backlog.is_empty() {
+                buffer.put_slice(&backlog);
+                return Poll::Ready(Ok(()));
+            }
+            let poll = Pin::new(&mut **stream).poll_read(context, buffer);
+            session.is_drained = poll.is_pending();
+            let bytes = &buffer.filled()[start..];
+            if bytes.is_empty() || (session.state.excess_bytes == 0 && session.backlog.is_empty()) {
+                session.received.pass(bytes, |frame, _| session.state.on_received(frame));
+                return poll;
+            }
+            session.deduct_excess(bytes);
+            buffer.set_filled(start);
+        }
     }
 }
 
@@ -300,7 +347,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Observed<'_, S> {
             return Poll::Ready(Ok(bytes.len()));
         }
         let written = ready!(Pin::new(stream).poll_write(context, bytes))?;
-        session.sent.pass(&bytes[..written], |frame| session.state.on_sent(frame));
+        session.sent.pass(&bytes[..written], |frame, _| session.state.on_sent(frame));
         Poll::Ready(Ok(written))
     }
 

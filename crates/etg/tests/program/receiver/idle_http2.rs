@@ -241,3 +241,24 @@ fn trailers_that_cross_a_reset_do_not_break_the_connection() {
     socket.write_all(&[frame(HEADERS, 5, 7, &[]), frame(HEADERS, 5, 11, GET)].concat()).unwrap();
     read_reply(&mut socket);
 }
+
+/// HAProxy does this after its first reply. The frames come in pieces of each size.
+#[test]
+fn a_client_may_raise_its_window_to_the_maximum() {
+    let world = World::new(0);
+    let (receiver, _crowd) = crowded(&world);
+    for piece_bytes in 1..=40 {
+        let mut socket = connect_by_hand(&receiver);
+        socket.write_all(&frame(HEADERS, 5, 7, GET)).unwrap();
+        // Both replies had this size.
+        let reply_bytes = read_reply(&mut socket).pop().unwrap().2.len() as u32;
+        let increments = [1, (1 << 31) - 1 - 65_535 + 2 * reply_bytes - 8, 7];
+        let credits = increments.map(|bytes| frame(WINDOW_UPDATE, 0, 0, &bytes.to_be_bytes()));
+        for piece in credits.concat().chunks(piece_bytes) {
+            socket.write_all(piece).unwrap();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        socket.write_all(&frame(HEADERS, 5, 9, GET)).unwrap();
+        read_reply(&mut socket);
+    }
+}
