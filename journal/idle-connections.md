@@ -33,13 +33,52 @@ Their whole pages are returned before any connection is closed for memory.
 
 **What it costs.** Restoring a connection takes up to 70 µs in a debug build, and sends one more small packet. So it is done only while more
 connections are open than the budget is sure to have room for, which is 891 by default. Every client is told to keep no table of headers, so
-each request carries its headers in full. A client that ignores this setting has its connection broken off once it has been restored.
+each request carries its headers in full.
 
 **Other clients.** With a build that restores a connection after every pause, gRPC for Go, Python and Node.js, and nghttp2, each sent 5,000
-requests or more without a failure. The test shop passed too. Java and .NET were not tried.
+requests or more without a failure. The test shop passed too.
 
 **Wrong guess.** The window of 65,536 bytes was one more than the protocol's initial one. A new connection of the library does not grant that
 byte at once, so a client that had it already broke the flow control. The window is now 65,535.
+
+## Further clients, and what they broke
+
+**How.** Each client below sent single error spans of up to 150 kB, up to 12 at once, without retries. It did so to four receivers: with and
+without TLS, and with and without 900 idle connections, which make the receiver restore. The traces that were output were then compared with the acknowledgements.
+
+| Client | At first | Now |
+|---|---|---|
+| The Java SDK 1.49 and 1.68: gRPC with OkHttp 4.12 and 5.5, and HTTP over TLS with those and with JDK 17 | No failure | No failure |
+| The same over grpc-netty 1.71 and 1.84 | No failure | No failure |
+| The same over grpc-okhttp 1.71 and 1.84 | **Four requests in five failed, even without restoring** | No failure |
+| HAProxy 2.6 | **Up to 4% failed, when restoring** | No failure |
+| The Collector 0.165 (gRPC, and HTTP over TLS), Envoy 1.40 with pings, and nginx 1.22 with `grpc_pass` | No failure | No failure |
+
+In the last run each sent 7,400 to 13,500 requests in two minutes. All 586,435 were acknowledged, and exactly those were output.
+A client on Python's `h2` then made 63,000 requests on 800 connections without a failure. It changed its settings and windows, cancelled, pinged and split its
+frames at random. **.NET was not tried**, as its SDK was not at hand.
+
+| Fault | Remedy |
+|---|---|
+| grpc-okhttp applies our size of 0 to the table for *our* headers ([grpc-java 12818](https://github.com/grpc/grpc-java/pull/12818)) | Replies in gRPC use no table, and none in HTTP/2 has a date |
+| It also goes on using its own table | Up to 2 kB of entries are recorded and replayed. A connection with more stays with the library |
+| HAProxy raises its window to the maximum after the first reply. A restored connection overestimated the window, which then overflowed | The excess is deducted from the next credit |
+| A client that renews its window late was sent more than it allowed | It is asked to connect again when 8 kB are left |
+| Trailers that crossed our reset of their stream broke the connection | A connection stays with the library after any reset of ours |
+| A change of the size of our table was forgotten if no reply had announced it yet | A restored connection sets that size to 0 |
+
+The last three were found by reading, and no real client showed them. So a fleet on grpc-okhttp can take 45 kB for each connection, as all did before.
+To restore only clients that have emptied their table would be simpler. But a client does that only with its second request, if it sends the first
+at once, and one that uses no table need never do it.
+
+**Attacks.** A ping that forces a restore takes 32 µs of the receiver's time, or 53 µs with a full record of entries. A plain ping takes 29 µs.
+A burst of resets still closes a restored connection. 15,000 connections with full records took 95 MB. When all then sent most of a
+frame of 16 kB, the peak was 482 MB.
+
+**Stopping.** On SIGTERM under the load above, all 89,122 acknowledged requests were output. So were six others, all from the client of JDK 17,
+which fails its open requests when it is told to go away. A retry of those does no harm.
+
+**Wrong guess.** A window that is raised to the maximum after a reply seemed too rare to handle, until HAProxy did it on every connection.
 
 ## The receiver's time
 
