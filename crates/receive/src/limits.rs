@@ -8,12 +8,12 @@ const BUDGET_BYTES_MIN: usize = 64 * MIB;
 /// How many requests one HTTP/2 connection may have in flight.
 pub(crate) const STREAMS_PER_CONNECTION: u32 = 16;
 /// HTTP/2's flow-control window, and the read buffer of an HTTP/1 connection.
-pub(crate) const CONNECTION_BUFFER_BYTES: u32 = 64 << 10;
+pub(crate) const CONNECTION_BUFFER_BYTES: u32 = (64 << 10) - 1;
 /// The most that the headers of one HTTP/2 request may take.
 pub(crate) const HEADER_BYTES_MAX: u32 = 8 << 10;
 /// The most that one connection takes: its buffers, its TLS session and the tasks of its requests.
 const CONNECTION_BYTES: usize = 160 << 10;
-/// What one takes on average, if most are idle and every other one is in HTTP/2.
+/// What one may take on average. An idle one has less than half of this in use, even with TLS.
 const USUAL_CONNECTION_BYTES: usize = 24 << 10;
 /// Every budget has room for converting a JSON request of this size, which takes so many times as much.
 pub(crate) const JSON_BYTES_MIN: usize = 4 * MIB;
