@@ -13,6 +13,10 @@ const TRACES_MAX: [u64; 2] = [8, 4];
 /// All parts of a window together have about so many spans decompressed for each of those two kinds.
 const SPANS_MAX: u64 = 16 << 10;
 
+/// A window that owns more spans than this pulls nothing ahead. It could show only a few of its traces, and every
+/// other would wait for one more round of calls.
+const OWNED_SPANS_MAX: u64 = 16 * SPANS_MAX;
+
 /// What is left for one part. Its rows must ask in the order of their IDs.
 #[derive(Debug)]
 pub struct SnapshotAllowance {
@@ -26,8 +30,14 @@ impl SnapshotAllowance {
     pub fn new(plan: &Plan) -> Self {
         let mut totals = Counts::default();
         plan.streams.iter().for_each(|stream| totals += stream.totals);
-        let left = TRACES_MAX.map(|traces| (traces, SPANS_MAX / u64::from(plan.shards.max(1))));
-        Self { left, spans_per_record: totals.spans.div_ceil(totals.positions.max(1)) }
+        let spans_per_record = totals.spans.div_ceil(totals.positions.max(1));
+        let owned: u64 = plan.streams.iter().map(|it| it.owned.end - it.owned.start).sum();
+        let is_small = owned.saturating_mul(spans_per_record) <= OWNED_SPANS_MAX;
+        let spans = SPANS_MAX / u64::from(plan.shards.max(1));
+        Self {
+            left: TRACES_MAX.map(|traces| (traces * u64::from(is_small), spans)),
+            spans_per_record,
+        }
     }
 
     /// Takes what pulling ahead for `row` costs, and returns false if there is not enough.

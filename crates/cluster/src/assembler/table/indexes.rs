@@ -12,6 +12,7 @@ use bytes::Bytes;
 use etg_core::table::{FileIndex, IndexKind, SortedFileWriter, TableSummary, page_records};
 use etg_core::{LogicalTime, TraceKey, WindowId};
 use etg_store::{KeyRange, SortedFile, TableCheckpoint, TableFolder};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
@@ -235,6 +236,19 @@ impl Indexes {
             (file.clone(), windows.start.max(held.start)..windows.end.min(held.end).min(below))
         });
         files.filter(|(_, windows)| !windows.is_empty()).collect()
+    }
+
+    /// Fetches the indexes of the newest files, as far as one round of requests and the memory for them go.
+    pub async fn load(&self, assembler: &Assembler) -> Result<(), CallError> {
+        let (mut files, mut bytes) = (self.state.lock().unwrap().files.clone(), 0);
+        files.sort_by_key(|file| std::cmp::Reverse(file.about.windows.end));
+        let bytes_max = self.index_bytes_max.load(Relaxed).min(assembler.limits.replies_bytes);
+        let fitting = files.iter().take(READS_AT_ONCE_MAX).take_while(|file| {
+            bytes += file.about.index.len();
+            bytes <= bytes_max
+        });
+        let loads = try_join_all(fitting.map(|file| self.index_of(file)));
+        assembler.watchdog.during(loads).await.map(drop)
     }
 
     /// Whether [`Self::find`] could find anything.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use etg_core::table::IndexKind;
 use etg_core::{BlockEntry, Gaps, Plan, Shard, WindowId};
 use etg_store::{PartWriter, StoredPlan, TableCheckpoint, TableFolder};
-use futures::future::{try_join, try_join_all};
+use futures::future::{try_join, try_join_all, try_join3};
 use futures::{StreamExt, TryStreamExt, stream};
 use tracing::warn;
 
@@ -66,7 +66,8 @@ impl<'a> Table<'a> {
     ) -> Result<Self, CallError> {
         let (Assembler { store, watchdog, limits, .. }, table) = (assembler, table_of(plan));
         let folder = store.table(table.sharding, shard.index());
-        let mut checkpoint = watchdog.during(folder.newest()).await?;
+        let (mut checkpoint, low_watermark) =
+            watchdog.during(try_join(folder.newest(), store.low_watermark())).await?;
         let is_damaged = damaged_in == Some(checkpoint.number);
         if is_damaged || checkpoint.number > 0 && checkpoint.below == WindowId(0) {
             warn!(
@@ -86,8 +87,10 @@ impl<'a> Table<'a> {
         });
         let earlier = earlier
             .map(|folder| async move { folder.newest().await.map(|newest| (folder, newest)) });
-        let unsaved_from = indexes
+        let (postings_from, records_from) = indexes
             .choose_files(plan, watchdog.during(try_join_all(Vec::from_iter(earlier))).await?);
+        // Retention deletes no part that has records which are not saved, unless they were lost afterwards.
+        let unsaved_from = (postings_from, records_from.max(low_watermark.window));
         let (rows, listed, unowned, origins, first_errors, unsearched, touched) =
             Default::default();
         Ok(Self {
@@ -130,11 +133,12 @@ impl<'a> Table<'a> {
                 .boxed()
         };
         let mut listings = batches(table.pending_from);
-        // The first plans are fetched meanwhile.
-        let (_, first) = try_join(self.read_records(plan, records_from), async {
-            Ok(listings.try_next().await?)
-        })
-        .await?;
+        // The first plans and the indexes of the files are fetched meanwhile, as each round takes a bucket long.
+        let indexes = self.indexes.clone();
+        let first = async { Ok(listings.try_next().await?) };
+        let ((), (), first) =
+            try_join3(self.read_records(plan, records_from), indexes.load(assembler), first)
+                .await?;
         let mut listings = stream::iter(first.map(Ok)).chain(listings).boxed();
         while let Some(listings) = listings.try_next().await? {
             self.add_errors(plan, &listings).await?;
@@ -198,8 +202,7 @@ impl<'a> Table<'a> {
         if from >= plan.window {
             return Ok(());
         }
-        // Retention deletes no part that has records which are not saved, unless they were lost afterwards.
-        let from = from.max(watchdog.during(store.low_watermark()).await?.window);
+
         let (shard, count) = (self.shard, self.sharding.count);
         let parts = plans
             .read_all((from.0..plan.window.0).map(WindowId))

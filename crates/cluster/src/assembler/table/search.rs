@@ -26,8 +26,26 @@ use crate::assembler::sorter::SpillError;
 use crate::plan_log::at_odds;
 use crate::protocol::CallError;
 
-/// Up to so many pairs of a row and a block, in all shards together, are pulled as soon as they are found.
-const WANTS_AT_ONCE_MAX: usize = 1024;
+/// The pairs of a row and a block are pulled as soon as they are found if, in all shards together, they are no more
+/// than a batch divided by this. That is about a thousand.
+const PULLED_AT_ONCE_DIVISOR: usize = 32;
+
+/// The postings of some traces, in the order of their keys.
+struct Found<'a>(Vec<(TraceKey, &'a [u8])>);
+
+impl Found<'_> {
+    fn of(&self, key: TraceKey) -> impl Iterator<Item = Posting> {
+        let values = self.0[self.0.partition_point(|it| it.0 < key)..].iter();
+        values.take_while(move |it| it.0 == key).flat_map(|(_, value)| Posting::decode(value))
+    }
+}
+
+/// Whether `row` needs something from `block`, which has a posting of it.
+fn lacks(row: &Row, block: BlockId, unowned: &BTreeMap<BlockId, Range<LogicalTime>>) -> bool {
+    !unowned.contains_key(&block)
+        && row.pulled.blocks.binary_search(&block).is_err()
+        && row.wants(block)
+}
 
 impl Table<'_> {
     /// Pulls what was deferred from the blocks that have their turn in the window of `plan`. That comes first in a
@@ -94,7 +112,13 @@ impl Table<'_> {
                 continue;
             };
             ids.drain(..length.min(ids.len()));
-            self.choose_blocks(plan, &batch, &mut found, may_defer, &mut wanted).await?;
+            let found = Found(found.sorted().collect());
+            let (blocks, pairs) = self.lacking_blocks(plan, &batch, &found).await?;
+            let shards = self.sharding.count as usize;
+            let defers = may_defer
+                && shards > 1
+                && pairs * shards > self.batch_length() / PULLED_AT_ONCE_DIVISOR;
+            self.choose_blocks(plan, &batch, (&found, &blocks), defers, &mut wanted)?;
             let is_full =
                 wanted.bytes() + self.deferred.bytes() > 2 * self.assembler.limits.set_bytes;
             if ids.is_empty() || is_full {
@@ -146,40 +170,38 @@ impl Table<'_> {
             >= LEAKED_SPANS_MIN)
     }
 
-    /// Adds what the rows of `traces` lack to `wanted`, and counts them as complete, or else defers it.
-    async fn choose_blocks(
+    /// The blocks that the rows of `traces` lack, and how many pairs of a row and a block that makes.
+    async fn lacking_blocks(
         &mut self,
         plan: &Plan,
         traces: &[(TraceKey, TraceId)],
-        found: &mut Additions,
-        may_defer: bool,
-        wanted: &mut Wanted,
-    ) -> Result<(), CallError> {
-        let found = Vec::from_iter(found.sorted());
-        let postings_of = |key: TraceKey| {
-            let values = found[found.partition_point(|it| it.0 < key)..]
-                .iter()
-                .take_while(move |it| it.0 == key);
-            values.flat_map(|(_, value)| Posting::decode(value))
-        };
-        let (unowned, mut lacking, mut wants) = (self.unowned.clone(), BTreeSet::new(), 0);
-        let is_lacking = |row: &Row, block| {
-            !unowned.contains_key(&block)
-                && row.pulled.blocks.binary_search(&block).is_err()
-                && row.wants(block)
-        };
+        found: &Found<'_>,
+    ) -> Result<(BTreeMap<BlockId, BlockEntry>, usize), CallError> {
+        let (mut lacking, mut pairs) = (BTreeSet::new(), 0);
         for &(key, id) in traces {
             let note = |it: &mut Kept| {
-                let blocks =
-                    postings_of(key).map(|it| it.block).filter(|&block| is_lacking(&it.row, block));
-                lacking.extend(blocks.inspect(|_| wants += 1))
+                let blocks = found
+                    .of(key)
+                    .map(|it| it.block)
+                    .filter(|&block| lacks(&it.row, block, &self.unowned));
+                lacking.extend(blocks.inspect(|_| pairs += 1));
             };
             self.rows.with(key, id, note).map_err(SpillError::from)?;
         }
-        let blocks = self.describe(plan, &lacking).await?;
-        let defers = may_defer
-            && wants > WANTS_AT_ONCE_MAX / self.sharding.count as usize
-            && self.sharding.count > 1;
+        Ok((self.describe(plan, &lacking).await?, pairs))
+    }
+
+    /// Adds what the rows of `traces` lack to `wanted`, and counts them as complete. If it `defers`, it does so only
+    /// for those whose error is owned, as the others are not needed yet.
+    fn choose_blocks(
+        &mut self,
+        plan: &Plan,
+        traces: &[(TraceKey, TraceId)],
+        (found, blocks): (&Found, &BTreeMap<BlockId, BlockEntry>),
+        defers: bool,
+        wanted: &mut Wanted,
+    ) -> Result<(), CallError> {
+        let unowned = self.unowned.clone();
         let (can_hold, (unknown_before, found_in)) = (
             window_of(plan, &unowned).can_hold(),
             self.indexes.state.lock().unwrap().unknown_before,
@@ -196,7 +218,7 @@ impl Table<'_> {
                 let is_in_lookback = |block: BlockId, from| {
                     blocks.get(&block).is_none_or(|it| it.entered.end >= from)
                 };
-                let earlier = || postings_of(key).filter(|it| it.block.window() < since);
+                let earlier = || found.of(key).filter(|it| it.block.window() < since);
                 let earlier_spans: u64 = earlier()
                     .filter(|it| is_in_lookback(it.block, from))
                     .map(|it| u64::from(it.entries))
@@ -208,9 +230,10 @@ impl Table<'_> {
                 }
                 let (mut has_dropped, mut has_lost) = (from < unknown_before, false);
                 self.is_degraded |= has_dropped && plan.window <= found_in;
-                for block in postings_of(key)
+                for block in found
+                    .of(key)
                     .map(|it| it.block)
-                    .filter(|&it| is_lacking(row, it) && is_in_lookback(it, from))
+                    .filter(|&it| lacks(row, it, &unowned) && is_in_lookback(it, from))
                 {
                     match &blocks[&block] {
                         entry if self.gaps.has_lost(&entry.indexed.block) => {}

@@ -56,7 +56,7 @@ pub struct Args {
     /// needed by a later run
     #[arg(long, value_name = "DIR", default_value = data_folder::RUN_DIR)]
     run_dir: PathBuf,
-    /// How many collectors share the reading [default: 4 for each file or partition and 2 for each
+    /// How many collectors share the reading [default: 4 for each file, partition or
     /// receiver, up to 64; 1 without --store]
     #[arg(long, value_name = "N", value_parser = node_count())]
     collectors: Option<u16>,
@@ -64,8 +64,8 @@ pub struct Args {
     /// without --store, 96MB]
     #[arg(long, value_name = "SIZE", value_parser = memory_bytes)]
     memory: Option<u64>,
-    /// How many assemblers there are [default: from 2 to 16. One for 16 collectors, or with live OTLP one for
-    /// each of the first 8; 1 without --store]
+    /// How many assemblers there are [default: from 2 to 16. One for 16 collectors, or with live OTLP up to 8:
+    /// one for each collector of a topic, or for two of receivers; 1 without --store]
     #[arg(long, value_name = "N", value_parser = node_count())]
     assemblers: Option<u16>,
     /// The most memory that each assembler may use [default: 512MB; 96MB without --store]
@@ -183,10 +183,9 @@ impl Args {
     }
 
     fn collector_count(&self, manifest: &Manifest, services: &Services) -> u16 {
-        let wanted = match manifest.log {
-            Some(_) => 2 * services.receiver_count().max(1),
-            None => 4 * manifest.streams.len().max(1),
-        };
+        let streams =
+            if manifest.log.is_some() { services.receiver_count() } else { manifest.streams.len() };
+        let wanted = 4 * streams.max(1);
         self.collectors.unwrap_or(wanted.min(COLLECTORS_DEFAULT_MAX.into()) as u16)
     }
 
@@ -194,6 +193,7 @@ impl Args {
     /// lost, another must have the time to do its work too.
     fn assembler_count(&self, manifest: &Manifest, collectors: u16) -> u16 {
         let wanted = match manifest.settings.reach_and_hold() {
+            Some(_) if manifest.log.is_some() => (collectors / 2).min(8),
             Some(_) => collectors.min(8),
             None => 0,
         };
