@@ -17,6 +17,9 @@ use tokio::time::Instant;
 
 use crate::slowest::Slowest;
 
+/// Two failures in a row make an assembler stuck, and one does not.
+const FAILURE_COUNTS_AS: Duration = Duration::from_millis(350);
+
 /// The steps that are under way.
 #[derive(Default)]
 pub struct Watchdog {
@@ -63,6 +66,12 @@ impl Watchdog {
 }
 
 impl Step {
+    /// Records that an attempt was refused. That says more than silence does, and so counts as some of it.
+    pub fn note_failure(&self) {
+        let alive_at = &mut *self.0.lock().unwrap();
+        *alive_at = alive_at.checked_sub(FAILURE_COUNTS_AS).unwrap_or(*alive_at);
+    }
+
     /// Records a sign of life.
     pub fn refresh(&self) {
         self.1.record(std::mem::replace(&mut *self.0.lock().unwrap(), Instant::now()).elapsed());

@@ -91,7 +91,12 @@ impl<'a> Driver<'a> {
         task: Task,
         request: impl Fn() -> F,
     ) -> Result<T, Halt> {
-        self.assembler.watchdog.during(retry(self.on_delay(task), request)).await
+        let (step, on_delay) = (self.assembler.watchdog.step(), self.on_delay(task));
+        let on_failure = |failure| {
+            step.note_failure();
+            on_delay(failure);
+        };
+        retry(on_failure, request).await.inspect(|_| step.refresh())
     }
 
     /// Tells the planner why `task` is delayed.

@@ -167,7 +167,10 @@ impl Coordinator {
         loop {
             _ = timeout(PROBE_INTERVAL, self.assembler.peer_leaves.notified()).await;
             match self.assemblers.probe(leader).await.filter(Health::is_fit) {
-                Some(Health { planning: Some(_), .. }) => {}
+                // That saves a search for the newest plan, should the leader be lost.
+                Some(Health { planning: Some(WindowId(next)), .. }) => {
+                    next.checked_sub(1).inspect(|&it| self.assembler.store.note_plan(WindowId(it)));
+                }
                 Some(_) => return,
                 None => return self.assemblers.suspect(leader, "it is silent, stuck or leaving"),
             }

@@ -22,7 +22,8 @@ const LIVE_WINDOW_MILLIS_MAX: u64 = 1_500;
 const REPAIRABLE_MAX: usize = 32;
 /// On quiet streams, a window is made after this long just so that the tables save what they have.
 const SAVE_AFTER_MILLIS: u64 = 5_000;
-/// That is sooner if the log is short of room, as it is trimmed only behind what they have saved.
+/// That is sooner if the log is short of room, as it is trimmed only behind what they have saved. So is
+/// the window after that one, whose parts report the checkpoint.
 const SAVE_AFTER_MILLIS_SHORT: u64 = 1_000;
 
 impl Planner {
@@ -51,7 +52,10 @@ impl Planner {
     /// Whether the next window needs parts although it lists and owns nothing.
     pub(super) fn has_work_for_tables(&self, has_ended: bool) -> bool {
         let is_log_short = self.last_table_plan().is_some_and(|it| it.kept_millis.is_some());
-        let save_after = if is_log_short { SAVE_AFTER_MILLIS_SHORT } else { SAVE_AFTER_MILLIS };
+        let is_overdue =
+            self.cuts.indexed_until.logical > self.table.saved_until.plus(2 * SAVE_AFTER_MILLIS);
+        let save_after =
+            if is_log_short || is_overdue { SAVE_AFTER_MILLIS_SHORT } else { SAVE_AFTER_MILLIS };
         let is_unsaved = (self.table.has_unsaved || is_log_short && self.table.needs.is_some())
             && self.open_windows.is_empty()
             && self.cuts.indexed_until.logical >= self.parts_planned_at.plus(save_after);
