@@ -177,6 +177,13 @@ impl Past {
         self.failed_in > released_in
     }
 
+    /// Whether `block` can have anything of the trace that its release did not have.
+    #[inline]
+    pub fn lacks(&self, block: BlockId) -> bool {
+        self.release
+            .is_none_or(|(window, has_all_listed)| !has_all_listed || block.window() > window)
+    }
+
     /// Takes in a record of the trace, if it is of one of `windows`.
     pub fn add(&mut self, record: Record, windows: &Range<WindowId>) {
         let window = Some(record.window);

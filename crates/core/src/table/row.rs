@@ -304,10 +304,7 @@ impl Row {
     #[inline]
     pub fn wants(&self, block: BlockId) -> bool {
         let State::Released(released) = &self.state else { return true };
-        released
-            .past
-            .release
-            .is_none_or(|(window, has_all_listed)| !has_all_listed || block.window() > window)
+        released.past.lacks(block)
     }
 
     /// The marks of a late record. It has one if spans that belong in it were dropped.

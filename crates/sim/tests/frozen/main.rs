@@ -16,6 +16,8 @@ macro_rules! frozen {
 }
 
 frozen! {
+    // In a backlog, an error that was output with its trace is taken in only afterwards.
+    error_is_admitted_after_its_trace_is_released,
     // A leader is lost while a Kafka transaction hides records that only it knows the times of.
     leader_is_lost_between_two_transactions,
     leader_is_lost_while_a_held_trace_is_hidden,

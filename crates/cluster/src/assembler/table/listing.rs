@@ -155,7 +155,12 @@ impl<'a> Table<'a> {
             let (key, id, admitted_by) = (error.key, error.id, error.admitted_by);
             match pasts.get_mut(&(key, id)) {
                 _ if self.add_to_row(&error)? => {}
-                Some(past) if past.failed_in.is_some() && admitted_by.window == plan.window => {
+                // An error that is admitted late may have been output with its trace, and is then no further one.
+                Some(past)
+                    if past.failed_in.is_some()
+                        && past.lacks(error.block)
+                        && admitted_by.window == plan.window =>
+                {
                     let mut kept = Kept::new(Row::failed_again(id, std::mem::take(past), plan));
                     kept.touch(plan.window, &mut self.touched);
                     self.rows.insert(key, kept).map_err(SpillError::from)?;
