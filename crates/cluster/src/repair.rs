@@ -52,6 +52,9 @@ pub enum RebuildError {
     /// The streams no longer have what its window reads. The text says what they lack.
     #[error("{0}")]
     InputIsGone(String),
+    /// The part was made with the help of a saved table, which knew of segments that a short log has dropped.
+    #[error("the streams no longer have all that it was made from, nor has the saved table")]
+    TableIsGone,
     /// The records of an earlier part are lost too.
     #[error("it needs the records of an earlier part: {0}")]
     RecordsAreGone(String),
@@ -166,9 +169,7 @@ impl Repair<'_> {
         let part = self.assembler.prepare(plan.clone(), shard, &Gaps(gaps)).await?;
         let is_same = summary.map(|summary| summary.digest == part.digest());
         if part.is_degraded() && is_same != Some(true) {
-            let reason =
-                "the streams no longer have all that it was made from, nor has the saved table";
-            return Err(RebuildError::InputIsGone(reason.into()));
+            return Err(RebuildError::TableIsGone);
         } else if is_same == Some(false) {
             return Err(RebuildError::Differs(self.read_ranges(plan)));
         }

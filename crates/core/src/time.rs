@@ -12,6 +12,8 @@ pub(crate) const SENDER_TIMEOUT_MILLIS: u64 = 10_000;
 /// that they sent before then takes as long again.
 pub(crate) const FAILOVER_MILLIS: u64 = 2 * SENDER_TIMEOUT_MILLIS;
 
+/// A sender's delay between retries grows with the length of the fault. A Collector's grows to this.
+pub(crate) const BACKOFF_MILLIS_MAX: u64 = 45_000;
 /// A Collector gives a request up once it has retried it for this long.
 const RETRY_MILLIS_MAX: u64 = 300_000;
 
@@ -86,9 +88,14 @@ pub struct Outages {
     /// In order and disjoint. Each ends when the last request to the absent receiver has timed out.
     absences: Vec<Range<LogicalTime>>,
     /// The times during which the log of requests was full, in order and disjoint. Each ends when the senders
-    /// have retried. They lengthen holds, and delay nothing else, as the log drains only while time passes.
+    /// have retried. They delay releases but no pulling, as the log drains only by that.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     refusals: Vec<Range<LogicalTime>>,
+}
+
+/// When the senders that follow a full log's advice have retried after `refusal`.
+fn retried_by(refusal: &Range<LogicalTime>) -> LogicalTime {
+    refusal.end.minus(BACKOFF_MILLIS_MAX - SENDER_TIMEOUT_MILLIS)
 }
 
 impl Outages {
@@ -188,10 +195,14 @@ impl Outages {
         after_outages.max(retried.unwrap_or_default()).plus(reach_millis)
     }
 
-    /// The time by which a span has entered that was `due` by then, if a full log has refused it since.
+    /// The time by which most senders have delivered a span that was `due` by then, if a full log has refused it since.
     pub fn last_retried(&self, due: LogicalTime) -> LogicalTime {
-        let refusal = self.refusals.iter().rfind(|it| it.start < due);
-        refusal.map_or(due, |it| it.end.clamp(due, due.plus(RETRY_MILLIS_MAX)))
+        self.refusals.iter().rfind(|it| it.start < due).map_or(due, |it| retried_by(it).max(due))
+    }
+
+    /// Whether [`Self::last_retried`] can lie in `times`, or at their end, for a span that was due earlier.
+    pub(crate) fn ends_refusal(&self, times: Range<LogicalTime>) -> bool {
+        self.refusals.iter().map(retried_by).any(|end| times.start < end && end <= times.end)
     }
 
     /// The earliest that a span can have been ready to be written, if it entered after `entered`.

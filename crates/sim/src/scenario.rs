@@ -93,9 +93,6 @@ pub enum Wholeness {
     /// It is whole, or it is marked. This is always promised.
     #[default]
     WholeOrMarked,
-    /// It lacks at most what a full log cannot have: spans that were due over a reach before its first error, and
-    /// spans that were still being refused when it was output, unless it had an open end.
-    WholeAsAFullLogAllows,
     /// It is whole.
     Whole,
     /// It is whole, and it has no mark that it would not have without the faults.

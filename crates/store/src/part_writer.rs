@@ -315,7 +315,12 @@ impl<'a> PartWriter<'a> {
 
     /// Publishes the part and returns its summary. If another writer published the part first, the
     /// summary describes that writer's part.
-    pub async fn finish(mut self) -> Result<PartSummary, StoreError> {
+    pub async fn finish(self) -> Result<PartSummary, StoreError> {
+        Ok(self.publish().await?.0)
+    }
+
+    /// The same, and it returns too whether the part is this writer's.
+    pub async fn publish(mut self) -> Result<(PartSummary, bool), StoreError> {
         let traces = &mut self.buffers[Section::Traces as usize];
         let (content, doubts) = (traces.content.take(), std::mem::take(&mut traces.doubts));
         self.seal(0).await;
@@ -327,8 +332,8 @@ impl<'a> PartWriter<'a> {
             && let PartStatus::Written(first) =
                 self.store.part_status(self.window, self.shard).await?
         {
-            return Ok(first);
+            return Ok((first, false));
         }
-        Ok(header.part_summary(self.window, part.bytes().len() as u64))
+        Ok((header.part_summary(self.window, part.bytes().len() as u64), true))
     }
 }

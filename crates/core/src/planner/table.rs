@@ -60,11 +60,16 @@ impl Planner {
             && self.open_windows.is_empty()
             && self.cuts.indexed_until.logical >= self.parts_planned_at.plus(save_after);
 
-        let is_reconfigured =
-            !self.revision.is_first() && self.revision.first_window == self.next_window();
         self.is_held_trace_due()
-            || (has_ended || is_reconfigured) && self.needs().is_some()
+            || (has_ended || self.must_examine_all()) && self.needs().is_some()
             || is_unsaved
+    }
+
+    /// The [`TablePlan::examines_all`] of the next window.
+    fn must_examine_all(&self) -> bool {
+        let since = self.stored.as_ref().map(|it| it.indexed_until).unwrap_or_default();
+        !self.revision.is_first() && self.revision.first_window == self.next_window()
+            || self.cuts.outages.ends_refusal(since..self.cuts.indexed_until.logical)
     }
 
     fn follows(&self) -> WindowId {
@@ -124,6 +129,7 @@ impl Planner {
             indexed_at_millis: indexed_at.max().unwrap_or(last.indexed_at_millis),
             kept_millis: affordable_from.map(|from| self.cuts.indexed_until.logical.since(from)),
 
+            examines_all: self.must_examine_all(),
             is_catching_up: self.is_plan_full() || self.was_plan_full,
             finished: self.table,
         };

@@ -45,6 +45,8 @@ pub struct TablePlan {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_millis: Option<u64>,
 
+    /// Any row may have become due: the settings have changed, or senders have had time to retry after a full log.
+    pub examines_all: bool,
     /// The plan lists a piece of a backlog.
     pub is_catching_up: bool,
     /// What the newest finished window had left in the table.

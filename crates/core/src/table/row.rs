@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::plan::{Needs, TablePlan};
 use super::records::{BlockId, Past, Posting};
+use crate::time::FAILOVER_MILLIS;
 use crate::{Doubt, Doubts, EntryHash, EntryKind, LogicalTime, Plan, TraceId, WindowId};
 
 /// A trace with more [`held_bytes`] than this, about 5,000 usual spans, is not held.
@@ -72,11 +73,10 @@ impl Window<'_> {
         let reach = self.reach();
         let (outages, hold) = (&self.plan.outages, self.hold().max(reach));
         let limit = outages.deadline(first_error.plus(hold - reach), reach);
-        if self.can_hold() {
-            limit.max(outages.last_retried(first_error.plus(hold)))
-        } else {
-            limit
-        }
+        // A log that is full again and again must not stop the output.
+        let due = first_error.plus(hold);
+        let retried = outages.last_retried(due).min(due.plus(FAILOVER_MILLIS + reach));
+        if self.can_hold() { limit.max(retried) } else { limit }
     }
 
     /// Whether `time` has come. In the last window, every time has.
@@ -171,6 +171,8 @@ pub struct Pulled {
     /// When the oldest of those blocks entered.
     pub oldest: Option<Range<LogicalTime>>,
 
+    /// By when the newest had entered.
+    pub newest: LogicalTime,
     /// The hashes of the spans, unless they are more than [`HASHES_MAX`], and of the links. They are sorted.
     pub hashes: Vec<EntryHash>,
     /// The [`held_bytes`] of the spans without their copies.
@@ -199,6 +201,7 @@ impl Pulled {
             self.oldest = Some(entered.clone());
         }
 
+        self.newest = self.newest.max(entered.end);
         self.doubts =
             self.doubts.with(Doubt::UndecodableSpan, hash.kind() == EntryKind::Undecodable);
         let place = self.hashes.binary_search(&hash).err();
@@ -474,9 +477,14 @@ impl Row {
         // After a fault, the time of a span is known only roughly. If the last one may have come early
         // enough, then it is the fault that has used up the hold, and the trace gets its reach.
         let may_be_in_time = last_arrival.is_some_and(|(_, after)| after.plus(reach) < limit);
+        // Silence says nothing while a full log refuses the senders.
+        let due = self.pulled.newest.plus(reach);
+        let retried = window.plan.outages.last_retried(due);
+        let is_quiet = last_arrival.is_none()
+            && (retried == due || window.has_ended || window.has_come(retried));
         let is_over = match window.has_come(limit) {
             true => has_open_ends || findings.is_large || !may_be_in_time || !window.can_hold(),
-            false => findings.is_large || !has_open_ends && last_arrival.is_none(),
+            false => findings.is_large || !has_open_ends && is_quiet,
         };
         if is_over {
             let is_cut_short = has_open_ends || last_arrival.is_some() && window.can_hold();

@@ -252,21 +252,11 @@ fn whole_or_marked(evidence: &Evidence) -> Result<(), String> {
 }
 
 fn whole_despite_the_fault(evidence: &Evidence) -> Result<(), String> {
-    let wholeness = evidence.scenario.limits.wholeness;
+    let is_owed = evidence.scenario.limits.wholeness >= Wholeness::Whole;
     evidence.each(|trace| {
         let is_output =
             !trace.history.traces.is_empty() || evidence.without_fault(trace).is_empty();
-        let error = trace.sent.iter().filter(|it| it.is_error).filter_map(SdkSpan::entered).min();
-        let may_lack = |span: usize| {
-            let is_old = trace.sent[span].entered().map(|due| due + evidence.reach) < error;
-            let is_refused = trace.history.traces.first().is_some_and(|output| {
-                evidence.acknowledged(trace, span).is_none_or(|at| at > output.read_at)
-                    && !trace.history.is_open(&output.spans, |_| true)
-            });
-            wholeness == Wholeness::WholeAsAFullLogAllows && (is_old || is_refused)
-        };
-        wholeness == Wholeness::WholeOrMarked
-            || is_output && evidence.lacks(trace).into_iter().all(may_lack)
+        !is_owed || is_output && evidence.lacks(trace).is_empty()
     })
 }
 

@@ -78,14 +78,15 @@ async fn try_once(sim: &Sim) -> Result<(), StoreError> {
     // The marks of a part can depend on segments that a short log has dropped, of which only the saved tables know.
     // If those are lost too, a repair must say so and publish nothing.
     let (now, Record { log: record, tables_damaged, .. }) = (sim.now(), &mut sim.state().record);
-    let may_be_gone =
-        *tables_damaged > 0 && record.may_have_been_short(&sim.scenario.layout.receivers);
+    let may_be_gone = *tables_damaged > 0
+        && record.segments.values().any(|it| it.trimmed.is_some())
+        && record.may_have_been_short(&sim.scenario.layout.receivers);
     let mut expected = digests_before;
     record.parts_rebuilt += report.rebuilt.len();
     for (part, reason) in report.not_rebuilt {
         if may_be_gone
             && part.window == newest.window
-            && matches!(reason, RebuildError::InputIsGone(_))
+            && matches!(reason, RebuildError::TableIsGone)
         {
             expected[part.shard as usize] = None;
         } else if part.window >= newest.window || matches!(reason, RebuildError::Differs(_)) {

@@ -2,7 +2,7 @@
 
 use etg_core::Doubt;
 use etg_sim::Host::{Assembler, Receiver};
-use etg_sim::{Fault, Role, Script, SdkSpan, Wholeness};
+use etg_sim::{Fault, Role, Script, SdkSpan};
 
 fn short(receivers: usize) -> Script {
     Script::receivers(receivers).hold_seconds(25.0).lookback_seconds(40.0)
@@ -57,13 +57,25 @@ fn a_full_log_is_trimmed_and_takes_requests_again() {
     assert!(of_size(script, 100_000).keeps_traces_whole().check().log.refusals() > 0);
 }
 
-/// The log holds 8 s of this traffic, and refuses requests for half a minute. Some traces fail only in a callee that
-/// ends 15 s after their other spans, which no log of this size can keep. Whatever lacks a span is marked.
 #[test]
 fn a_full_log_loses_no_acknowledged_span() {
-    let script = of_size(short(2), 200_000).exports(3.0..30.0, 12.0);
-    let script = script.limits(|limits| limits.wholeness = Wholeness::WholeAsAFullLogAllows);
-    assert!(script.check().log.refusals() > 0);
+    of_size(short(2), 200_000).exports(3.0..30.0, 12.0).keeps_traces_whole().check();
+}
+
+/// The log holds 8 s of this traffic, and then refuses some senders for half a minute. Nothing shows that a trace lacks
+/// their spans.
+#[test]
+fn a_full_log_delays_the_traces_whose_spans_it_refuses() {
+    let script = of_size(short(2), 200_000).one_trace_fails_in(usize::MAX).exports(3.0..30.0, 16.0);
+    let script = (0..120).fold(script, |script, number| {
+        let at = 8.0 + (number / 6) as f64;
+        let [root] = failure(number % 6, at);
+        script.sdk_trace(&[
+            root,
+            SdkSpan::new(Role::Internal).child_of(0).enters((number + 1) % 6, at + 3.0),
+        ])
+    });
+    assert!(script.keeps_traces_whole().check().log.refusals() > 0);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use etg_sim::Host::{Assembler, Collector};
 use etg_sim::Role::{Call, Internal, Server, Timeout};
 use etg_sim::{Record, Script, SdkSpan, TableDamage, run};
 
-use crate::hold::{busy, failed_root, store};
+use crate::hold::{busy, failed_root, store, with_short_retention};
 
 /// The trace that a line of the output belongs to, by the order in which traces were added.
 fn trace_of(line: &str) -> usize {
@@ -181,6 +181,15 @@ fn a_held_trace_that_has_left_a_short_log_survives_the_loss_of_the_saved_tables(
     let script = held_beyond_the_log().fault(90.1..90.1, Tables(TableDamage::AllLost));
     let script = script.fault_of_each(90.0..90.5, Crash, &[Assembler(0), Assembler(1)]);
     script.keeps_traces_whole().check();
+}
+
+/// The parts have the only other copy of its row.
+#[test]
+fn retention_keeps_the_parts_that_have_a_held_trace() {
+    let script = with_short_retention(held_beyond_the_log());
+    let script = script.fault(90.1..90.1, Tables(TableDamage::FilesDamaged)).keeps_traces_whole();
+    script.check();
+    script.fault_of_each(90.0..90.5, Crash, &[Assembler(0), Assembler(1)]).check();
 }
 
 /// Nobody can tell any more which traces had spans in the segments that were dropped.

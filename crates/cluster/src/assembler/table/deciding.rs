@@ -68,15 +68,13 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
-    /// Touches the rows whose hold has run out, or all if the settings have changed. They are found through the
+    /// Touches the rows whose hold has run out, or all if the plan says so. They are found through the
     /// errors in the plans, so that no list of them is needed.
     async fn touch_due(&mut self, window: &Window<'_>) -> Result<(), CallError> {
-        let revision = &window.plan.revision;
-        let is_reconfigured = !revision.is_first() && revision.first_window == window.plan.window;
         let due = self
             .first_errors
             .keys()
-            .take_while(|it| is_reconfigured || window.has_come(window.hold_limit(it.0)));
+            .take_while(|it| window.table.examines_all || window.has_come(window.hold_limit(it.0)));
         let mut blocks = BTreeMap::<_, Vec<_>>::new();
         for &(_, block) in due.filter(|it| !window.unowned.contains_key(&it.1)) {
             blocks.entry(block.window()).or_default().push(block.place());

@@ -87,8 +87,7 @@ fn identity(kept: &Kept) -> Option<Identity> {
 }
 
 impl Table<'_> {
-    /// If a checkpoint is due, adds the rows that need old blocks to the indexes. All assemblers do so in the same
-    /// windows, so it does not matter whose `part` is published.
+    /// If a checkpoint is due, adds the rows that need old blocks to the indexes.
     pub(super) async fn save_rows(
         &mut self,
         plan: &Plan,
@@ -101,12 +100,13 @@ impl Table<'_> {
         let is_in_parts = is_log_short
             && (last.is_in_parts || window.may_outlast_log() || owed_from < table.searches_from);
         let interval = if is_in_parts { CHECKPOINT_MILLIS_SHORT } else { CHECKPOINT_MILLIS };
-        if plan.indexed_until.0 / interval <= last.at.0 / interval {
+        let begins_in_parts = is_in_parts && !last.is_in_parts;
+        if plan.indexed_until.0 / interval <= last.at.0 / interval && !begins_in_parts {
             return Ok(());
         }
         let epoch = {
             let epoch = &mut self.indexes.state.lock().unwrap().epoch;
-            *epoch += u32::from(is_in_parts && !last.is_in_parts);
+            *epoch += u32::from(begins_in_parts);
             *epoch
         };
         let are_many = self.first_errors.values().sum::<u64>() > ROWS_MANY;

@@ -62,7 +62,7 @@ pub struct State {
     pub files: Vec<Arc<File>>,
     /// See [`TableCheckpoint::unknown_before`].
     pub unknown_before: (LogicalTime, WindowId),
-    /// Counts the checkpoints of other assemblers that this table has adopted. Those may have saved other rows than
+    /// Counts the checkpoints and parts of other assemblers that have taken the place of this table's. Those may have saved other rows than
     /// it has, so a row counts as saved only in the epoch in which that was done.
     pub epoch: u32,
     arena: Arena,

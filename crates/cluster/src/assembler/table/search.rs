@@ -240,7 +240,7 @@ impl Table<'_> {
                         entry if entry.entered.end < needs.searches_from => has_dropped = true,
                         // The row was saved with these spans, but that copy is lost.
                         entry if entry.entered.end < plan.reads_from => {
-                            if entry.entered.end >= needs.owed_from {
+                            if row.as_pending().is_some_and(|it| it.first_error.1 == block) {
                                 return Err(lost(id));
                             }
                             has_lost = true;
@@ -289,7 +289,7 @@ impl Table<'_> {
     }
 }
 
-/// The error for a trace that has lost more than its lookback, and so perhaps its error.
+/// The error for a trace that has lost its error span, without which it must not be output.
 fn lost(id: TraceId) -> CallError {
     CallError::Declined(format!(
         "the log no longer has the spans of the held trace {id}, and both saved copies of them are lost"

@@ -186,7 +186,10 @@ impl Worker {
             match next {
                 Publish::Part { part, published, reply } => {
                     let digest = part.digest();
-                    let summary = watchdog.during(part.finish()).await?;
+                    let (summary, is_own) = watchdog.during(part.publish()).await?;
+                    // The other assembler's part may lack the rows that this one had.
+                    let Published(indexes, _, rows) = &published;
+                    indexes.state.lock().unwrap().epoch += u32::from(!is_own && rows.is_in_parts);
                     if let Some(reply) = reply {
                         // The caller may have hung up, and will then find the part in the store.
                         reply.send(summary).ok();

@@ -37,7 +37,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::time::{FAILOVER_MILLIS, SENDER_TIMEOUT_MILLIS};
+use crate::time::{BACKOFF_MILLIS_MAX, FAILOVER_MILLIS, SENDER_TIMEOUT_MILLIS};
 use crate::{
     KnownReceiver, KnownReceivers, LogicalTime, Outages, ReceiverHealth, ReceiverReport,
     ReceiverState,
@@ -52,8 +52,7 @@ const OUTAGE_STEP_MILLIS: u64 = 4_000;
 const RETURN_MILLIS: u64 = 2_000;
 /// The SDKs drop a batch after their last retry, which comes 7 to 10 s after the first try.
 const LOSS_MILLIS_MIN: u64 = 5_000;
-/// A sender's delay between retries grows with the length of the fault. A Collector's grows to this.
-const BACKOFF_MILLIS_MAX: u64 = 45_000;
+
 /// The last report of a receiver that has stopped or was replaced is kept for this long.
 const GONE_KEPT_MILLIS: u64 = 90_000;
 /// That of any other silent receiver is kept for this long, so that `etg status` names it.
