@@ -52,6 +52,9 @@ pub enum Call {
         window: WindowId,
         /// Which of the window's parts.
         shard: u32,
+        /// Some collectors that the planner has found to be cut off from the streams, so that the assembler need not
+        /// lose the time to find that out too.
+        cut_off: Vec<usize>,
     },
     /// Assembler to collector. Answered with [`Answer::Entries`].
     ListEntries(ListEntries),

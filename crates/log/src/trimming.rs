@@ -13,7 +13,7 @@ use crate::log::Log;
 /// Each round reads the directory of every slot, which may have tens of thousands of segments.
 const FOLDER_INTERVAL: Duration = Duration::from_secs(3);
 /// Longer, because each round takes a few requests for each slot, which cost money.
-const BUCKET_INTERVAL: Duration = Duration::from_secs(10);
+const BUCKET_INTERVAL: Duration = Duration::from_secs(8);
 /// How often the planner is asked whether the log is short of room. It is then trimmed after every plan.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// The log is also trimmed early whenever it has grown by its limit divided by this.

@@ -26,6 +26,8 @@ const TIDYING_TIME_MAX: Duration = Duration::from_secs(10);
 /// So its assembler is first given this long, in which a busy machine or disk usually recovers.
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(3);
 
+/// So many numbers fit a request to an assembler.
+const CUT_OFF_NAMED_MAX: usize = 256;
 /// Handing a shard back is a takeover too. So a stand-in keeps it for this many times as long as its own has taken.
 const KEPT_FACTOR: u32 = 8;
 const KEPT_MAX: Duration = Duration::from_secs(60);
@@ -141,12 +143,14 @@ impl Driver<'_> {
                 self.on_delay(Task::Assemble(window))(Failure { cause: Cause::Assemblers, reason });
             }
         };
-        let call = Call::Assemble { window, shard: shard.index() };
+        let cut_off =
+            self.collectors.without_source().into_iter().take(CUT_OFF_NAMED_MAX).collect();
+        let call = Call::Assemble { window, shard: shard.index(), cut_off };
         let is_backlog = self.with_planner(|planner| planner.is_in_lockstep());
         let patience = if is_backlog { BACKLOG_PATIENCE } else { Duration::ZERO };
         match self.assemblers.ask_patiently(order, &call, patience, on_status).await {
             Ok((node, Answer::Assembled(summary))) => {
-                if plan.table.is_some() && keeper.is_none_or(|it| it.0 != node) {
+                if plan.table.is_some() && (node != first || keeper.is_none_or(|it| it.0 != node)) {
                     let until = Instant::now() + (started.elapsed() * KEPT_FACTOR).min(KEPT_MAX);
                     self.keepers.lock().unwrap().insert(shard.index(), (node, until));
                 }

@@ -69,6 +69,16 @@ impl Collectors {
         (0..self.peers.count()).filter(|&node| self.peers.has_lost_source(node)).collect()
     }
 
+    /// Takes another assembler's word that these are cut off, until they show otherwise.
+    pub fn avoid_cut_off(&self, nodes: &[usize]) {
+        for &node in
+            nodes.iter().filter(|&&it| it < self.peers.count() && !self.peers.has_lost_source(it))
+        {
+            lost_source::give_up_on(&self.peers, node);
+            self.peers.found_slow.notify_one();
+        }
+    }
+
     /// The collector that is preferred above all for `route`, if there is one, and the key for the
     /// rendezvous order of the others.
     fn preferred(&self, route: Route) -> (Option<usize>, u64) {

@@ -84,14 +84,19 @@ async fn judge(collectors: &Peers, nodes: Vec<usize>, limit: Duration, round: us
     let is_proven = !hanging.is_empty()
         && quickest_ping(collectors, round).await.is_some_and(|after| after * HANG_FACTOR <= limit);
     for node in hanging.into_iter().filter(|_| is_proven) {
-        collectors.set_lost_source(node, true);
         warn!(
             peer = node,
             "collector {node} is cut off from the streams, which others reach; check its network"
         );
-        collectors.suspect(node, "it is cut off");
-        collectors.found_cut_off.notify_waiters();
+        give_up_on(collectors, node);
     }
+}
+
+/// Makes `node` a suspect until one of its pings succeeds.
+pub fn give_up_on(collectors: &Peers, node: usize) {
+    collectors.set_lost_source(node, true);
+    collectors.suspect(node, "it is cut off");
+    collectors.found_cut_off.notify_waiters();
 }
 
 /// How long the quickest of a few collectors takes to ping. Each round asks others.

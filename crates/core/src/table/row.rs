@@ -255,7 +255,7 @@ pub struct Findings {
     pub age_millis: u64,
     /// One of them began before [`Origin::forgotten_until_millis`], so the trace may have had spans then.
     pub has_old_start: bool,
-    /// One of the errors ended within a lookback of that time, and so should have found those spans.
+    /// One of the errors began before that time too, or was due within a lookback of it, and so should have found those spans.
     pub has_old_error: bool,
 }
 

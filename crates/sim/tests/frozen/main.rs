@@ -16,6 +16,12 @@ macro_rules! frozen {
 }
 
 frozen! {
+    // With 100 ms to the bucket, one fault leaves less than a second to spare.
+    assembler_cannot_write_to_a_slow_store,
+    collector_loses_replies_of_a_slow_bucket,
+    leader_is_killed_on_a_slow_bucket,
+    // The error came within the reach, and was marked as delivered late.
+    prompt_error_of_a_trace_as_old_as_the_lookback,
     // In a backlog, an error that was output with its trace is taken in only afterwards.
     error_is_admitted_after_its_trace_is_released,
     // A leader is lost while a Kafka transaction hides records that only it knows the times of.

@@ -116,7 +116,11 @@ impl<'a> Survey<'a> {
         if let forgotten_millis @ 1.. = origin.forgotten_until_millis {
             let lookback_millis = window.plan.settings.bounds.behind().millis.unwrap_or(0);
             findings.has_old_start |= start_nanos / 1_000_000 <= forgotten_millis;
-            if end_nanos / 1_000_000 <= forgotten_millis.saturating_add(lookback_millis) {
+            let due_millis =
+                end_nanos / 1_000_000 + window.plan.settings.bounds.reach.millis.unwrap_or(0);
+            if start_nanos / 1_000_000 <= forgotten_millis
+                || due_millis <= forgotten_millis.saturating_add(lookback_millis)
+            {
                 let rules = self.rules.get_or_insert_with(|| window.plan.rules());
                 findings.has_old_error |=
                     Facts::of(format, span, Some(rules)).is_some_and(|it| it.is_error);
