@@ -221,3 +221,12 @@ scenario had failed too. Their figures and reasons were not captured, which is w
 `a_receiver_without_its_log_refuses…` expected a receiver in the status, and failed once on a loaded machine: the log was taken away before the leader had
 read any report. The test now waits for that. A twin keeps the old timing and all other demands, and also allows an empty list. An independent reading
 found the old test wrong and the pair as strict.
+
+## The tests that saving held traces has changed
+
+An independent reading covered each.
+
+- Three tests asserted that a short log or a shorter lookback cuts a held trace, and a checker allowed it. They now assert that nothing is cut, which is stricter.
+- The repair of the newest window may now fail if the saved tables were damaged and the log was short and trimmed, and only for that stated reason. The marks of such a part
+  depend on what is lost. The reading found the exemption justified, and had it narrowed to this.
+- A replacement for `a_full_log_loses_no_acknowledged_span` was rejected and withdrawn: see [saving held traces](saved-rows.md#wrong-guesses).

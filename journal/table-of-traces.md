@@ -122,12 +122,12 @@ inflation and one walk of the same requests, measured in the same run. The comma
 
 The burst kept its 10 s at eight times the former rate. The receivers alone take 2.3 floors.
 
-### Not done yet
+### What came afterwards
 
-- **The burst on [a slow bucket](slow-bucket.md).**
-- **Held traces are recovered only by pulling them again.** Storing their spans was to be tried too. Without it, a log that is too small for
-  the hold shortens the hold, and marks the traces that lose by that.
-- **A posting names a block, not a piece of it.** A collector that has lost its cache reads the whole block for one old span, where it
+[Saving held traces](saved-rows.md) has replaced invariant 9 and changed 7. [A slow bucket](slow-bucket.md) and [old blocks](old-blocks.md) have the later measurements. Still missing:
+
+- **A posting names a block, not a piece of it.** A collector that lacks a topic's block in its index reads the whole block for one old span, where it
   used to read 128 kB.
 - An outage delays ripeness, and so trimming, by up to 26 s. A log that holds little more than a reach of traffic so refuses for a long time, once it has refused at all.
-- Parts still repeat a span's resource, and the engine has grown instead of shrinking.
+- A trace in a backlog is marked `receiver_outage` for any loss up to the time at which it is output, even minutes after its hold would have ended.
+- The engine has grown instead of shrinking.

@@ -101,7 +101,7 @@ file=cluster/src/coordinator/leadership.rs
 plant standby-follows-a-stuck-leader 'has_lost_the_store cut_off_from_most_collectors the_leader_is_cut_off' \
     'self.assemblers.probe(leader).await.filter(Health::is_fit)' 'self.assemblers.probe(leader).await'
 plant stuck-standby-is-waited-for the_last_healthy_assembler \
-    'Some((other, self.assemblers.probe(other).await?))' 'Some((other, Health { is_stuck: false, ..self.assemblers.probe(other).await? }))'
+    'Some((other, self.assemblers.probe(other).await?))' 'Some((other, Health { stuck_for: None, ..self.assemblers.probe(other).await? }))'
 plant all-standbys-take-over the_first_standby_alone \
     'other < self.id' 'false'
 plant first-assembler-takes-leadership-back not_handed_back \
@@ -127,11 +127,11 @@ plant leaving-drops-its-parts finishes_its_part \
 
 file=cluster/src/dispatch/peers.rs
 plant never-hedge 'a_call_to_a_silent_collector a_collector_is_cut_from an_assembler_loses_power' \
-    'self.should_hedge(&attempts, call)' 'false'
+    'self.should_hedge(&attempts, call, patience)' 'false'
 plant silent-node-is-no-suspect a_call_to_a_silent_collector \
     'self.suspect(silent.node, "it is silent or stuck")' '()'
 plant working-node-is-silent losing_one_broker \
-    'health.is_some_and(|health| !health.is_stuck)' 'false'
+    'health.is_some_and(|health| health.stuck_for.is_none())' 'false'
 plant unreachable-node-is-no-suspect refuses_connections \
     'self.suspect(node, reason)' '()'
 plant suspects-never-recover gets_its_work_back \
@@ -177,7 +177,7 @@ file=cluster/src/dispatch/lost_source.rs
 plant collectors-are-not-compared as_fast_as_dead_ones \
     'doubtful.is_empty()' 'true'
 plant neighbours-are-found-one-by-one as_fast_as_dead_ones \
-    'all().collect()' 'Vec::new()'
+    'others.collect()' 'Vec::new()'
 plant lost-source-is-lost-for-good as_fast_as_dead_ones \
     'collectors.set_lost_source(node, false)' '()'
 plant source-is-not-checked-before slow_or_away_for_all \
@@ -264,15 +264,15 @@ plant old-lookback-is-forgotten a_longer_lookback_marks_no_trace \
 
 file=core/src/planner/planning.rs
 plant link-waits-for-the-next-plan a_consumer_in_another_trace \
-    'self.unplanned.has_moved && self.requests_under_way == 0' 'false'
+    'self.unplanned.has_moved && has_new_cut' 'false'
 
 file=cluster/src/assembler/node.rs
 plant leaving-assembler-seems-stuck an_assembler_that_shuts_down \
-    'self.watchdog.is_stuck(limit)' 'self.watchdog.is_stuck(limit) || self.is_leaving.load(Relaxed)'
+    'self.watchdog.stalled()' 'if self.is_leaving.load(Relaxed) { std::time::Duration::from_secs(3600) } else { self.watchdog.stalled() }'
 plant part-is-made-for-each-call asked_for_again \
     'self.parts.available_permits() == 0' 'false'
 plant cut-off-assembler-seems-healthy gets_no_more_parts \
-    'collectors.is_cut_off(collectors.silence() * CUT_OFF_FACTOR)' 'false'
+    'collectors.cut_off_for()' 'std::time::Duration::ZERO'
 
 file=core/src/planner/cutting.rs
 plant cuts-ignore-holds just_when_a_hold_expires \
@@ -360,7 +360,7 @@ plant last-window-holds-traces the_end_of_the_streams_releases \
 plant copies-count-as-arrivals copies_neither_prolong \
     '!self.pulled.has(it.1)' 'true'
 plant reach-runs-from-first-span each_further_span_restarts \
-    '!has_open_ends && last_arrival.is_none()' '!has_open_ends && last_arrival.is_none() && false'
+    '!has_open_ends && is_quiet' '!has_open_ends && is_quiet && false'
 plant chatter-outlasts-the-hold each_further_span_restarts \
     'window.has_come(limit)' 'window.has_come(limit) && last_arrival.is_none()'
 plant cut-off-chatter-is-not-marked each_further_span_restarts \
@@ -382,7 +382,7 @@ plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it'
 plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry no_unmarked_fragment' \
     'plan.outages.may_have_lost(began..plan.indexed_until)' 'false'
 plant released-blocks-are-wanted-again a_further_error_in_lines \
-    '!has_all_listed || block.window() > window' 'true'
+    'released.past.lacks(block)' 'true'
 plant further-error-is-not-searched a_lookback_of_its_own \
     'past.failed_in >= Some(plan.first_plan_needed) || is_leak' 'true'
 plant hurried-trace-is-not-marked a_shorter_reach_marks \
@@ -393,8 +393,6 @@ plant old-start-alone-marks from_a_clock_that_is_behind \
     'findings.has_old_start && findings.has_old_error' 'findings.has_old_start'
 plant late-error-is-not-marked marks::an_error_that_is_delivered \
     'findings.has_old_start && findings.has_old_error' 'false'
-plant short-log-shortens-no-hold a_short_log_releases \
-    'self.table.kept_millis.map_or(hold, affordable)' 'hold'
 
 file=core/src/table/records.rs
 plant copies-are-late 'copies_neither_prolong a_receivers_replies_are_lost a_copy_after_the_lookback' \
@@ -424,7 +422,7 @@ plant only-the-lookback-is-remembered 'a_copy_after_the_lookback a_further_error
 plant released-traces-are-forgotten turning_the_hold_off \
     'pasts.get_mut(&(key, id))' 'pasts.get_mut(&(key, id)).filter(|_| admitted_by.window < plan.window)'
 plant no-record-is-old a_healthy_span_that_is_delivered \
-    'entry.indexed.indexed_at_millis.saturating_sub(old_millis)' '0'
+    'entry.indexed.indexed_at_millis.saturating_sub(age_millis)' '0'
 plant lost-errors-make-rows given_up_in_the_same_window \
     'self.gaps.has_lost(&entry.indexed.block)' 'false'
 plant link-does-not-touch-a-held-trace a_consumer_in_another_trace \
@@ -438,9 +436,7 @@ plant old-spans-are-looked-up-like-fresh-ones a_healthy_span_that_is_delivered \
 
 file=cluster/src/assembler/table/deciding.rs
 plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
-    'is_reconfigured || window.has_come(window.hold_limit(it.0))' 'is_reconfigured'
-plant dropped-spans-stay-in-a-running-table loses_the_same_to_a_shorter \
-    'is_stale(&kept.row, window.plan.reads_from)' 'false'
+    'window.has_come(window.hold_limit(it.0))' 'false'
 
 file=cluster/src/assembler/table/search.rs
 plant lookback-is-not-searched 'the_lookback_of_lost_collectors an_error_that_is_retried' \
@@ -469,11 +465,11 @@ plant evicted-rows-are-overlooked a_table_without_memory \
 # Its takeovers and its checkpoints.
 file=cluster/src/assembler/table/recovery.rs
 plant takeover-forgets-held-traces 'a_takeover_finds_held retention_keeps_what_a_takeover no_implausible_plan' \
-    'table.pending_from.0..plan.window.0' 'table.unowned_from.0..plan.window.0'
+    'batches(table.pending_from)' 'batches(table.unowned_from)'
 plant takeover-skips-unsaved-records 'a_takeover_finds_held each_step_of_saving just_before_the_hold_expires' \
     'from >= plan.window' 'true'
 plant takeover-skips-unsaved-postings 'a_takeover_finds_held does_not_depend_on_saved_postings' \
-    'listing.plan.window >= postings_from' 'false'
+    'block.window() >= postings_from && !is_dropped(it)' 'false'
 plant takeover-ignores-the-checkpoint asks_only_for_the_entries \
     'damaged_in == Some(checkpoint.number)' 'true'
 plant damaged-checkpoint-is-used-again 'a_takeover_survives_any_damage a_running_table_survives is_whole_again' \
@@ -491,13 +487,13 @@ plant inherited-files-answer-for-nothing pass_to_more_and_to_fewer \
 
 file=cluster/src/assembler/table/saving.rs
 plant checkpoints-are-never-made asks_only_for_the_entries \
-    'is_new_sharding || is_old || local_bytes > FILES_MERGED * self.file_bytes()' 'false'
+    'state.checkpoint.below <= self.plan.window' 'false'
 plant files-are-never-merged saved_files_are_merged \
     'groups.filter(is_short).map(<[_]>::to_vec).collect()' 'Vec::new()'
 plant expired-files-stay saved_files_are_merged \
     'it.about.windows.end > kept_from(&next, it.about.kind)' 'true'
 plant records-expire-with-the-postings 'hours_of_silence for_a_day_and_no_longer' \
-    'kind == IndexKind::Postings' 'true'
+    'table_of(self.earlier).records_from' 'self.earlier.first_plan_needed'
 
 file=cluster/src/assembler/table/worker.rs
 plant old-shards-are-deleted-too-soon comes_before_the_new_shards \
@@ -530,9 +526,9 @@ plant due-trace-makes-no-window a_hold_expires_on_silent_streams \
 plant old-lookback-is-not-searched a_shorter_lookback_marks \
     'self.revision.searched_millis(owed_from)' '0'
 plant shorter-lookback-frees-nothing a_mistyped_lookback \
-    'needs.owed_from.minus(lookback).max(needs.looks_back_from)' 'LogicalTime(0)'
-plant short-log-keeps-the-lookback 'a_short_log_marks too_small_for_the_lookback a_full_log_loses_no' \
-    'self.affordable_from(windows, wanted_from)' 'None::<LogicalTime>'
+    'owed_from.minus(lookback).max(looks_back_from)' 'LogicalTime(0)'
+plant short-log-keeps-the-lookback 'a_short_log_marks too_small_for_the_lookback a_short_log_keeps_held a_full_log_loses_no' \
+    'self.affordable_from(windows, wanted_from.min(needs.searches_from))' 'None::<LogicalTime>'
 plant nothing-is-forgotten is_delivered_after_the_lookback_is_marked \
     'forgotten.fold(last.forgotten_until_millis, Ord::max)' '0'
 plant shards-change-before-they-are-saved changes_again_before \
@@ -565,8 +561,6 @@ plant late-span-has-its-trace-searched 'long_lived_traces a_leaked_trace_id' \
     'row.pulled.is_complete = true' '()'
 
 file=cluster/src/assembler/table/search.rs
-plant rows-are-pulled-for-each-decision 'a_burst_of_timeouts each_window_of_a_backlog' \
-    'entered.end < reads_from' 'true'
 
 file=cluster/src/assembler/table/pulling.rs
 plant chance-spans-are-kept pulled_by_chance \
@@ -575,3 +569,39 @@ plant chance-spans-are-kept pulled_by_chance \
 file=cluster/src/assembler/table/worker.rs
 plant table-is-rebuilt-for-each-window 'takes_100_ms a_burst_on_a_slow_bucket later_errors' \
     'table.gaps != gaps' 'true'
+
+file=cluster/src/assembler/table/deciding.rs
+plant rows-are-pulled-for-each-decision 'a_burst_of_timeouts each_window_of_a_backlog' \
+    '!kept.row.pulled.is_complete' '{ kept.row.pulled = Default::default(); true }'
+
+file=cluster/src/assembler/table/held.rs
+plant rows-are-not-restored 'does_not_pull_the_held_traces_again comes_out_whole_through_any_takeover' \
+    '!windows.contains(&saved.window)' 'true'
+plant rows-have-no-second-copy survives_the_loss_of_the_saved_tables \
+    'part.push_record(IndexKind::Rows, key, element)' 'false'
+
+file=store/src/retention.rs
+plant second-copies-expire retention_keeps_the_parts_that_have \
+    'table.kept_millis.is_some() || table.remembers_from < newest.reads_from' 'false'
+
+file=cluster/src/assembler/table/search.rs
+plant new-lookback-applies-to-held-traces loses_nothing_to_a_shorter_lookback \
+    'entry.entered.end < needs.searches_from' 'entry.entered.end < table_of(plan).searches_from'
+plant deferred-spans-are-forgotten errors_that_all_come_late \
+    '!is_deferred' '{ self.deferred = Default::default(); true }'
+
+file=core/src/time.rs
+plant full-log-delays-no-trace a_full_log_delays \
+    'retried_by(it).max(due)' 'due'
+
+file=cluster/src/dispatch/peers.rs
+plant stuck-is-not-compared slow_for_all_assemblers \
+    '*it <= self.watchdog.stalled_lately() * STUCK_FACTOR' 'false'
+
+file=cluster/src/coordinator/writing.rs
+plant shard-is-handed-back-at-once holds_on_to_a_shard \
+    'started < until' 'false'
+
+file=core/src/table/row.rs
+plant age-marks-nothing marked_by_its_own_age \
+    'findings.age_millis' '0'

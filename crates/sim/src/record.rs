@@ -140,6 +140,8 @@ pub struct CallRecord {
     pub to: Host,
     /// What it asked for.
     pub kind: CallKind,
+    /// For how many blocks it asked for entries.
+    pub blocks: usize,
 }
 
 /// What a call asks for.

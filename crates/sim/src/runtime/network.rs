@@ -66,7 +66,9 @@ impl Node for Link {
         let request = encode(&call);
         assert!(request.len() <= limits_of(*to).request_bytes, "the server would refuse this call");
         sim.note((from, to, &request));
-        let record = CallRecord { at: sim.now(), from: *from, to: *to, kind: CallKind::of(&call) };
+        let blocks = if let Call::ListEntries(list) = &call { list.blocks.len() } else { 0 };
+        let record =
+            CallRecord { at: sim.now(), from: *from, to: *to, kind: CallKind::of(&call), blocks };
         sim.state().record.calls.push(record);
         self.route.maybe_duplicate(&request);
         let (sender, receiver) = oneshot::channel();

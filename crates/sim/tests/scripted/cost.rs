@@ -1,6 +1,6 @@
 //! What incidents cost a store that holds OTLP traces, in bytes that are fetched, pulled and stored.
 
-use etg_sim::Fault::Crash;
+use etg_sim::Fault::{Crash, Slow};
 use etg_sim::Host::Assembler;
 use etg_sim::Role::{Internal, Server};
 use etg_sim::{Script, SdkSpan};
@@ -61,7 +61,8 @@ fn a_takeover_does_not_pull_the_held_traces_again() {
     assert!(times < 1.4, "{times:.2} times as much was pulled");
 }
 
-/// The collectors can keep about two seconds of this traffic open, and each search finds five.
+/// The collectors can keep about two seconds of this traffic open, and each search finds five. The shards drift apart, as
+/// some are slower than others.
 #[test]
 fn errors_that_all_come_late_have_the_old_records_read_a_few_times_for_all_shards() {
     let trace = |at: f64| {
@@ -72,7 +73,10 @@ fn errors_that_all_come_late_have_the_old_records_read_a_few_times_for_all_shard
     let script = script.layout(|layout| {
         let reading = &mut layout.collectors[0].reading;
         (reading.cached_bytes, reading.open_bytes) = (0, 400 << 10);
+        layout.collectors[0].reply_bytes = 2 << 10;
     });
+    let script =
+        (1..4).fold(script, |it, id| it.fault(.., Slow(vec![Assembler(id)], 1 + id as u32)));
     let times = script.check().bytes_read as f64 / script.scenario().world.bytes() as f64;
     assert!(times < 3.0, "the topic was read {times:.2} times");
 }

@@ -83,6 +83,8 @@ fn a_takeover_asks_only_for_the_entries_since_the_checkpoint() {
     let record = unmarked(&script.fault(90.0..90.5, Crash(Assembler(0))));
     let calls = record.calls_of(CallKind::Entries, 90.0..92.0).count();
     assert!(calls < 50, "{calls} calls for entries");
+    let blocks: usize = record.calls_of(CallKind::Entries, 90.0..92.0).map(|it| it.blocks).sum();
+    assert!(blocks < 50, "the entries of {blocks} blocks were asked for");
 }
 
 #[test]
@@ -254,7 +256,7 @@ fn a_trace_is_remembered_for_a_day_and_no_longer() {
 
 /// The store makes each takeover last over a second.
 #[test]
-fn a_shard_is_not_handed_back_at_once_to_an_assembler_that_keeps_failing() {
+fn a_stand_in_holds_on_to_a_shard_that_was_dear_to_take() {
     let script = shop(2).bucket_takes(0.15).flapping(10.0..40.0, 2.0, &Crash(Assembler(1)));
     let record = unmarked(&script);
     let calls = record.calls_of(CallKind::Assemble, 13.0..19.0).filter(|it| it.to == Assembler(1));
