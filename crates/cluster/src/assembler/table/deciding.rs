@@ -12,8 +12,8 @@ use etg_store::PartWriter;
 use futures::TryStreamExt;
 
 use super::examining::{Due, Examiner};
-use super::pulling::Wanted;
 use super::rows::Kept;
+use super::wanted::Wanted;
 
 use super::{Table, table_of, window_of};
 use crate::assembler::sorter::{Sorter, SpillError};

@@ -18,7 +18,7 @@ use etg_core::{DecodeError, EntryHash, LogicalTime, Plan, Position, StreamId, Tr
 use etg_store::PartWriter;
 use serde::{Deserialize, Serialize};
 
-use super::indexes::Additions;
+use super::indexes::{Additions, RowsSaved};
 use super::rows::Kept;
 use super::saving::file_bytes;
 use super::spans::{Span, Spans};
@@ -35,19 +35,6 @@ const CHECKPOINT_MILLIS_SHORT: u64 = 1_000;
 const ROWS_MANY: u64 = 16 << 10;
 /// Each batch of keys takes a pass over all rows, so none is smaller than this.
 const BATCH_LENGTH_MIN: usize = 4096;
-
-/// The outcome of [`Table::save_rows`].
-#[derive(Clone, Copy, Default)]
-pub struct RowsSaved {
-    /// The time of its plan.
-    pub at: LogicalTime,
-    /// See [`State::epoch`](super::indexes::State::epoch).
-    pub epoch: u32,
-    /// What a checkpoint of that epoch may give as its [`pulls_from`](etg_store::TableCheckpoint::pulls_from).
-    pub pulls_from: LogicalTime,
-    /// The parts get a second copy.
-    pub is_in_parts: bool,
-}
 
 /// An element of [`IndexKind::Rows`]. It is followed by so many bytes of compressed [`SavedSpan`]s.
 #[derive(Serialize, Deserialize)]

@@ -70,6 +70,19 @@ pub struct State {
     local: VecDeque<(u64, Weak<File>)>,
 }
 
+/// The last saving of rows, as a checkpoint must know it.
+#[derive(Clone, Copy, Default)]
+pub struct RowsSaved {
+    /// The time of its plan.
+    pub at: LogicalTime,
+    /// See [`State::epoch`].
+    pub epoch: u32,
+    /// What a checkpoint of that epoch may give as its [`pulls_from`](etg_store::TableCheckpoint::pulls_from).
+    pub pulls_from: LogicalTime,
+    /// The parts get a second copy.
+    pub is_in_parts: bool,
+}
+
 /// Elements that are on their way into a local file.
 #[derive(Default)]
 pub struct Additions {

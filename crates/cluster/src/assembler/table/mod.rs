@@ -25,6 +25,7 @@ mod rows;
 mod saving;
 mod search;
 mod spans;
+mod wanted;
 mod worker;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -38,11 +39,11 @@ use etg_core::{
 use etg_store::{PartWriter, StoredPlan};
 
 use self::arena::Extent;
-use self::held::RowsSaved;
-use self::indexes::Indexes;
-use self::pulling::Wanted;
+
+use self::indexes::{Indexes, RowsSaved};
 use self::rows::Rows;
 use self::spans::Spans;
+use self::wanted::Wanted;
 use super::Assembler;
 use super::sorter::{SortKey, Sorter};
 use crate::protocol::CallError;

@@ -1,18 +1,15 @@
 //! The second phase of a step: pulling the wanted spans of the blocks that the window owns. The other phases
 //! pull through here too.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::collections::VecDeque;
 
 use etg_core::table::{BlockId, IndexKind, Row, State};
-use etg_core::{
-    BlockEntry, DecodeError, Entry, EntryHash, EntryKind, Filter, Format, LogicalTime, Plan,
-    TraceKey,
-};
+use etg_core::{DecodeError, Entry, EntryHash, EntryKind, Filter, Format, Plan, TraceKey};
 use tokio::sync::Mutex;
 
 use super::rows::Kept;
 use super::spans::Span;
+use super::wanted::{Want, Wanted};
 use super::{Table, table_of};
 use crate::assembler::fetch::{Fetcher, Job, Reply, Sink, Target, call_length};
 use crate::assembler::sorter::SpillError;
@@ -20,74 +17,6 @@ use crate::protocol::CallError;
 
 /// Every reply is asked for with the filter, so one call takes no further block once it has this many keys.
 const CALL_KEYS_MAX: usize = 8 << 10;
-
-/// The traces whose entries are to be pulled from some blocks.
-#[derive(Default)]
-pub struct Wanted {
-    blocks: BTreeMap<BlockId, Target<Want>>,
-    keys: usize,
-}
-
-pub struct Want {
-    block: BlockId,
-    entered: Range<LogicalTime>,
-    keys: Vec<TraceKey>,
-}
-
-impl Wanted {
-    #[inline]
-    pub fn add(
-        &mut self,
-        block: BlockId,
-        entry: &BlockEntry,
-        keys: impl IntoIterator<Item = TraceKey>,
-    ) {
-        let want = || Want { block, entered: entry.entered.clone(), keys: Vec::new() };
-        let wanted = &mut self
-            .blocks
-            .entry(block)
-            .or_insert_with(|| Target::new(entry, block.window(), want()))
-            .about
-            .keys;
-        self.keys -= wanted.len();
-        wanted.extend(keys);
-        self.keys += wanted.len();
-    }
-
-    pub fn has(&self, block: BlockId) -> bool {
-        self.blocks.contains_key(&block)
-    }
-
-    pub fn keys(&self) -> usize {
-        self.keys
-    }
-
-    /// Takes out the blocks that are `chosen`, by their IDs and by when they had entered.
-    pub fn take(&mut self, chosen: impl Fn(BlockId, LogicalTime) -> bool) -> Self {
-        let blocks = BTreeMap::from_iter(
-            self.blocks.extract_if(.., |&block, it| chosen(block, it.about.entered.end)),
-        );
-        let keys = blocks.values().map(|it| it.about.keys.len()).sum();
-        self.keys -= keys;
-        Self { blocks, keys }
-    }
-
-    pub fn append(&mut self, more: Self) {
-        self.keys += more.keys;
-        for (block, mut target) in more.blocks {
-            target
-                .about
-                .keys
-                .extend(self.blocks.remove(&block).into_iter().flat_map(|it| it.about.keys));
-            self.blocks.insert(block, target);
-        }
-    }
-
-    /// About the memory that it takes.
-    pub fn bytes(&self) -> usize {
-        self.keys * size_of::<TraceKey>() + self.blocks.len() * size_of::<Target<Want>>()
-    }
-}
 
 struct TableSink<'t, 'a> {
     table: &'t mut Table<'a>,
@@ -204,7 +133,7 @@ impl<'a> Table<'a> {
     /// Pulls what is `wanted` into the rows. What comes from blocks that are not owned yet is kept apart.
     pub(super) async fn pull(&mut self, wanted: Wanted) -> Result<(), CallError> {
         let (assembler, collectors) = (self.assembler, self.assembler.collectors());
-        let targets = wanted.blocks.into_values().map(|mut target| {
+        let targets = wanted.into_targets().map(|mut target| {
             target.about.keys.sort();
             target
         });

@@ -19,8 +19,7 @@ use futures::future::{try_join, try_join_all, try_join3};
 use futures::{StreamExt, TryStreamExt, stream};
 use tracing::warn;
 
-use super::held::RowsSaved;
-use super::indexes::{Additions, File, Indexes, Place};
+use super::indexes::{Additions, File, Indexes, Place, RowsSaved};
 use super::listing::blocks_of;
 use super::spans::Spans;
 use super::{Table, table_of};

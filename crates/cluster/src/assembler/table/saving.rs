@@ -13,8 +13,7 @@ use etg_core::{Plan, Shard, WindowId};
 use etg_store::{KeyRange, SortedFile, TableCheckpoint};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::held::RowsSaved;
-use super::indexes::{Additions, File, Indexes, Place};
+use super::indexes::{Additions, File, Indexes, Place, RowsSaved};
 use super::table_of;
 use crate::assembler::Assembler;
 use crate::protocol::CallError;

@@ -19,8 +19,8 @@ use etg_core::{BlockEntry, Doubt, IndexedBlock, LogicalTime, Plan, TraceId, Trac
 use futures::TryStreamExt;
 
 use super::indexes::Additions;
-use super::pulling::Wanted;
 use super::rows::Kept;
+use super::wanted::Wanted;
 use super::{Table, table_of, window_of};
 use crate::assembler::sorter::SpillError;
 use crate::plan_log::at_odds;

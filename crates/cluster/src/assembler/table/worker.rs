@@ -23,8 +23,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 use tracing::{info, warn};
 
-use super::held::RowsSaved;
-use super::indexes::Indexes;
+use super::indexes::{Indexes, RowsSaved};
 use super::saving::Saver;
 use super::{Table, table_of};
 use crate::assembler::Assembler;
