@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use etg_core::{Block, Fingerprint, FingerprintSet, Offset, OpenRecord, StreamId};
 
-use crate::indexer::GIANT_BYTES_MIN;
+/// A larger record is not copied, as the memory may have no room for it twice.
+const SHRUNK_BYTES_MAX: usize = 4 << 20;
 
 /// About what the cache's own structures take for each record.
 const OVERHEAD_BYTES: usize = size_of::<OpenRecord>() + 160;
@@ -77,7 +78,7 @@ impl OpenRecords {
             |number: usize| self.failed.0.iter().any(|it| it.may_contain(traces[number]));
         if !self.failed.0.is_empty()
             && let Some(record) =
-                self.get(block, line).filter(|it| it.heap_bytes() < GIANT_BYTES_MIN)
+                self.get(block, line).filter(|it| it.heap_bytes() < SHRUNK_BYTES_MAX)
             && wanted.all(has_failed)
         {
             self.insert(block, line, Arc::new(record.with_only(has_failed)));
