@@ -81,7 +81,7 @@ was doing other work too. Every answer was right.
 - [The independent checks](independent-check.md): every promise held against a record made from outside, twice over.
 - [The last independent check](last-independent-check.md): a third, of the finished program, which first found a deposed Kafka leader cutting traces short.
 - [Checks of holding and receiving](checks-of-holding-and-receiving.md): two more from outside, which found seven faults.
-- [A check of the table](check-of-the-table.md): faults on separate machines, two wrong answers that are fixed, and takeovers that starve the output.
+- [A check of the table](check-of-the-table.md): faults on separate machines, two wrong answers that are fixed, takeovers that starved the output, and two repeats.
 - [A security review](security-review.md): what was attacked, what gave way, and what held.
 - [The lab](lab.md): benchmarks and checkers are a program of their own, on one harness.
 - [Stalls](stalls.md): a black-box test for each stall of the first engine, and the causes and cures of four in the second.

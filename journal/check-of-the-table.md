@@ -48,3 +48,35 @@ Another independent check ran 22 of the scenarios again after the first three fi
   as many traces were partial and marked. In the fourth, 51,760 traces were not out 110 s after the assemblers had returned, and that run is unsettled.
 - The cause of that is not known. Acknowledgements were slower and some buckets were short of CPU, so it may be the machines. But the new build also pings
   the bucket sooner, and from all collectors once one ping hangs, which adds load to a slow bucket. The two builds must be compared side by side.
+
+## The second repeat
+
+After [held traces were saved](saved-rows.md), a further independent check ran 54 scenarios on 4cb2f69, each until every verdict was settled. It added TLS
+between the nodes, nodes that return with empty disks, and small logs. No trace was missing, doubled, changed, unsorted, or partial without a mark, apart from the known
+failure of a late parent. No node passed 381 MB. The status always answered in JSON.
+
+| Fault | Traces | Partial, all marked | Of those, lacking an acknowledged span for good | Longest wait |
+|---|---|---|---|---|
+| None | 72,000 | 0 | 0 | 8.3 s |
+| A receiver loses power, is paused, cut off or replaced | 535,000 | 0 | 0 | 28.8 s |
+| Nodes return with empty disks | 105,000 | 0 | 0 | 27.6 s |
+| The leader, a machine of collectors, a clock | 325,000 | 0 | 0 | 11.7 s |
+| Faults with TLS | 72,000 | 0 | 0 | 28.3 s |
+| All nodes of a role | 496,000 | 54 | 0 | 121 s |
+| The bucket is paused, killed or cut off | 180,000 | 0 | 0 | 69 s |
+| Random faults | 322,000 | 0 | 0 | 67 s |
+| No assembler for 400 s | 71,000 | 0 | 0 | 471 s |
+| No bucket for 270 s, with senders that queue their retries | 48,000 | 55 | 0 | 311 s |
+| The same with senders that retry all at once, and give some up | 47,000 | 17,406 | 0 | 358 s |
+| A folder: power, pauses, kills, a full or slow disk | 180,000 | 0 | 0 | 106 s |
+| `etg` fills its own disk | 32,000 | 688 | 688 | 94 s |
+| A log of 20 to 30 s, with some errors delayed for longer | 96,000 | 2,174 | 2,174 | 62 s |
+| **That log, with faults of assemblers** | 176,000 | 24,310 | **18,760** | 142 s |
+
+- **A small log that has filled keeps itself full.** Its refusals begin an outage, which delays pulling and trimming by 26 s, and the retries then fill it again. It refused for 68 s
+  after the last fault. By the time an error got in, the log had dropped its trace's other spans. Others were output while their spans were still being refused. This is a known failure now.
+- With 50 ms to the bucket, the median wait on these machines of one core was 10.5 s, and the longest 12.9 s.
+- 284 whole traces were marked `lookback_shortened`. A posting cannot tell a dropped copy or link from a dropped span, which may be why.
+- With all collectors down, the status also warns that two assemblers both plan. In one run it blamed the store when only nodes were cut off.
+
+Bursts, the full rate, Kafka, nodes of 64MiB and a bucket that loses power were not covered.

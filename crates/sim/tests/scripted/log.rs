@@ -2,7 +2,7 @@
 
 use etg_core::Doubt;
 use etg_sim::Host::{Assembler, Receiver};
-use etg_sim::{Fault, Role, Script, SdkSpan};
+use etg_sim::{Fault, Outcome, Role, Script, SdkSpan, seconds};
 
 fn short(receivers: usize) -> Script {
     Script::receivers(receivers).hold_seconds(25.0).lookback_seconds(40.0)
@@ -163,4 +163,15 @@ fn an_error_that_comes_long_after_a_loss_is_marked_by_its_own_age() {
     let script = Script::receivers(2).impatient_senders().sdk_trace(&[root, child]).true_clocks();
     let script = script.fault_of_each(20.0..40.0, Fault::Crash, &[Receiver(0), Receiver(1)]);
     assert_eq!(script.check().counts.by_doubt[Doubt::ReceiverOutage as usize], 1);
+}
+
+/// The log holds about 25 s of this traffic, and fills while the assemblers are paused. They have caught up within seconds.
+#[test]
+fn a_small_log_takes_requests_again_once_the_work_has_caught_up() {
+    let script = of_size(short(2), 600_000).exports(3.0..100.0, 12.0);
+    let record =
+        script.fault_of_each(40.0..55.0, Fault::Pause, &[Assembler(0), Assembler(1)]).check();
+    let refused = record.log.tries.iter().filter(|it| matches!(it.outcome, Outcome::Refused(_)));
+    let last = refused.map(|it| it.began).max().expect("the log has filled");
+    assert!(last < seconds(65.0), "the log still refused at {last:?}");
 }
