@@ -33,3 +33,15 @@ instead of whole items, and another thread compresses them: 7.8 s. That one shar
 
 Pulling ahead for snapshots cost every window a round of calls, to show a dozen of its thousands of traces a few seconds sooner. Windows of over 260,000 spans no longer do so.
 With that, the compact pages and the further collectors, the burst on a bucket that takes 50 ms went from 13 s or more to 9.6 s.
+
+## Still missed
+
+| Scenario, with 60 s of traffic | Longest wait | Aim |
+|---|---|---|
+| `real-late-errors --local-bucket 50ms`, while the machine was overloaded | 77 s | 10 s |
+| `real-late-errors --kafka`, which fetched the topic 9 times | 37 s | 10 s |
+| `real-timeouts --local-bucket 50ms` | 45 s | 10 s |
+| `real-timeouts --kill assembler-3` | 29 s | 20 s |
+
+None is diagnosed. A step's phases run one after another on one thread, and a stand-in has two shards for that thread, so those are the first things to look at. The simulator does not show
+the drift: `errors_that_all_come_late…` passes without the turns too, and only guards their answers.

@@ -46,6 +46,8 @@ that, 0.7 s in the assemblers and 0.1 s in the reader.
 
 ## Still missing
 
+This was so when the above was done. [Later changes](old-blocks.md) brought the burst to 9.6 s, and those seeds pass.
+
 **The burst misses the 10 s.** It waited 13, 16, 22 and 37 s in four runs of builds with most of these changes, beside much other work.
 A window comes every 0.4 s, and its step takes 0.40 to 0.50 s: 0.02 s for entries, 0.15 s for the pull, 0.17 s for examining, and
 0.07 s to pull what is ahead for snapshots. Looking up records or postings in the bucket adds 0.03 to 0.1 s. So any delay is never made up for. The last
