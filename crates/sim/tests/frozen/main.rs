@@ -20,6 +20,14 @@ frozen! {
     assembler_cannot_write_to_a_slow_store,
     collector_loses_replies_of_a_slow_bucket,
     leader_is_killed_on_a_slow_bucket,
+    one_more_fault_on_a_slow_bucket,
+    // In a storm of faults of receivers, an error gets in only after its trace's other spans have left the lookback.
+    error_is_refused_for_longer_than_the_lookback,
+    error_hangs_for_longer_than_the_lookback,
+    // Everything is paused, and the senders for two seconds longer.
+    senders_stay_paused_while_a_hold_runs_out,
+    // A part that is made again, in a run with an accepted gap, has another digest.
+    part_differs_after_a_gap,
     // The error came within the reach, and was marked as delivered late.
     prompt_error_of_a_trace_as_old_as_the_lookback,
     // In a backlog, an error that was output with its trace is taken in only afterwards.
