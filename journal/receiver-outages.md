@@ -136,3 +136,9 @@ We took a trace to have begun a reach before its error entered, and by then the 
 
 A longer loss would only have moved the limit, and marked more healthy traces. Instead, a trace's age by the wall clocks now counts too. A host whose clock is
 behind so gets marks for longer after a loss, and at no other time.
+
+## A new receiver that hears nothing from the log
+
+A receiver that had never had a reply from the log reported itself as ready, on the ground that it had kept no sender waiting. If its writes arrived and only the replies were lost, the
+planner took it for accepting. The clock then ran on although no receiver was, and errors got in after their traces' other spans had left the lookback. Two of 1,500 fresh seeds
+showed that, and are frozen. Such a receiver now reports its fault like any other.

@@ -121,12 +121,12 @@ impl<'a> Reporter<'a> {
                 "this receiver did not run for {period:.1?}, so traces wait for senders to retry"
             );
         }
-        // A receiver that has never been ready has kept no sender waiting, unless it had to refuse one.
-        let state = if notes.has_reached_log { notes.state } else { ReceiverState::Ready };
-        let (state, in_doubt) = match (state, notes.replies) {
+        // It reports a fault even if it has never had a reply from the log. Its reports may arrive all the same, and the
+        // planner must not take it for accepting.
+        let (state, in_doubt) = match (notes.state, notes.replies) {
             (ReceiverState::Ready, Replies::Lost) => (ReceiverState::RepliesLost, Duration::ZERO),
-            (_, Replies::InDoubt { since }) => (state, now - since),
-            _ => (state, Duration::ZERO),
+            (state, Replies::InDoubt { since }) => (state, now - since),
+            (state, _) => (state, Duration::ZERO),
         };
         let had_fault = period >= STALL_MIN
             || notes.refused_requests > last.refused_requests

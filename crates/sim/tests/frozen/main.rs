@@ -21,7 +21,7 @@ frozen! {
     collector_loses_replies_of_a_slow_bucket,
     leader_is_killed_on_a_slow_bucket,
     one_more_fault_on_a_slow_bucket,
-    // In a storm of faults of receivers, an error gets in only after its trace's other spans have left the lookback.
+    // A new receiver gets no reply from the log, but its reports arrive, while no other is accepting.
     error_is_refused_for_longer_than_the_lookback,
     error_hangs_for_longer_than_the_lookback,
     // Everything is paused, and the senders for two seconds longer.
