@@ -14,7 +14,7 @@ pub struct KnownFailure {
     pub test: String,
     /// A part of what the test prints when it fails for the known cause.
     pub message: String,
-    pub removed_by: String,
+    pub journal_entry: String,
 }
 
 pub fn read() -> Result<Vec<KnownFailure>> {
@@ -26,18 +26,18 @@ pub fn parse(text: &str) -> Result<Vec<KnownFailure>> {
     let mut list = Vec::<KnownFailure>::new();
     for line in text.lines().filter(|line| !line.trim().is_empty() && !line.starts_with('#')) {
         let fields = Vec::from_iter(line.split('|').map(str::trim).filter(|it| !it.is_empty()));
-        let [test, message, _cause, removed_by] = fields[..] else {
+        let [test, message, _cause, journal_entry] = fields[..] else {
             bail!("this line of {FILE} does not have four fields: {line}");
         };
         ensure!(list.iter().all(|it| it.test != test), "{FILE} lists {test} twice");
-        let (test, message, removed_by) = (test.into(), message.into(), removed_by.into());
-        list.push(KnownFailure { test, message, removed_by });
+        let (test, message, journal_entry) = (test.into(), message.into(), journal_entry.into());
+        list.push(KnownFailure { test, message, journal_entry });
     }
     Ok(list)
 }
 
 #[test]
-fn an_entry_needs_a_cause_and_a_remedy() {
-    assert!(parse("a | breaks b: | | the redesign").is_err());
+fn an_entry_needs_a_cause_and_a_journal_entry() {
+    assert!(parse("a | breaks b: | | journal/bugs/01.md").is_err());
     assert!(parse("a | breaks b: | it reads twice").is_err());
 }

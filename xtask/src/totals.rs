@@ -143,8 +143,8 @@ impl Totals {
 
 impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for KnownFailure { test, removed_by, .. } in self.confirmed() {
-            writeln!(f, "known failure {test}, until {removed_by}")?;
+        for KnownFailure { test, journal_entry, .. } in self.confirmed() {
+            writeln!(f, "known failure {test}: see {journal_entry}")?;
         }
         self.skip_notices.iter().chain(&self.surprises()).try_for_each(|it| writeln!(f, "{it}"))?;
         let (Self { passed, ignored, .. }, known) = (self, self.confirmed().count());
