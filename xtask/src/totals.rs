@@ -168,7 +168,8 @@ mod tests {
         error: test failed, to rerun pass `--test scripted`\n";
 
     fn totals(output: &str, scope: Scope) -> Totals {
-        let list = parse("a | breaks reading_is_bounded: | It reads again | the redesign").unwrap();
+        let list =
+            parse("a | breaks reading_is_bounded: | It reads again | journal/bugs/01.md").unwrap();
         let mut totals = Totals::new(list, scope);
         output.lines().for_each(|line| totals.record(line));
         totals
@@ -190,7 +191,7 @@ mod tests {
         assert!(!totals.is_as_expected());
         assert_eq!(
             totals.to_string(),
-            "known failure a, until the redesign\nSKIPPED c: there is no tmux\nFAILED a::b\n\
+            "known failure a: see journal/bugs/01.md\nSKIPPED c: there is no tmux\nFAILED a::b\n\
              in all: 10 passed; 1 failed; 1 known failures; 2 ignored"
         );
     }
