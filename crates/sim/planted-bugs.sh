@@ -605,3 +605,7 @@ plant shard-is-handed-back-at-once holds_on_to_a_shard \
 file=core/src/table/row.rs
 plant age-marks-nothing marked_by_its_own_age \
     'findings.age_millis' '0'
+
+file=sim/src/runtime/topic.rs
+plant stalled-partition-seems-idle stalled_replication \
+    'timeout(STALL_MIN, replicated).await' 'Ok(())'

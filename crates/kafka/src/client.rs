@@ -86,23 +86,30 @@ impl Client {
     /// Whether the topic's `cleanup.policy` includes `compact`. Where there are ACLs, asking takes
     /// the permission `DescribeConfigs` on the topic.
     pub async fn is_compacted(&self) -> io::Result<bool> {
+        let ask = |broker| {
+            Box::pin(async move { self.setting(&broker, "cleanup.policy", Wait::Fully).await? })
+        };
+        let asked = Vec::from_iter(self.known_brokers().into_iter().take(BROKERS_AT_ONCE).map(ask));
+        let (policy, _) = select_ok(asked).await?;
+        Ok(policy.is_some_and(|it| it.contains("compact")))
+    }
+
+    /// One of the topic's settings, as `broker` has it. The inner error is that broker's refusal.
+    pub(crate) async fn setting(
+        &self,
+        broker: &BrokerAddress,
+        name: &'static str,
+        wait: Wait,
+    ) -> io::Result<io::Result<Option<String>>> {
         let resource = DescribeConfigsResource::default()
             .with_resource_type(RESOURCE_TYPE_TOPIC)
             .with_resource_name(self.topic_name().0)
-            .with_configuration_keys(Some(vec!["cleanup.policy".into()]));
+            .with_configuration_keys(Some(vec![name.into()]));
         let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
-        let ask = |broker| {
-            let reply = self.broker(&broker).ask(request.clone(), 4, Wait::Fully);
-            Box::pin(async move {
-                let result =
-                    reply.await?.results.pop().ok_or_else(|| failure("no topic was listed"))?;
-                check(result.error_code).map(|()| result.configs)
-            })
-        };
-        let asked = Vec::from_iter(self.known_brokers().into_iter().take(BROKERS_AT_ONCE).map(ask));
-        let (configs, _) = select_ok(asked).await?;
-        let policy = configs.iter().find(|config| &*config.name == "cleanup.policy");
-        Ok(policy.and_then(|policy| policy.value.as_ref()).is_some_and(|it| it.contains("compact")))
+        let mut reply = self.broker(broker).ask(request, 4, wait).await?;
+        let result = reply.results.pop().ok_or_else(|| failure("no topic was listed"))?;
+        let config = result.configs.iter().find(|config| &*config.name == name);
+        Ok(check(result.error_code).map(|()| Some(config?.value.as_ref()?.to_string())))
     }
 
     /// The offset at one end of every partition. It waits up to 30 s while partitions get their

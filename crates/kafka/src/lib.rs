@@ -12,6 +12,7 @@
 //! - `records` turns fetched batches into the bytes that a file would hold, leaving out aborted
 //!   transactions. `batch` and `unzstd` decode one batch.
 //! - [`Client`] keeps the topic's `metadata`, and lists offsets that the replicas have confirmed.
+//!   `writable` tells an idle partition from one that takes no writes.
 //! - `broker` pools the connections to one broker and backs off from it. Each `connection` logs in as
 //!   `security` and `oauth` say.
 //! - [`Address`] and [`Properties`] are what the user gives.
@@ -29,6 +30,7 @@ mod security;
 mod settings;
 mod topic;
 mod unzstd;
+mod writable;
 
 pub use client::{Client, Edge, TopicInfo};
 pub use etg_source::Ending;

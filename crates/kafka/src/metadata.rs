@@ -37,8 +37,8 @@ pub struct Partition {
     pub in_sync: Vec<BrokerAddress>,
     /// The other live followers.
     pub lagging: Vec<BrokerAddress>,
-    /// So many followers make, with the leader, at least half of all replicas.
-    pub confirmations_min: usize,
+    /// With the leader, and with those that are dead.
+    pub replica_count: usize,
 }
 
 impl Metadata {
@@ -64,7 +64,7 @@ impl Metadata {
                 leader_epoch: partition.leader_epoch,
                 in_sync: followers(true),
                 lagging: followers(false),
-                confirmations_min: partition.replica_nodes.len().saturating_sub(1) / 2,
+                replica_count: partition.replica_nodes.len(),
             }
         });
         Ok(Self {
@@ -109,10 +109,15 @@ impl Metadata {
 }
 
 impl Partition {
+    /// So many followers make, with the leader, at least half of all replicas.
+    pub fn confirmations_min(&self) -> usize {
+        self.replica_count.saturating_sub(1) / 2
+    }
+
     /// The followers that are asked to confirm the leader: those in sync, and if they are too few,
     /// all the others.
     pub fn confirming_followers(&self) -> impl Iterator<Item = &BrokerAddress> {
-        let are_too_few = self.in_sync.len() < self.confirmations_min;
+        let are_too_few = self.in_sync.len() < self.confirmations_min();
         self.in_sync.iter().chain(self.lagging.iter().filter(move |_| are_too_few))
     }
 }

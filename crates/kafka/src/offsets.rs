@@ -61,10 +61,10 @@ impl Answers {
                 Some(_) => return Err(failure(format!("partition {partition} has a new leader"))),
             }
         }
-        if confirmations + pending < listed.confirmations_min {
+        if confirmations + pending < listed.confirmations_min() {
             return Err(failure(format!("most replicas of partition {partition} are down")));
         }
-        Ok(offset.filter(|_| !awaits_in_sync && confirmations >= listed.confirmations_min))
+        Ok(offset.filter(|_| !awaits_in_sync && confirmations >= listed.confirmations_min()))
     }
 }
 
@@ -83,7 +83,7 @@ mod tests {
             leader_epoch: 0,
             in_sync: brokers[1..=in_sync].into(),
             lagging: brokers[in_sync + 1..].into(),
-            confirmations_min: 1,
+            replica_count: 3,
         };
         let answers = brokers.iter().zip(answers).filter_map(|(broker, answer)| {
             Some((broker.clone(), Ok(HashMap::from([(0, answer?)]))))

@@ -124,6 +124,7 @@ pub struct Script {
     added_at: Vec<Duration>,
     ends_at: Option<Duration>,
     outages: Vec<Outage>,
+    outages_are_stalls: bool,
     transactions: Vec<(usize, Transaction)>,
     episodes: Vec<Episode>,
     trap: Option<Trap>,
@@ -146,6 +147,7 @@ impl Script {
             added_at: vec![Duration::ZERO; streams],
             ends_at: None,
             outages: Vec::new(),
+            outages_are_stalls: false,
             transactions: Vec::new(),
             episodes: Vec::new(),
             trap: None,
@@ -353,6 +355,11 @@ impl Script {
         self
     }
 
+    /// In the topic's outages the leaders answer and can be read, and it is replication that stalls.
+    pub fn outages_are_stalls(self) -> Self {
+        Self { outages_are_stalls: true, ..self }
+    }
+
     /// Kafka deletes records as soon as a leader has released them.
     pub fn deletes_released_records(self) -> Self {
         Self { deletes_released_records: true, ..self }
@@ -510,6 +517,7 @@ impl Script {
             };
             let transactions = self.transactions.iter().filter(|it| it.0 == number);
             stream.make_partition(rng, batching, transactions.map(|it| it.1.clone()).collect());
+            stream.partition.iter_mut().for_each(|it| it.stalls = self.outages_are_stalls);
         }
     }
 }

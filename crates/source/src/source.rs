@@ -29,6 +29,7 @@ pub trait Source: Send + Sync {
     /// A reach in time rests on this answer. Everything that had entered a stream before the call
     /// began must lie before the end that is returned, even if it cannot be read yet, and every stream
     /// that existed by then must be counted. An answer that may be stale must be an error instead.
+    /// So must the end of a stream that cannot be written, as its producers may be waiting.
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError>;
 
     /// Makes one cheap request, which succeeds as soon as any of the source's servers has answered. It

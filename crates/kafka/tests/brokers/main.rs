@@ -5,6 +5,7 @@ mod deposed;
 mod faults;
 mod oauth;
 mod reading;
+mod unwritable;
 
 use std::fs;
 use std::ops::{ControlFlow, Range};

@@ -30,6 +30,10 @@ pub fn make_topic(rng: &mut Rng, world: &mut World, has_transactions: bool) {
             |at| world.timing.as_ref().is_some_and(|it| it.outage_of(number, at).is_some());
         transactions.retain(|it| !is_down(it.during.start) && !is_down(it.during.end));
         stream.make_partition(rng, batching, transactions);
+        // Decided without a draw, so that the rest of each seed's scenario does not depend on it.
+        let mut outages = world.timing.iter().flat_map(|it| &it.outages);
+        let stalls = outages.any(|it| it.stream == number && it.during.end.as_millis() % 2 == 1);
+        stream.partition.iter_mut().for_each(|partition| partition.stalls = stalls);
     }
 }
 

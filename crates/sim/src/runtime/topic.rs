@@ -24,6 +24,8 @@ use crate::world::Partition;
 const BROKERS: usize = 3;
 /// How long a query for ends waits for one broker, before it answers for the others alone.
 const ENDS_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long it waits for a high watermark that stands still short of the log's end.
+const STALL_MIN: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a partition has no leader when that changes.
 const ELECTION_TIME: Duration = Duration::from_millis(300);
@@ -50,6 +52,10 @@ struct PartitionReader<'a> {
 impl Topic {
     fn partition(&self, stream: usize) -> &Partition {
         self.sim.scenario.world.streams[stream].partition.as_ref().expect("the world is a topic")
+    }
+
+    fn has_outage(&self, stream: usize) -> bool {
+        self.sim.scenario.world.has_outage(stream, self.sim.now())
     }
 
     /// Takes the time of one request to `broker`, and fails if that request does.
@@ -83,7 +89,7 @@ impl Topic {
         let sim = &self.sim;
         let election = sim.since(&Fault::LeaderChange(stream));
         if sim.has(|fault| *fault == Fault::CopyMissing(self.host, stream))
-            || sim.scenario.world.has_outage(stream, sim.now())
+            || (self.has_outage(stream) && !self.partition(stream).stalls)
         {
             Err(unavailable("its broker refuses connections"))
         } else if election.is_some_and(|since| sim.now() < since + ELECTION_TIME) {
@@ -96,6 +102,12 @@ impl Topic {
     async fn end(&self, stream: usize) -> Result<StreamEnd, SourceError> {
         let is_final = self.sim.now() >= self.sim.scenario.world.streams[stream].ends_at;
         self.request(stream, ENDS_TIMEOUT).await?;
+        let replicated = async {
+            while self.has_outage(stream) {
+                sleep(millis(100)).await;
+            }
+        };
+        timeout(STALL_MIN, replicated).await.map_err(|_| unavailable("replication stalls"))?;
         Ok(StreamEnd { offset: self.partition(stream).high_watermark(self.sim.now()), is_final })
     }
 }

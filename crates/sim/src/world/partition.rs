@@ -57,6 +57,9 @@ pub struct Partition {
     pub batches: Vec<Batch>,
     /// Each with its first offset.
     pub transactions: Vec<(Transaction, Offset)>,
+    /// In its outages the leader answers and can be read, and it is replication that stalls.
+    #[serde(default)]
+    pub stalls: bool,
 }
 
 /// What is appended to the log at one time.
@@ -85,8 +88,9 @@ impl Partition {
         }
         writes.sort_by_key(|&(at, _)| at);
 
-        let (batches, transactions) = Default::default();
-        let mut partition = Self { start_offset: batching.start_offset, batches, transactions };
+        let (start_offset, (batches, transactions, stalls)) =
+            (batching.start_offset, Default::default());
+        let mut partition = Self { start_offset, batches, transactions, stalls };
         for (at, write) in writes {
             match write {
                 Write::Lines(lines) => partition.append_lines(rng, at, &lines, batching),

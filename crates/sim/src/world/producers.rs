@@ -50,7 +50,7 @@ pub struct Timing {
     pub traces: Vec<FailingTrace>,
 }
 
-/// A time in which one stream can be neither written nor read. Its producers retry afterwards.
+/// A time in which one stream cannot be written. Its producers retry afterwards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outage {
     pub stream: usize,

@@ -54,6 +54,13 @@ fn a_span_behind_an_open_transaction_is_waited_for() {
 }
 
 #[test]
+fn a_span_that_waits_for_stalled_replication_is_waited_for() {
+    let script = topic().outage(1, 2.0..30.0).outages_are_stalls().trickle(0.5..1.5);
+    let script = script.trace(&[error(0, 1.0), span(1, 2.0).retried_at(30.0)]);
+    assert_eq!(script.blames_no_node().waits_at_most(6.0).check().counts.late_spans, 0);
+}
+
+#[test]
 fn a_new_partition_leader_that_does_not_know_of_a_commit_halts_nothing() {
     let script = topic().nodes(1, 1).trace(&[error(0, 1.0), span(1, 2.0)]).transaction(1, 1.5..4.0);
     script.fault(4.5..9.0, LeaderChange(1)).fault(4.5..4.6, Crash(Collector(0))).check();
