@@ -42,7 +42,7 @@ spec:
         checksum/settings: {{ list .Values.streams .Values.store .Values.settings .Values.receivers.settings | toJson | sha256sum }}
     spec:
       {{- include "etg.pod" $context | nindent 6 }}
-      # More than the 25 s that a receiver takes at most to answer its last requests.
+      # More than the 25 s that a receiver takes at most to leave the Service and answer its last requests.
       terminationGracePeriodSeconds: 30
       topologySpreadConstraints:
         - maxSkew: 1

@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use etg_harness::Signal;
 
 use super::{PROTOBUF, Receiver, failure, output_numbers, protobuf};
-use crate::harness::{World, wait_for};
+use crate::harness::{World, http_get, wait_for};
 
 #[test]
 fn sigterm_lets_a_request_finish_and_a_successor_takes_the_same_port() {
@@ -31,6 +31,22 @@ fn sigterm_lets_a_request_finish_and_a_successor_takes_the_same_port() {
     second.export_by_grpc(vec![failure(2)]).unwrap();
     second.process.signal(Signal::KILL);
     assert_eq!(output_numbers(&world), [1, 2]);
+}
+
+/// It waits for balancers far longer than any machine takes to get through this.
+#[test]
+fn after_sigterm_a_receiver_is_not_ready_but_takes_requests_until_balancers_can_know() {
+    let world = World::new(0);
+    let receiver = Receiver::start(&world, "--drain 1h");
+    receiver.process.signal(Signal::TERM);
+    wait_for("the failing probe", || {
+        let (status, _) = http_get(&receiver.metrics_address, "/readyz").expect("it is gone");
+        (status == 503).then_some(())
+    });
+    let reply = receiver.post(PROTOBUF, "identity", protobuf(failure(1)));
+    assert_eq!(reply.status(), 200);
+    assert_eq!(reply.headers()["connection"], "close", "the sender should move on");
+    receiver.export_by_grpc(vec![failure(2)]).unwrap();
 }
 
 #[test]

@@ -1,0 +1,19 @@
+# 21. Stopping a receiver in good order cuts traces short
+
+**Status:** fixed
+
+**How it showed.** In a rolling restart behind a load balancer that followed `/readyz` within a second, 34 of 2,562 traces came out partial, none of
+them marked. Killing the receiver instead cut none short.
+
+**Cause.** SIGTERM failed `/readyz` and closed the ports at the same instant. Senders that were still routed there were refused, and their retries
+came after the reach. The receiver reported an orderly stop, so no trace waited for them.
+
+**Fix.** The receiver fails `/readyz` first, and goes on accepting for two fifths of `--drain`, which is 10 s by default. As a share, that leaves any
+`--drain` the time to answer and to report the stop. Meanwhile replies in HTTP/1 carry `Connection: close`, so that no connection is closed under a
+sender at the end; HTTP/2 gets its GOAWAY then. `etg up` stops all its receivers together, so it sends them SIGINT, on which a supervised receiver
+skips the wait.
+
+**Cost.** Stopping a receiver takes 10 s longer. A `--drain` so short that balancers cannot follow in two fifths of it brings the bug back.
+
+**Tests.** `cargo test -p etg --test program after_sigterm_a_receiver_is_not_ready`. `stopping_the_whole_cluster_drains_its_receivers` shows that `etg
+up` does not wait, as it would kill its receivers before they had reported.
