@@ -19,6 +19,9 @@ struct State {
     awaited: Option<WindowId>,
     trouble: Option<String>,
     rejected_spans: u64,
+    /// The spans that the backend has not accepted yet, and those of them that the store has lost meanwhile.
+    waiting_spans: u64,
+    expired_spans: u64,
     has_lost_traces: bool,
     is_standing_by: bool,
 }
@@ -30,6 +33,8 @@ impl Default for Health {
             awaited: None,
             trouble: None,
             rejected_spans: 0,
+            waiting_spans: 0,
+            expired_spans: 0,
             has_lost_traces: false,
             is_standing_by: false,
         })))
@@ -48,11 +53,8 @@ impl Health {
         let awaited = self.with(|state| state.awaited.filter(|_| is_behind(state)));
         if let Some(awaited) = awaited
             && store.low_watermark().await.is_ok_and(|low_watermark| low_watermark.window > awaited)
-            && self.note_lost_traces()
         {
-            error!(
-                "retention is deleting traces that were not exported yet; increase the retention"
-            );
+            self.note_lost_traces();
         }
         self.with(|state| (!state.is_standing_by).then(|| state.report()))
     }
@@ -81,9 +83,23 @@ impl Health {
         self.with(|state| state.rejected_spans)
     }
 
-    /// Returns whether that is news.
-    pub(crate) fn note_lost_traces(&self) -> bool {
-        self.with(|state| !std::mem::replace(&mut state.has_lost_traces, true))
+    pub(crate) fn set_waiting(&self, spans: u64) {
+        self.with(|state| state.waiting_spans = spans);
+    }
+
+    pub(crate) fn count_expired(&self, spans: u64) {
+        self.note_lost_traces();
+        self.with(|state| state.expired_spans += spans);
+    }
+
+    pub(crate) fn note_lost_traces(&self) {
+        self.with(|state| {
+            if !std::mem::replace(&mut state.has_lost_traces, true) {
+                error!(
+                    "retention is deleting traces that were not exported yet; increase the retention"
+                );
+            }
+        });
     }
 
     /// Another process is at work for this exporter, and reports on it.
@@ -101,12 +117,16 @@ impl Health {
 
 impl State {
     fn report(&self) -> ReaderHealth {
-        let lost = self
-            .has_lost_traces
-            .then(|| "retention has deleted traces before they were sent".into());
+        let lost = self.has_lost_traces.then(|| match self.expired_spans {
+            0 => "retention has deleted traces before they were sent".into(),
+            spans => format!("retention has deleted {spans} spans that its backend had refused"),
+        });
+        let waiting = (self.waiting_spans > 0).then(|| {
+            format!("{} spans that its backend has refused will be sent again", self.waiting_spans)
+        });
         let rejected = (self.rejected_spans > 0)
             .then(|| format!("its backend has rejected {} spans", self.rejected_spans));
-        let warnings: Vec<String> = lost.into_iter().chain(rejected).collect();
+        let warnings: Vec<String> = lost.into_iter().chain(rejected).chain(waiting).collect();
         ReaderHealth {
             seconds_behind: self.caught_up_at.elapsed().as_secs_f64(),
             trouble: self.trouble.clone(),

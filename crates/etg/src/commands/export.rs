@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
+use clap::{Args, FromArgMatches};
 use etg_core::Format;
 use etg_export::{Health, kafka, otlp};
 use etg_kafka::Address;
@@ -146,29 +147,50 @@ fn report_on(store: &StoreFlag, name: String) -> Result<(Reporting, Health)> {
     Ok((Reporting::start(&store.location, ReaderKind::Exporter, name, check)?, health))
 }
 
-async fn to_otlp(args: OtlpArgs) -> Result<()> {
-    let read = |path: PathBuf| {
-        std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
-    };
-    let [authority_pem, certificate, key] =
-        [args.ca, args.certificate, args.key].map(|path| path.map(read).transpose());
-    let headers = otlp::parse_headers(&std::env::var(HEADERS_VARIABLE).unwrap_or_default());
-    let settings = otlp::Settings {
-        name: args.name.unwrap_or_else(|| host_and_port(&args.to)),
-        target: otlp::Target {
-            endpoint: args.to,
-            protocol: match args.protocol {
-                Protocol::Grpc => otlp::Protocol::Grpc,
-                Protocol::Http => otlp::Protocol::Http,
+impl OtlpArgs {
+    fn settings(&self) -> Result<otlp::Settings> {
+        let read = |path: &PathBuf| {
+            std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let [authority_pem, certificate, key] =
+            [&self.ca, &self.certificate, &self.key].map(|it| it.as_ref().map(read).transpose());
+        let headers = otlp::parse_headers(&std::env::var(HEADERS_VARIABLE).unwrap_or_default());
+        Ok(otlp::Settings {
+            name: self.name.clone().unwrap_or_else(|| host_and_port(&self.to)),
+            is_name_chosen: self.name.is_some(),
+            target: otlp::Target {
+                endpoint: self.to.clone(),
+                protocol: match self.protocol {
+                    Protocol::Grpc => otlp::Protocol::Grpc,
+                    Protocol::Http => otlp::Protocol::Http,
+                },
+                headers: headers.with_context(|| format!("write {HEADERS_VARIABLE} as a=1,b=2"))?,
+                authority_pem: authority_pem?,
+                identity_pem: certificate?.zip(key?),
+                timeout: self.timeout,
             },
-            headers: headers.with_context(|| format!("write {HEADERS_VARIABLE} as a=1,b=2"))?,
-            authority_pem: authority_pem?,
-            identity_pem: certificate?.zip(key?),
-            timeout: args.timeout,
-        },
-        request_bytes_max: args.request_size,
-        stops_on_rejection: args.stop_on_rejection,
-    };
+            request_bytes_max: self.request_size,
+            stops_on_rejection: self.stop_on_rejection,
+        })
+    }
+}
+
+/// Fails if `etg export otlp` could not start for `url` with the variables of this process.
+pub fn check_forwarding(url: &str) -> Result<()> {
+    let command = OtlpArgs::augment_args(clap::Command::new("otlp"));
+    let matches = command.try_get_matches_from(["otlp", "--store", ".", "--to", url]);
+    let args =
+        matches.and_then(|matches| OtlpArgs::from_arg_matches(&matches)).map_err(|error| {
+            let text = error.to_string();
+            let problem =
+                text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
+            anyhow!("{}", Vec::from_iter(problem.split_whitespace()).join(" "))
+        })?;
+    Ok(args.settings()?.check()?)
+}
+
+async fn to_otlp(args: OtlpArgs) -> Result<()> {
+    let settings = args.settings()?;
     let (store, manifest) = args.store.wait().await?;
     let reports = format!("exports/{}/rejected", settings.name);
     let (reporting, health) = report_on(&args.store, format!("otlp-{}", settings.name))?;
@@ -206,7 +228,8 @@ fn is_of_name(character: char) -> bool {
     character.is_ascii_alphanumeric() || ".-".contains(character)
 }
 
-fn host_and_port(url: &str) -> String {
+/// The default name of an export to `url`.
+pub fn host_and_port(url: &str) -> String {
     let authority = url.split(['/', '?']).nth(2).unwrap_or_default();
     authority.replace(|character| !is_of_name(character), "-")
 }

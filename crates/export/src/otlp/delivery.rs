@@ -1,50 +1,73 @@
-//! Sends requests until each span is accepted, rejected or set aside.
+//! Sends a request, and halves it as need be, until each span is accepted or is in the backlog.
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use etg_store::Checkpoint;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 use tracing::warn;
 
+use super::backlog::{Backlog, backoff};
 use super::client::Client;
 use super::outcome::Outcome;
 use super::rejections::{Rejections, describe};
 use super::request::Request;
-use super::set_aside::{FailedTrace, SetAside};
 use crate::{ExportError, Health};
 
-const BACKOFF_MIN: Duration = Duration::from_millis(200);
+/// The longest pause between two attempts to reach a backend that is unavailable.
 const BACKOFF_MAX: Duration = Duration::from_secs(10);
-/// So many requests may fail in a row before the next one waits. That is enough to find a few bad traces in
-/// a batch by halving it, and spares a backend that fails on everything.
-const FAILURES_WITHOUT_PAUSE: u32 = 64;
-/// So many traces that are rejected in a row mean that the export as a whole is failing.
-const REJECTIONS_IN_A_ROW_MAX: u32 = 3;
+/// A backend that asks for a longer pause gets this one.
+const QUIET_MAX: Duration = Duration::from_secs(3_600);
+/// How often new spans are sent to a backend that asks for a retry, before others get their turn. One trace
+/// may be all that it is unable to take.
+const ATTEMPTS_MAX: u32 = 5;
+/// After so many refusals in a row, the rest of a batch goes into the backlog unsent. That is enough to find
+/// a few bad traces by halving, and spares a backend that refuses everything.
+const REFUSALS_IN_A_ROW_MAX: u32 = 64;
+/// After a batch of which nothing was accepted, the exporter rests this long for each refusal.
+const REST_PER_REFUSAL: Duration = Duration::from_millis(100);
+
+/// Where the spans of a request come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    New,
+    /// They have failed so many times.
+    Backlog(u32),
+}
+
+/// What became of the requests for one batch.
+#[derive(Default)]
+pub struct Tally {
+    pub accepted: u32,
+    pub refused: u32,
+    /// The pause that is due, if the batch was cut short because the backend asked for a retry.
+    pub retry_pause: Option<Duration>,
+}
+
+impl Tally {
+    pub fn is_all_accepted(&self) -> bool {
+        self.refused == 0 && self.retry_pause.is_none()
+    }
+
+    /// How long to leave the backend alone with spans of the same origin.
+    pub fn rest(&self) -> Duration {
+        let after_refusals = REST_PER_REFUSAL * if self.accepted == 0 { self.refused } else { 0 };
+        after_refusals.max(self.retry_pause.unwrap_or_default())
+    }
+}
 
 pub struct Delivery {
     client: Client,
     health: Health,
     request_bytes_max: usize,
     stops_on_rejection: bool,
-    pub set_aside: SetAside,
     pub rejections: Rejections,
-    /// How many requests the backend has accepted.
-    accepted: u64,
-    /// What has happened since the last of those.
-    failures_in_a_row: u32,
-    rejections_in_a_row: u32,
-    /// When a trace that is set aside is tried again, even if nothing is accepted until then.
-    retry_at: Instant,
-}
-
-fn backoff(failures: u32) -> Duration {
-    let backoff = BACKOFF_MAX.min(BACKOFF_MIN * 2_u32.pow(failures.min(16)));
-    backoff.mul_f64(0.5 + fastrand::f64() / 2.0)
-}
-
-fn refusal(reason: &str) -> ExportError {
-    ExportError::Refused(format!("the receiver answered {reason}"))
+    /// What the backend said to the last request that it did not accept.
+    pub last_failure: String,
+    has_accepted: bool,
+    /// How many requests in a row have found the backend unavailable.
+    retries_in_a_row: u32,
+    /// The backend has asked for no request before this time.
+    quiet_until: Instant,
 }
 
 impl Delivery {
@@ -54,178 +77,153 @@ impl Delivery {
         request_bytes_max: usize,
         stops_on_rejection: bool,
     ) -> Self {
-        let (set_aside, rejections, accepted, failures_in_a_row, rejections_in_a_row) =
-            Default::default();
         Self {
             client,
             health,
             request_bytes_max,
             stops_on_rejection,
-            set_aside,
-            rejections,
-            accepted,
-            failures_in_a_row,
-            rejections_in_a_row,
-            retry_at: Instant::now(),
+            rejections: Rejections::default(),
+            last_failure: String::new(),
+            has_accepted: false,
+            retries_in_a_row: 0,
+            quiet_until: Instant::now(),
         }
     }
 
-    /// Deals with every span of `request`, all of which lie after the checkpoint `before`.
+    /// Adds the spans of `request` that the backend does not accept to `backlog`.
     pub async fn deliver(
         &mut self,
         request: Request<'_>,
-        before: Checkpoint,
-    ) -> Result<(), ExportError> {
-        let mut unsent = vec![request];
-        while let Some(request) = unsent.pop() {
-            let (body, halves) = (Bytes::from(request.encode()), request.halve());
-            let (ids, spans) = (request.trace_ids(), request.span_count());
-            if body.len() <= self.request_bytes_max || halves.is_none() {
-                match self.send_until_answered(&body).await {
+        origin: Origin,
+        backlog: &mut Backlog,
+    ) -> Result<Tally, ExportError> {
+        let (mut unsent, mut tally, mut refusals_in_a_row) = (vec![request], Tally::default(), 0);
+        while refusals_in_a_row < REFUSALS_IN_A_ROW_MAX
+            && tally.retry_pause.is_none()
+            && let Some(request) = unsent.pop()
+        {
+            let (body, mut halves) = (Bytes::from(request.encode()), request.halve());
+            let (ids, body_bytes) = (request.trace_ids(), body.len());
+            if body_bytes <= self.request_bytes_max || halves.is_none() {
+                match self.send(body, origin).await {
+                    Outcome::Refused(reason) => {
+                        return Err(ExportError::Refused(format!(
+                            "the receiver answered {reason}"
+                        )));
+                    }
                     Outcome::TooLarge(reason) if halves.is_some() => {
-                        self.request_bytes_max = body.len() / 2;
+                        self.request_bytes_max = body_bytes / 2;
                         warn!(
                             "going on with requests of at most {} bytes: {reason}",
-                            body.len() / 2
+                            body_bytes / 2
                         );
                     }
-                    // Split the request, so that one bad trace does not take the others with it.
-                    Outcome::Invalid(_) | Outcome::Failed(_) if ids.len() > 1 => {}
-                    Outcome::Failed(reason) => {
-                        warn!("setting trace {} aside, to try it again later: {reason}", ids[0]);
-                        let (id, accepted_before) = (ids[0].into(), self.accepted);
-                        let strikes = 0;
-                        self.set_aside.push(FailedTrace {
-                            id,
-                            spans,
-                            body,
-                            before,
-                            strikes,
-                            accepted_before,
-                        });
-                        continue;
+                    outcome @ (Outcome::Accepted | Outcome::Partial { .. }) => {
+                        if let Outcome::Partial { rejected_spans, reason } = outcome {
+                            self.note_rejection(rejected_spans, &ids, &reason)?;
+                            self.health.count_rejected(rejected_spans);
+                        }
+                        (tally.accepted, refusals_in_a_row, halves) = (tally.accepted + 1, 0, None);
                     }
-                    outcome => {
-                        self.settle(outcome, &ids, spans)?;
-                        self.retry_overtaken().await?;
-                        continue;
+                    failure => {
+                        match failure {
+                            Outcome::Retry { .. } => tally.retry_pause = Some(self.retry_pause()),
+                            _ => tally.refused += 1,
+                        }
+                        refusals_in_a_row += 1;
+                        // Several traces are halved, so that a bad one does not take the others with it.
+                        if ids.len() == 1 {
+                            self.set_aside(&request, &failure, origin, backlog)?;
+                            halves = None;
+                        }
                     }
                 }
             }
             unsent.extend(halves.into_iter().flatten().rev());
         }
-        Ok(())
+        unsent.iter().for_each(|request| backlog.insert(request.stretch()));
+        // That an old trace still fails says nothing about a backend that takes new ones.
+        if tally.accepted == 0 && (origin == Origin::New || !self.has_accepted) {
+            self.health.set_trouble(Some(format!("the backend answers {}", self.last_failure)));
+        }
+        Ok(tally)
     }
 
-    /// Tries a trace that is set aside, if that is due. Goes on until there is room for more of them.
-    pub async fn retry_if_due(&mut self) -> Result<(), ExportError> {
-        while (self.set_aside.is_full() || self.retry_at <= Instant::now())
-            && let Some(trace) = self.set_aside.pop()
+    /// Puts a single trace that has failed into the backlog.
+    fn set_aside(
+        &mut self,
+        request: &Request,
+        failure: &Outcome,
+        origin: Origin,
+        backlog: &mut Backlog,
+    ) -> Result<(), ExportError> {
+        let (ids, stretch) = (request.trace_ids(), request.stretch());
+        let failures = if let Origin::Backlog(failures) = origin { failures } else { 0 };
+        if let Outcome::Invalid(reason) | Outcome::TooLarge(reason) = failure
+            && (origin == Origin::New || self.stops_on_rejection)
         {
-            self.retry(trace).await?;
-            self.retry_overtaken().await?;
+            self.note_rejection(stretch.spans, &ids, reason)?;
         }
+        if failures == 0 {
+            warn!("trace {} will be sent again later: {}", ids[0], self.last_failure);
+        }
+        backlog.insert(stretch.postponed(failures));
         Ok(())
     }
 
-    /// At the end of the store no other trace will come that could show whose fault a failure is.
-    pub async fn finish(&mut self) -> Result<(), ExportError> {
-        while let Some(trace) = self.set_aside.pop() {
-            match self.send_until_answered(&trace.body).await {
-                Outcome::Failed(reason) => {
-                    let error = refusal(&format!("{reason}, for trace {}", trace.id));
-                    self.set_aside.push(trace);
-                    return Err(error);
-                }
-                outcome => self.settle(outcome, &[&trace.id], trace.spans)?,
-            }
-        }
-        Ok(())
-    }
-
-    async fn retry_overtaken(&mut self) -> Result<(), ExportError> {
-        while let Some(trace) = self.set_aside.pop_overtaken(self.accepted) {
-            self.retry(trace).await?;
-        }
-        Ok(())
-    }
-
-    async fn retry(&mut self, mut trace: FailedTrace) -> Result<(), ExportError> {
-        // Only a failure right after a success is evidence against the trace.
-        let (was_well, accepted) = (self.failures_in_a_row == 0, self.accepted);
-        let is_overtaken = trace.accepted_before < accepted;
-        match self.send_until_answered(&trace.body).await {
-            Outcome::Failed(reason) if trace.fail(accepted) => {
-                self.reject(trace.spans, &[&trace.id], &reason)?;
-            }
-            Outcome::Failed(_) => self.set_aside.push(trace),
-            outcome => return self.settle(outcome, &[&trace.id], trace.spans),
-        }
-        if was_well && is_overtaken {
-            self.failures_in_a_row = 0;
-            self.health.set_trouble(None);
-        }
-        Ok(())
-    }
-
-    /// Acts on an outcome that sending the same spans again would not change.
-    fn settle(&mut self, outcome: Outcome, ids: &[&str], spans: u64) -> Result<(), ExportError> {
-        match outcome {
-            Outcome::Accepted => Ok(()),
-            Outcome::TooLarge(reason) | Outcome::Invalid(reason) => {
-                self.reject(spans, ids, &reason)
-            }
-            Outcome::Partial { rejected_spans, reason } => {
-                self.reject(rejected_spans, ids, &reason)
-            }
-            Outcome::Refused(reason) | Outcome::Failed(reason) | Outcome::Retry { reason, .. } => {
-                Err(refusal(&reason))
-            }
-        }
-    }
-
-    fn reject(&mut self, spans: u64, ids: &[&str], reason: &str) -> Result<(), ExportError> {
+    fn note_rejection(
+        &mut self,
+        spans: u64,
+        ids: &[&str],
+        reason: &str,
+    ) -> Result<(), ExportError> {
         if self.stops_on_rejection {
             return Err(ExportError::Refused(describe(spans, ids, reason)));
         }
         self.rejections.add(spans, ids, reason);
-        self.health.count_rejected(spans);
-        self.rejections_in_a_row += 1;
-        let is_failing = self.rejections_in_a_row >= REJECTIONS_IN_A_ROW_MAX;
-        self.health
-            .set_trouble(is_failing.then(|| format!("the backend rejects traces: {reason}")));
         Ok(())
     }
 
-    async fn send_until_answered(&mut self, body: &Bytes) -> Outcome {
-        if let Some(excess) = self.failures_in_a_row.checked_sub(FAILURES_WITHOUT_PAUSE) {
-            sleep(backoff(excess)).await;
-        }
-        let mut retries = 0;
+    fn retry_pause(&self) -> Duration {
+        backoff(self.retries_in_a_row.saturating_sub(1), BACKOFF_MAX)
+    }
+
+    /// Sends `body` for as long as the backend cannot be reached, which is never the fault of the spans, and
+    /// a few times if it asks for a retry.
+    async fn send(&mut self, body: Bytes, origin: Origin) -> Outcome {
+        let mut attempts_left = if origin == Origin::New { ATTEMPTS_MAX } else { 1 };
         loop {
+            sleep_until(self.quiet_until.into()).await;
             let outcome = self.client.send(body.clone()).await;
-            match &outcome {
-                Outcome::Retry { after, reason } => {
-                    let pause = backoff(retries).max(*after);
-                    warn!("trying again in {pause:.1?}: {reason}");
-                    self.health.set_trouble(Some(reason.clone()).filter(|_| retries > 0));
-                    sleep(pause).await;
-                    retries += 1;
-                    continue;
-                }
-                Outcome::Accepted | Outcome::Partial { .. } => {
-                    self.accepted += 1;
-                    (self.failures_in_a_row, self.rejections_in_a_row) = (0, 0);
+            match outcome.failure() {
+                Some(reason) => self.last_failure = reason.into(),
+                None => {
+                    self.has_accepted = true;
                     self.health.set_trouble(None);
                 }
-                Outcome::Failed(reason) => {
-                    self.retry_at = Instant::now() + backoff(self.failures_in_a_row);
-                    self.failures_in_a_row = self.failures_in_a_row.saturating_add(1);
-                    self.health.set_trouble(Some(format!("the backend answers {reason}")));
-                }
-                Outcome::TooLarge(_) | Outcome::Invalid(_) | Outcome::Refused(_) => {}
             }
-            return outcome;
+            let after = match outcome {
+                Outcome::Unreachable(_) => Duration::ZERO,
+                Outcome::Retry { after, .. } => {
+                    attempts_left -= 1;
+                    after
+                }
+                _ => {
+                    self.retries_in_a_row = 0;
+                    return outcome;
+                }
+            };
+            self.quiet_until = Instant::now() + after.min(QUIET_MAX);
+            self.retries_in_a_row = self.retries_in_a_row.saturating_add(1);
+            if attempts_left == 0 {
+                return outcome;
+            }
+            let pause = self.retry_pause();
+            warn!("trying again in {:.1?}: {}", pause.max(after), self.last_failure);
+            if self.retries_in_a_row > 1 {
+                self.health.set_trouble(Some(self.last_failure.clone()));
+            }
+            sleep(pause).await;
         }
     }
 }

@@ -2,9 +2,10 @@
 //!
 //! One request is in flight at a time. The `grpc` and `http` modules turn each response into an
 //! `Outcome`, following the OTLP specification, and the outcome decides whether the request is
-//! retried, split, set aside or recorded as rejected (`delivery`). The checkpoint only ever moves past
-//! spans that were accepted, or whose rejection is stored.
+//! retried or split (`delivery`). Spans that the backend does not accept go into the `backlog`, which is saved
+//! with the checkpoint. They are read from the store again and retried, in the time that new traces leave.
 
+mod backlog;
 mod client;
 mod delivery;
 mod grpc;
@@ -12,23 +13,31 @@ mod http;
 mod outcome;
 mod rejections;
 mod request;
-mod set_aside;
 mod target;
 
 use std::time::{Duration, Instant};
 
-use etg_store::{CheckpointLog, Manifest, Store};
-use tracing::info;
+use etg_store::{Checkpoint, CheckpointLog, Manifest, Store};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+use tracing::{error, info};
 
+use self::backlog::{Backlog, RETRY_BACKOFF_MAX, Stretch};
 use self::client::Client;
-use self::delivery::Delivery;
+use self::delivery::{Delivery, Origin, Tally};
 use self::request::Request;
 pub use self::target::{Protocol, Target, parse_headers};
-use crate::follower::{Follower, retry_while_unavailable};
+use crate::follower::{Follower, read_again, retry_while_unavailable};
 use crate::{ExportError, Health};
 
 /// How often the checkpoint is saved. After a crash, about this much of the export is repeated.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// The backlog has a turn of this length between two batches of new traces.
+const RETRY_TURN: Duration = Duration::from_millis(500);
+/// After a retry of which nothing was accepted, the backlog rests this many times as long as that took.
+const REST_PER_FAILED_RETRY: u32 = 4;
+/// At the end of a store, so many refusals in a row show that the backend refuses everything.
+const LAST_REFUSALS_MAX: u32 = 10_000;
 
 /// Where and how to export.
 pub struct Settings {
@@ -36,46 +45,196 @@ pub struct Settings {
     pub target: Target,
     /// The name under which the checkpoint is kept in the store.
     pub name: String,
+    /// Whether the user has chosen the name, and so says that its checkpoint is this export's. Otherwise a
+    /// checkpoint that was saved for another target is refused.
+    pub is_name_chosen: bool,
     /// The maximum size of a request. It is lowered if the receiver rejects a request as too large.
     pub request_bytes_max: usize,
-    /// Whether to stop when the receiver rejects spans permanently, instead of recording the
-    /// rejection and continuing.
+    /// Whether to stop when the receiver calls spans invalid, instead of recording that and continuing.
     pub stops_on_rejection: bool,
 }
 
-/// Exports all that `store` holds and will hold. Returns how many spans the receiver rejected.
+/// What the exporter saves in the store.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Progress {
+    /// The [`Target::fingerprint`] of the receiver.
+    target: u32,
+    /// Every span before this was accepted, or is in the backlog.
+    checkpoint: Checkpoint,
+    spans_read: u64,
+    backlog: Backlog,
+}
+
+struct Exporter<'a> {
+    store: &'a Store,
+    manifest: &'a Manifest,
+    health: &'a Health,
+    piece_bytes: usize,
+    delivery: Delivery,
+    progress: Progress,
+    log: CheckpointLog,
+    saved: (Progress, Instant),
+    backlog_rests_until: Instant,
+}
+
+impl Settings {
+    /// Fails if no export could start with these settings.
+    pub fn check(&self) -> Result<(), ExportError> {
+        Client::new(&self.target).map(drop)
+    }
+}
+
+/// Exports all that `store` holds and will hold. Returns how many spans the receiver has dropped from
+/// requests that it accepted.
 pub async fn run(
     store: &Store,
     manifest: &Manifest,
     settings: Settings,
     health: &Health,
 ) -> Result<u64, ExportError> {
-    let Settings { target, name, request_bytes_max, stops_on_rejection } = settings;
-    let mut delivery =
+    let Settings { target, name, is_name_chosen, request_bytes_max, stops_on_rejection } = settings;
+    let delivery =
         Delivery::new(Client::new(&target)?, health.clone(), request_bytes_max, stops_on_rejection);
-    let (mut log, saved) =
+    let target = target.fingerprint(manifest.id);
+    let (log, saved) =
         retry_while_unavailable(async || CheckpointLog::open(store, &name).await).await?;
-    let mut saved = saved.unwrap_or_default();
-    info!("exporting as {name}, from {saved}");
+    let saved: Progress = saved.unwrap_or(Progress { target, ..Progress::default() });
+    if saved.target != target && !is_name_chosen {
+        return Err(ExportError::Refused(format!(
+            "the checkpoint {name} belongs to an export with another URL or other headers; give \
+             `--name {name}` to go on from it, or another --name to send every trace"
+        )));
+    }
+    info!("exporting as {name}, from {}", saved.checkpoint);
+    let mut exporter = Exporter {
+        store,
+        manifest,
+        health,
+        piece_bytes: request_bytes_max,
+        delivery,
+        progress: Progress { target, ..saved.clone() },
+        log,
+        saved: (saved, Instant::now()),
+        backlog_rests_until: Instant::now(),
+    };
+    exporter.follow().await?;
+    exporter.finish().await?;
+    Ok(health.rejected_spans())
+}
 
-    let mut follower = Follower::new(store, manifest, saved, request_bytes_max, health);
-    let (mut reached, mut last_save) = (saved, Instant::now());
-    loop {
-        let batch = follower.next_batch().await?;
-        if !batch.traces.is_empty() {
-            delivery.deliver(Request::of(&batch.traces), reached).await?;
+impl Exporter<'_> {
+    /// Sends new traces, and some of the backlog in between, until the output ends.
+    async fn follow(&mut self) -> Result<(), ExportError> {
+        let from = self.progress.checkpoint;
+        let mut follower =
+            Follower::new(self.store, self.manifest, from, self.piece_bytes, self.health);
+        loop {
+            let batch = follower.next_batch().await?;
+            let Progress { checkpoint, spans_read, backlog, .. } = &mut self.progress;
+            let mut rest = Duration::ZERO;
+            if let Some(request) = Request::of(&batch.traces, *spans_read) {
+                *spans_read += request.span_count();
+                rest = self.delivery.deliver(request, Origin::New, backlog).await?.rest();
+            }
+            *checkpoint = batch.checkpoint;
+            if batch.is_last {
+                return Ok(());
+            }
+            drop(batch);
+            self.save_if_due().await?;
+            sleep(rest).await;
+            self.retry_for_a_turn().await?;
         }
-        reached = batch.checkpoint;
-        delivery.retry_if_due().await?;
-        let finished = if batch.is_last { delivery.finish().await } else { Ok(()) };
-        delivery.rejections.save(&log).await?;
-        let checkpoint = delivery.set_aside.checkpoint(reached);
-        if checkpoint != saved && (batch.is_last || last_save.elapsed() > SAVE_INTERVAL) {
-            retry_while_unavailable(async || log.save_checkpoint(&checkpoint).await).await?;
-            (saved, last_save) = (checkpoint, Instant::now());
+    }
+
+    async fn retry_for_a_turn(&mut self) -> Result<(), ExportError> {
+        let began = Instant::now();
+        while began.elapsed() < RETRY_TURN
+            && let now = Instant::now()
+            && self.backlog_rests_until <= now
+            && let Some(stretch) = self.progress.backlog.take_due(now)
+        {
+            let tally = self.retry(stretch).await?;
+            if tally.accepted == 0 && !tally.is_all_accepted() {
+                let rest = tally.rest().max(REST_PER_FAILED_RETRY * now.elapsed());
+                self.backlog_rests_until = Instant::now() + rest.min(RETRY_BACKOFF_MAX);
+            }
         }
-        if batch.is_last {
-            return finished.map(|()| health.rejected_spans());
+        self.progress.backlog.shrink();
+        Ok(())
+    }
+
+    /// Passes over the backlog until it is empty, or a pass has brought only refusals.
+    async fn finish(&mut self) -> Result<(), ExportError> {
+        let (mut refusals_in_a_row, mut may_gain) = (0, true);
+        while std::mem::take(&mut may_gain) {
+            self.progress.backlog.make_all_due();
+            let began = Instant::now();
+            while refusals_in_a_row < LAST_REFUSALS_MAX
+                && let Some(stretch) = self.progress.backlog.take_due(began)
+            {
+                let tally = self.retry(stretch).await?;
+                may_gain |= tally.accepted > 0 || tally.retry_pause.is_some();
+                refusals_in_a_row =
+                    if tally.accepted > 0 { 0 } else { refusals_in_a_row + tally.refused };
+                self.save_if_due().await?;
+                sleep(tally.retry_pause.unwrap_or_default()).await;
+            }
         }
+        let spans = self.progress.backlog.spans();
+        self.progress.backlog.shrink();
+        self.save().await?;
+        match spans {
+            0 => Ok(()),
+            _ => Err(ExportError::Refused(format!(
+                "{spans} spans were not accepted, and the next run will send them again; the \
+                 receiver answered {}",
+                self.delivery.last_failure
+            ))),
+        }
+    }
+
+    /// Sends the first batch of a stretch again, and puts what remains of it back into the backlog.
+    async fn retry(&mut self, stretch: Stretch) -> Result<Tally, ExportError> {
+        let (traces, goes_on_at) =
+            read_again(self.store, self.manifest, stretch.start..stretch.end, self.piece_bytes)
+                .await?;
+        let request = Request::of(&traces, stretch.spans_before);
+        let read = request.as_ref().map_or(0, Request::span_count);
+        let (backlog, spans) = (&mut self.progress.backlog, stretch.spans.saturating_sub(read));
+        match goes_on_at {
+            Some(start) => {
+                let spans_before = stretch.spans_before + read;
+                backlog.insert(Stretch { start, spans_before, spans, ..stretch });
+            }
+            None if spans > 0 => {
+                error!("{spans} spans are lost to this export: the store no longer has them");
+                self.health.count_expired(spans);
+            }
+            None => {}
+        }
+        let Some(request) = request else { return Ok(Tally::default()) };
+        let sent = request.stretch();
+        let tally =
+            self.delivery.deliver(request, Origin::Backlog(stretch.failures), backlog).await?;
+        if tally.is_all_accepted() {
+            backlog.resume_after(&sent);
+        }
+        Ok(tally)
+    }
+
+    async fn save_if_due(&mut self) -> Result<(), ExportError> {
+        self.health.set_waiting(self.progress.backlog.spans());
+        if self.saved.1.elapsed() > SAVE_INTERVAL { self.save().await } else { Ok(()) }
+    }
+
+    async fn save(&mut self) -> Result<(), ExportError> {
+        let Self { delivery, log, progress, saved, .. } = self;
+        delivery.rejections.save(log).await?;
+        if *progress != saved.0 {
+            retry_while_unavailable(async || log.save_checkpoint(progress).await).await?;
+            *saved = (progress.clone(), Instant::now());
+        }
+        Ok(())
     }
 }

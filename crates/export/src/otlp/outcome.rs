@@ -20,9 +20,11 @@ pub enum Outcome {
         after: Duration,
         reason: String,
     },
+    /// No connection could be made, so the receiver has not seen the spans.
+    Unreachable(String),
     /// The request is too large. Split it.
     TooLarge(String),
-    /// Something in these spans is wrong.
+    /// The receiver says that something in these spans is wrong.
     Invalid(String),
     /// The request has failed, either because of its spans or because the receiver is broken.
     Failed(String),
@@ -48,11 +50,31 @@ impl Outcome {
     }
 
     /// The outcome of a request that got no response. The receiver may have processed it anyway.
-    pub fn unanswered(error: &dyn Error) -> Self {
+    pub fn unanswered(error: &(dyn Error + 'static)) -> Self {
         let causes = std::iter::successors(Some(error), |&error| error.source());
-        let mut causes: Vec<_> = causes.map(ToString::to_string).collect();
-        causes.dedup();
-        Self::Retry { after: Duration::ZERO, reason: causes.join(": ") }
+        let mut texts: Vec<_> = causes.clone().map(ToString::to_string).collect();
+        texts.dedup();
+        let is_of_connecting = |cause: &(dyn Error + 'static)| {
+            cause.is::<tonic::ConnectError>()
+                || cause.downcast_ref().is_some_and(reqwest::Error::is_connect)
+        };
+        match causes.into_iter().any(is_of_connecting) {
+            true => Self::Unreachable(texts.join(": ")),
+            false => Self::Retry { after: Duration::ZERO, reason: texts.join(": ") },
+        }
+    }
+
+    /// Why the request was not accepted, unless it was.
+    pub fn failure(&self) -> Option<&str> {
+        match self {
+            Self::Accepted | Self::Partial { .. } => None,
+            Self::Retry { reason, .. }
+            | Self::Unreachable(reason)
+            | Self::TooLarge(reason)
+            | Self::Invalid(reason)
+            | Self::Failed(reason)
+            | Self::Refused(reason) => Some(reason),
+        }
     }
 }
 

@@ -30,6 +30,21 @@ pub struct Target {
     pub timeout: Duration,
 }
 
+impl Target {
+    /// Tells this receiver from another on the same host, such as another tenant's. It is short and salted, so
+    /// that it gives no token away.
+    pub(super) fn fingerprint(&self, salt: u64) -> u32 {
+        let mut headers: Vec<_> =
+            self.headers.iter().map(|(name, value)| [name.as_ref(), value.as_bytes()]).collect();
+        headers.sort_unstable();
+        let url = self.endpoint.trim_end_matches('/').trim_end_matches("/v1/traces");
+        let path = url.splitn(4, '/').nth(3).unwrap_or_default();
+        let mut fields = vec![path.as_bytes()];
+        fields.extend(headers.into_iter().flatten());
+        xxhash_rust::xxh3::xxh3_64_with_seed(&fields.join(&b'\n'), salt) as u32
+    }
+}
+
 /// Reads headers as `OTEL_EXPORTER_OTLP_HEADERS` has them: `a=1,b=2`, percent-encoded.
 pub fn parse_headers(text: &str) -> Option<HeaderMap> {
     let parse = |pair: &str| {

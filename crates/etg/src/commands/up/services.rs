@@ -4,7 +4,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use etg_store::Location;
 
 use super::process::{Port, Process, Role, path_text};
@@ -65,6 +65,8 @@ impl ServiceFlags {
             addresses => addresses.iter().map(|&address| vec![address]).collect(),
         };
         let page = self.page.or(wants_page.then(|| on_loopback(PAGE_PORT)));
+        (self.forward_to.as_deref().map_or(Ok(()), export::check_forwarding))
+            .context("--forward-to cannot work with these OTEL_EXPORTER_OTLP_* variables")?;
         self.access.check(&receivers.concat())?;
         ensure!(
             page.is_none_or(|address| address.ip().is_loopback()),
@@ -163,7 +165,9 @@ impl Services<'_> {
             processes.push(Process::new(Role::Query, 0, vec![port], &words)?);
         }
         if let Some(url) = &self.flags.forward_to {
-            let words = ["otlp", "--store", inherited.store, "--to", url];
+            // A name of its own keeps its checkpoint from other exporters, and across a change of token.
+            let name = format!("forward-{}", export::host_and_port(url));
+            let words = ["otlp", "--store", inherited.store, "--to", url, "--name", &name];
             processes.push(Process::new(Role::Export, 0, Vec::new(), &words)?);
         }
         Ok(processes)

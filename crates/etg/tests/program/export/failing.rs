@@ -76,28 +76,96 @@ fn a_backend_that_fails_on_everything_for_a_while_loses_nothing_and_is_named() {
     assert_same(&receiver.taken(), &stored_span_ids(&world));
 }
 
-#[test]
-fn a_trace_that_alone_fails_is_given_up_and_leaves_a_warning() {
-    let world = World::new(2);
-    let bad = format!("{:0>32}", "bad");
-    let receiver =
-        Receiver::start(
-            move |_, spans| {
-                if spans.contains_key(&bad) { Answer::Fail } else { Answer::Accept }
-            },
-        );
-    let _up = world.up_live("--collectors 2 --reach-time 200ms");
-    let _exporter = export(&world, &receiver, "grpc", "");
-    append_trace(&world, "bad", 2, 100);
-    let mut number = 0;
-    let status = wait_for("a warning", || {
-        number += 1;
-        append_trace(&world, &format!("{number}"), 2, 100);
-        wait_for("the next trace", || (receiver.taken().len() == number).then_some(()));
-        Some(world.json("status")).filter(|status| !status["warnings"][0].is_null())
+/// A backend that gives `answer` to the traces whose IDs start with `bad`, while the returned flag is set.
+fn picky_backend(answer: Answer) -> (Receiver, Arc<AtomicBool>) {
+    let is_picky = Arc::new(AtomicBool::new(true));
+    let flag = is_picky.clone();
+    let receiver = Receiver::start(move |_, spans| {
+        let has_bad = spans.keys().any(|id| id.trim_start_matches('0').starts_with("bad"));
+        if has_bad && flag.load(SeqCst) { answer } else { Answer::Accept }
     });
-    assert!(status["warnings"][0].as_str().unwrap().contains("has rejected 2 spans"), "{status}");
-    world.await_condition("flowing");
+    (receiver, is_picky)
+}
+
+/// Adds a trace, and waits until the backend has it.
+fn export_one_more(world: &World, receiver: &Receiver, id: &str) {
+    append_trace(world, id, 2, 100);
+    wait_for("the next trace", || receiver.taken().get(&format!("{id:0>32}")).map(drop));
+}
+
+/// A trace that is exported just before an exporter is killed can be sent twice.
+fn assert_has_all(world: &World, receiver: &Receiver) {
+    let as_sets = |mut traces: SpanIds| {
+        for spans in traces.values_mut() {
+            spans.sort();
+            spans.dedup();
+        }
+        traces
+    };
+    assert_same(&as_sets(receiver.taken()), &as_sets(stored_span_ids(world)));
+}
+
+#[test]
+fn a_trace_that_alone_fails_leaves_a_warning_and_is_sent_until_it_is_accepted() {
+    for answer in [Answer::Fail, Answer::Invalid, Answer::Unavailable] {
+        let (world, (receiver, is_picky)) = (World::new(2), picky_backend(answer));
+        let mut up = world.up_live("--collectors 2 --reach-time 200ms");
+        let exporter = export(&world, &receiver, "grpc", "");
+        append_trace(&world, "bad", 2, 100);
+        (1..=8).for_each(|number| export_one_more(&world, &receiver, &number.to_string()));
+        world.await_warning("2 spans that its backend has refused will be sent again");
+        export_one_more(&world, &receiver, "9");
+        world.await_condition("flowing");
+
+        // The list of what is waiting survives a crash.
+        drop(exporter);
+        is_picky.store(false, SeqCst);
+        let mut exporter = export(&world, &receiver, "grpc", "");
+        world.end_streams();
+        exporter.succeeds();
+        world.assert_completes(&mut up);
+        assert_has_all(&world, &receiver);
+    }
+}
+
+#[test]
+fn neither_a_giant_trace_nor_hundreds_in_a_row_that_fail_block_the_export() {
+    let (world, (receiver, is_picky)) = (World::new(2), picky_backend(Answer::Fail));
+    append_trace(&world, "bad", 20, 1_000_000);
+    (0..300).for_each(|number| append_trace(&world, &format!("bad{number}"), 1, 100));
+    let mut up = world.up_live("--collectors 2 --reach-time 2s");
+    let mut exporter = export(&world, &receiver, "http", "--request-size 1500KB");
+    world.await_all_traces(&mut up);
+    export_one_more(&world, &receiver, "600d");
+    is_picky.store(false, SeqCst);
+    world.end_streams();
+    exporter.succeeds();
+    world.assert_completes(&mut up);
+    assert_has_all(&world, &receiver);
+}
+
+#[test]
+fn a_backend_that_calls_everything_invalid_gets_all_of_it_once_it_is_mended() {
+    let (world, (receiver, is_broken)) = (finished_world(), broken_backend(Answer::Invalid));
+    assert!(export(&world, &receiver, "http", "").fails().contains("a bad span"));
+    is_broken.store(false, SeqCst);
+    export(&world, &receiver, "http", "").succeeds();
+    assert_same(&receiver.taken(), &stored_span_ids(&world));
+}
+
+#[test]
+fn a_backend_that_fails_two_requests_in_three_gets_every_trace_once() {
+    let world = finished_world();
+    let receiver = Receiver::start(|call, _| match noise(call as u64, 0) % 3 {
+        1.. if call < 1_500 => Answer::Fail,
+        _ => Answer::Accept,
+    });
+    wait_for("a run that succeeds", || {
+        export(&world, &receiver, "http", "--request-size 1KiB").exits().success().then_some(())
+    });
+    assert_has_all(&world, &receiver);
+    let count = |traces: SpanIds| traces.values().map(Vec::len).sum::<usize>();
+    assert_eq!(count(receiver.taken()), count(stored_span_ids(&world)));
 }
 
 #[test]

@@ -203,3 +203,47 @@ fn only_a_possibly_incomplete_trace_gets_a_resource_attribute() {
     assert_eq!(resources[&2][0]["value"], value);
     assert_eq!(receiver.taken().values().map(Vec::len).sum::<usize>(), 3);
 }
+
+#[test]
+fn an_export_with_another_token_does_not_take_the_first_ones_checkpoint_unasked() {
+    let (world, receiver) = (finished_world(), Receiver::start(|_, _| Answer::Accept));
+    let export = |token, flags: &str| {
+        let to = format!("export otlp --store store --to http://127.0.0.1:{}", receiver.port);
+        world.etg_with(&format!("{to} {flags}"), &[("OTEL_EXPORTER_OTLP_HEADERS", token)])
+    };
+    export("key=a", "").succeeds();
+    export("key=a", "").succeeds();
+    let (own_name, calls) = (format!("--name 127.0.0.1-{}", receiver.port), receiver.calls().len());
+    assert!(export("key=b", "").fails().contains(&own_name));
+    // This is how a token is replaced.
+    export("key=b", &own_name).succeeds();
+    export("key=b", "").succeeds();
+    assert_eq!(receiver.calls().len(), calls);
+}
+
+fn forward(world: &World, receiver: &Receiver) -> Process {
+    world.up(&format!("--reach 100 --collectors 2 --forward-to http://127.0.0.1:{}", receiver.port))
+}
+
+#[test]
+fn a_run_that_ends_succeeds_only_once_it_has_forwarded_everything() {
+    let world = World::new(4);
+    Traffic::SMALL.append(&world, 0..4_000);
+    let refusing = Receiver::start(|_, _| Answer::Fail);
+    assert!(forward(&world, &refusing).fails().contains("not all traces were forwarded"));
+    let slow = Receiver::start(|call, _| if call < 2 { Answer::Throttle } else { Answer::Accept });
+    forward(&world, &slow).succeeds();
+    assert_same(&slow.taken(), &stored_span_ids(&world));
+}
+
+#[test]
+fn a_run_does_not_start_with_variables_that_its_exporter_would_die_of() {
+    let world = World::new(1);
+    for (name, value) in [("PROTOCOL", "http/json"), ("HEADERS", "secret"), ("CERTIFICATE", "none")]
+    {
+        let up = "up --streams streams --store store --run-dir run --forward-to http://127.0.0.1:1";
+        let log = world.etg_with(up, &[(&format!("OTEL_EXPORTER_OTLP_{name}"), value)]).fails();
+        assert!(log.contains("OTEL_EXPORTER_OTLP_*") && !log.contains("secret"), "{log}");
+    }
+    assert!(!world.path("store").exists());
+}

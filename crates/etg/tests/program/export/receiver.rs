@@ -83,9 +83,9 @@ impl Receiver {
 
     /// What it took, wholly or in part.
     pub fn taken(&self) -> SpanIds {
-        let calls = self.calls().into_iter();
-        let taken = calls.filter(|call| matches!(call.answer, Answer::Accept | Answer::Partial));
-        span_ids(taken.map(|call| call.request))
+        let calls = self.service.calls.lock().unwrap();
+        let is_taken = |call: &&Call| matches!(call.answer, Answer::Accept | Answer::Partial);
+        span_ids(calls.iter().filter(is_taken).map(|call| call.request.clone()))
     }
 }
 

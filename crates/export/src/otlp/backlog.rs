@@ -1,0 +1,148 @@
+//! The places in the store of the spans that the backend has not accepted, and when to send each again.
+//!
+//! A refusal does not show whose fault it is. A backend may answer 400 to everything because the URL is
+//! wrong, and 500 to one trace for ever. So no refusal is final: the export goes on, and the spans stay in
+//! this list until they are accepted, or the store no longer has them.
+//!
+//! The invariant is that every span before the exporter's checkpoint was either accepted or lies in a
+//! [`Stretch`] of the list. Both are saved in one object. Stretches are disjoint, and in the order of the output.
+//!
+//! The list is bounded by joining neighbours. That costs nothing if they adjoin, as they do while a backend
+//! refuses everything. Otherwise the accepted spans between them are sent again, so the closest are joined.
+
+use std::time::{Duration, Instant};
+
+use etg_store::Checkpoint;
+use serde::{Deserialize, Serialize};
+
+/// So many stretches take about 100 kB in the store.
+const STRETCHES_MAX: usize = 10_000;
+const BACKOFF_MIN: Duration = Duration::from_millis(200);
+/// The longest that a stretch waits between two attempts, unless others are in the way.
+pub const RETRY_BACKOFF_MAX: Duration = Duration::from_secs(60);
+
+/// An exponential backoff with jitter, after so many earlier `failures`.
+pub fn backoff(failures: u32, max: Duration) -> Duration {
+    max.min(BACKOFF_MIN * 2_u32.pow(failures.min(16))).mul_f64(0.5 + fastrand::f64() / 2.0)
+}
+
+/// Consecutive spans of the output.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stretch {
+    pub start: Checkpoint,
+    pub end: Checkpoint,
+    /// How many spans the export had read before these. Checkpoints do not show what lies between two stretches.
+    pub spans_before: u64,
+    pub spans: u64,
+    /// How often it has failed as a request of its own, in this process.
+    #[serde(skip)]
+    pub failures: u32,
+    /// When to send it again. `None` is at once.
+    #[serde(skip)]
+    pub due: Option<Instant>,
+}
+
+/// Compares what is saved, so that a failed retry is no reason to save again.
+impl PartialEq for Stretch {
+    fn eq(&self, other: &Self) -> bool {
+        (self.start, self.end, self.spans) == (other.start, other.end, other.spans)
+    }
+}
+
+impl Stretch {
+    /// The same spans, after one more failure.
+    pub fn postponed(self, earlier_failures: u32) -> Self {
+        let due = Some(Instant::now() + backoff(earlier_failures, RETRY_BACKOFF_MAX));
+        Self { failures: earlier_failures + 1, due, ..self }
+    }
+
+    fn spans_until(&self, next: &Self) -> u64 {
+        next.spans_before.saturating_sub(self.spans_before + self.spans)
+    }
+
+    fn joined(self, next: Self) -> Self {
+        let spans = self.spans + self.spans_until(&next) + next.spans;
+        let (failures, due) = (self.failures.max(next.failures), self.due.max(next.due));
+        Self { end: next.end, spans, failures, due, ..self }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Backlog(Vec<Stretch>);
+
+impl Backlog {
+    pub fn spans(&self) -> u64 {
+        self.0.iter().map(|stretch| stretch.spans).sum()
+    }
+
+    pub fn insert(&mut self, stretch: Stretch) {
+        self.0.insert(self.0.partition_point(|other| other.start < stretch.start), stretch);
+    }
+
+    /// Removes the stretch that has been due for longest at `now`.
+    pub fn take_due(&mut self, now: Instant) -> Option<Stretch> {
+        let (place, first) = self.0.iter().enumerate().min_by_key(|(_, stretch)| stretch.due)?;
+        (first.due <= Some(now)).then(|| self.0.remove(place))
+    }
+
+    pub fn make_all_due(&mut self) {
+        self.0.iter_mut().for_each(|stretch| stretch.due = None);
+    }
+
+    /// The backend has accepted a stretch that it had refused. Those that adjoin it have probably failed for
+    /// the same reason, so they become one, which is due at once.
+    pub fn resume_after(&mut self, accepted: &Stretch) {
+        let first = self.0.partition_point(|stretch| stretch.start < accepted.start);
+        let mut previous = accepted;
+        let adjoins = |next| std::mem::replace(&mut previous, next).spans_until(next) == 0;
+        let count = self.0[first..].iter().map(adjoins).take_while(|&it| it).count();
+        if let Some(run) = self.0.drain(first..first + count).reduce(Stretch::joined) {
+            self.0.insert(first, Stretch { due: None, failures: 0, ..run });
+        }
+    }
+
+    /// Joins stretches until the list is within its bound.
+    pub fn shrink(&mut self) {
+        while self.0.len() > STRETCHES_MAX {
+            let cost = |&place: &usize| {
+                let (left, right) = (&self.0[place - 1], &self.0[place]);
+                (left.spans_until(right), left.spans + right.spans)
+            };
+            let place = (1..self.0.len()).min_by_key(cost).expect("there are several");
+            let right = self.0.remove(place);
+            self.0[place - 1] = self.0[place - 1].joined(right);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn span(number: u64) -> Stretch {
+        let at = |spans| Checkpoint { spans, ..Checkpoint::default() };
+        let (start, end) = (at(number), at(number + 1));
+        Stretch { start, end, spans_before: number, spans: 1, failures: 0, due: None }
+    }
+
+    #[test]
+    fn a_full_list_keeps_every_span_and_joins_the_closest() {
+        let mut backlog = Backlog::default();
+        let numbers = (0..STRETCHES_MAX as u64).map(|number| 10 * number).chain([51, 73]);
+        numbers.clone().for_each(|number| backlog.insert(span(number)));
+        backlog.shrink();
+        assert_eq!(backlog.0.len(), STRETCHES_MAX);
+        assert_eq!(backlog.spans(), STRETCHES_MAX as u64 + 2 + 2, "only 71 and 72 are added");
+        let covers = |it: &Stretch, number| (it.start.spans..it.end.spans).contains(&number);
+        assert!(numbers.into_iter().all(|number| backlog.0.iter().any(|it| covers(it, number))));
+    }
+
+    #[test]
+    fn an_acceptance_resumes_only_what_adjoins() {
+        let (mut backlog, now) = (Backlog::default(), Instant::now());
+        [1, 4, 5, 6, 8].into_iter().for_each(|number| backlog.insert(span(number).postponed(9)));
+        backlog.resume_after(&span(3));
+        assert_eq!(backlog.take_due(now), Some(Stretch { end: span(6).end, spans: 3, ..span(4) }));
+        assert_eq!((backlog.take_due(now), backlog.spans()), (None, 2));
+    }
+}
