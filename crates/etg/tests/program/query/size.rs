@@ -64,3 +64,18 @@ fn an_index_that_is_paused_or_stuck_takes_the_tick_away() {
         (query.get("/api/etg/cluster")["tone"] == "bad").then_some(())
     });
 }
+
+/// Retention deletes traces to make up for all that grows in a folder that counts as `etg`'s own.
+#[test]
+fn only_the_indexs_own_folder_counts_as_etgs_and_not_the_one_that_was_given() {
+    let world = World::new(1);
+    let _up = world.up_live("--collectors 1");
+    let _query = Query::start(&world, "--index shared");
+    let recorded = wait_for("the folder to be recorded", || {
+        let records = std::fs::read_dir(world.path("store/own-folders")).ok()?.flatten();
+        let mut records =
+            records.filter_map(|it| zstd::decode_all(&std::fs::read(it.path()).ok()?[..]).ok());
+        records.find_map(|json| serde_json::from_slice::<String>(&json).ok())
+    });
+    assert!(std::path::Path::new(&recorded).join("etg-index.lock").exists(), "{recorded}");
+}
