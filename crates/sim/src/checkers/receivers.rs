@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::violation::{Checker, Violation, ensure, judge};
-use crate::fault::{ERRATIC_DELAY_MAX, Episode, Fault, Host};
+use crate::fault::{Episode, Fault, Host};
 use crate::log_record::{LogRecord, Outcome};
 use crate::record::Record;
 use crate::scenario::Scenario;
@@ -115,22 +115,18 @@ fn is_not_ready_without_the_log(evidence: &Evidence) -> Result<(), String> {
         let tries = evidence.log.tries.iter().filter(|it| it.receiver == receiver);
         let refused = tries.filter(|it| matches!(it.outcome, Outcome::Refused(_)));
         let refusals = refused.filter(|it| during.contains(&it.began)).map(|it| it.ended);
-        let from = refusals.fold(during.start + READINESS_TIME, Duration::min) + LOOK_INTERVAL;
-        // A write from before may still succeed if the bucket is erratic. A receiver that was paused gets
-        // its time again once it runs.
-        let is_erratic =
-            |fault: &Fault| matches!(fault, Fault::LogErratic(..) | Fault::StoreUnsure(_));
-        let from = match evidence.has_fault(is_erratic, during.start..during.start) {
-            true => during.start + ERRATIC_DELAY_MAX + READINESS_TIME,
-            false => from,
+        let first_refusal = refusals.min().unwrap_or(Duration::MAX);
+        let looks = std::iter::successors(Some(during.start), |&time| Some(time + LOOK_INTERVAL));
+        // A receiver can find out nothing while it is paused, and is not ready then either.
+        let pause = Fault::Pause(Host::Receiver(receiver));
+        let looks = looks.take_while(|&time| time < during.end);
+        let looks = looks.filter(|&time| !evidence.has_fault(|it| *it == pause, time..time));
+        let is_due = |&(count, time): &(u32, Duration)| {
+            count * LOOK_INTERVAL > READINESS_TIME
+                || time.saturating_sub(LOOK_INTERVAL) >= first_refusal
         };
-        let is_excused = |time: Duration| {
-            let since = time.saturating_sub(READINESS_TIME);
-            evidence.has_fault(|it| *it == Fault::Pause(Host::Receiver(receiver)), since..time)
-        };
-        let looks = std::iter::successors(Some(from), |&time| Some(time + LOOK_INTERVAL));
-        let mut looks = looks.take_while(|&time| time < during.end);
-        ensure(looks.all(|time| !evidence.is_ready_at(receiver, time) || is_excused(time)), || {
+        let mut due = (0..).zip(looks).filter(is_due);
+        ensure(due.all(|(_, time)| !evidence.is_ready_at(receiver, time)), || {
             let changes = evidence.log.readiness.get(&receiver);
             format!("receiver {receiver}, cut off for {during:?}, had the readiness {changes:?}")
         })

@@ -43,18 +43,20 @@ pub async fn try_now_and_then(sim: Arc<Sim>) {
 }
 
 async fn try_once(sim: &Sim) -> Result<(), StoreError> {
+    try_with(sim, WINDOWS_DAMAGED).await?;
+    if sim.state().record.tables_damaged > 0 {
+        try_with(sim, 1).await?;
+    }
+    Ok(())
+}
+
+async fn try_with(sim: &Sim, windows_damaged: u64) -> Result<(), StoreError> {
     let (objects, log) = (sim.objects.fork(), log_bucket::faultless(&sim.log_objects.fork()));
     // This deletes what lies below the floors, as the leader is about to.
     log.trim(&[]).await?;
     let store = Store::new(Arc::new(objects.clone()));
     let Some(newest) = newest_finished(&store).await? else { return Ok(()) };
-    // The oldest window that retention has kept lacks the records of the one before.
-    if newest.window.0 > 0 && newest.window <= store.low_watermark().await?.window {
-        return Ok(());
-    }
     let digests_before = digests(&store, &newest).await?;
-    // Without a saved table, the records of an older part that the log cannot make again would be lost for good.
-    let windows_damaged = if sim.state().record.tables_damaged > 0 { 1 } else { WINDOWS_DAMAGED };
     let is_damaged = |window: WindowId| {
         let age = newest.window.0.checked_sub(window.0);
         age.is_some_and(|age| age % 2 == 0 && age / 2 < windows_damaged)
@@ -81,13 +83,20 @@ async fn try_once(sim: &Sim) -> Result<(), StoreError> {
     let may_be_gone = *tables_damaged > 0
         && record.segments.values().any(|it| it.trimmed.is_some())
         && record.may_have_been_short(&sim.scenario.layout.receivers);
+    // So must it if an older part's records are nowhere any more: not in that part, the saved tables or the log.
+    let is_gone =
+        |it: &RebuildError| matches!(it, RebuildError::InputIsGone(_) | RebuildError::TableIsGone);
+    let has_lost_records = *tables_damaged > 0
+        && report.not_rebuilt.iter().any(|(part, why)| part.window < newest.window && is_gone(why));
     let mut expected = digests_before;
     record.parts_rebuilt += report.rebuilt.len();
     for (part, reason) in report.not_rebuilt {
-        if may_be_gone
-            && part.window == newest.window
-            && matches!(reason, RebuildError::TableIsGone)
-        {
+        let is_excused = match reason {
+            RebuildError::TableIsGone => may_be_gone,
+            RebuildError::RecordsAreGone(_) => has_lost_records,
+            _ => false,
+        };
+        if is_excused && part.window == newest.window {
             expected[part.shard as usize] = None;
         } else if part.window >= newest.window || matches!(reason, RebuildError::Differs(_)) {
             record.failed_repairs.push(format!("at {now:?}, {part}: {reason}"));

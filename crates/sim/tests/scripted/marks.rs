@@ -198,10 +198,12 @@ fn a_short_log_whose_saved_table_is_lost_still_marks_the_trace_that_lost_a_span(
     let script =
         short_log(&[&slow_failure(20.0, 100.0)]).fault(80.1..80.1, Tables(TableDamage::AllLost));
     let nodes = [Assembler(0), Assembler(1), Collector(0), Collector(1), Collector(2)];
-    let script = script.fault_of_each(80.0..80.5, Crash, &nodes);
-    let again = script.clone().fault_of_each(95.0..95.5, Crash, &[Assembler(0), Assembler(1)]);
-    for script in [script, again] {
-        assert_eq!(marked(&script.check(), LookbackShortened), [0]);
+    for lost in [&nodes[..2], &nodes] {
+        let script = script.clone().fault_of_each(80.0..80.5, Crash, lost);
+        let again = script.clone().fault_of_each(95.0..95.5, Crash, &nodes[..2]);
+        for script in [script, again] {
+            assert_eq!(marked(&script.check(), LookbackShortened), [0]);
+        }
     }
 }
 

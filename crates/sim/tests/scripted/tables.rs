@@ -136,6 +136,18 @@ fn two_assemblers_that_work_on_one_shard_make_one_chain_of_checkpoints() {
 }
 
 #[test]
+fn two_assemblers_that_cannot_hear_each_other_leave_tables_that_can_be_taken_over() {
+    let cut = shop(2).fault(5.0..45.0, Cut(vec![Assembler(0)], vec![Assembler(1)]));
+    let cut = cut.fault(5.0..45.0, StoreSlow(vec![Assembler(0), Assembler(1)], seconds(0.1)));
+    let unheard = CutOneWay(vec![Assembler(1)], vec![Assembler(0)]);
+    let flapping = shop(2).flapping(5.0..45.0, 5.0, &unheard);
+    let flapping = flapping.fault(5.0..45.0, StoreSlow(vec![Assembler(1)], seconds(1.0)));
+    for script in [cut, flapping] {
+        unmarked(&restart_all(script, 45.0));
+    }
+}
+
+#[test]
 fn a_running_table_survives_any_damage_to_what_it_has_saved() {
     for damage in TableDamage::ALL {
         let record = unmarked(&shop(2).fault(15.0..27.0, Tables(damage)));
@@ -157,6 +169,17 @@ fn the_saved_table_is_whole_again_soon_after_a_takeover_has_met_its_damage() {
     for damage in TableDamage::ALL {
         let script = with_traces(store(1).lookback_seconds(300.0), 1..70);
         let script = restart_all(script.fault(20.0..32.0, Tables(damage)), 32.0);
+        let record = unmarked(&script.fault(65.0..65.5, Crash(Assembler(0))));
+        let calls = record.calls_of(CallKind::Entries, 65.0..67.0).count();
+        assert!(calls < 50, "{calls} calls for entries after {damage:?}");
+    }
+}
+
+#[test]
+fn the_saved_table_is_whole_again_soon_after_any_damage() {
+    for damage in TableDamage::ALL {
+        let script = with_traces(store(1).lookback_seconds(300.0), 1..70);
+        let script = script.fault(20.0..32.0, Tables(damage));
         let record = unmarked(&script.fault(65.0..65.5, Crash(Assembler(0))));
         let calls = record.calls_of(CallKind::Entries, 65.0..67.0).count();
         assert!(calls < 50, "{calls} calls for entries after {damage:?}");
@@ -203,9 +226,11 @@ fn the_number_of_assemblers_changes_again_before_the_new_shards_are_saved() {
 #[test]
 fn new_shards_do_without_the_damaged_files_of_the_old() {
     for damage in TableDamage::ALL {
-        let at = if damage == TableDamage::RolledBack { 8.0 } else { 20.45 };
-        let script = shop(3).fault(20.45.., Assemblers(2)).fault(at..20.5, Tables(damage));
-        assert_eq!(shard_counts(&unmarked(&script)), [3, 2]);
+        for (resharded, until) in [(20.0, 20.1), (20.45, 20.5)] {
+            let at = if damage == TableDamage::RolledBack { 8.0 } else { resharded };
+            let script = shop(3).fault(resharded.., Assemblers(2)).fault(at..until, Tables(damage));
+            assert_eq!(shard_counts(&unmarked(&script)), [3, 2]);
+        }
     }
 }
 
