@@ -71,6 +71,24 @@ fn with_only_a_bucket_the_chart_has_receivers_behind_a_service() {
 }
 
 #[test]
+fn an_upgrade_to_another_store_restarts_every_pod() {
+    let [old, new] = [VALUES, &VALUES.replace("prefix", "other")].map(render_and_check);
+    let has_pods = |it: &&str| it.contains("kind: Deployment") || it.contains("kind: StatefulSet");
+    let unchanged = old.split("\n---").filter(has_pods).filter(|it| new.contains(it));
+    let names =
+        Vec::from_iter(unchanged.filter_map(|it| it.lines().find(|it| it.contains("name:"))));
+    assert!(names.is_empty(), "these stay on the old store: {names:?}");
+}
+
+/// Nodes refuse to start with settings that their store has never had.
+#[test]
+fn an_upgrade_to_other_settings_reconfigures_the_store_first() {
+    let rendered = render_and_check(VALUES);
+    let reconfigures = |it: &str| it.contains("pre-upgrade") && it.contains("reconfigure");
+    assert!(rendered.split("\n---").any(reconfigures), "no hook runs `etg reconfigure`");
+}
+
+#[test]
 fn the_example_configuration_is_accepted() {
     check_offline(&Path::new(DEPLOY).join("etg.toml"));
 }

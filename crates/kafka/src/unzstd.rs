@@ -129,6 +129,12 @@ mod tests {
         }
     }
 
+    /// A batch that is in a topic cannot be refused. The work would stop at it.
+    #[test]
+    fn a_batch_that_fills_a_window_beyond_the_budget_is_read_all_the_same() {
+        round_trip(&[(27, 3 * MIB)]).unwrap();
+    }
+
     #[test]
     fn of_two_large_batches_only_one_has_a_decoder_and_both_read_right() {
         let content = Vec::from_iter((0..3 * MIB).map(|at| (at % 251) as u8));

@@ -18,12 +18,13 @@ fn first_seeds(kind: Kind, count: u64) -> Vec<Record> {
 
 fn checked_seeds(seeds: impl Iterator<Item = u64>) -> Vec<Record> {
     let seeds = Vec::from_iter(seeds).into_par_iter();
-    let record = |seed| match check_seed(seed) {
-        Ok((_, record)) => Some(record),
+    let result = |seed| match check_seed(seed) {
         Err(_) if frozen::contains(&draw(seed)).unwrap() => None,
-        Err(failure) => panic!("{failure}"),
+        result => Some(result.map(|(_, record)| record)),
     };
-    seeds.filter_map(record).collect()
+    // What a thread of the pool prints is captured for whichever test has started it.
+    let records: Result<_, String> = seeds.filter_map(result).collect();
+    records.unwrap_or_else(|failure| panic!("{failure}"))
 }
 
 #[test]

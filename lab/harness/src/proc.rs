@@ -25,6 +25,15 @@ pub fn read_bytes(pid: u32) -> Option<u64> {
     number(&format!("{pid}/io"), "rchar:")
 }
 
+/// How much CPU time the busiest of a process's live threads has used.
+pub fn busiest_thread(pid: u32) -> Option<Duration> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+    let nanos = |thread: fs::DirEntry| {
+        number(&format!("{pid}/task/{}/schedstat", thread.file_name().display()), "")
+    };
+    threads.filter_map(nanos).max().map(Duration::from_nanos)
+}
+
 /// The CPU time of a process. That in `/proc` is in hundredths of a second, too coarse for a node.
 #[cfg(target_os = "linux")]
 pub fn cpu(pid: u32) -> Option<Duration> {

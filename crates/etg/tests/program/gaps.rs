@@ -187,6 +187,29 @@ fn only_the_lost_segments_of_a_backlog_are_given_up() {
     up.runs_until("the log to be trimmed", || !segment(&world, 8).exists());
 }
 
+/// A bad sector shows as EIO. So does the start of `/proc/self/mem`, which stands in for the file.
+#[test]
+fn a_segment_that_cannot_be_read_is_given_up() {
+    let (world, sender) = (World::new(0), Sender::new());
+    world
+        .etg("init --request-log --store store --reach-time 300ms --lookback 1s --hold 1s")
+        .succeeds();
+    let mut receiver =
+        world.etg(&format!("receiver --store store --listen-otlp {}", sender.address));
+    (1..=3).for_each(|trace| sender.send(&[exception(trace)]));
+    receiver.signal(Signal::TERM);
+    receiver.succeeds();
+    fs::remove_file(segment(&world, 1)).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", segment(&world, 1)).unwrap();
+
+    let mut command = world.etg("accept-gap --store store --yes");
+    command.exits();
+    let said = String::from_utf8(command.stdout()).unwrap() + &command.stderr();
+    assert!(said.contains("slot-0 has lost segment 1\n"), "the segment was not given up: {said}");
+    let mut up = world.up_receiving(&sender, SHORT);
+    assert_eq!(send_and_await(&world, &mut up, &sender, 4), ["1:1", "3:1", "4:1"]);
+}
+
 #[test]
 fn a_trace_whose_first_error_is_given_up_is_not_output_again_for_its_second() {
     let (world, sender) = (World::new(0), Sender::new());

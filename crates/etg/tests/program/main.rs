@@ -8,6 +8,7 @@
 
 mod harness;
 
+mod bad_network;
 mod bucket;
 mod capture;
 mod chosen_ids;
@@ -25,6 +26,7 @@ mod memory_receiving;
 mod monitoring;
 mod nodes;
 mod otlp;
+mod pace;
 mod query;
 mod receiver;
 mod receiver_faults;

@@ -1,11 +1,11 @@
 //! No node behind a receiver exceeds its budget, whatever requests follow one another.
 
-use etg_harness::RECEIVER;
+use etg_harness::{RECEIVER, Signal};
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
 use prost::Message;
 
-use crate::harness::{SMALL_BUDGET_BYTES, World, noise, wait_for};
+use crate::harness::{SMALL_BUDGET_BYTES, Sender, World, noise, wait_for};
 
 /// A request of `count` failing traces from `first` on. Each is one span with `span_bytes` in its name,
 /// under a resource of `resource_bytes`.
@@ -64,4 +64,39 @@ fn the_costliest_requests_fit_the_smallest_budget() {
 #[test]
 fn the_costliest_requests_fit_the_budget_of_a_bare_etg_up() {
     the_costliest_requests_fit(96_000_000);
+}
+
+/// Each request is as large as any may be, and as dense. They are all in the log when the other nodes start.
+#[test]
+fn a_backlog_of_the_densest_requests_fits_the_smallest_budget() {
+    const TRACES: u64 = 290_000;
+    let (world, sender) = (World::new(0), Sender::new());
+    world.etg("init --request-log --store store --reach-time 1s").succeeds();
+    let mut receiver =
+        world.etg(&format!("receiver --store store --listen-otlp {}", sender.address));
+    let span = |trace: u64| Span {
+        trace_id: [noise(trace, 0), trace].map(u64::to_be_bytes).concat(),
+        name: format!("{:016x}{:015x}", noise(trace, 1), noise(trace, 2) >> 4),
+        status: Some(Status { code: 2, ..Status::default() }),
+        ..Span::default()
+    };
+    let mut traces = 0;
+    for first in (0..6).map(|number| 1 + number * TRACES) {
+        let spans = Vec::from_iter((first..first + TRACES).map(span));
+        traces += if sender.send_unless_too_large(&spans) { TRACES } else { 0 };
+    }
+    receiver.signal(Signal::INT);
+    receiver.succeeds();
+
+    let flags =
+        "--run-dir run --reach-time 1s --no-restart --memory 64MiB --assembler-memory 64MiB";
+    let mut up = world.up_receiving(&sender, flags);
+    up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
+    world.await_status("every trace", |status| {
+        for node in world.nodes() {
+            let (role, peak) = (&node.role, node.peak_memory_bytes().unwrap());
+            assert!(peak <= SMALL_BUDGET_BYTES, "a node is past its budget: {role}, {peak} bytes");
+        }
+        status["counts"]["traces"] == traces
+    });
 }

@@ -1,7 +1,7 @@
 //! Transactions, deletion and failing brokers.
 
-use etg_core::StreamPlan;
 use etg_core::planner::Cause;
+use etg_core::{Bounds, StreamPlan};
 use etg_sim::Fault::*;
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::{Script, error, seconds, span};
@@ -148,4 +148,19 @@ fn traces_that_look_back_on_deleted_records_are_marked() {
     let script = script.trace(&[span(1, 2.0), error(0, 30.0)]).fault(5.0..5.0, RecordsDeleted(1));
     let record = with_all_nodes_down(script, 4.0..6.0).check();
     assert_eq!(record.marked.iter().map(|marked| marked.len()).sum::<usize>(), record.output.len());
+}
+
+/// Both partitions get a line every 0.1 s, so the last trace has its spans at the same offset in both. But the lost
+/// records take no positions, which puts the second partition's span far before the error.
+#[test]
+fn with_a_reach_in_lines_a_trace_that_a_gap_tears_apart_is_whole_or_marked() {
+    let times = (1..600).map(|tenths| f64::from(tenths) / 10.0);
+    let script = Script::topic(2).bounds(Bounds::lines(10));
+    let script = times.fold(script, |it, at| it.trace(&[span(0, at), span(1, at)]));
+    let script = script.trace(&[error(0, 50.0), span(1, 50.0)]);
+    let script = with_all_nodes_down(script, 3.0..21.0).fault(20.0..20.0, RecordsDeleted(1));
+    let record = etg_sim::run(&script.scenario());
+    assert_eq!((record.gaps_accepted.len(), record.counts.traces), (1, 1));
+    let spans = str::from_utf8(&record.output).unwrap().trim_end().lines().count();
+    assert!(spans == 2 || !record.marked.is_empty(), "the trace is partial, and has no mark");
 }

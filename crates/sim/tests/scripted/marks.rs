@@ -1,6 +1,7 @@
 //! The marks for what a trace loses when the lookback or the reach is cut short, or when its error is late.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use etg_core::Doubt::{self, *};
 use etg_sim::Fault::{Assemblers, Crash, Pause, StoreRepliesLost, Tables};
@@ -190,6 +191,27 @@ fn retention_keeps_the_parts_that_have_a_held_trace() {
     let script = script.fault(90.1..90.1, Tables(TableDamage::FilesDamaged)).keeps_traces_whole();
     script.check();
     script.fault_of_each(90.0..90.5, Crash, &[Assembler(0), Assembler(1)]).check();
+}
+
+/// The smaller log holds less than the lookback, but well over the hold and three reaches. So no part has a copy of a
+/// held trace. The traffic lasts for 150 s, and retention never deletes the newest window.
+#[test]
+fn retention_does_not_wait_for_held_traces_that_the_log_still_has() {
+    let held = |n: u32| [SdkSpan::new(Timeout).failed().enters(0, f64::from(5 * n))];
+    let script = (20..30).fold(short_log(&[&[failed_root(115.0)]]), |it, n| it.sdk_trace(&held(n)));
+    let script = with_short_retention(script.lookback_seconds(300.0).hold_seconds(30.0));
+    for bytes in [1 << 30, 3_000_000] {
+        let script = script
+            .clone()
+            .layout(|it| it.receivers.iter_mut().for_each(|it| it.log_bytes_max = bytes));
+        let record = script.check();
+        let (read_at, end) = record.progress[0];
+        let kept_for = record.given_up_at(end).unwrap().saturating_sub(read_at);
+        assert!(
+            kept_for < Duration::from_secs(15),
+            "a log of {bytes} bytes keeps a part for {kept_for:?}"
+        );
+    }
 }
 
 /// Nobody can tell any more which traces had spans in the segments that were dropped.

@@ -24,11 +24,22 @@ impl Sender {
 
     /// Sends one request, and returns whether it was acknowledged.
     pub fn try_send(&self, spans: &[Span]) -> bool {
+        self.post(spans) == Some(200)
+    }
+
+    /// Sends one request until it is acknowledged or refused as too large, and returns whether it was acknowledged.
+    #[track_caller]
+    pub fn send_unless_too_large(&self, spans: &[Span]) -> bool {
+        wait_for("a final answer", || self.post(spans).filter(|it| [200, 413].contains(it))) == 200
+    }
+
+    /// Sends one request, and returns the status of its answer.
+    fn post(&self, spans: &[Span]) -> Option<u16> {
         let scope_spans = vec![ScopeSpans { spans: spans.into(), ..ScopeSpans::default() }];
         let resource_spans = vec![ResourceSpans { scope_spans, ..ResourceSpans::default() }];
         let body = ExportTraceServiceRequest { resource_spans }.encode_to_vec();
         let post = self.agent.post(format!("http://{}/v1/traces", self.address));
-        post.content_type("application/x-protobuf").send(&body).is_ok_and(|it| it.status() == 200)
+        post.content_type("application/x-protobuf").send(&body).ok().map(|it| it.status().as_u16())
     }
 
     /// Sends one request until it is acknowledged.

@@ -113,13 +113,16 @@ impl World {
 
     /// Starts `etg` with a wall clock that keeps jumping by days, as do those of its children.
     pub fn etg_with_jumping_clock(&self, arguments: &str) -> Process {
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/program/harness/jumping_clock.rs");
-        let (library, mut rustc) = (self.path("jumping_clock.so"), Command::new("rustc"));
-        rustc.args(["--edition=2024", "--crate-type=cdylib", source, "-o"]).arg(&library);
+        self.etg_with(arguments, &[("LD_PRELOAD", &self.library("jumping_clock"))])
+    }
+
+    /// Builds the library to preload that has this name and lies beside this file, and returns its path.
+    pub fn library(&self, name: &str) -> String {
+        let source = format!("{}/tests/program/harness/{name}.rs", env!("CARGO_MANIFEST_DIR"));
+        let (library, mut rustc) = (self.path(format!("{name}.so")), Command::new("rustc"));
+        rustc.args(["--edition=2024", "--crate-type=cdylib", &source, "-o"]).arg(&library);
         self.spawn(&mut rustc).succeeds();
-        let mut command = Command::new(env!("CARGO_BIN_EXE_etg"));
-        command.args(arguments.split_whitespace()).current_dir(self.root.path());
-        self.spawn(command.env(MARK, self.root.path()).env("LD_PRELOAD", library))
+        library.display().to_string()
     }
 
     /// Starts a node as an operator would: by its `argv` alone, and from another folder.

@@ -19,7 +19,7 @@ use crate::harness::{Process, World, count_traces, wait_for};
 
 /// A running `etg query`.
 pub struct Query {
-    process: Process,
+    pub process: Process,
     url: String,
 }
 
@@ -104,7 +104,7 @@ fn text(value: &Value) -> String {
 }
 
 /// A store of made-up traffic, and the number of its traces.
-fn generated(input: &str, flags: &str) -> (World, u64) {
+pub fn generated(input: &str, flags: &str) -> (World, u64) {
     let world = World::new(0);
     world
         .etg(&format!("generate streams --streams 2 --reach 2000 --format {input} {flags}"))

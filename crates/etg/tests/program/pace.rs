@@ -1,0 +1,70 @@
+//! Work that one thread does alone must take less time than it has.
+//!
+//! These tests count a thread's CPU time, which other load on the machine changes little.
+
+use std::time::Duration;
+
+use etg_harness::{ASSEMBLER, proc};
+use etg_otlp::proto::trace::v1::Span;
+
+use crate::harness::{Process, Sender, World};
+use crate::hold::failed;
+use crate::query::{Query, generated};
+
+/// A fifth of the traces fail at 2M spans/s.
+const BURST_SPANS_PER_SECOND: u32 = 385_000;
+
+/// The CPU time of its busiest thread, as last seen before it exited.
+fn busiest_thread_until_exit(mut process: Process) -> Duration {
+    let (pid, mut most) = (process.pid(), Duration::ZERO);
+    while process.is_running() {
+        most = most.max(proc::busiest_thread(pid).unwrap_or_default());
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    process.succeeds();
+    most
+}
+
+#[test]
+fn no_thread_of_a_reader_is_too_slow_for_the_burst() {
+    const SPANS: u32 = 100_000;
+    let (world, traces) = generated("otlp-proto", &format!("--spans {SPANS} --failing 1"));
+    let query = Query::start(&world, "");
+    query.await_traces(traces);
+    let page = proc::busiest_thread(query.process.pid()).unwrap();
+    let json = busiest_thread_until_exit(world.etg("cat --store store --format otlp-json"));
+
+    let (backend, sender) = (World::new(0), Sender::new());
+    backend.etg("init --request-log --store store").succeeds();
+    let _receiver =
+        backend.etg(&format!("receiver --store store --listen-otlp {}", sender.address));
+    let export = format!("export otlp --store store --to http://{}", sender.address);
+    let exporter = busiest_thread_until_exit(world.etg(&export));
+
+    let limit = Duration::from_secs(1) * SPANS / BURST_SPANS_PER_SECOND;
+    let readers = [("the page", page), ("JSON", json), ("the exporter", exporter)];
+    let slow = Vec::from_iter(readers.into_iter().filter(|&(_, time)| time > limit));
+    assert!(slow.is_empty(), "these readers would fall behind {limit:?} of the burst: {slow:?}");
+}
+
+/// Any trace that is sent next waits for this work, and the default reach leaves it 4 s of its 10 s.
+#[test]
+fn requests_of_tiny_failing_traces_take_an_assembler_no_longer_than_other_traces_can_wait() {
+    const TRACES: u128 = 290_000;
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, "--run-dir run --assembler-memory 96MB");
+    up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
+    let assembler = world.nodes().into_iter().find(|node| node.role == ASSEMBLER).unwrap();
+    let tiny = |id: u128| failed(Span { trace_id: id.to_be_bytes().into(), ..Span::default() });
+    let mut traces = 0;
+    for first in [1, 1 + TRACES, 1 + 2 * TRACES] {
+        let spans = Vec::from_iter((first..first + TRACES).map(tiny));
+        // A request that would cost too much may be refused.
+        traces += if sender.send_unless_too_large(&spans) { TRACES as u64 } else { 0 };
+    }
+    world.await_status("every trace", |status| {
+        let time = proc::busiest_thread(assembler.pid).unwrap();
+        assert!(time <= Duration::from_secs(4), "other traces wait for over {time:?} of work");
+        status["counts"]["traces"] == traces
+    });
+}
