@@ -364,19 +364,29 @@ plant reach-runs-from-first-span each_further_span_restarts \
 plant chatter-outlasts-the-hold each_further_span_restarts \
     'window.has_come(limit)' 'window.has_come(limit) && last_arrival.is_none()'
 plant cut-off-chatter-is-not-marked each_further_span_restarts \
-    'last_arrival.is_some() && window.can_hold()' 'false'
+    'last_arrival.is_some() && was_held' 'false'
 plant open-ends-are-ignored keeps_its_first_spans \
     'findings.has_open_ends && window.plan.settings.hold.is_some()' 'false'
 plant snapshots-are-not-written keeps_its_first_spans \
     'is_awaited && has_more && !findings.is_large' 'false'
 plant snapshots-are-written-again an_outage_that_holds_every \
     'pending.shown.is_none_or(|(_, spans)| spans < findings.spans)' 'true'
-plant large-trace-is-not-marked 'grows_too_large a_leaked_id_in_a_backlog' \
-    'findings.is_large && window.can_hold() && !window.has_ended' 'false'
+plant large-trace-is-not-marked a_leaked_id_in_a_backlog \
+    'is_unsure || !has_expired && !is_whole' 'false'
+plant large-trace-is-not-held a_large_trace_is_held \
+    'self.pulled.is_over_the_cap()' 'self.pulled.is_large()'
+plant leaked-id-has-no-cap a_leaked_id_that_fails_late \
+    'self.is_too_large(window) || self.last_limit(window).is_some_and(|it| window.has_come(it))' 'self.last_limit(window).is_some_and(|it| window.has_come(it))'
+plant hold-runs-from-the-error a_job_that_outlasts \
+    'grown_at.clamp(first_error, latest)' 'first_error'
+plant late-spans-renew-nothing grows_for_many_lookbacks \
+    'released.has_failed_again || is_growing' 'released.has_failed_again'
+plant further-error-renews-nothing a_chain_of_copies \
+    'released.has_failed_again' 'false'
+plant early-start-marks-nothing a_trace_whose_start_has_left \
+    'findings.has_begun_early' 'false'
 plant links-are-ignored a_consumer_in_another_trace \
     'self.pulled.has(link) || self.ahead.iter().any(|it| it.1 == link)' 'false'
-plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_joined_it' \
-    'hash.kind() == EntryKind::Undecodable' 'false'
 plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it' \
     'self.ahead.iter().any(|it| it.1.kind() == EntryKind::Undecodable)' 'true'
 plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry no_unmarked_fragment' \
@@ -384,11 +394,11 @@ plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_r
 plant released-blocks-are-wanted-again a_further_error_in_lines \
     'released.past.lacks(block)' 'true'
 plant further-error-is-not-searched a_lookback_of_its_own \
-    'past.failed_in >= Some(plan.first_plan_needed) || is_leak' 'true'
+    'row.pulled.is_complete = is_complete' 'row.pulled.is_complete = true'
 plant hurried-trace-is-not-marked a_shorter_reach_marks \
-    'first_entry <= changed_at' 'false'
+    'self.began_by(Some(changed_at))' 'false'
 plant later-traces-count-as-hurried a_shorter_reach_marks \
-    'first_entry <= changed_at' 'true'
+    'self.began_by(Some(changed_at))' 'true'
 plant old-start-alone-marks from_a_clock_that_is_behind \
     'findings.has_old_start && findings.has_old_error' 'findings.has_old_start'
 plant late-error-is-not-marked marks::an_error_that_is_delivered \
@@ -398,23 +408,27 @@ file=core/src/table/records.rs
 plant copies-are-late 'copies_neither_prolong a_receivers_replies_are_lost a_copy_after_the_lookback' \
     'hashes.iter().map(|hash| hash.0.to_le_bytes()).collect()' 'Vec::new()'
 plant released-trace-is-not-watched a_span_within_the_lookback \
-    'self.failed_in > released_in' 'false'
+    'self.active_in > self.released_in.filter(|_| plan.settings.bounds.lookback.is_none())' 'false'
+
+file=core/src/table/pulled.rs
+plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_joined_it' \
+    'hash.kind() == EntryKind::Undecodable' 'false'
 
 file=cluster/src/assembler/table/examining.rs
-plant silent-peers-are-awaited a_silent_peer_is_not_awaited \
-    '&hold.silent_peers[..]' '&hold.silent_peers[..0]'
-plant large-trace-is-held grows_too_large \
-    'due.is_chosen || kept.row.must_go(window)' 'window.is_last'
-plant further-error-renews-nothing a_lookback_of_its_own \
-    'released.has_failed_again' 'false'
 plant late-spans-are-not-remembered whatever_the_clock \
-    'hash.kind() == EntryKind::Span' 'false'
+    'kept.row.pulled.spans().collect()' 'Vec::new()'
 plant copies-are-not-remembered-anew a_chain_of_copies \
-    'hash.kind() == EntryKind::Span' 'hash.kind() == EntryKind::Span && is_new(**hash)'
+    'kept.row.pulled.spans().collect()' 'kept.row.pulled.spans().filter(|&it| is_new(it)).collect()'
 plant large-traces-hashes-are-dropped copies_of_a_large_trace \
-    '(&[][..], &hashes[..])' '(&[][..], &hashes[..0])'
+    'std::mem::take(&mut hashes)' '{ hashes.clear(); Vec::new() }'
+
+file=cluster/src/assembler/table/survey.rs
+plant silent-peers-are-awaited a_silent_peer_is_not_awaited \
+    '&hold.silent_peers' '&hold.silent_peers[..0]'
 plant only-the-errors-start-counts although_it_began_after \
-    'start_nanos / 1_000_000 <= forgotten_millis' 'start_nanos / 1_000_000 <= forgotten_millis && Facts::of(format, span, Some(&window.plan.rules())).is_some_and(|it| it.is_error)'
+    'start_millis <= forgotten_millis' 'start_millis <= forgotten_millis && Facts::of(self.format, span, Some(&self.window.plan.rules())).is_some_and(|it| it.is_error)'
+plant long-error-counts-as-late is_not_called_late \
+    '!is_long' 'true'
 
 file=cluster/src/assembler/table/listing.rs
 plant only-the-lookback-is-remembered 'a_copy_after_the_lookback a_further_error_after stores_after_the_lookback_makes hours_of_silence' \
@@ -430,13 +444,13 @@ plant link-does-not-touch-a-held-trace a_consumer_in_another_trace \
 
 file=cluster/src/assembler/table/pulling.rs
 plant fresh-copy-of-an-old-span-is-late whatever_the_clock \
-    'past.release.map(|it| it.0) < Some(plan.first_plan_needed)' 'false'
+    'past.released_in < Some(plan.first_plan_needed)' 'false'
 plant old-spans-are-looked-up-like-fresh-ones a_healthy_span_that_is_delivered \
     'is_old && has_lookback' 'false'
 
 file=cluster/src/assembler/table/deciding.rs
 plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
-    'window.has_come(window.hold_limit(it.0))' 'false'
+    'kept.row.is_due(window)' 'false'
 
 file=cluster/src/assembler/table/search.rs
 plant lookback-is-not-searched 'the_lookback_of_lost_collectors an_error_that_is_retried' \
@@ -447,8 +461,6 @@ plant every-trace-has-lost-a-block 'a_shorter_lookback_marks a_short_log_marks' 
     'from < unknown_before' 'from < plan.reads_from'
 plant lost-postings-mark-nothing whose_saved_table_is_lost \
     'from < unknown_before' 'false'
-plant leaked-id-takes-its-whole-lookback a_leaked_id_that_fails_late \
-    'earlier_spans >= LEAKED_SPANS_MIN' 'false'
 plant spans-from-before-the-lookback-are-pulled keeps_the_old_spans_that_its_snapshot \
     'blocks.get(&block).is_none_or(|it| it.entered.end >= from)' 'blocks.get(&block).is_none_or(|it| it.entered.end >= from.min(plan.reads_from))'
 

@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 pub enum Doubt {
     /// It was output while it still showed signs of being unfinished.
     HoldExpired,
-    /// One of its spans lasted longer than the lookback.
+    /// One of its spans began more than a lookback before its first error, or lasted longer than that.
     BeganBeforeLookback,
     /// It lies near a [`Gap`](crate::Gap).
     NearGap,
     /// A span with its trace ID could not be decoded, and was left out.
     UndecodableSpan,
-    /// It was output without a hold because of its size.
+    /// It was output before it was over because of its size, or has too many spans to be searched for open ends.
     TooLargeToHold,
     /// While it was under way, a receiver failed for so long that senders may have dropped spans.
     ReceiverOutage,

@@ -44,6 +44,9 @@ pub struct Revision {
     /// When the reach in time was last shortened, and from how many milliseconds.
     #[serde(default)]
     pub shortened_reach: Option<(LogicalTime, u64)>,
+    /// When a hold that was longer than the reach was last replaced by one that is not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold_ended_at: Option<LogicalTime>,
     /// When the lookback was last shortened, and how many milliseconds it really covered then.
     #[serde(default)]
     pub shortened_lookback: Option<(LogicalTime, u64)>,
@@ -73,6 +76,11 @@ pub enum UnsafeChange {
 }
 
 impl Settings {
+    /// Whether any trace can be held for longer than the reach.
+    pub fn can_hold(&self) -> bool {
+        self.hold.as_ref().is_some_and(|hold| Some(hold.millis) > self.bounds.reach.millis)
+    }
+
     /// Checks that these settings can be used in a store that has had the `earlier` ones.
     pub fn check_can_follow(&self, earlier: &Self) -> Result<(), UnsafeChange> {
         match self.bounds.reach.lines.is_some() == earlier.bounds.reach.lines.is_some() {

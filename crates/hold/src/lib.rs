@@ -10,7 +10,8 @@
 //!    consumer has reported. This covers the spans that are still running.
 //!
 //! Some evidence is never resolved, as when a process crashes with its spans, so a trace is
-//! released in any case when the hold has passed since its first error arrived.
+//! released in any case when the hold has passed since its last span arrived. One that keeps growing
+//! is released a lookback after its first error.
 //!
 //! For example, with a reach of 6 s: a call times out after 1 s, and its callee works for 12 s. The
 //! caller's spans arrive at 4 s. At 10 s the first condition holds, but the call has no server span,
@@ -44,10 +45,12 @@
 mod conventions;
 mod decode;
 mod open_ends;
+mod outline;
 mod span;
 #[cfg(test)]
 mod tests;
 
 pub use decode::consumer_links;
-pub use open_ends::{ABANDONED_CALL_DURATION_MIN, OpenEnd, open_ends, open_ends_with_threshold};
+pub use open_ends::{OpenEnd, has_open_ends, open_ends, open_ends_with_threshold};
+pub use outline::{ABANDONED_CALL_DURATION_MIN, Outline};
 pub use span::{SpanFacts, SpanId, SpanKind};

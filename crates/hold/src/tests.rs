@@ -131,6 +131,20 @@ fn a_call_that_failed_at_once_is_awaited_only_if_it_says_that_it_timed_out() {
     assert_eq!(awaited(&[quick(&[])]), []);
     assert_eq!(awaited(&[quick(&[NEW_GET, ("error.type", text("timeout"))])]), callee(1));
     assert_eq!(awaited(&[quick(&[("rpc.grpc.status_code", Integer(4))])]), callee(1));
+    for cause in
+        ["java.net.SocketTimeoutException", "context.deadlineExceededError", "TaskCanceled"]
+    {
+        assert_eq!(awaited(&[quick(&[NEW_GET, ("error.type", text(cause))])]), callee(1));
+    }
+    assert_eq!(
+        awaited(&[quick(&[NEW_GET, ("error.type", text("java.net.ConnectException"))])]),
+        []
+    );
+}
+
+#[test]
+fn a_server_span_that_shares_the_id_of_its_call_settles_it() {
+    assert_eq!(awaited(&[failed_call(&[NEW_GET]), span(1, 0, Server)]), []);
 }
 
 #[test]

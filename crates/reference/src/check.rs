@@ -7,8 +7,8 @@ use std::mem;
 use anyhow::{Context, Result};
 
 use crate::line::{Digest, TraceId};
-use crate::printed::{COMPARED_BYTES_MAX, Printed, for_each_entry};
-use crate::{Expected, Flaw, Input, Report};
+use crate::printed::{Printed, for_each_entry};
+use crate::{Expected, Flaw, Report};
 
 struct Checker<'a> {
     expected: &'a Expected,
@@ -89,8 +89,8 @@ impl Checker<'_> {
         }
     }
 
-    /// The digests of a trace's late records, and last of the trace itself, without those spans that
-    /// prove nothing: the ones that were deleted from the streams, and the copies that a giant trace may have.
+    /// The digests of a trace's late records, and last of the trace itself, without the spans that were deleted
+    /// from the streams.
     fn comparable(&mut self, id: TraceId, trace: u32, printed: &Printed) -> Vec<Vec<Digest>> {
         let (expected, late) = (self.expected, self.expected.late.as_ref());
         let mut records = late.map_or(Vec::new(), |late| late.of(id).to_vec());
@@ -101,25 +101,6 @@ impl Checker<'_> {
             let is_whole = records.iter().flatten().chain(&own).all(|it| known.contains(it));
             self.report.unchecked += u64::from(!is_whole);
             records.iter_mut().chain([&mut own]).for_each(|it| it.retain(|it| known.contains(it)));
-        }
-        let bytes = printed.counted_bytes + late.map_or(0, |late| late.counted_bytes(id));
-        if expected.input() != Input::Lines && bytes > COMPARED_BYTES_MAX {
-            let mut copies = HashMap::<_, u64>::new();
-            for copy in expected.spans_of(trace).iter().filter(|span| span.is_copy) {
-                *copies.entry(copy.digest).or_default() += 1;
-            }
-            let mut earlier = HashSet::<_>::from_iter(own.iter().copied());
-            for record in &mut records {
-                record.retain(|digest| match copies.get_mut(digest) {
-                    Some(left @ 1..) if earlier.contains(digest) => {
-                        *left -= 1;
-                        false
-                    }
-                    // The span that it is a copy of may have been deleted.
-                    _ => !(expected.is_partial && earlier.contains(digest)),
-                });
-                earlier.extend(record.iter().copied());
-            }
         }
         records.push(own);
         records

@@ -1,6 +1,6 @@
 //! Late records: spans that a store with a lookback holds apart from their traces.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io::BufRead;
 
 use anyhow::{Context, Result};
@@ -13,8 +13,6 @@ use crate::{Flaw, Input, Report};
 #[derive(Default)]
 pub(crate) struct Late {
     by_trace: BTreeMap<TraceId, Vec<Vec<Digest>>>,
-    /// The sum of [`Printed::counted_bytes`] over the records of each trace.
-    counted_bytes: HashMap<TraceId, u64>,
     /// Entries that are not the spans of one trace, followed by an empty line.
     malformed: u64,
 }
@@ -24,8 +22,7 @@ impl Late {
     pub fn read(input: Input, records: impl BufRead) -> Result<Self> {
         let mut late = Self::default();
         let is_framed = for_each_entry(input, records, None, |printed| match printed {
-            Printed { id: Some(id), digests, foreign_lines: 0, counted_bytes, .. } => {
-                *late.counted_bytes.entry(id).or_default() += counted_bytes;
+            Printed { id: Some(id), digests, foreign_lines: 0, .. } => {
                 late.by_trace.entry(id).or_default().push(digests);
             }
             _ => late.malformed += 1,
@@ -36,10 +33,6 @@ impl Late {
 
     pub fn of(&self, id: TraceId) -> &[Vec<Digest>] {
         self.by_trace.get(&id).map_or(&[], Vec::as_slice)
-    }
-
-    pub fn counted_bytes(&self, id: TraceId) -> u64 {
-        self.counted_bytes.get(&id).copied().unwrap_or(0)
     }
 
     /// Counts the records in `report`, and reports those of traces that `is_healthy`.

@@ -7,11 +7,6 @@ use crate::entry::Entry;
 use crate::line::{Digest, TraceId};
 use crate::{Input, Rules};
 
-/// The late spans of a larger OTLP trace need not be compared with its earlier spans.
-pub(crate) const COMPARED_BYTES_MAX: u64 = 32 << 20;
-/// Each span counts for this much besides its bytes.
-const SPAN_OVERHEAD_BYTES: u64 = 256;
-
 /// One entry of the output: the lines between two empty lines.
 #[derive(Default)]
 pub(crate) struct Printed {
@@ -22,8 +17,6 @@ pub(crate) struct Printed {
     /// How many lines are malformed, or spans of another trace.
     pub foreign_lines: u64,
     pub has_error: bool,
-    /// What its spans count for towards [`COMPARED_BYTES_MAX`].
-    pub counted_bytes: u64,
 }
 
 impl Printed {
@@ -32,7 +25,6 @@ impl Printed {
             Entry::Span(span) if *self.id.get_or_insert(span.trace_id) == span.trace_id => {
                 self.digests.push(span.digest());
                 self.has_error |= span.is_error;
-                self.counted_bytes += span.bytes.len() as u64 + SPAN_OVERHEAD_BYTES;
             }
             _ => self.foreign_lines += 1,
         }

@@ -87,6 +87,11 @@ impl SdkSpan {
         Self { has_silent_peer: true, ..self }
     }
 
+    /// It lasts so long.
+    pub fn lasts(self, duration: f64) -> Self {
+        Self { duration: seconds(duration), ..self }
+    }
+
     /// It is so many bytes larger.
     pub fn padded(self, padding_bytes: usize) -> Self {
         Self { padding_bytes, ..self }

@@ -116,7 +116,7 @@ impl Store {
         let mut pages = Vec::<Vec<u8>>::new();
         for id in ids {
             let mut element = Vec::new();
-            IndexKind::encode(&Record::released(id, plan.window, false, &[]), &mut element);
+            IndexKind::encode(&Record::given_up(id, plan.window), &mut element);
             if pages.last().is_none_or(|page| page.len() >= PAGE_BYTES) {
                 pages.push(Vec::new());
             }

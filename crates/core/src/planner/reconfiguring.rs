@@ -62,6 +62,9 @@ impl Planner {
                 kept_from: kept_from.max(self.revision.kept_from),
                 kept_millis: grows_from.into_iter().chain(self.revision.kept_millis).min(),
                 shortened_reach: self.revision.shorten_reach(time, old_reach),
+                hold_ended_at: (old.can_hold() && !requested.can_hold())
+                    .then_some(time)
+                    .or(self.revision.hold_ended_at),
                 shortened_lookback: covered
                     .map(|it| (time, it))
                     .or(self.revision.shortened_lookback),

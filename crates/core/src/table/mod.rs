@@ -30,8 +30,8 @@
 //! 2. **A trace is released at most once** while any record of it counts, which is from
 //!    [`TablePlan::records_from`] on. Each further error renews that.
 //! 3. **A released trace has all its spans that are listed and lie within its lookback**, or it is marked.
-//! 4. **A later span is in exactly one late record** if it comes within the lookback of an error, or long
-//!    after it ended. Copies are not recognised among over [`HASHES_MAX`] late spans of one trace in one window.
+//! 4. **A later span is in exactly one late record** if it comes within the lookback of the release, of a further
+//!    error or of a late span that did so, or if it comes long after it ended.
 //! 5. **Keys decide when a trace is examined, and whole IDs decide what is written.** Two traces with one key
 //!    can only make each other wait.
 //! 6. **The planner waits for no part.** It learns from each [`TableSummary`], a little late, what the rows still
@@ -41,6 +41,7 @@
 
 mod allowance;
 mod plan;
+mod pulled;
 mod records;
 mod row;
 mod sorted_file;
@@ -49,9 +50,7 @@ mod tests;
 
 pub use self::allowance::SnapshotAllowance;
 pub use self::plan::{Needs, Sharding, TablePlan, TableSummary};
+pub use self::pulled::{HASHES_MAX, HELD_ENTRIES_MAX, Pulled, TRACE_BYTES_MAX, held_bytes};
 pub use self::records::{BlockId, IndexKind, Past, Posting, Record, late_span_key};
-pub use self::row::{
-    Decision, Findings, HASHES_MAX, LEAKED_SPANS_MIN, NextStep, Origin, Pending, Pulled, Released,
-    Row, State, TRACE_BYTES_MAX, Window, held_bytes,
-};
+pub use self::row::{Decision, Findings, NextStep, Origin, Pending, Released, Row, State, Window};
 pub use self::sorted_file::{FileIndex, SortedFileWriter, page_records};

@@ -33,7 +33,8 @@ pub struct BoundsFlags {
     #[arg(long, value_name = "TIME", value_parser = millis, alias = "horizon")]
     lookback: Option<u64>,
     /// With OTLP and a reach in time: a trace that shows signs of being unfinished is held until it is
-    /// over, but no longer than this after its first error. 0s never holds [default: 60s]
+    /// over, but no longer than this after its last span, and within the lookback. 0s never holds
+    /// [default: 60s]
     #[arg(long, value_name = "TIME", value_parser = millis)]
     hold: Option<u64>,
     /// A peer that never sends spans, such as a payment provider, so that no trace is held for it: a

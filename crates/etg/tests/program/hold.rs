@@ -274,7 +274,7 @@ fn a_million_held_traces_fit_the_smallest_assemblers() {
 #[test]
 fn a_leaked_trace_id_is_output_once_and_loses_no_span() {
     const ROUNDS: u64 = 6;
-    const SPANS: u64 = 50_000;
+    const SPANS: u64 = 130_000;
     let world = World::new(2);
     let mut up = world.up_live(&format!("{FLAGS} --hold 1h"));
     for round in 0..ROUNDS {
@@ -282,7 +282,9 @@ fn a_leaked_trace_id_is_output_once_and_loses_no_span() {
         let mut spans = Vec::from_iter((1..=SPANS).map(orphan));
         spans[0] = failed(spans[0].clone());
         send(&world, 1, &spans);
-        assert_eq!(await_marker(&world, &mut up, 900 + u128::from(round)).len(), 1);
+        // It has no root, so it is held until it is over the cap.
+        let traces = usize::from((round + 1) * SPANS > etg_core::table::HELD_ENTRIES_MAX);
+        assert_eq!(await_marker(&world, &mut up, 900 + u128::from(round)).len(), traces);
     }
     let ((traces, warnings), (late, _)) = (cat(&world, ""), cat(&world, "--late"));
     assert!(warnings.contains("too large to be held"));
@@ -293,19 +295,23 @@ fn a_leaked_trace_id_is_output_once_and_loses_no_span() {
 }
 
 #[test]
-fn a_copy_that_a_giant_trace_repeats_does_not_make_the_store_wrong() {
+fn no_copy_of_a_giant_trace_or_of_a_giant_late_record_is_output_again() {
     let world = World::new(2);
     let mut up = world.up_live(FLAGS);
-    let orphan = |number| span(1, number, u64::MAX, SpanKind::Internal);
-    send(&world, 1, &Vec::from_iter((2..150_000).map(orphan).chain([failed(orphan(1))])));
-    await_marker(&world, &mut up, 901);
-    for (late, marker) in [(150_000, 902), (2, 903), (149_999, 904)] {
-        send(&world, 1, &[orphan(late)]);
+    let step = |number| Span { start_time_unix_nano: 1, ..span(1, number, 1, SpanKind::Internal) };
+    let trace = Vec::from_iter((2..150_000).map(step).chain([exception(1)]));
+    let late = Vec::from_iter((150_000..220_000).map(step));
+    for (spans, marker) in [(&trace, 901), (&late, 902), (&trace, 903), (&late, 904)] {
+        // One write has each span twice, so that both copies are in one window.
+        send(&world, 1, &[&spans[..], spans].concat());
         await_marker(&world, &mut up, marker);
     }
     finish(&world, &mut up);
-    // Only the first spans of so large a trace are remembered.
-    assert_eq!(cat(&world, "--late").0, ["1:150000", "1:149999"]);
+    let entries = [cat(&world, "").0, cat(&world, "--late").0].concat();
+    let giant = entries.iter().filter_map(|trace| trace.strip_prefix("1:"));
+    let mut numbers = Vec::from_iter(giant.flat_map(|it| it.split(',')).map(str::parse::<u64>));
+    numbers.sort_by_key(|it| it.clone().ok());
+    assert!(numbers.into_iter().eq((1..220_000).map(Ok)), "a span is missing, or is there twice");
     world.etg("verify --streams streams --store store").succeeds();
 }
 

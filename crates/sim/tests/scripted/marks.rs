@@ -229,17 +229,15 @@ fn a_short_log_whose_saved_table_is_lost_still_marks_the_trace_that_lost_a_span(
     }
 }
 
-/// One trace gets 12,000 spans a second for 40 s and fails at `error_at`, among traces of one error each. The leader is
-/// away for so many seconds from then on, and is replaced later. The usual checkers take too long for such a trace.
-///
-/// Returns the second in which its first span entered that was output, and how many were late.
-fn leak(error_at: f64, away: f64) -> (u32, u64) {
+/// One trace gets 12,000 spans a second for so many `seconds` and fails at `error_at`, among traces of one error each.
+/// The leader is `away` for so many seconds from then on, and is replaced later. The usual checkers take too long for
+/// such a trace, so this checks that each span is output once.
+fn leak(seconds: u32, error_at: f64, away: f64) -> Record {
     const RATE: u32 = 12_000;
     let span = |n: u32| SdkSpan::new(Internal).child_of(0).enters(1, f64::from(1 + n / RATE));
-    let spans = Vec::from_iter([failed_root(error_at)].into_iter().chain((0..40 * RATE).map(span)));
-    let script =
-        busy(store().nodes(2, 1).lookback_seconds(60.0).sdk_trace(&spans), 45).true_clocks();
-    let script = script.layout(|layout| layout.pace.block_bytes = 1 << 20);
+    let spans = [failed_root(error_at)].into_iter().chain((0..seconds * RATE).map(span));
+    let script = store().nodes(2, 1).lookback_seconds(60.0).sdk_trace(&Vec::from_iter(spans));
+    let script = busy(script, 45).true_clocks().layout(|layout| layout.pace.block_bytes = 1 << 20);
     let script = script.fault(error_at..error_at + away, Crash(Assembler(0)));
     let record = run(&script.fault(38.0..38.5, Crash(Assembler(0))).scenario());
     assert!(record.saw_end && record.panics == 0, "the work did not get done");
@@ -250,22 +248,56 @@ fn leak(error_at: f64, away: f64) -> (u32, u64) {
     let number = |line: &str| u32::from_str_radix(line.split('|').nth(2).unwrap(), 16).unwrap();
     let mut numbers = Vec::from_iter(lines.map(number));
     numbers.sort_unstable();
-    let first = numbers[1] - 2;
-    assert!(
-        numbers[1..].iter().copied().eq(first + 2..40 * RATE + 2),
-        "a span is missing, or is there twice"
-    );
-    (1 + first / RATE, record.counts.late_spans)
+    assert!(numbers.into_iter().eq(1..seconds * RATE + 2), "a span is missing, or is there twice");
+    record
 }
 
 #[test]
-fn a_leaked_id_that_fails_late_takes_only_a_reach_of_its_past() {
-    let (first, _) = leak(30.0, 0.0);
-    assert!((24..=28).contains(&first), "its spans begin at {first} s");
+fn a_leaked_id_that_fails_late_has_each_span_output_once_and_holds_no_other_trace_back() {
+    let record = leak(48, 30.0, 0.0);
+    assert!(record.counts.late_spans > 0, "it was held beyond the cap");
+    // The others fail one a second, in the order of their IDs.
+    let (text, mut end) = (str::from_utf8(&record.output).unwrap(), 0);
+    for trace in text.split_inclusive("\n\n") {
+        end += trace.len();
+        let (read_at, _) = record.progress[record.progress.partition_point(|it| it.1 < end)];
+        let number = trace_of(trace) as f64;
+        let wait_max = if (27.0..39.0).contains(&number) { 6.0 } else { 3.0 };
+        assert!(
+            number == 0.0 || read_at.as_secs_f64() <= number + wait_max,
+            "{number} at {read_at:?}"
+        );
+    }
 }
 
 /// All that has entered in 30 s is listed at once, and is owned a reach later.
 #[test]
 fn a_leaked_id_in_a_backlog_has_each_span_output_once() {
-    assert_eq!(leak(2.0, 30.0).0, 1);
+    leak(40, 2.0, 30.0);
+}
+
+/// A job of 14 s queues a message, whose consumer fails 14 s later. The job's first step has left the lookback.
+#[test]
+fn a_trace_whose_start_has_left_the_lookback_is_marked_although_no_span_is_that_long() {
+    let trace = |failed_at| {
+        let root = SdkSpan::new(Server).lasts(14.0).enters(0, 44.0);
+        let step = SdkSpan::new(Internal).child_of(0).enters(1, 30.5);
+        [root, step, SdkSpan::new(Internal).child_of(0).failed().enters(1, failed_at)]
+    };
+    let script = store().lookback_seconds(20.0).sdk_trace(&trace(58.0)).sdk_trace(&trace(49.0));
+    let record = busy(script, 65).true_clocks().waits_at_most(3.0).check();
+    assert_eq!(
+        (marked(&record, BeganBeforeLookback), record.counts.possibly_incomplete),
+        (vec![0], 1)
+    );
+}
+
+#[test]
+fn a_prompt_error_that_lasted_longer_than_the_lookback_is_not_called_late() {
+    let script = store().lookback_seconds(20.0).sdk_trace(&[failed_root(50.0).lasts(35.0)]);
+    let record = busy(script, 55).true_clocks().check();
+    assert_eq!(
+        [BeganBeforeLookback, DeliveredLate].map(|it| marked(&record, it)),
+        [vec![0], vec![]]
+    );
 }

@@ -81,7 +81,7 @@ impl Table<'_> {
         part: &mut PartWriter<'_>,
     ) -> Result<(), CallError> {
         let (window, last) = (window_of(plan, &self.unowned), self.rows_saved);
-        let (table, is_log_short) = (window.table, window.table.kept_millis.is_some());
+        let (table, is_log_short) = (window.table, window.is_log_short());
         let owed_from =
             self.origins.values().map(|it| it.0.needs.owed_from).min().unwrap_or(table.owed_from);
         let is_in_parts = is_log_short
@@ -96,7 +96,7 @@ impl Table<'_> {
             *epoch += u32::from(begins_in_parts);
             *epoch
         };
-        let are_many = self.first_errors.values().sum::<u64>() > ROWS_MANY;
+        let are_many = self.holds.rows() > ROWS_MANY;
         let (before, pulls_from) = match is_in_parts {
             true => (table.searches_from, table.searches_from),
             false => (
@@ -129,8 +129,8 @@ impl Table<'_> {
         if ids.is_empty() { Ok(()) } else { self.search(plan, ids).await }
     }
 
-    /// Saves the [unsaved](Kept::is_unsaved) rows that have `keys`. Those that are not searched yet, or are too large
-    /// to be held, keep their blocks in the log instead. That is over within a reach.
+    /// Saves the [unsaved](Kept::is_unsaved) rows that have `keys`. Those that are not searched yet, or are large,
+    /// keep their blocks in the log instead. If the log is short, they are soon searched or released.
     async fn save_batch(
         &mut self,
         plan: &Plan,
@@ -144,9 +144,11 @@ impl Table<'_> {
             let mut is_page_full = false;
             let save = |kept: &mut Kept| {
                 let identity @ (_, since) = identity(kept).expect("it is pending");
-                if !kept.row.pulled.is_complete || kept.row.pulled.is_large() {
-                    rows_saved.pulls_from =
-                        rows_saved.pulls_from.min(origins[&since].0.needs.searches_from);
+                let Pulled { is_complete, oldest, .. } = &kept.row.pulled;
+                if !is_complete || kept.row.pulled.is_large() {
+                    let oldest = oldest.as_ref().filter(|_| *is_complete).map(|it| it.start);
+                    let needed_from = oldest.unwrap_or(origins[&since].0.needs.searches_from);
+                    rows_saved.pulls_from = rows_saved.pulls_from.min(needed_from);
                     return Ok(());
                 }
                 let (pulled, spans) = (kept.row.pulled.clone(), encode_spans(spans, kept)?);
@@ -209,8 +211,8 @@ impl Table<'_> {
                 let fill = |rows: &mut Vec<Kept>| {
                     let is_it = |it: &&mut Kept| identity(it) == Some(saved.identity);
                     let Some(kept) = rows.iter_mut().find(is_it) else { return Ok(()) };
-                    (kept.row.pulled, kept.saved_in) =
-                        (Pulled { is_complete: false, ..saved.pulled }, Some(0));
+                    (kept.row.pulled, kept.saved_in) = (saved.pulled, Some(0));
+                    kept.row.pulled.is_complete = false;
                     decode_spans(compressed, spans, kept)
                 };
                 rows.with_key(key, fill).map_err(SpillError::from)??;

@@ -14,17 +14,21 @@
 //! files of an `arena`, and the `indexes` are in the store but for the last few seconds.
 
 mod arena;
+mod copies;
 mod deciding;
 mod examining;
 mod held;
+mod holds;
 mod indexes;
 mod listing;
 mod pulling;
+mod reader;
 mod recovery;
 mod rows;
 mod saving;
 mod search;
 mod spans;
+mod survey;
 mod wanted;
 mod worker;
 
@@ -39,7 +43,7 @@ use etg_core::{
 use etg_store::{PartWriter, StoredPlan};
 
 use self::arena::Extent;
-
+use self::holds::Holds;
 use self::indexes::{Indexes, RowsSaved};
 use self::rows::Rows;
 use self::spans::Spans;
@@ -74,8 +78,7 @@ pub struct Table<'a> {
     unowned: Arc<BTreeMap<BlockId, Range<LogicalTime>>>,
     /// The plans that list the first error of some pending row, and of how many.
     origins: BTreeMap<WindowId, (Origin, u64)>,
-    /// The same by [`Pending::first_error`](etg_core::table::Pending). Holds run out in this order.
-    first_errors: BTreeMap<(LogicalTime, BlockId), u64>,
+    holds: Holds,
     /// Rows whose lookback is yet to be searched. Any that do not fit are searched when they are needed.
     unsearched: VecDeque<TraceId>,
     /// What searches have found, and have left for the turns of its blocks.
@@ -183,13 +186,10 @@ impl<'a> Table<'a> {
     }
 
     fn summary(&self, plan: &Plan) -> TableSummary {
-        let held =
-            || self.first_errors.iter().filter(|((_, block), _)| !self.unowned.contains_key(block));
+        let (held, next_due) = self.holds.held(&window_of(plan, &self.unowned));
         TableSummary {
-            held: held().map(|(_, rows)| rows).sum(),
-            next_due: held()
-                .next()
-                .map(|(&(time, _), _)| window_of(plan, &self.unowned).hold_limit(time)),
+            held,
+            next_due,
             needs: self.origins.values().map(|(origin, _)| origin.needs).reduce(|a, b| a.and(b)),
             is_degraded: self.is_degraded,
             has_deferred: self.deferred.keys() > 0,

@@ -14,14 +14,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{ControlFlow, Range};
 
-use etg_core::table::{BlockId, IndexKind, LEAKED_SPANS_MIN, Needs, Posting, Row, State};
+use etg_core::table::{BlockId, IndexKind, Needs, Posting, Row, State};
 use etg_core::{BlockEntry, Doubt, IndexedBlock, LogicalTime, Plan, TraceId, TraceKey, WindowId};
 use futures::TryStreamExt;
 
 use super::indexes::Additions;
 use super::rows::Kept;
 use super::wanted::Wanted;
-use super::{Table, table_of, window_of};
+use super::{Table, table_of};
 use crate::assembler::sorter::SpillError;
 use crate::plan_log::at_odds;
 use crate::protocol::CallError;
@@ -154,22 +154,6 @@ impl Table<'_> {
         Ok(is_whole.then_some(found))
     }
 
-    /// Whether the trace with this key has had so many spans `since` its first error that its ID must have leaked.
-    pub(super) async fn has_leaked(
-        &mut self,
-        plan: &Plan,
-        trace: (TraceKey, TraceId),
-        since: WindowId,
-    ) -> Result<bool, CallError> {
-        let mut found = self.postings(plan, &[trace], usize::MAX).await?.unwrap_or_default();
-        let postings = found.sorted().flat_map(|(_, value)| Posting::decode(value));
-        Ok(postings
-            .filter(|it| it.block.window() >= since)
-            .map(|it| u64::from(it.entries))
-            .sum::<u64>()
-            >= LEAKED_SPANS_MIN)
-    }
-
     /// The blocks that the rows of `traces` lack, and how many pairs of a row and a block that makes.
     async fn lacking_blocks(
         &mut self,
@@ -202,10 +186,7 @@ impl Table<'_> {
         wanted: &mut Wanted,
     ) -> Result<(), CallError> {
         let unowned = self.unowned.clone();
-        let (can_hold, (unknown_before, found_in)) = (
-            window_of(plan, &unowned).can_hold(),
-            self.indexes.state.lock().unwrap().unknown_before,
-        );
+        let (unknown_before, found_in) = self.indexes.state.lock().unwrap().unknown_before;
         for &(key, id) in traces {
             let complete = |Kept { row, .. }: &mut Kept| {
                 let (needs, since) = match &row.state {
@@ -214,26 +195,15 @@ impl Table<'_> {
                 };
                 let can_wait = defers
                     && row.as_pending().is_some_and(|it| unowned.contains_key(&it.first_error.1));
-                let (mut from, mut is_deferred) = (needs.looks_back_from, false);
-                let is_in_lookback = |block: BlockId, from| {
-                    blocks.get(&block).is_none_or(|it| it.entered.end >= from)
-                };
-                let earlier = || found.of(key).filter(|it| it.block.window() < since);
-                let earlier_spans: u64 = earlier()
-                    .filter(|it| is_in_lookback(it.block, from))
-                    .map(|it| u64::from(it.entries))
-                    .sum();
-                let has_leaked =
-                    can_hold && earlier_spans >= LEAKED_SPANS_MIN && needs.owed_from > from;
-                if has_leaked {
-                    from = needs.owed_from;
-                }
+                let (from, mut is_deferred) = (needs.looks_back_from, false);
+                let is_in_lookback =
+                    |block: BlockId| blocks.get(&block).is_none_or(|it| it.entered.end >= from);
                 let (mut has_dropped, mut has_lost) = (from < unknown_before, false);
                 self.is_degraded |= has_dropped && plan.window <= found_in;
                 for block in found
                     .of(key)
                     .map(|it| it.block)
-                    .filter(|&it| lacks(row, it, &unowned) && is_in_lookback(it, from))
+                    .filter(|&it| lacks(row, it, &unowned) && is_in_lookback(it))
                 {
                     match &blocks[&block] {
                         entry if self.gaps.has_lost(&entry.indexed.block) => {}
@@ -252,12 +222,10 @@ impl Table<'_> {
                         entry => wanted.add(block, entry, [key]),
                     }
                 }
-                row.set_earlier_ahead(earlier().filter(|it| unowned.contains_key(&it.block)));
-                row.pulled.doubts = row
-                    .pulled
-                    .doubts
-                    .with(Doubt::TooLargeToHold, has_leaked)
-                    .with(Doubt::LookbackShortened, has_dropped || has_lost);
+                let earlier = found.of(key).filter(|it| it.block.window() < since);
+                row.set_earlier_ahead(earlier.filter(|it| unowned.contains_key(&it.block)));
+                row.pulled.doubts =
+                    row.pulled.doubts.with(Doubt::LookbackShortened, has_dropped || has_lost);
                 row.pulled.is_complete = !is_deferred;
                 self.is_degraded |= has_lost;
                 Ok(())

@@ -121,8 +121,7 @@ impl Worker {
                 let part = step.await.inspect_err(|_| note_damage(&table.indexes, damaged_in))?;
                 drop(permit);
                 if is_new && table_of(&newest).follows > WindowId(0) {
-                    let (shard, rows) =
-                        (self.shard.index(), table.first_errors.values().sum::<u64>());
+                    let (shard, rows) = (self.shard.index(), table.holds.rows());
                     info!(
                         "this assembler has taken shard {shard} over at window {}, with {rows} pending traces, in {:.1?}",
                         newest.window,

@@ -1,0 +1,130 @@
+//! What a row knows of the spans that were pulled for it, in bounded memory.
+//!
+//! A table pulls blocks in any order, and one that was rebuilt pulls them in another. So nothing that decisions
+//! read here depends on that order.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::records::BlockId;
+use crate::{Doubt, Doubts, EntryHash, EntryKind, LogicalTime};
+
+/// A trace with more [`held_bytes`] than this, about 5,000 usual spans, is *large*. It is never in memory as a
+/// whole, so it gets no snapshots and is not saved in checkpoints.
+pub const TRACE_BYTES_MAX: u64 = 4 << 20;
+/// A row remembers no more hashes than this, and no more entries that are ahead. Nor is a trace with more spans
+/// searched for any open end but a missing root.
+pub const HASHES_MAX: usize = 32 << 10;
+/// A large trace is held no longer once it has had so many entries or so many [`held_bytes`], copies included.
+/// Its ID may have leaked into unrelated requests, and other traces wait while it is written.
+pub const HELD_ENTRIES_MAX: u64 = 500_000;
+const HELD_BYTES_MAX: u64 = 512 << 20;
+
+/// What a span counts towards the size of its trace, if it has so many bytes with its resource and scope.
+pub fn held_bytes(span_bytes: usize) -> u64 {
+    span_bytes as u64 + 256
+}
+
+/// A summary of the spans that a row has from owned blocks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pulled {
+    /// The lookback has been searched, so no owned block has anything else.
+    pub is_complete: bool,
+    /// The blocks that were pulled from, in order.
+    pub blocks: Vec<BlockId>,
+    /// When the oldest of those blocks entered.
+    pub oldest: Option<Range<LogicalTime>>,
+    /// By when the newest had entered.
+    pub newest: LogicalTime,
+    /// It has had more than [`HASHES_MAX`] distinct entries, and remembers none of them.
+    pub has_overflowed: bool,
+    /// The reasons for doubt that pulling has found.
+    pub doubts: Doubts,
+    /// The hashes of the entries in order, each with the time by which its first copy had entered.
+    hashes: Vec<(EntryHash, LogicalTime)>,
+    /// The [`held_bytes`] of the spans that `hashes` has had.
+    bytes: u64,
+    /// The number of all entries and their [`held_bytes`], copies included.
+    totals: (u64, u64),
+}
+
+impl Pulled {
+    /// Takes in an entry of `block`, which entered at these times. A span has so many `bytes`.
+    pub fn add(
+        &mut self,
+        block: BlockId,
+        entered: &Range<LogicalTime>,
+        hash: EntryHash,
+        bytes: usize,
+    ) {
+        if self.blocks.last() != Some(&block)
+            && let Err(place) = self.blocks.binary_search(&block)
+        {
+            self.blocks.insert(place, block);
+        }
+        if self.oldest.as_ref().is_none_or(|it| (entered.end, entered.start) < (it.end, it.start)) {
+            self.oldest = Some(entered.clone());
+        }
+        self.newest = self.newest.max(entered.end);
+        self.doubts =
+            self.doubts.with(Doubt::UndecodableSpan, hash.kind() == EntryKind::Undecodable);
+        let bytes = if hash.kind() == EntryKind::Span { held_bytes(bytes) } else { 0 };
+        self.totals = (self.totals.0 + 1, self.totals.1 + bytes);
+        match self.place_of(hash) {
+            _ if self.has_overflowed => {}
+            Ok(place) => self.hashes[place].1 = self.hashes[place].1.min(entered.end),
+            Err(_) if self.hashes.len() == HASHES_MAX => {
+                (self.hashes, self.has_overflowed) = (Vec::new(), true);
+            }
+            Err(place) => {
+                self.hashes.insert(place, (hash, entered.end));
+                self.bytes += bytes;
+            }
+        }
+    }
+
+    #[inline]
+    fn place_of(&self, hash: EntryHash) -> Result<usize, usize> {
+        self.hashes.binary_search_by_key(&hash, |it| it.0)
+    }
+
+    /// Whether it remembers an entry with this `hash`.
+    #[inline]
+    pub fn has(&self, hash: EntryHash) -> bool {
+        self.place_of(hash).is_ok()
+    }
+
+    /// The time by which the entry with this `hash` had first entered, if it remembers that.
+    #[inline]
+    pub fn entered(&self, hash: EntryHash) -> Option<LogicalTime> {
+        self.place_of(hash).ok().map(|place| self.hashes[place].1)
+    }
+
+    /// The hashes of the spans that it remembers, in order.
+    pub fn spans(&self) -> impl Iterator<Item = EntryHash> {
+        self.hashes.iter().map(|it| it.0).filter(|hash| hash.kind() == EntryKind::Span)
+    }
+
+    /// The time by which its last new span had entered. If it has overflowed, every entry counts as a new span.
+    pub fn grown_at(&self) -> LogicalTime {
+        let spans = self.hashes.iter().filter(|it| it.0.kind() == EntryKind::Span);
+        let overflowed_until = self.has_overflowed.then_some(self.newest);
+        spans.map(|it| it.1).max().or(overflowed_until).unwrap_or_default()
+    }
+
+    /// See [`TRACE_BYTES_MAX`].
+    pub fn is_large(&self) -> bool {
+        self.bytes > TRACE_BYTES_MAX || self.has_overflowed
+    }
+
+    /// See [`HELD_ENTRIES_MAX`].
+    pub(super) fn is_over_the_cap(&self) -> bool {
+        self.is_large() && (self.totals.0 > HELD_ENTRIES_MAX || self.totals.1 > HELD_BYTES_MAX)
+    }
+
+    /// About the memory that it holds besides itself.
+    pub(super) fn heap_bytes(&self) -> usize {
+        8 * self.blocks.capacity() + 16 * self.hashes.capacity()
+    }
+}
