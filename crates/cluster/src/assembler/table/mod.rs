@@ -20,6 +20,7 @@ mod examining;
 mod held;
 mod holds;
 mod indexes;
+mod intake;
 mod listing;
 mod pulling;
 mod reader;

@@ -110,6 +110,8 @@ pub struct Rows {
     bytes: usize,
     bytes_max: usize,
     uses: u64,
+    #[cfg(test)]
+    fetched: u64,
     overflow: Option<Overflow>,
 }
 
@@ -130,6 +132,12 @@ impl Rows {
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
         self.bytes + self.overflow.as_ref().map_or(0, |it| it.filtered.1)
+    }
+
+    /// How often it has asked the database for a key.
+    #[cfg(test)]
+    pub fn fetched(&self) -> u64 {
+        self.fetched
     }
 
     /// False only if no row has `key`.
@@ -159,6 +167,10 @@ impl Rows {
                     .transpose()
                     .map_err(io::Error::other)?;
                 self.overflow.take_if(|it| it.count == 0);
+                #[cfg(test)]
+                {
+                    self.fetched += u64::from(rows.is_some());
+                }
                 place.insert(Slot { rows: rows.unwrap_or_default(), used_at: 0 })
             }
         };

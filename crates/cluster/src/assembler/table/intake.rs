@@ -1,0 +1,165 @@
+//! Takes pulled entries into their rows, and their spans into the arena.
+//!
+//! A row has 16 bytes for each of its spans, and moves to and from the temporary database as a whole. The spans of
+//! concurrent jobs alternate in a stream, so once their rows exceed the memory, each span would decode one row and
+//! encode another. A row of some size therefore takes its entries in bulk. Until then, its chains grow here.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use etg_core::table::BlockId;
+use etg_core::{EntryHash, EntryKind, LogicalTime, TraceKey};
+
+use super::arena::Extent;
+use super::rows::{Kept, Rows};
+use super::spans::{ContextIds, Span, Spans};
+
+const BULK_ROW_BYTES_MIN: usize = 1 << 10;
+/// About what a key takes in the map.
+const BULK_OVERHEAD_BYTES: usize = 160;
+
+/// The block that an entry was pulled from.
+#[derive(Clone)]
+pub struct Source {
+    pub block: BlockId,
+    pub entered: Range<LogicalTime>,
+    /// It is not owned yet.
+    pub is_ahead: bool,
+}
+
+#[derive(Default)]
+pub struct Intake {
+    /// For the keys that have just one row, which is pending.
+    bulks: BTreeMap<TraceKey, Bulk>,
+    /// The sources of the entries in `bulks`.
+    sources: Vec<Source>,
+    entries: usize,
+}
+
+struct Bulk {
+    /// The row's chains of owned spans and of those ahead, with the new spans.
+    chains: [Extent; 2],
+    /// Each entry's hash, the place of its source, and the size of its span.
+    entries: Vec<(EntryHash, u32, u32)>,
+}
+
+impl Intake {
+    /// Takes in an entry of the traces with `key`. `context` stands for that of `span`, once that is interned.
+    #[inline]
+    pub fn add(
+        &mut self,
+        (rows, spans): (&mut Rows, &mut Spans),
+        (key, source): (TraceKey, &Source),
+        span: Span,
+        context: &mut Option<ContextIds>,
+    ) -> io::Result<()> {
+        let mut push = |chain: &mut Extent| {
+            if span.hash.kind() != EntryKind::Span {
+                return Ok(());
+            }
+            let context = *context.get_or_insert_with(|| spans.intern(span.context));
+            spans.push(chain, span, context)
+        };
+        if let Some(bulk) = self.bulks.get_mut(&key) {
+            if self.sources.last().is_none_or(|last| last.block != source.block) {
+                self.sources.push(source.clone());
+            }
+            bulk.entries.push((span.hash, self.sources.len() as u32 - 1, span.item_bytes() as u32));
+            self.entries += 1;
+            return push(&mut bulk.chains[usize::from(source.is_ahead)]);
+        }
+        rows.with_key(key, |rows| {
+            for kept in rows.iter_mut().filter(|it| it.row.wants(source.block)) {
+                note(kept, source, span.hash, span.item_bytes());
+                push(if source.is_ahead { &mut kept.spans_ahead } else { &mut kept.spans })?;
+            }
+            if let [Kept { row, spans, spans_ahead, .. }] = &rows[..]
+                && row.heap_bytes() > BULK_ROW_BYTES_MIN
+                && row.as_pending().is_some()
+            {
+                self.bulks
+                    .insert(key, Bulk { chains: [*spans, *spans_ahead], entries: Vec::new() });
+            }
+            Ok(())
+        })?
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        24 * self.entries + BULK_OVERHEAD_BYTES * self.bulks.len() + size_of_val(&self.sources[..])
+    }
+
+    /// Hands all to the rows. Call it before anything else uses them.
+    pub fn flush(&mut self, rows: &mut Rows) -> io::Result<()> {
+        let Self { bulks, sources, .. } = std::mem::take(self);
+        for (key, Bulk { chains, entries }) in
+            bulks.into_iter().filter(|it| !it.1.entries.is_empty())
+        {
+            rows.with_key(key, |rows| {
+                [rows[0].spans, rows[0].spans_ahead] = chains;
+                for (hash, source, bytes) in entries {
+                    note(&mut rows[0], &sources[source as usize], hash, bytes as usize);
+                }
+            })?;
+        }
+        Ok(())
+    }
+}
+
+#[inline]
+fn note(
+    kept: &mut Kept,
+    Source { block, entered, is_ahead }: &Source,
+    hash: EntryHash,
+    bytes: usize,
+) {
+    if *is_ahead {
+        return kept.row.add_ahead(*block, hash);
+    }
+    kept.row.pulled.add(*block, entered, hash, bytes);
+    kept.gained = Some(kept.gained.unwrap_or(entered.end).min(entered.end));
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::table::Row;
+    use etg_core::{Position, StreamId, TraceId, WindowId};
+
+    use super::*;
+
+    #[test]
+    fn rows_that_do_not_fit_the_memory_are_not_fetched_for_each_of_their_spans() {
+        const JOBS: u64 = 20;
+        const SPANS: u64 = 2_000;
+        let (block, entered) = (BlockId::new(WindowId(1), 0), LogicalTime(0)..LogicalTime(1));
+        let job = |n: u64| (TraceKey((n + 1) << 40), TraceId::new(n.into(), 32));
+        let (mut rows, mut spans, mut intake) =
+            (Rows::default(), Spans::new(1 << 30), Intake::default());
+        rows.set_memory(60_000);
+        for (key, id) in (0..JOBS).map(job) {
+            rows.insert(key, Kept::new(Row::pending(id, WindowId(1), block, &entered))).unwrap();
+        }
+        let source = Source { block, entered, is_ahead: false };
+        for number in 0..JOBS * SPANS {
+            let (hash, place) = (EntryHash(number << 2), (StreamId(0), Position(number)));
+            let span = Span { hash, place, context: [&[]; 3], bytes: b"span" };
+            intake
+                .add((&mut rows, &mut spans), (job(number % JOBS).0, &source), span, &mut None)
+                .unwrap();
+            if intake.bytes() > 60_000 {
+                intake.flush(&mut rows).unwrap();
+            }
+        }
+        intake.flush(&mut rows).unwrap();
+        assert!(rows.fetched() < JOBS * SPANS / 20, "rows were fetched {} times", rows.fetched());
+        for (key, id) in (0..JOBS).map(job) {
+            let kept = rows.remove(key, id).unwrap().unwrap();
+            let (mut reader, mut read) = (super::super::reader::SpanReader::new(&spans, &kept), 0);
+            while reader.next().unwrap().is_some() {
+                read += 1;
+            }
+            assert_eq!((read, kept.row.pulled.spans().count() as u64), (SPANS, SPANS));
+        }
+    }
+}
