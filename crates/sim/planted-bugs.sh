@@ -235,6 +235,10 @@ file=store/src/output.rs
 plant reader-skips-missing-part a_part_is_not_written \
     'self.open_part(&plan, shard).await?' 'match self.open_part(&plan, shard).await? { None if shard.is_some() => { self.shard += 1; continue } part => part }'
 
+file=store/src/sweep.rs
+plant records-go-with-their-part 'the_saved_tables_are_lost_after keeps_the_parts_that_have_a_held_trace' \
+    'table_page(name)' 'None'
+
 file=store/src/retention.rs
 plant unfinished-window-goes slow_to_come \
     'plan.finished_below.min(plan.window)' 'plan.window'

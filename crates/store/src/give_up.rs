@@ -14,7 +14,7 @@ use etg_core::{OutputCounts, PartSummary, Shard, WindowId};
 use object_store::ObjectStoreExt;
 
 use crate::envelope::{Content, Envelope};
-use crate::part::{Header, Loss, PageHeader, RECORDS, get_page, page_name};
+use crate::part::{HELD, Header, Loss, PageHeader, RECORDS, get_page, page_name};
 use crate::store::part_name;
 use crate::{Manifest, Section, Store, StoreError, StoredPlan};
 
@@ -53,14 +53,14 @@ impl Store {
         let is_this_part = |it: &Header| (it.plan, it.shard) == (empty.plan, empty.shard);
         let found = Envelope::unchecked_header(&bytes).filter(is_this_part);
         let (has_header, mut header) = (found.is_some(), found.unwrap_or(empty));
-        let [late, traces, snapshots, records] = &header.pages;
+        let has_pages = |sections| self.has_pages((window, shard), &header, sections);
 
         let mut content = Envelope::open(bytes).filter(|_| has_header).and_then(|it| it.content());
-        if !self.has_pages(window, shard, &[&late[..], traces].concat()).await? {
+        if !has_pages(0..Section::Arriving as usize).await? {
             content = None;
         }
-        let has_snapshots = self.has_pages(window, shard, snapshots).await?;
-        let has_records = has_header && self.has_pages(window, shard, records).await?;
+        let has_snapshots = has_pages(Section::Arriving as usize..RECORDS).await?;
+        let has_records = has_header && has_pages(RECORDS..HELD + 1).await?;
         let mut loss = header.loss;
         if content.is_none() {
             loss.traces = summary.is_none_or(|it| it.output != OutputCounts::default());
@@ -73,6 +73,7 @@ impl Store {
             loss.held_traces =
                 !is_saved && summary.and_then(|it| it.table).is_none_or(|it| it.held > 0);
             pages = self.release_all(manifest, plan, shard).await?;
+            header.pages[HELD].clear();
             (header.pages[RECORDS], header.table) =
                 (pages.iter().map(Envelope::checksum).collect(), None);
         }
@@ -140,7 +141,7 @@ impl Store {
     ) -> Result<bool, StoreError> {
         let Placeholder { window, shard, object, pages, .. } = placeholder;
         for page in &pages {
-            self.create(&page_name(window, shard, page.checksum()), page).await?;
+            self.create(&page_name(window, shard, RECORDS, page.checksum()), page).await?;
         }
         let name = part_name(window, shard);
         if self.create(&name, &object).await? {
@@ -155,14 +156,16 @@ impl Store {
 
     async fn has_pages(
         &self,
-        window: WindowId,
-        shard: Shard,
-        checksums: &[u64],
+        (window, shard): (WindowId, Shard),
+        header: &Header,
+        sections: std::ops::Range<usize>,
     ) -> Result<bool, StoreError> {
-        for &checksum in checksums {
-            let page = get_page(self, &page_name(window, shard, checksum), checksum).await;
-            if intact(page)?.is_none() {
-                return Ok(false);
+        for section in sections {
+            for &checksum in &header.pages[section] {
+                let name = page_name(window, shard, section, checksum);
+                if intact(get_page(self, &name, checksum).await)?.is_none() {
+                    return Ok(false);
+                }
             }
         }
         Ok(true)

@@ -8,8 +8,11 @@ use serde::{Deserialize, Serialize};
 pub struct LowWatermark {
     /// The output starts with this window.
     pub window: WindowId,
-    /// Plans are kept from this window on, because retained plans may refer to earlier ones.
+    /// Plans and the parts' records are kept from this window on, because retained windows may need them.
     pub plans_from: WindowId,
+    /// The same for the parts' copies of held traces.
+    #[serde(default)]
+    pub held_from: WindowId,
     /// Whether it was raised for lack of space on the disk, before a limit was reached.
     #[serde(default)]
     pub is_early: bool,

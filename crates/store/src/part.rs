@@ -3,8 +3,9 @@
 //! A part has up to three sections of spans, in this order: late records, traces, and snapshots of
 //! traces that are still arriving. Each is a sequence of framed items with an empty item after each
 //! trace. For span lines, that is exactly what is stored, and what `etg cat --format lines` prints. OTLP items are
-//! stored in a [compact](crate::compact) form. A fourth section
-//! has the records for the table of traces.
+//! stored in a [compact](crate::compact) form. Two further sections
+//! are for the table of traces: its records, and a second copy of the held traces while the log of requests is short.
+//! Their pages have names of their own, since retention keeps them for longer than the part.
 //!
 //! Sections are split into pages at item boundaries. The last page of traces is in the part's own
 //! object. Every other page is a separate object, which the part's header lists and which is written
@@ -57,8 +58,8 @@ pub(crate) struct Header {
     pub shard: u32,
     #[serde(default, skip_serializing_if = "is_default")]
     pub format: Format,
-    /// For each [`Section`], and then for the records: the checksums of its separate pages.
-    pub pages: [Vec<u64>; 4],
+    /// For each [`Section`], and then for [`RECORDS`] and [`HELD`]: the checksums of its separate pages.
+    pub pages: [Vec<u64>; 5],
     /// The doubts about every trace of the part.
     #[serde(default, skip_serializing_if = "Doubts::is_empty")]
     pub part_doubts: Doubts,
@@ -114,8 +115,11 @@ impl std::fmt::Display for Loss {
     }
 }
 
-/// The place of the records in [`Header::pages`].
+/// The places in [`Header::pages`] of the records, and of the saved rows of held traces.
 pub(crate) const RECORDS: usize = 3;
+pub(crate) const HELD: usize = 4;
+/// What comes before the checksum in the names of each section's pages.
+const PREFIXES: [&str; 5] = ["", "", "", "r", "h"];
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PageHeader {
@@ -125,6 +129,14 @@ pub(crate) struct PageHeader {
 }
 
 impl Header {
+    /// The names and the checksums of the pages of all sections from `first` on.
+    pub fn pages_from(&self, first: usize, window: WindowId, shard: Shard) -> Vec<(Path, u64)> {
+        let sections = self.pages.iter().enumerate().skip(first);
+        let pages =
+            sections.flat_map(|(section, sums)| sums.iter().map(move |&sum| (section, sum)));
+        pages.map(|(section, sum)| (page_name(window, shard, section, sum), sum)).collect()
+    }
+
     /// `bytes` is the size of the part's own object.
     pub fn part_summary(&self, window: WindowId, bytes: u64) -> PartSummary {
         let Self { shard, digest, counts: output, table, pages_bytes, gaps, .. } = *self;
@@ -134,8 +146,16 @@ impl Header {
 }
 
 /// Pages are named by their content, so that two writers of one part cannot mix theirs.
-pub(crate) fn page_name(window: WindowId, shard: Shard, checksum: u64) -> Path {
-    window_object(window, &format!("-{}.{checksum:016x}.page", shard.index()))
+pub(crate) fn page_name(window: WindowId, shard: Shard, section: usize, checksum: u64) -> Path {
+    window_object(window, &format!("-{}.{}{checksum:016x}.page", shard.index(), PREFIXES[section]))
+}
+
+/// The shard, the section and the checksum of a page of [`RECORDS`] or [`HELD`] that has this `name`.
+pub(crate) fn table_page(name: &Path) -> Option<(u32, usize, u64)> {
+    let (part, page) = name.filename()?.strip_suffix(".page")?.split_once('.')?;
+    let found = |section: usize| Some((section, page.strip_prefix(PREFIXES[section])?));
+    let (section, checksum) = found(RECORDS).or(found(HELD))?;
+    Some((part.split_once('-')?.1.parse().ok()?, section, u64::from_str_radix(checksum, 16).ok()?))
 }
 
 /// A page of output, or a piece of one: complete framed items, with an empty item after the last span of each trace. A
@@ -203,7 +223,12 @@ impl PartReader {
         let at_once = FETCHED_BYTES * page_count / header.pages_bytes.max(1);
         for &section in sections.list() {
             let fetch = |checksum| async move {
-                get_page(store, &page_name(plan.window, shard, checksum), checksum).await
+                get_page(
+                    store,
+                    &page_name(plan.window, shard, section as usize, checksum),
+                    checksum,
+                )
+                .await
             };
             let mut fetched = stream::iter(header.pages[section as usize].clone())
                 .map(fetch)
@@ -241,8 +266,8 @@ impl PartReader {
     ) -> Result<Option<Self>, StoreError> {
         let part = Self::open(store, plan, shard, Sections::WithArriving).await?;
         let header = part.as_ref().and_then(|part| part.own_object.header::<Header>());
-        for &checksum in &header.unwrap_or_default().pages[RECORDS] {
-            get_page(store, &page_name(plan.window, shard, checksum), checksum).await?;
+        for (name, checksum) in header.unwrap_or_default().pages_from(RECORDS, plan.window, shard) {
+            get_page(store, &name, checksum).await?;
         }
         Ok(part)
     }
@@ -415,7 +440,7 @@ impl Store {
             let header: Header = part.header()?;
             let window = window_of(name.filename()?)?;
             let shard = Shard::new(header.shard, u32::MAX)?;
-            Some(header.pages.iter().flatten().map(|&sum| page_name(window, shard, sum)).collect())
+            Some(header.pages_from(0, window, shard).into_iter().map(|it| it.0).collect())
         };
         match self.get_as(name, pages).await {
             Err(StoreError::Damaged { .. }) => Ok(None),

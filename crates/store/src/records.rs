@@ -1,11 +1,18 @@
-//! The section of a part that has its records for the [table of traces](etg_core::table).
+//! The sections of a part that have its records and saved rows for the [table of traces](etg_core::table).
+//!
+//! If the saved tables are lost, only these say which traces are output already, and which spans a held trace had in
+//! segments that were dropped. So their pages outlive the part, and are then found by their names.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use etg_core::table::IndexKind;
 use etg_core::{Shard, TraceKey, WindowId};
 use object_store::path::Path;
 
-use crate::part::{RECORDS, get_page, page_name};
-use crate::store::part_name;
+use crate::names::window_of;
+use crate::part::{HELD, RECORDS, get_page, table_page};
+use crate::store::{WINDOWS_PER_FOLDER, part_name, plan_name};
 use crate::{Store, StoreError};
 
 /// The records of one part, a page at a time.
@@ -13,6 +20,18 @@ use crate::{Store, StoreError};
 pub struct RecordPages<'a> {
     store: &'a Store,
     unread: std::vec::IntoIter<(Path, u64)>,
+}
+
+/// The pages of records that were found by a listing, for each window and shard.
+#[derive(Debug, Default)]
+pub struct ListedRecords(BTreeMap<(WindowId, u32), Vec<(Path, u64)>>);
+
+impl ListedRecords {
+    /// Opens those of one part.
+    pub fn of<'a>(&self, store: &'a Store, window: WindowId, shard: Shard) -> RecordPages<'a> {
+        let pages = self.0.get(&(window, shard.index())).cloned().unwrap_or_default();
+        RecordPages { store, unread: pages.into_iter() }
+    }
 }
 
 /// One page of them.
@@ -48,9 +67,31 @@ impl Store {
         let damaged = |defect| StoreError::damaged(&part_name(window, shard), defect);
         let (header, _) =
             self.part_header(window, shard).await?.ok_or_else(|| damaged("missing"))?;
-        let checksums = &header.ok_or_else(|| damaged("damaged"))?.pages[RECORDS];
-        let pages = checksums.iter().map(|&sum| (page_name(window, shard, sum), sum));
-        Ok(RecordPages { store: self, unread: Vec::from_iter(pages).into_iter() })
+        let pages = header.ok_or_else(|| damaged("damaged"))?.pages_from(RECORDS, window, shard);
+        Ok(RecordPages { store: self, unread: pages.into_iter() })
+    }
+
+    /// Finds the records of `windows` without their parts, and the saved rows of those from `held_from` on. It cannot
+    /// tell if a page is missing. Pages of a writer that lost a race have the same records as those of the winner.
+    pub async fn list_records(
+        &self,
+        windows: Range<WindowId>,
+        held_from: WindowId,
+    ) -> Result<ListedRecords, StoreError> {
+        let (mut listed, mut first) = (ListedRecords::default(), windows.start);
+        while first < windows.end {
+            for name in self.list_beside(&plan_name(first)).await? {
+                if let Some((shard, section, checksum)) = table_page(&name)
+                    && let Some(window) = name.filename().and_then(window_of)
+                    && windows.contains(&window)
+                    && (section != HELD || window >= held_from)
+                {
+                    listed.0.entry((window, shard)).or_default().push((name, checksum));
+                }
+            }
+            first = WindowId((first.0 + 1).next_multiple_of(WINDOWS_PER_FOLDER));
+        }
+        Ok(listed)
     }
 }
 

@@ -8,6 +8,7 @@ use futures::{StreamExt, stream};
 use object_store::path::Path;
 
 use crate::names::window_of;
+use crate::part::{HELD, table_page};
 use crate::store::{WINDOWS, WINDOWS_PER_FOLDER, plan_name};
 use crate::{Store, StoreError};
 
@@ -17,8 +18,11 @@ impl Store {
     pub async fn sweep(&self) -> Result<usize, StoreError> {
         let low_watermark = self.low_watermark().await?;
         let is_expired = |name: &Path| {
-            let is_plan = name.extension() == Some("plan");
-            let kept_from = if is_plan { low_watermark.plans_from } else { low_watermark.window };
+            let kept_from = match table_page(name) {
+                Some((_, HELD, _)) => low_watermark.held_from,
+                None if name.extension() != Some("plan") => low_watermark.window,
+                _ => low_watermark.plans_from,
+            };
             name.filename().and_then(window_of).is_some_and(|window| window < kept_from)
         };
         let mut deleted = 0;

@@ -70,6 +70,8 @@ pub struct Table<'a> {
     listed_below: WindowId,
     /// The first windows whose postings and whose records its stored files lacked when it was opened.
     unsaved_from: (WindowId, WindowId),
+    /// The first window whose parts retention had kept then.
+    parts_from: WindowId,
     rows: Rows,
     spans: Spans,
     indexes: Arc<Indexes>,
