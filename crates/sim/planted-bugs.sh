@@ -452,7 +452,9 @@ plant fresh-copy-of-an-old-span-is-late whatever_the_clock \
 plant old-spans-are-looked-up-like-fresh-ones a_healthy_span_that_is_delivered \
     'is_old && has_lookback' 'false'
 
-file=cluster/src/assembler/table/deciding.rs
+file=cluster/src/assembler/table/waking.rs
+plant skipped-snapshots-are-forgotten held_traces_are_all_shown \
+    'kept.row.lacks_snapshot(window)' 'false'
 plant held-traces-never-fall-due a_hold_expires_on_silent_streams \
     'kept.row.is_due(window)' 'false'
 

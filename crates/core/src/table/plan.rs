@@ -68,7 +68,7 @@ pub struct Sharding {
 pub struct TableSummary {
     /// How many traces are held: their first error entered over a reach ago, and they are not released.
     pub held: u64,
-    /// When the first of their holds runs out.
+    /// No hold of theirs runs out before this time. It has come if some of them still lack a snapshot.
     pub next_due: Option<LogicalTime>,
     /// What its rows still need, if it has any.
     pub needs: Option<Needs>,

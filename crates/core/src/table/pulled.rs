@@ -113,6 +113,11 @@ impl Pulled {
         spans.map(|it| it.1).max().or(overflowed_until).unwrap_or_default()
     }
 
+    /// The [`held_bytes`] of its spans without their copies, unless it has overflowed.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// See [`TRACE_BYTES_MAX`].
     pub fn is_large(&self) -> bool {
         self.bytes > TRACE_BYTES_MAX || self.has_overflowed

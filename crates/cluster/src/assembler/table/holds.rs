@@ -1,4 +1,5 @@
-//! Finds the pending rows whose wait is up although nothing new of them has come.
+//! Finds the pending rows that need something although nothing new of them has come: their wait is up, or they
+//! still lack a snapshot.
 //!
 //! A list of all rows by their deadlines might not fit the memory. So rows are counted in groups, by the block of
 //! their first error, and the members of a group are found through that block's errors in its plan. A group keeps
@@ -6,7 +7,7 @@
 //! bounds exact again.
 //!
 //! A table that was rebuilt starts with looser bounds than one that has been running. It looks at more rows, but
-//! touches the same: those that [are due](Row::is_due).
+//! touches the same: those that [are due](Row::is_due), and the first that [lack a snapshot](Row::lacks_snapshot).
 
 use std::collections::BTreeMap;
 
@@ -25,14 +26,17 @@ struct Group {
     /// No row had its last new span before this time.
     grown_at: LogicalTime,
     may_have_large: bool,
+    /// Set if a row may lack a snapshot. So many of the block's errors come before the first such row.
+    unshown_from: Option<usize>,
 }
 
 impl Holds {
-    /// Counts a row. If it is being rebuilt, it `may_be_large` without ever being touched again.
-    pub fn add(&mut self, first_error: FirstError, may_be_large: bool) {
+    /// Counts a row. If it `is_unknown`, as when it is rebuilt, it may need anything without being touched again.
+    pub fn add(&mut self, first_error: FirstError, is_unknown: bool) {
         let group = self.0.entry(first_error).or_default();
         (group.rows, group.grown_at) = (group.rows + 1, LogicalTime(0));
-        group.may_have_large |= may_be_large;
+        group.may_have_large |= is_unknown;
+        group.unshown_from = is_unknown.then_some(0).or(group.unshown_from);
     }
 
     pub fn remove(&mut self, first_error: FirstError) {
@@ -51,6 +55,20 @@ impl Holds {
         if group.grown_at > pending.first_error.0 {
             group.grown_at = group.grown_at.min(row.pulled.grown_at());
         }
+    }
+
+    /// Says where the first row of a group is that may lack a snapshot, if there is any.
+    pub fn set_unshown(&mut self, first_error: FirstError, from: Option<usize>) {
+        self.0.get_mut(&first_error).expect("each row is counted").unshown_from = from;
+    }
+
+    /// The held groups that may have a row which lacks a snapshot, oldest first, and where the first such row is.
+    pub fn unshown<'a>(&'a self, window: &'a Window) -> impl Iterator<Item = (FirstError, usize)> {
+        let held = self
+            .0
+            .iter()
+            .filter(|((_, block), _)| window.can_hold() && !window.unowned.contains_key(block));
+        held.filter_map(|(&first_error, group)| Some((first_error, group.unshown_from?)))
     }
 
     /// Returns the groups that may have a row that is due in `window`, and forgets their bounds. The caller must

@@ -30,6 +30,7 @@ mod saving;
 mod search;
 mod spans;
 mod survey;
+mod waking;
 mod wanted;
 mod worker;
 
@@ -189,7 +190,9 @@ impl<'a> Table<'a> {
     }
 
     fn summary(&self, plan: &Plan) -> TableSummary {
-        let (held, next_due) = self.holds.held(&window_of(plan, &self.unowned));
+        let window = window_of(plan, &self.unowned);
+        let (held, next_due) = self.holds.held(&window);
+        let next_due = self.holds.unshown(&window).next().map(|_| plan.indexed_until).or(next_due);
         TableSummary {
             held,
             next_due,
