@@ -414,6 +414,16 @@ plant copies-are-late 'copies_neither_prolong a_receivers_replies_are_lost a_cop
 plant released-trace-is-not-watched a_span_within_the_lookback \
     'self.active_in > self.released_in.filter(|_| plan.settings.bounds.lookback.is_none())' 'false'
 
+file=core/src/planner/learning.rs
+plant nothing-is-learned 'a_caller_from_outside a_peer_that_sends_no awaits_a_peer_whose second_consumer_group' \
+    'history.judge(signature.awaited())' 'None'
+plant any-lack-excuses 'inside_and_outside' \
+    '8 * traces >= eighths * self.traces' 'traces >= ENOUGH'
+
+file=hold/src/open_ends.rs
+plant entry-awaits-no-parent whose_parent_usually_comes \
+    'entry.is_some() && span.service.is_silent' 'entry.is_some()'
+
 file=core/src/table/pulled.rs
 plant undecodable-span-marks-nothing 'although_its_time_is_vague would_have_joined_it' \
     'hash.kind() == EntryKind::Undecodable' 'false'

@@ -10,6 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use etg_core::planner::{Capacity, Cause, Failure, IndexOutcome, IndexRequest};
+use etg_core::table::Tallies;
 use etg_core::{Block, DecodeError, PartSummary, Rule, StreamId, WindowId};
 use etg_source::{Ends, SourceError};
 use etg_store::StoreError;
@@ -165,8 +166,8 @@ pub enum Answer {
     Fingerprints(Bytes, usize),
     /// The spans that were pulled.
     Spans(Spans),
-    /// The part that is in the store, whoever has written it.
-    Assembled(PartSummary),
+    /// The part that is in the store, whoever has written it, and the tallies of its traces if this node has.
+    Assembled(PartSummary, Tallies),
     /// The entries that were listed.
     Entries(Entries),
     /// The collector's source has answered, or there was nothing to ask it.

@@ -182,6 +182,9 @@ impl Plan {
         shardings.all(|it| (1..=u16::MAX.into()).contains(&it.count) && it.since <= self.window)
             && (self.shards == 0 || self.shards == sharding.count)
             && follows <= self.window
+            && table
+                .verdicts_in
+                .is_none_or(|it| (self.first_plan_needed..=self.window).contains(&it))
             && [pending_from, table.admits.start, table.admits.end, self.window.next()].is_sorted()
             && [pending_from, unowned_from]
                 .iter()

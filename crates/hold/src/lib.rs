@@ -13,6 +13,11 @@
 //! released in any case when the hold has passed since its last span arrived. One that keeps growing
 //! is released a lookback after its first error.
 //!
+//! Other evidence is never resolved for a whole class of spans: a browser sends a `traceparent` and no span, a bank is
+//! not instrumented, or nobody reads a queue. Such ends are awaited too, until earlier traces have shown that it is
+//! in vain. Those also show what a trace cannot: how many groups consume a message, and which peers send a server
+//! span. [`etg_core::table::Verdicts`] has what was learned.
+//!
 //! For example, with a reach of 6 s: a call times out after 1 s, and its callee works for 12 s. The
 //! caller's spans arrive at 4 s. At 10 s the first condition holds, but the call has no server span,
 //! so the trace is held. The server span arrives at 15 s, and the trace is released at 21 s.
@@ -20,16 +25,16 @@
 //! # Invariants
 //!
 //! - [`open_ends()`] depends only on the *set* of spans: not on their order, nor on copies among them.
-//! - No timestamp of a span is compared with any other span's, or with the time of arrival. The only
-//!   use of a host's clock is a single span's duration, so clock skew cannot change a decision.
+//! - Clocks are compared for one purpose only: to tell that a server span whose parent is missing lies behind
+//!   a call to a proxy. If skew hides that, the parent is awaited.
 //! - Open ends only ever delay a release. No trace is released sooner than the reach after its first
 //!   error, and with a hold of zero every trace is released exactly then.
 //!
 //! # What it cannot see
 //!
 //! Work that no span announces, such as a background thread that outlives its request by more than
-//! the reach. A second consumer of a message. And a caller that is still running and has exported
-//! nothing yet, which looks exactly like a caller from outside. Such spans become late records.
+//! the reach. A consumer group that no earlier trace has shown, or that only links to a message beside another. And
+//! the late parent of an endpoint whose callers are mostly outside. Such spans become late records.
 //!
 //! # Tour
 //!
@@ -38,6 +43,7 @@
 //! - [`SpanFacts::of_item`] decodes what the rule needs from one OTLP span.
 //! - [`consumer_links`] lists the messages that a span has consumed, often for other traces.
 //! - [`open_ends()`] takes both, and lists what a trace is still waiting for.
+//! - [`examine`] does the same for the spans' small [`Outline`]s, and by what was learned.
 //!
 //! The crate does no I/O and reads no clock. `journal/when-a-real-trace-is-over.md` has the
 //! measurements behind each choice.
@@ -51,6 +57,6 @@ mod span;
 mod tests;
 
 pub use decode::consumer_links;
-pub use open_ends::{OpenEnd, has_open_ends, open_ends, open_ends_with_threshold};
-pub use outline::{ABANDONED_CALL_DURATION_MIN, Outline};
+pub use open_ends::{Examined, OpenEnd, examine, open_ends, open_ends_with_threshold};
+pub use outline::{ABANDONED_CALL_DURATION_MIN, Outline, Service};
 pub use span::{SpanFacts, SpanId, SpanKind};

@@ -50,7 +50,13 @@ pub struct SpanFacts<'a> {
     pub is_error: bool,
     /// From its start to its end, or zero if its host's clock was set back in between.
     pub duration: Duration,
-    /// What its attributes say.
+    /// When it began, on its host's clock.
+    pub start_nanos: u64,
+    /// Whether it links to any span.
+    pub has_links: bool,
+    /// The name of its service, if it was decoded [with its resource](Self::of_item).
+    pub(crate) service: Option<Vec<u8>>,
+    /// What its name and its attributes say.
     pub(crate) conventions: Conventions<'a>,
 }
 
@@ -83,6 +89,11 @@ impl SpanFacts<'_> {
                 Outcome::Unanswered => may_have_been_sent,
                 Outcome::Unknown => may_have_been_sent && self.is_error,
             }
+    }
+
+    /// Whether this is a call that got its reply from a callee which may send spans.
+    pub(crate) fn is_replied_call(&self) -> bool {
+        self.kind == SpanKind::Client && self.conventions.has_reply(self.is_error)
     }
 
     /// Whether this span handed a message to a queue.

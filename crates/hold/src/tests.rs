@@ -1,6 +1,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use etg_core::table::{Verdict, Verdicts};
+
 use super::SpanKind::{Client, Consumer, Internal, Producer, Server};
 use super::conventions::Value::Integer;
 use super::conventions::{Conventions, Value};
@@ -28,6 +30,9 @@ fn span(number: u64, parent: u64, kind: SpanKind) -> SpanFacts<'static> {
         flags: 0,
         is_error: false,
         duration: Duration::from_secs(1),
+        start_nanos: 0,
+        has_links: false,
+        service: None,
         conventions: Conventions::default(),
     }
 }
@@ -67,14 +72,83 @@ fn a_parent_in_the_same_process_is_awaited() {
 }
 
 #[test]
-fn one_caller_from_outside_is_not_awaited() {
-    assert_eq!(awaited(&[span(2, 1, Server)]), []);
-    assert_eq!(awaited(&[span(2, 1, Consumer)]), []);
-    // The outside caller tried twice with the same `traceparent`.
-    assert_eq!(awaited(&[span(2, 1, Server), span(3, 1, Server)]), []);
+fn the_parent_of_an_entry_span_is_awaited_until_it_is_excused_or_its_service_is_named() {
     // A script that was given a context, and whose SDK flags the parent as remote.
-    assert_eq!(awaited(&[SpanFacts { flags: 0x301, ..span(2, 1, Internal) }]), []);
-    assert_eq!(awaited(&[SpanFacts { flags: 0x101, ..span(2, 1, Internal) }]), parents(&[1]));
+    let script = SpanFacts { flags: 0x301, ..span(2, 1, Internal) };
+    for entry in [span(2, 1, Server), span(2, 1, Consumer), script].map(|it| of("edge", it)) {
+        // The outside caller tried twice with the same `traceparent`.
+        let spans = [SpanFacts { id: id(3), ..entry.clone() }, entry];
+        assert_eq!(awaited(&spans), parents(&[1]));
+        assert_eq!(after(&spans, Verdict::Excused, &spans), []);
+        assert_eq!(open_ends(&spans, &BTreeSet::new(), &["edge".into()]), []);
+    }
+    let local = [of("edge", SpanFacts { flags: 0x101, ..span(2, 1, Internal) })];
+    assert_eq!(after(&local, Verdict::Excused, &local), parents(&[1]));
+    assert_eq!(open_ends(&local, &BTreeSet::new(), &["edge".into()]), parents(&[1]));
+}
+
+fn of(service: &str, span: SpanFacts<'static>) -> SpanFacts<'static> {
+    SpanFacts { service: Some(service.into()), ..span }
+}
+
+fn examined(spans: &[SpanFacts], verdicts: &Verdicts) -> Examined {
+    let outline = |it: &SpanFacts| it.outline(Service::named(it.service.as_deref(), &[]), &[]);
+    examine(spans.iter().map(outline).collect(), |_| false, verdicts)
+}
+
+/// What `spans` await once all signatures of an `earlier` trace have this `verdict`.
+fn after(earlier: &[SpanFacts], verdict: Verdict, spans: &[SpanFacts]) -> Vec<OpenEnd> {
+    let signatures = examined(earlier, &Verdicts::NONE).answers.into_iter();
+    examined(spans, &signatures.map(|it| (it.0, verdict)).collect()).open_ends
+}
+
+#[test]
+fn an_excuse_holds_for_one_endpoint_of_one_service() {
+    let entry =
+        |service, route| [of(service, with(&[("http.route", text(route))], span(2, 1, Server)))];
+    let awaits = |spans| !after(&entry("edge", "/a"), Verdict::Excused, spans).is_empty();
+    let others = [entry("edge", "/a"), entry("edge", "/b"), entry("stock", "/a")];
+    assert_eq!(others.each_ref().map(|it| awaits(it)), [false, true, true]);
+}
+
+#[test]
+fn a_message_awaits_each_consumer_group_that_its_destination_has_had() {
+    let message = with(&[("messaging.destination.name", text("orders"))], span(1, 0, Producer));
+    let group = |number, name| {
+        with(&[("messaging.consumer.group.name", text(name))], span(number, 1, Consumer))
+    };
+    let both = [message.clone(), group(2, "mail"), group(3, "billing")];
+    assert!(examined(&both, &Verdicts::NONE).answers.iter().any(|it| it.1 == 2));
+    assert_eq!(after(&both, Verdict::Answered(2), &both), []);
+    let retried = [message, group(2, "mail"), group(3, "mail")];
+    assert_eq!(after(&both, Verdict::Answered(2), &retried), consumer(1));
+}
+
+fn call_with_status(status: i64) -> SpanFacts<'static> {
+    let attributes =
+        [NEW_GET, ("server.address", text("stock")), ("http.status_code", Integer(status))];
+    with(&attributes, span(1, 0, Client))
+}
+
+#[test]
+fn a_call_that_got_its_reply_awaits_a_peer_that_usually_sends_spans() {
+    let awaits =
+        |verdict, status| after(&[call_with_status(200)], verdict, &[call_with_status(status)]);
+    assert_eq!([200, 500].map(|it| awaits(Verdict::Usual, it)), [callee(1), callee(1)]);
+    assert_eq!([awaits(Verdict::Usual, 503), awaits(Verdict::Answered(1), 200)], [[], []]);
+    assert_eq!(awaits(Verdict::Answered(1), 504), callee(1));
+    assert_eq!(awaits(Verdict::Excused, 504), []);
+}
+
+#[test]
+fn a_server_span_behind_a_proxy_awaits_no_parent() {
+    let call = [of("shop", call_with_status(200))];
+    let trace = |start_nanos| {
+        [call[0].clone(), of("stock", SpanFacts { start_nanos, ..span(3, 2, Server) })]
+    };
+    assert_eq!(awaited(&trace(5)), parents(&[2]));
+    assert_eq!(after(&call, Verdict::Excused, &trace(5)), []);
+    assert_eq!(after(&call, Verdict::Excused, &trace(2_000_000_000)), parents(&[2]));
 }
 
 #[test]

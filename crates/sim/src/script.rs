@@ -87,6 +87,16 @@ impl SdkSpan {
         Self { has_silent_peer: true, ..self }
     }
 
+    /// It is an entry span of the one endpoint that traces share.
+    pub fn of_shared_endpoint(self) -> Self {
+        Self { has_shared_endpoint: true, ..self }
+    }
+
+    /// It is a consumer of this group.
+    pub fn in_group(self, group: u8) -> Self {
+        Self { group, ..self }
+    }
+
     /// It lasts so long.
     pub fn lasts(self, duration: f64) -> Self {
         Self { duration: seconds(duration), ..self }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use etg_core::table::Sharding;
+use etg_core::table::{Sharding, Tallies};
 use etg_core::{Gaps, PartSummary, Shard, WindowId};
 use etg_store::StoredPlan;
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -13,7 +13,7 @@ use crate::protocol::CallError;
 /// A table is dropped once its shard has gone to others for so many windows.
 const IDLE_WINDOWS_MAX: u64 = 8;
 
-pub type Reply = oneshot::Sender<PartSummary>;
+pub type Reply = oneshot::Sender<(PartSummary, Tallies)>;
 
 /// A call for the part of `plan`.
 pub struct Request {
@@ -56,7 +56,7 @@ impl Tables {
         plan: StoredPlan,
         shard: Shard,
         gaps: Gaps,
-    ) -> Result<PartSummary, CallError> {
+    ) -> Result<(PartSummary, Tallies), CallError> {
         let (reply, answer) = oneshot::channel();
         let failure = {
             let mut queues = self.queues.lock().unwrap();

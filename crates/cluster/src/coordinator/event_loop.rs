@@ -125,6 +125,7 @@ impl Driver<'_> {
         let mut blocks = plans.blocks(&latest);
         while let Some(listing) = blocks.next().await? {
             planner.replay(listing.plan.window, &listing.blocks);
+            planner.recall_verdicts(&listing.plan);
             on_progress();
         }
         let unfinished = plans.read_all((latest.finished_below.0..latest.window.0).map(WindowId));

@@ -149,7 +149,8 @@ impl Driver<'_> {
         let is_backlog = self.with_planner(|planner| planner.is_in_lockstep());
         let patience = if is_backlog { BACKLOG_PATIENCE } else { Duration::ZERO };
         match self.assemblers.ask_patiently(order, &call, patience, on_status).await {
-            Ok((node, Answer::Assembled(summary))) => {
+            Ok((node, Answer::Assembled(summary, tallies))) => {
+                self.handle(Event::Tallied(tallies));
                 if plan.table.is_some() && (node != first || keeper.is_none_or(|it| it.0 != node)) {
                     let until = Instant::now() + (started.elapsed() * KEPT_FACTOR).min(KEPT_MAX);
                     self.keepers.lock().unwrap().insert(shard.index(), (node, until));

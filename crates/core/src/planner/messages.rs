@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
+use crate::table::Tallies;
 use crate::{
     BlockEntry, IndexedBlock, Interval, PartSummary, Plan, ReceiverReport, Settings, StreamEnd,
     StreamId, WindowId,
@@ -107,6 +108,8 @@ pub enum Event {
     },
     /// The answer to [`Action::Assemble`].
     WindowFinished(WindowId, Vec<PartSummary>),
+    /// How the open ends were answered in the traces that a part has released.
+    Tallied(Tallies),
     /// The newest entry in the store's log of settings. A planner that resumes must be told of it
     /// before it is polled, even if the plans have that revision already.
     Settings {

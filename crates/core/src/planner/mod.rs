@@ -30,6 +30,7 @@ mod cutting;
 mod history;
 mod indexing;
 mod intervals;
+mod learning;
 mod machine;
 mod messages;
 mod pace;

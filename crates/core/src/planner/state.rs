@@ -7,6 +7,7 @@ use std::time::Instant;
 use super::cuts::Cuts;
 use super::history::History;
 use super::intervals::Intervals;
+use super::learning::Learner;
 use super::messages::{Action, Capacity, Task, Wait};
 use super::pace::Pace;
 use crate::table::TableSummary;
@@ -101,6 +102,7 @@ pub struct Planner {
     pub(super) finished_parts: Vec<PartSummary>,
     /// What the newest finished window has left in the table of traces.
     pub(super) table: TableSummary,
+    pub(super) learner: Learner,
     /// When the newest window with parts was planned.
     pub(super) parts_planned_at: LogicalTime,
     /// See [`Event::Expired`](super::Event::Expired).
@@ -144,6 +146,7 @@ impl Planner {
                 .and_then(|it| it.table.as_ref())
                 .map(|it| it.finished)
                 .unwrap_or_default(),
+            learner: Learner::default(),
             parts_planned_at: stored.as_ref().map(|it| it.time).unwrap_or_default(),
             expired_below: WindowId(0),
             stored_bytes: stored_bytes.saturating_add(bytes.unwrap_or(0)),
@@ -165,6 +168,14 @@ impl Planner {
         for entry in entries {
             let history = &mut self.histories[entry.indexed.block.stream.index()];
             history.add(entry, window, None, summaries_max);
+        }
+    }
+
+    /// Takes in one of the plans that are [replayed](Self::replay), for the sake of its verdicts.
+    pub fn recall_verdicts(&mut self, plan: &Plan) {
+        let Some(last) = &self.stored else { return };
+        if last.table.as_ref().is_some_and(|table| table.verdicts_in == Some(plan.window)) {
+            self.learner.recall(plan, last.time);
         }
     }
 

@@ -40,6 +40,7 @@
 //!    dropped only once its postings are saved, and so are the rows that have spans from it.
 
 mod allowance;
+mod learned;
 mod plan;
 mod pulled;
 mod records;
@@ -49,6 +50,7 @@ mod sorted_file;
 mod tests;
 
 pub use self::allowance::SnapshotAllowance;
+pub use self::learned::{Awaited, Signature, Tallies, Tally, Verdict, Verdicts};
 pub use self::plan::{Needs, Sharding, TablePlan, TableSummary};
 pub use self::pulled::{HASHES_MAX, HELD_ENTRIES_MAX, Pulled, TRACE_BYTES_MAX, held_bytes};
 pub use self::records::{BlockId, IndexKind, Past, Posting, Record, late_span_key};

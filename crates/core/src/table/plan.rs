@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::learned::Verdicts;
 use crate::{LogicalTime, WindowId};
 
 /// The share of a [`Plan`](crate::Plan) that only the table of traces needs.
@@ -45,6 +46,13 @@ pub struct TablePlan {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_millis: Option<u64>,
 
+    /// The plan that has the verdicts by which the window decides, unless nothing was learned yet. It is this plan if
+    /// they have changed, or if the last that had them is no longer needed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub verdicts_in: Option<WindowId>,
+    /// Those verdicts, if this is that plan.
+    #[serde(default, skip_serializing_if = "Verdicts::is_empty")]
+    pub verdicts: Verdicts,
     /// Any row may have become due: the settings have changed, or senders have had time to retry after a full log.
     pub examines_all: bool,
     /// The plan lists a piece of a backlog.

@@ -38,7 +38,8 @@ pub struct BoundsFlags {
     #[arg(long, value_name = "TIME", value_parser = millis)]
     hold: Option<u64>,
     /// A peer that never sends spans, such as a payment provider, so that no trace is held for it: a
-    /// host, host:port, service or queue, or a pattern such as '*.example.com'. May be repeated
+    /// host, host:port, service or queue, or a pattern such as '*.example.com'. The name of your own service
+    /// says that its callers send no spans. Otherwise this is learned from ten traces. May be repeated
     #[arg(long = "silent-peer", value_name = "NAME")]
     silent_peers: Vec<String>,
 }

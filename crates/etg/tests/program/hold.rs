@@ -321,6 +321,8 @@ fn holds_that_overlap_do_not_keep_the_lookback_from_moving() {
     let mut up = world.up_live(&format!("{FLAGS} --hold 3s --lookback 1s"));
     let store = etg_store::Store::in_folder(&world.path("store")).unwrap();
     let (runtime, mut trace) = (tokio::runtime::Runtime::new().unwrap(), 0);
+    // The peer has sent a span once, so it is never excused.
+    send(&world, 0, &[&timeout(u128::MAX, "seats")[..], &[callee(u128::MAX)]].concat());
     up.runs_until("a window that no longer reads the first record", || {
         trace += 1;
         send(&world, 0, &timeout(trace, "seats"));

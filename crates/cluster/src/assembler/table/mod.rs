@@ -38,7 +38,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use etg_core::table::{BlockId, Origin, Sharding, TablePlan, TableSummary, Window};
+use etg_core::table::{
+    BlockId, Origin, Sharding, TablePlan, TableSummary, Tallies, Verdicts, Window,
+};
 use etg_core::{
     BlockEntry, Doubt, Doubts, Gaps, LogicalTime, Plan, Secret, Shard, StreamId, TraceId, WindowId,
 };
@@ -90,6 +92,10 @@ pub struct Table<'a> {
     /// The time by which the last window chose those turns.
     turned_at: LogicalTime,
     rows_saved: RowsSaved,
+    /// The plan that has the verdicts of the current window.
+    verdicts_in: Option<Arc<Plan>>,
+    /// Of the traces that it has released since the last were handed on.
+    tallies: Tallies,
     /// See [`TableSummary::is_degraded`].
     is_degraded: bool,
     /// The rows that the current window has touched, on their way into `sorter`.
@@ -112,6 +118,11 @@ fn table_of(plan: &Plan) -> &TablePlan {
     plan.table.as_ref().expect("only a store with a reach in time has tables")
 }
 
+/// The verdicts that `plan` has.
+fn verdicts_of(plan: Option<&Plan>) -> &Verdicts {
+    plan.and_then(|it| it.table.as_ref()).map_or(const { &Verdicts::NONE }, |it| &it.verdicts)
+}
+
 fn window_of<'a>(plan: &'a Plan, unowned: &'a BTreeMap<BlockId, Range<LogicalTime>>) -> Window<'a> {
     Window {
         plan,
@@ -130,6 +141,7 @@ impl<'a> Table<'a> {
         let listing = self.assembler.plans.remember(stored)?;
         let plan = &*listing.plan;
         part.set_part_doubts(Doubts::default().with(Doubt::NearGap, self.is_near_gap(plan)));
+        self.read_verdicts(plan).await?;
         self.divide_memory();
         self.spans.begin_window(plan.window);
 
@@ -154,6 +166,15 @@ impl<'a> Table<'a> {
         self.spans.forget_before(oldest.unwrap_or(self.next));
         part.set_table_summary(self.summary(plan));
         Ok(part)
+    }
+
+    async fn read_verdicts(&mut self, plan: &Plan) -> Result<(), CallError> {
+        let window = table_of(plan).verdicts_in;
+        self.verdicts_in.take_if(|it| Some(it.window) != window);
+        if let Some(window) = window.filter(|_| self.verdicts_in.is_none()) {
+            self.verdicts_in = Some(self.assembler.plans.read(window).await?.plan.clone());
+        }
+        Ok(())
     }
 
     /// Whether anything was lost of what a trace that the window of `plan` releases may have had.

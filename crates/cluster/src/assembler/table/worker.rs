@@ -14,6 +14,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use etg_core::table::Tallies;
 use etg_core::{Plan, WindowId};
 use etg_store::{PartStatus, PartWriter, StoredPlan};
 use futures::StreamExt;
@@ -36,7 +37,7 @@ enum Publish<'a> {
     Part {
         part: Box<PartWriter<'a>>,
         published: Published,
-        reply: Option<Reply>,
+        reply: Option<(Reply, Tallies)>,
     },
     /// Answer from the store, as the table has passed this window.
     Existing(WindowId, Reply),
@@ -129,6 +130,7 @@ impl Worker {
                     );
                 }
                 let reply = reply.take_if(|_| newest.window == window);
+                let reply = reply.map(|reply| (reply, std::mem::take(&mut table.tallies)));
                 _ = to_publish
                     .send(Publish::Part {
                         part: Box::new(part),
@@ -188,9 +190,11 @@ impl Worker {
                     // The other assembler's part may lack the rows that this one had.
                     let Published(indexes, _, rows) = &published;
                     indexes.state.lock().unwrap().epoch += u32::from(!is_own && rows.is_in_parts);
-                    if let Some(reply) = reply {
+                    if let Some((reply, tallies)) = reply {
                         // The caller may have hung up, and will then find the part in the store.
-                        reply.send(summary).ok();
+                        reply
+                            .send((summary, if is_own { tallies } else { Tallies::default() }))
+                            .ok();
                     }
                     if summary.digest != digest {
                         return Err(CallError::Declined(
@@ -202,7 +206,9 @@ impl Worker {
                 }
                 Publish::Existing(window, reply) => {
                     match watchdog.during(store.part_status(window, self.shard)).await? {
-                        PartStatus::Written(summary) => _ = reply.send(summary),
+                        PartStatus::Written(summary) => {
+                            _ = reply.send((summary, Tallies::default()))
+                        }
                         _ => {
                             return Err(CallError::Declined(format!(
                                 "the part of window {window} is gone, or is damaged"

@@ -1,0 +1,194 @@
+//! Adds up how open ends were answered, and decides which to await. [`crate::table::Verdicts`] has the invariants.
+//!
+//! - A **parent** is excused once three quarters of at least ten recent traces have lacked it. So an endpoint that is
+//!   mostly called from outside does not wait for ever because of its few callers inside.
+//! - A **callee** or a **consumer** is excused after ten traces, and only if none has come for a day. A peer that has
+//!   crashed lacks its spans too, and that must not excuse it. One answer revokes the excuse.
+//! - A message awaits as many consumers as its destination has had within a day.
+//! - A call that got its reply awaits its server span if three quarters of at least ten recent traces had one.
+//!
+//! A verdict that goes by a share is revoked only once that has moved by an eighth, so that it does not flap. Only
+//! verdicts are stored. A new leader starts its counts from those, and its day anew.
+
+use std::collections::BTreeMap;
+
+use crate::table::{Awaited, Signature, TablePlan, Tallies, Tally, Verdict, Verdicts};
+use crate::{LogicalTime, Plan, WindowId};
+
+/// Counts are kept in fractions of a trace, as older traces fade.
+const ONE_TRACE: u64 = 256;
+const ENOUGH: u64 = 10 * ONE_TRACE;
+/// Earlier traces fade so that all of them together count as no more than this.
+const RECENT: u64 = 32 * ONE_TRACE;
+const ANSWERS_COUNT_MILLIS: u64 = 24 * 3_600_000;
+/// Beyond so many signatures or verdicts, those are forgotten that were not seen for longest.
+const SIGNATURES_MAX: usize = 16 << 10;
+const VERDICTS_MAX: usize = 4 << 10;
+/// Changed verdicts go into a plan no more often than this.
+const PUBLISHING_MILLIS: u64 = 1_000;
+
+#[derive(Debug, Default)]
+pub(super) struct Learner {
+    signatures: BTreeMap<Signature, History>,
+    /// The newest plan that has verdicts, and its time.
+    published: Option<(WindowId, LogicalTime)>,
+    has_changed: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct History {
+    /// The recent traces, and those of them that had an answer.
+    traces: u64,
+    answered: u64,
+    /// The most answers in one trace, and when that was last so.
+    most: (u8, LogicalTime),
+    seen_at: LogicalTime,
+    verdict: Option<Verdict>,
+}
+
+impl History {
+    /// The least history that leads to `verdict`.
+    fn of(verdict: Verdict, now: LogicalTime) -> Self {
+        let (traces, answered, most) = match verdict {
+            Verdict::Excused => (ENOUGH, 0, 0),
+            Verdict::Answered(most) => (0, 0, most),
+            Verdict::Usual => (ENOUGH, ENOUGH, 1),
+        };
+        Self { traces, answered, most: (most, now), seen_at: now, verdict: Some(verdict) }
+    }
+
+    fn add(&mut self, tally: Tally, now: LogicalTime) {
+        self.traces += u64::from(tally.traces) * ONE_TRACE;
+        self.answered += u64::from(tally.answered.min(tally.traces)) * ONE_TRACE;
+        if self.traces > RECENT {
+            (self.traces, self.answered) = (RECENT, self.answered * RECENT / self.traces);
+        }
+        if tally.most >= self.most.0 || now.since(self.most.1) > ANSWERS_COUNT_MILLIS {
+            self.most = (tally.most, now);
+        }
+        self.seen_at = now;
+    }
+
+    fn judge(&self, awaited: Awaited) -> Option<Verdict> {
+        let is_enough = self.traces >= ENOUGH;
+        let is_mostly = |traces: u64, verdict| {
+            let eighths = if self.verdict == Some(verdict) { 5 } else { 6 };
+            is_enough && 8 * traces >= eighths * self.traces
+        };
+        match (awaited, self.most.0) {
+            (Awaited::Parent, _) | (_, 0) => {
+                is_mostly(self.traces - self.answered, Verdict::Excused).then_some(Verdict::Excused)
+            }
+            (Awaited::Callee, _) if is_mostly(self.answered, Verdict::Usual) => {
+                Some(Verdict::Usual)
+            }
+            (_, most) => Some(Verdict::Answered(most)),
+        }
+    }
+}
+
+impl Learner {
+    /// Goes on from the verdicts of a stored plan.
+    pub fn recall(&mut self, plan: &Plan, now: LogicalTime) {
+        let verdicts = plan.table.iter().flat_map(|table| table.verdicts.as_slice());
+        self.signatures = verdicts.map(|&(it, verdict)| (it, History::of(verdict, now))).collect();
+        self.on_planned(plan);
+    }
+
+    pub fn add(&mut self, Tallies(tallies): Tallies, now: LogicalTime) {
+        for (signature, tally) in tallies {
+            let history = self.signatures.entry(signature).or_default();
+            history.add(tally, now);
+            let verdict = history.judge(signature.awaited());
+            self.has_changed |= std::mem::replace(&mut history.verdict, verdict) != verdict;
+        }
+        if self.signatures.len() > SIGNATURES_MAX {
+            let kept = self.most_valuable(SIGNATURES_MAX / 8 * 7);
+            self.signatures = kept.into_iter().collect();
+        }
+    }
+
+    /// So many signatures: first those with a verdict, and then the most recently seen.
+    fn most_valuable(&self, count: usize) -> Vec<(Signature, History)> {
+        let mut all = Vec::from_iter(self.signatures.iter().map(|(&it, &history)| (it, history)));
+        all.sort_by_key(|(_, it)| std::cmp::Reverse((it.verdict.is_some(), it.seen_at)));
+        all.truncate(count);
+        all
+    }
+
+    /// Names the verdicts in the `table` of `plan`, which is about to be made, and puts them there if need be.
+    pub fn fill(&self, table: &mut TablePlan, plan: &Plan) {
+        let is_due = self.published.map_or(self.has_changed, |(window, time)| {
+            window < plan.first_plan_needed
+                || self.has_changed && plan.time.since(time) >= PUBLISHING_MILLIS
+        });
+        table.verdicts_in = if is_due { Some(plan.window) } else { self.published.map(|it| it.0) };
+        table.verdicts = if is_due { self.verdicts() } else { Verdicts::NONE };
+    }
+
+    fn verdicts(&self) -> Verdicts {
+        let signatures = self.most_valuable(VERDICTS_MAX).into_iter();
+        signatures.filter_map(|(signature, it)| Some((signature, it.verdict?))).collect()
+    }
+
+    pub fn on_planned(&mut self, plan: &Plan) {
+        if plan.table.as_ref().is_some_and(|table| table.verdicts_in == Some(plan.window)) {
+            (self.published, self.has_changed) = (Some((plan.window, plan.time)), false);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The verdict after traces with so many answers each, which come so many seconds apart.
+    fn after(awaited: Awaited, seconds: u64, answers: &[&[u8]]) -> Option<Verdict> {
+        let (signature, mut learner) = (Signature::new(awaited, [b"a", b"b"]), Learner::default());
+        for (number, answers) in (0..).zip(answers.concat()) {
+            let mut tallies = Tallies::default();
+            tallies.add(signature, answers, &Verdicts::NONE);
+            learner.add(tallies, LogicalTime(number * seconds * 1_000));
+        }
+        learner.verdicts().of(signature)
+    }
+
+    #[test]
+    fn a_parent_is_excused_while_most_recent_traces_lack_it() {
+        let verdict = |answers: &[&[u8]]| after(Awaited::Parent, 1, answers);
+        assert_eq!([verdict(&[&[0; 9]]), verdict(&[&[0; 10]])], [None, Some(Verdict::Excused)]);
+        assert_eq!(verdict(&[&[1; 3], &[0; 9]]), Some(Verdict::Excused));
+        assert_eq!(verdict(&[&[1; 100], &[0; 30]]), None);
+        assert_eq!(verdict(&[&[1; 100], &[0; 50]]), Some(Verdict::Excused));
+        assert_eq!(verdict(&[&[0; 100], &[1; 20]]), None);
+    }
+
+    #[test]
+    fn a_peer_is_excused_only_if_it_has_not_answered_for_a_day() {
+        let verdict = |seconds, answers: &[&[u8]]| after(Awaited::Callee, seconds, answers);
+        assert_eq!(verdict(1, &[&[0; 10]]), Some(Verdict::Excused));
+        assert_eq!(verdict(1, &[&[0; 10], &[1]]), Some(Verdict::Answered(1)));
+        assert_eq!(verdict(1, &[&[1], &[0; 1_000]]), Some(Verdict::Answered(1)));
+        assert_eq!(verdict(100, &[&[1], &[0; 1_000]]), Some(Verdict::Excused));
+        assert_eq!(verdict(1, &[&[1; 8], &[0; 2]]), Some(Verdict::Usual));
+    }
+
+    #[test]
+    fn a_message_awaits_the_most_consumers_of_the_last_day() {
+        let verdict = |seconds| after(Awaited::Consumer, seconds, &[&[1, 3, 2], &[1; 1_000]]);
+        assert_eq!([1, 100].map(verdict), [3, 1].map(|it| Some(Verdict::Answered(it))));
+    }
+
+    #[test]
+    fn a_flood_of_signatures_is_forgotten_and_takes_no_verdict_with_it() {
+        let signature = |n: u32| Signature::new(Awaited::Parent, [&n.to_le_bytes(), b""]);
+        let (mut learner, tally) =
+            (Learner::default(), |traces| Tally { traces, ..Tally::default() });
+        for n in 0..3 * SIGNATURES_MAX as u32 {
+            let tallies = Tallies([(signature(n), tally(if n == 0 { 10 } else { 1 }))].into());
+            learner.add(tallies, LogicalTime(n.into()));
+        }
+        assert!(learner.signatures.len() <= SIGNATURES_MAX);
+        assert_eq!(learner.verdicts().as_slice(), [(signature(0), Verdict::Excused)]);
+    }
+}

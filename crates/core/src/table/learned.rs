@@ -1,0 +1,127 @@
+//! What earlier traces have shown about which spans come, and which never do.
+//!
+//! A trace cannot tell a span that is slow from one that will never come: a caller outside the system looks like a
+//! caller whose exporter is behind. So every open end is awaited at first. Each has a [`Signature`], and as a table
+//! releases a trace, it [tallies](Tallies) how the trace's signatures were answered. The planner adds the tallies up
+//! and puts its [`Verdicts`] into the plans.
+//!
+//! # Invariants
+//!
+//! - A window decides by the verdicts that its plan names, and by nothing else that was learned. So tallies may be lost
+//!   or counted twice, and a part is still a function of the plans and the streams.
+//! - A plan names verdicts by [the plan that has them](super::TablePlan::verdicts_in), and that is always among the
+//!   plans that it needs anyway.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A part reports no further signatures than so many, unless they have a verdict that may have to be revoked.
+const TALLIES_MAX: usize = 1_024;
+
+/// The span that an open end is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Awaited {
+    /// The parent of a span with which the trace entered a process.
+    Parent,
+    /// The server span of a call.
+    Callee,
+    /// A consumer of a message.
+    Consumer,
+}
+
+/// Stands for all open ends that are alike: the parents of one endpoint, the calls to one peer, or the messages to
+/// one destination. It has an [`Awaited`] in its lowest two bits, and a hash of those names in the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Signature(u64);
+
+impl Signature {
+    /// The signature of the open ends that await this kind of span and have these `names`.
+    #[inline]
+    pub fn new(awaited: Awaited, names: [&[u8]; 2]) -> Self {
+        let hash = names.iter().fold(0, |seed, name| xxh3_64_with_seed(name, seed));
+        Self(hash << 2 | awaited as u64)
+    }
+
+    /// The kind of span that it awaits.
+    pub fn awaited(self) -> Awaited {
+        match self.0 & 3 {
+            0 => Awaited::Parent,
+            1 => Awaited::Callee,
+            _ => Awaited::Consumer,
+        }
+    }
+}
+
+/// What was learned about one signature. Without a verdict, it awaits one span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Its span does not come, and is not awaited.
+    Excused,
+    /// It has been answered by so many services or consumer groups, and awaits as many.
+    Answered(u8),
+    /// Its peer usually sends a server span, so that is awaited even for a call that got its reply.
+    Usual,
+}
+
+/// The verdicts, in the order of their signatures.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdicts(Vec<(Signature, Verdict)>);
+
+impl Verdicts {
+    /// Nothing was learned.
+    pub const NONE: Self = Self(Vec::new());
+
+    /// The verdict on `signature`.
+    #[inline]
+    pub fn of(&self, signature: Signature) -> Option<Verdict> {
+        self.0.binary_search_by_key(&signature, |it| it.0).ok().map(|place| self.0[place].1)
+    }
+
+    /// All of them.
+    pub fn as_slice(&self) -> &[(Signature, Verdict)] {
+        &self.0
+    }
+
+    /// Whether nothing was learned.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl FromIterator<(Signature, Verdict)> for Verdicts {
+    fn from_iter<T: IntoIterator<Item = (Signature, Verdict)>>(verdicts: T) -> Self {
+        Self(BTreeMap::from_iter(verdicts).into_iter().collect())
+    }
+}
+
+/// How one signature was answered in some traces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// How many traces had it.
+    pub traces: u32,
+    /// In how many of them it had an answer.
+    pub answered: u32,
+    /// The most answers that it had in one.
+    pub most: u8,
+}
+
+/// The tallies of the traces that one part has released.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tallies(pub BTreeMap<Signature, Tally>);
+
+impl Tallies {
+    /// Counts a trace in which `signature` had so many `answers`, in a window that has these `verdicts`.
+    pub fn add(&mut self, signature: Signature, answers: u8, verdicts: &Verdicts) {
+        if self.0.len() < TALLIES_MAX
+            || self.0.contains_key(&signature)
+            || verdicts.of(signature).is_some()
+        {
+            let tally = self.0.entry(signature).or_default();
+            tally.traces += 1;
+            tally.answered += u32::from(answers > 0);
+            tally.most = tally.most.max(answers);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! What a store learns about the spans that never come, and about those that always do.
+
+use etg_core::Doubt::HoldExpired;
+use etg_sim::Fault::Crash;
+use etg_sim::Host::Assembler;
+use etg_sim::Role::{Call, Consumer, Message, Server};
+use etg_sim::{Script, SdkSpan};
+
+use crate::hold::{busy, failed_root, store, timeout, with_short_retention};
+use crate::marks::marked;
+
+/// Adds the `trace` of each of the first twelve seconds.
+fn taught_by(trace: impl Fn(f64) -> Vec<SdkSpan>) -> Script {
+    (1..=12).fold(store().lookback_seconds(10.0), |script, at| script.sdk_trace(&trace(at.into())))
+}
+
+/// The script, and the same with a leader that is lost at 70 s, long after the plan that first had the verdicts.
+fn with_and_without_takeover(script: Script) -> [Script; 2] {
+    let script = busy(script, 90).true_clocks();
+    [script.clone(), with_short_retention(script).fault(70.0.., Crash(Assembler(0)))]
+}
+
+/// A server span that fails, and whose caller's span enters at `caller_at`, if ever.
+fn called(at: f64, caller_at: Option<f64>) -> Vec<SdkSpan> {
+    let caller = caller_at.into_iter().fold(SdkSpan::new(Server), |it, at| it.enters(1, at));
+    vec![caller, failed_root(at).child_of(0).of_shared_endpoint()]
+}
+
+#[test]
+fn a_caller_from_outside_is_awaited_until_ten_traces_have_lacked_it() {
+    let script = taught_by(|at| called(at, None)).sdk_trace(&called(80.0, None));
+    for script in with_and_without_takeover(script) {
+        let marked = marked(&script.check(), HoldExpired);
+        assert!(marked.starts_with(&Vec::from_iter(0..10)) && !marked.contains(&12), "{marked:?}");
+    }
+}
+
+#[test]
+fn an_endpoint_with_callers_inside_and_outside_goes_on_awaiting_them() {
+    let script = taught_by(|at| called(at, None));
+    let script = (13..25).map(f64::from).fold(script, |it, at| it.sdk_trace(&called(at, Some(at))));
+    let record = script.sdk_trace(&called(60.0, Some(68.0))).true_clocks().check();
+    assert_eq!(record.counts.late_spans, 0);
+}
+
+#[test]
+fn a_peer_that_sends_no_spans_is_excused_until_it_sends_one() {
+    let replied = |at| vec![failed_root(at), SdkSpan::new(Call).child_of(0).enters(0, at)];
+    let callee = |at| vec![SdkSpan::new(Server).child_of(1).enters(1, at)];
+    let script = taught_by(replied).sdk_trace(&timeout(20.0));
+    let script = script.sdk_trace(&[replied(30.0), callee(30.0)].concat());
+    let script = script.sdk_trace(&[timeout(75.0), callee(85.0)].concat());
+    for script in with_and_without_takeover(script) {
+        let counts = script.check().counts;
+        assert_eq!((counts.possibly_incomplete, counts.late_spans), (0, 0));
+    }
+}
+
+#[test]
+fn a_call_that_got_its_reply_awaits_a_peer_whose_exporter_has_stalled() {
+    let trace = |at, callee_at| {
+        let callee = SdkSpan::new(Server).child_of(1).enters(1, callee_at);
+        vec![failed_root(at), SdkSpan::new(Call).child_of(0).enters(0, at), callee]
+    };
+    for script in
+        with_and_without_takeover(taught_by(|at| trace(at, at)).sdk_trace(&trace(75.0, 85.0)))
+    {
+        assert_eq!(script.check().counts.late_spans, 0);
+    }
+}
+
+#[test]
+fn a_message_awaits_its_second_consumer_group() {
+    let trace = |at, second_at| {
+        let consumer = |group, at| SdkSpan::new(Consumer).child_of(1).in_group(group).enters(1, at);
+        let message = SdkSpan::new(Message).child_of(0).enters(0, at);
+        vec![failed_root(at), message, consumer(1, at), consumer(2, second_at)]
+    };
+    for script in
+        with_and_without_takeover(taught_by(|at| trace(at, at)).sdk_trace(&trace(75.0, 85.0)))
+    {
+        let counts = script.check().counts;
+        assert_eq!((counts.possibly_incomplete, counts.late_spans), (0, 0));
+    }
+}
