@@ -57,6 +57,14 @@ pub fn print(text: &str) -> Result<()> {
     ignore_closed(anstream::stdout().write_all(text.as_bytes()).map_err(Into::into))
 }
 
+/// Prints a line about a command's work, which goes on even if nobody reads it. `println!` would panic then.
+macro_rules! say {
+    ($($text:tt)*) => {{
+        _ = $crate::terminal::print(&(format!($($text)*) + "\n"));
+    }};
+}
+pub(crate) use say;
+
 pub fn print_json(value: &impl serde::Serialize) -> Result<()> {
     let json = serde_json::to_string_pretty(value)? + "\n";
     ignore_closed(raw_stdout().write_all(json.as_bytes()).map_err(Into::into))

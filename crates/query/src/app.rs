@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::Result;
 use etg_cluster::grpc::Tls;
 use etg_status::Observer;
-use etg_store::{Location, Manifest, Store};
+use etg_store::{History, Location, Manifest, Store};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
@@ -74,6 +74,8 @@ pub struct Source {
     pub store: Store,
     pub manifest: Manifest,
     pub index: Index,
+    /// What the follower has read of the store. It outlasts a failure of the follower.
+    pub history: Mutex<History>,
     /// Queries every node, for the cluster view.
     pub observer: Observer,
     /// Queries only the assemblers, for the one-line verdict that every view shows.
@@ -84,6 +86,7 @@ impl Source {
     pub fn new(store: Store, manifest: Manifest, index: Index, tls: Option<&Tls>) -> Self {
         let observer = || Observer::new(store.clone(), manifest.clone(), tls.cloned());
         Self {
+            history: Mutex::new(History::new(&manifest)),
             observer: observer(),
             verdict_observer: observer().without_collectors(),
             store,

@@ -59,6 +59,9 @@ pub fn run(app: &App) {
         let Err(error) = followed.and_then(|source| follow(app, &source)) else { continue };
         if let Some(source) = app.source() {
             source.index.discard_if_damaged(&error);
+            if matches!(error.downcast_ref(), Some(StoreError::Diverged(_))) {
+                source.index.discard();
+            }
         } else if app.has_caught_up() {
             // A missing store counted as caught up. This error suggests that one has appeared.
             app.catch_up.send_replace(CatchUp::begin());
@@ -126,6 +129,8 @@ fn follow(app: &App, source: &Source) -> Result<()> {
     let mut follower =
         Follower { app, source, batcher, sender, low_watermark, goal, snapshots_checked };
     follower.check_history(progress)?;
+    let history = *source.history.lock().unwrap();
+    app.runtime.block_on(source.store.check_history(&history))?;
     thread::scope(|scope| {
         let writing = scope.spawn(|| write(app, source, writer, receiver));
         let read = follower.read(progress.checkpoint);
@@ -200,8 +205,9 @@ impl Follower<'_> {
 
     fn read(&mut self, mut at: Checkpoint) -> Result<()> {
         let Source { store, manifest, .. } = self.source;
-        let mut traces =
-            Traces::new(store.clone(), manifest.input, at).with_sections(Sections::WithArriving);
+        let mut traces = Traces::new(store.clone(), manifest.input, at)
+            .with_sections(Sections::WithArriving)
+            .with_history(*self.source.history.lock().unwrap());
         let mut decoder = Decoder::new(manifest.input, manifest.rules());
         let (mut checked, mut committed) = (None::<Instant>, Instant::now());
         // An idle follower has also read the empty windows after `at`.
@@ -224,6 +230,7 @@ impl Follower<'_> {
                 }
                 Ok(next)
             });
+            *self.source.history.lock().unwrap() = traces.output().history();
             is_idle = matches!(next, Ok(NextTrace::Pending | NextTrace::End));
             match next {
                 Ok(NextTrace::Trace(piece)) => {

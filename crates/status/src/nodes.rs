@@ -2,13 +2,41 @@
 //!
 //! Others take over such a node's work, so output may well be flowing. The fault is a warning then.
 
-use crate::snapshot::{Condition, NodeState, NodeStatus, Role, Verdict};
+use crate::snapshot::{ClusterStatus, Condition, NodeState, NodeStatus, Role, Verdict};
 use crate::words::seconds;
 
 /// A store that takes this long to answer is worth a warning.
 const STORE_SLOW_SECONDS: f64 = 0.5;
 /// One that takes this long may explain why output is overdue.
 const STORE_SUSPECT_SECONDS: f64 = 0.03;
+
+/// Names the cause if output is delayed while no collector answers, or the leader `suspects_all` of them.
+///
+/// No leader gets on then. So the assemblers find each other stuck and take turns, and each new leader has yet
+/// to see a fault. None of that is the assemblers' fault.
+pub fn blame_collectors(status: &mut ClusterStatus, suspects_all: bool) {
+    use Condition::*;
+    let mut collectors = status.nodes.iter().filter(|node| node.role == Role::Collector).peekable();
+    let are_lost = match collectors.peek() {
+        Some(_) => collectors.all(|node| node.state == NodeState::Unreachable),
+        None => suspects_all,
+    };
+    match status.verdict.condition {
+        NoCollector => {}
+        Backlog | Overdue | NoPlanner | Assembling if are_lost => {
+            status.verdict = NoCollector.because("No collector answers, so nothing is being read.");
+        }
+        _ => return,
+    }
+    let mut has_leader = false;
+    for node in status.nodes.iter_mut().filter(|node| are_lost && node.role == Role::Assembler) {
+        let is_second_leader =
+            node.state == NodeState::Planning && std::mem::replace(&mut has_leader, true);
+        if is_second_leader || node.state == NodeState::Avoided {
+            node.state = NodeState::StandingBy;
+        }
+    }
+}
 
 /// A sentence for each kind of fault that some node has.
 pub fn faults(nodes: &[NodeStatus]) -> Vec<String> {
@@ -63,6 +91,26 @@ pub fn explain(verdict: &mut Verdict, faults: &[String], store_seconds: f64) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn with_all_collectors_dead_neither_a_backlog_nor_the_assemblers_get_the_blame() {
+        use NodeState::*;
+        let judge = |collector| {
+            let nodes = [Planning, Planning, Avoided].map(|state| (Role::Assembler, state));
+            let nodes =
+                nodes.into_iter().chain([(Role::Collector, collector)]).map(|(role, state)| {
+                    let (address, problem, usage) = Default::default();
+                    NodeStatus { role, id: 0, address, state, problem, usage }
+                });
+            let verdict = Condition::Backlog.because("");
+            let mut status = ClusterStatus { nodes: nodes.collect(), verdict, ..<_>::default() };
+            blame_collectors(&mut status, false);
+            (status.verdict.condition, faults(&status.nodes))
+        };
+        let dead = "Collector 0 is dead, paused or out of reach.".to_owned();
+        assert_eq!(judge(Unreachable), (Condition::NoCollector, vec![dead]));
+        assert_eq!((judge(Serving).0, judge(Serving).1.len()), (Condition::Backlog, 2));
+    }
 
     #[test]
     fn overdue_output_is_put_down_to_a_node_or_the_store_before_anything_else() {

@@ -150,6 +150,9 @@ impl Observer {
             let lacks_tls = state.addresses.uses_tls && state.credentials.tls.is_none();
             self.fill_from_store(&mut status, info, lacks_tls).await;
         }
+        let suspects_all = !state.addresses.collectors.is_empty()
+            && detail.suspected_collectors.len() == state.addresses.collectors.len();
+        nodes::blame_collectors(&mut status, suspects_all);
         let faults = nodes::faults(&status.nodes);
         nodes::explain(&mut status.verdict, &faults, detail.store_seconds);
         status.warnings.extend(faults);
@@ -239,6 +242,9 @@ fn without_planner(
 ) -> Verdict {
     use Condition::*;
     match (stored, halt) {
+        (Ok(stored), _) if stored.has_ended && stored.has_given_up => Done.because(
+            "The streams have ended. The output lacks what was given up with `etg accept-gap`.",
+        ),
         (Ok(stored), _) if stored.has_ended => {
             Done.because("The streams have ended, and every error trace is output.")
         }

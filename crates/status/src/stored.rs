@@ -25,6 +25,8 @@ pub struct StoredProgress {
     pub held: u64,
     /// Whether the streams have ended and everything is output.
     pub has_ended: bool,
+    /// Whether the output lacks what an operator has given up.
+    pub has_given_up: bool,
 }
 
 impl StoredProgress {
@@ -39,6 +41,7 @@ impl StoredProgress {
             output: OutputCounts::default(),
             held: 0,
             has_ended: store.has_ended().await?,
+            has_given_up: store.has_given_up(manifest).await?,
         };
         let Some(latest) = store.latest_plan().await? else { return Ok(progress) };
         (progress.settings, progress.streams) = (latest.settings.clone(), latest.streams.clone());

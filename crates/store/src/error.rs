@@ -24,6 +24,9 @@ pub enum StoreError {
         /// The oldest window that is retained.
         low_watermark: WindowId,
     },
+    /// A reader's position is of another [history](crate::History). The reader must stop, or start again.
+    #[error("the store {0}, so the place up to which it was read means nothing in it")]
+    Diverged(&'static str),
     /// The store was made by a version of this program with another format. There is no migration.
     #[error(
         "the store has format {found}, and this etg knows only format {known}; read it with the etg that \
@@ -50,6 +53,9 @@ fn remedy(object: &str) -> &'static str {
     if object.ends_with(".part") || object.ends_with(".page") {
         "rebuild it from the streams with `etg repair`, or give it up with `etg accept-gap` if they \
          no longer have its spans"
+    } else if object.ends_with(".plan") {
+        "restore it from a backup; otherwise `etg accept-gap` lets readers pass an old plan, and a \
+         cluster that still needs it takes a new store"
     } else if object.starts_with("the log's") {
         "restore it from a backup, or go on without it with `etg accept-gap`"
     } else {

@@ -21,6 +21,9 @@ use crate::{Manifest, Section, Store, StoreError, StoredPlan};
 /// The size of a page of the records that a placeholder makes up.
 const PAGE_BYTES: usize = 1 << 20;
 
+/// Exists once any part was given up with a loss.
+const GIVEN_UP: &str = "given-up";
+
 /// What is to take the place of a part.
 #[derive(Debug)]
 pub struct Placeholder {
@@ -152,6 +155,19 @@ impl Store {
         }
         self.replace(&name, &object).await?;
         self.make_durable(&name).await.map(|()| true)
+    }
+
+    /// Records that a placeholder has cost traces, which otherwise only a reading of all parts would show.
+    pub async fn note_given_up(&self) -> Result<(), StoreError> {
+        self.create(&GIVEN_UP.into(), &Envelope::of_json(&())).await.map(drop)
+    }
+
+    /// Whether an operator has ever given up spans or traces, by a gap or by a placeholder.
+    pub async fn has_given_up(&self, manifest: &Manifest) -> Result<bool, StoreError> {
+        // Where a store began in a topic counts as a gap, but nothing was given up there.
+        let has_gaps =
+            self.gaps(manifest).await?.0.len() > usize::from(manifest.begins_in_mid_stream());
+        Ok(has_gaps || self.is_visible(&GIVEN_UP.into()).await?)
     }
 
     async fn has_pages(

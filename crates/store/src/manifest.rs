@@ -17,6 +17,9 @@ pub struct Manifest {
     pub input: Format,
     /// The names of the streams that the store was made with, in order.
     pub streams: Vec<String>,
+    /// Set if the streams are files: their folder, on the machine that made the store. They may have moved since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub folder: Option<String>,
     /// Set if the streams are a Kafka topic's partitions. More of them may then be added.
     pub topic: Option<TopicOrigin>,
     /// Set if the streams are the slots of a log of requests. More of them may then be added.
@@ -65,7 +68,7 @@ impl Manifest {
     /// The manifest of a new store for files of lines.
     pub fn new(id: u64, streams: Vec<String>, settings: Settings) -> Self {
         let (version, input) = (Self::VERSION, Format::Lines);
-        Self { version, id, input, streams, topic: None, log: None, settings }
+        Self { version, id, input, streams, folder: None, topic: None, log: None, settings }
     }
 
     /// What keys the hash of trace IDs. Receivers know only the log, so with one it follows from the log's ID.

@@ -5,6 +5,23 @@ use object_store::path::Path;
 
 pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const LOW_WATERMARKS: &str = "low-watermarks";
+/// Everything at the top of a store, apart from its log of requests. The crate's introduction describes each.
+pub(crate) const OWN_NAMES: [&str; 14] = [
+    MANIFEST,
+    LOW_WATERMARKS,
+    "windows",
+    "settings",
+    "gaps",
+    "given-up",
+    "tables",
+    "exports",
+    "cluster-info",
+    "halt",
+    "readers",
+    "room",
+    "own-folders",
+    "end",
+];
 
 pub(crate) fn low_watermark_name(number: u64) -> Path {
     format!("{LOW_WATERMARKS}/{number:010}").into()

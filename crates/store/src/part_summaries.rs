@@ -16,8 +16,17 @@ impl Store {
         window: WindowId,
         shard: Shard,
     ) -> Result<Option<PartSummary>, StoreError> {
+        let summaries = self.part_summaries(window).await?;
+        Ok(summaries.into_iter().find(|summary| summary.shard == shard.index()))
+    }
+
+    /// The recorded summaries of all parts of `window`.
+    pub(crate) async fn part_summaries(
+        &self,
+        window: WindowId,
+    ) -> Result<Vec<PartSummary>, StoreError> {
         let mut later = window.next();
-        let part_summaries = loop {
+        let mut summaries = loop {
             match self.plan(later).await? {
                 Some(plan) if plan.finished_below > window => break plan.part_summaries.clone(),
                 Some(_) => later = later.next(),
@@ -27,6 +36,7 @@ impl Store {
                 }
             }
         };
-        Ok(part_summaries.into_iter().find(|r| (r.window, r.shard) == (window, shard.index())))
+        summaries.retain(|summary| summary.window == window);
+        Ok(summaries)
     }
 }

@@ -7,10 +7,10 @@ use etg_core::WindowId;
 use futures::{StreamExt, stream};
 use object_store::path::Path;
 
-use crate::names::window_of;
+use crate::names::{OWN_NAMES, window_of};
 use crate::part::{HELD, table_page};
 use crate::store::{WINDOWS, WINDOWS_PER_FOLDER, plan_name};
-use crate::{Store, StoreError};
+use crate::{LogOrigin, Store, StoreError};
 
 impl Store {
     /// Deletes every object below the low watermark, including any that a stale node wrote there
@@ -57,7 +57,10 @@ impl Store {
             }
         }
         if let Some(folder) = &self.folder {
-            deleted += folder.remove_staging_files(finished_below).await?;
+            let log = self.manifest().await?.and_then(|manifest| manifest.log);
+            let mut own = OWN_NAMES.to_vec();
+            own.extend(log.filter(|log| log.is_with_store).map(|_| LogOrigin::DIRECTORY));
+            deleted += folder.remove_staging_files(own, finished_below).await?;
         }
         Ok(deleted)
     }

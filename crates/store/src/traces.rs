@@ -7,7 +7,7 @@ use etg_core::{Doubts, Format, Shard, TraceId, WindowId};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::store::part_name;
-use crate::{Next, Output, Page, Sections, Store, StoreError, StoredPlan};
+use crate::{History, Next, Output, Page, Sections, Store, StoreError, StoredPlan};
 
 const PIECE_BYTES_DEFAULT: usize = 4 << 20;
 
@@ -141,6 +141,11 @@ impl Traces {
     /// Reads these sections, not just the traces. Checkpoints mean the same whichever are read.
     pub fn with_sections(self, sections: Sections) -> Self {
         Self { output: self.output.with_sections(sections), ..self }
+    }
+
+    /// See [`Output::with_history`].
+    pub fn with_history(self, history: History) -> Self {
+        Self { output: self.output.with_history(history), ..self }
     }
 
     /// Splits traces into pieces of at most `piece_bytes` instead of 4 MiB. A span that is larger

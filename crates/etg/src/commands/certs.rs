@@ -14,6 +14,7 @@ use rcgen::{
 };
 
 use crate::flags::tls::FILES;
+use crate::terminal::say;
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -54,7 +55,7 @@ pub fn run(args: &Args) -> Result<()> {
         write_private(&args.folder, name, &content)
             .with_context(|| format!("cannot write to {}", args.folder.display()))?;
     }
-    println!("give every node --tls {}", args.folder.display());
+    say!("give every node --tls {}", args.folder.display());
     Ok(())
 }
 

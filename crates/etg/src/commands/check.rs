@@ -11,10 +11,11 @@ use etg_core::{Format, StreamId};
 use etg_store::Manifest;
 use futures::future::join_all;
 
-use super::{assembler, collector, init};
+use super::{assembler, collector, init, receiver};
 use crate::config::{self, Config};
 use crate::flags::{bounds, memory_after_connections};
 use crate::node::members::{Directory, Member};
+use crate::terminal::say;
 
 const PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
 
@@ -33,6 +34,8 @@ struct Roles {
     init: init::Args,
     collector: collector::Args,
     assembler: assembler::Args,
+    /// Set if the streams are a log of requests.
+    receiver: Option<receiver::Args>,
 }
 
 /// Prints each finding as it is made.
@@ -48,7 +51,7 @@ impl Findings {
             Err(error) => (AnsiColor::Red, "FAIL", format!("{error:#}")),
         };
         let (style, text) = (colour.on_default(), etg_status::words::sanitize(&text, usize::MAX));
-        anstream::println!("{style}{mark}{style:#}  {subject:<8} {text}");
+        say!("{style}{mark}{style:#}  {subject:<8} {text}");
         self.has_failed |= result.is_err();
         result.ok().map(|(value, _)| value)
     }
@@ -67,6 +70,14 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<ExitCode> {
         let collectors = directory.members(&roles.assembler.members.collectors).await;
         let assemblers = directory.members(&roles.assembler.members.assemblers).await;
         findings.say("nodes", count_nodes(&roles, collectors.len(), assemblers.len()));
+        if let Some(receiver) = &roles.receiver {
+            let text = if args.offline {
+                "its flags fit together"
+            } else {
+                "its flags and files can be used"
+            };
+            findings.say("receiver", receiver.check(args.offline).map(|()| text.into()));
+        }
         let mut manifest = roles.init.settings()?;
         if !args.offline
             && let Some(found) = findings.note("streams", try_streams(&roles).await)
@@ -91,14 +102,16 @@ fn read_roles(cli: &clap::Command) -> Result<(Roles, String)> {
     for names in config.sections() {
         config.matches(cli, &names)?;
     }
+    let init: init::Args = config.args(cli, "init")?;
+    let Manifest { input, settings, log, .. } = init.settings()?;
     let roles = Roles {
-        init: config.args(cli, "init")?,
+        init,
+        receiver: log.map(|_| config.args(cli, "receiver")).transpose()?,
         collector: config.args(cli, "collector")?,
         assembler: config.args(cli, "assembler")?,
     };
     roles.collector.node.check_listen()?;
     roles.assembler.node.check_listen()?;
-    let Manifest { input, settings, .. } = roles.init.settings()?;
     Ok((roles, format!("{input}, {}", bounds::flags(&settings))))
 }
 

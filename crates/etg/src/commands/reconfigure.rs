@@ -11,6 +11,7 @@ use etg_status::{NodeState, Observer, Role, Verdict};
 use etg_store::{Manifest, Store, StoredPlan};
 use tracing::info;
 
+use super::init;
 use super::status::ClusterFlags;
 use crate::flags::bounds::{self, BoundsFlags};
 use crate::{log, terminal};
@@ -22,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 #[derive(clap::Args)]
 #[command(
     after_help = "Only the settings that are given change, and the defaults above do not apply. \
-    With --config, the settings in the file count as given."
+    With a --config that names the streams, the store gets all of its settings, and the defaults for those that it leaves out."
 )]
 pub struct Args {
     #[command(flatten)]
@@ -59,11 +60,12 @@ impl Args {
     }
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     log::start("reconfigure".into());
     let (store, manifest) = args.cluster.store.open().await?;
     let observer = args.cluster.observer(store.clone(), manifest.clone())?.without_collectors();
-    let (revision, settings) = request(&args, &store, &manifest).await?;
+    let configured = init::configured(cli)?.map(|manifest| manifest.settings);
+    let (revision, settings) = request(&args, configured.as_ref(), &store, &manifest).await?;
     if revision == 0 {
         return Ok(());
     }
@@ -77,7 +79,14 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Appends the changed settings to the log, unless they are its newest already. Returns them with
 /// their revision. If another command appends first, the flags are applied to its settings.
-async fn request(args: &Args, store: &Store, manifest: &Manifest) -> Result<(u64, Settings)> {
+///
+/// The flags change the `configured` settings if there are any, because nodes will ask for just those.
+async fn request(
+    args: &Args,
+    configured: Option<&Settings>,
+    store: &Store,
+    manifest: &Manifest,
+) -> Result<(u64, Settings)> {
     loop {
         let planned = store.latest_plan().await?.map_or(0, |plan| plan.revision.number);
         let log = store.settings_log(manifest).await?;
@@ -86,7 +95,7 @@ async fn request(args: &Args, store: &Store, manifest: &Manifest) -> Result<(u64
             planned < revision,
             "the store has lost revision {revision} of its settings; restore settings/ from a backup"
         );
-        let wanted = args.apply(manifest, current)?;
+        let wanted = args.apply(manifest, configured.unwrap_or(current))?;
         let (old, new) = (bounds::all_flags(current), bounds::all_flags(&wanted));
         if wanted == *current {
             terminal::print(&format!("nothing changes; the settings are {old}\n"))?;

@@ -9,6 +9,7 @@ use etg_store::{Location, Manifest, Store};
 
 use crate::flags::{EndFlags, StoreFlag, StreamsFlags};
 use crate::log;
+use crate::terminal::say;
 
 const MEMORY_BYTES_PER_ROLE: u64 = 256_000_000;
 
@@ -28,9 +29,9 @@ pub async fn run(args: Args) -> Result<()> {
     let assembler = &assembler(&args.streams, &args.store.location, &store, &manifest).await?;
     let RepairReport { checked, rebuilt, not_rebuilt, leftovers_deleted } =
         Repair { assembler, trusts_streams: args.trust_streams }.run().await?;
-    rebuilt.iter().for_each(|part| println!("rebuilt {part}"));
+    rebuilt.iter().for_each(|part| say!("rebuilt {part}"));
     let rebuilt = rebuilt.len();
-    println!("{checked} parts checked, {rebuilt} rebuilt, {leftovers_deleted} leftovers deleted");
+    say!("{checked} parts checked, {rebuilt} rebuilt, {leftovers_deleted} leftovers deleted");
     for (part, reason) in &not_rebuilt {
         log::fatal(&format!("error: cannot rebuild {part}: {reason}"));
     }

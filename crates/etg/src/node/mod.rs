@@ -12,6 +12,7 @@ pub mod topic;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -52,8 +53,28 @@ pub struct NodeFlags {
     log: LogFlags,
 }
 
+/// Whether a node has installed its handler, and so hands its work over after SIGTERM.
+static HANDS_OVER: AtomicBool = AtomicBool::new(false);
+
+/// Runs `node`. If SIGTERM comes while the node is still starting, it has nothing to hand over, and ends at once.
+pub async fn run(node: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let stopped_early = async {
+        terminate.recv().await;
+        if HANDS_OVER.load(Relaxed) {
+            std::future::pending::<()>().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = stopped_early => Ok(()),
+        result = node => result,
+    }
+}
+
 /// Installs a SIGTERM handler, and returns a future that completes when the signal arrives.
 pub fn terminated(monitor: &Monitor) -> Result<impl Future<Output = ()>> {
+    HANDS_OVER.store(true, Relaxed);
     stopped_by(SignalKind::terminate(), monitor)
 }
 

@@ -234,3 +234,35 @@ fn nodes_that_were_started_by_hand_notice_the_end() {
     by_hand.succeeds();
     world.assert_completes(&mut up);
 }
+
+/// One request after another for each window would take hours for each day of a store.
+#[test]
+fn readers_that_are_behind_fetch_many_windows_at_once() {
+    let mut world = World::new(1);
+    let (is_slow, waiting, most) = <(Arc<AtomicBool>, Arc<AtomicU64>, Arc<AtomicU64>)>::default();
+    let counts = (is_slow.clone(), most.clone());
+    let _bucket = serve(&mut world, move |_, path| {
+        if is_slow.load(Ordering::SeqCst) && path.ends_with(".plan") {
+            most.fetch_max(waiting.fetch_add(1, Ordering::SeqCst) + 1, Ordering::SeqCst);
+            std::thread::sleep(Duration::from_millis(250));
+            waiting.fetch_sub(1, Ordering::SeqCst);
+        }
+        Fate::Pass
+    });
+    let (is_slow, most) = counts;
+    let mut up = world.up_live("--collectors 1 --reach-time 100ms");
+    world.append(0, long_span("a", 100, "error=1"));
+    up.runs_until("many windows", || {
+        world.append(0, long_span("b", 100, ""));
+        world.stored("plan").len() > 60
+    });
+    world.append(0, long_span("c", 100, "error=1"));
+    let output = world.finish(&mut up);
+    is_slow.store(true, Ordering::SeqCst);
+    for command in ["cat --format lines", "show a"] {
+        let printed = world.etg(&format!("{command} --store store")).succeeds().stdout();
+        assert!(command == "show a" || printed == output);
+        let at_once = most.swap(0, Ordering::SeqCst);
+        assert!(at_once >= 8, "`etg {command}` fetched at most {at_once} plans at once");
+    }
+}

@@ -305,3 +305,33 @@ fn a_window_that_cannot_be_made_is_given_up_and_later_ones_come_out() {
         assert!(world.etg("cat --store store").succeeds().stderr().contains("was given up"));
     }
 }
+
+/// A store of OTLP with the traces 1 to 6 whose cluster was stopped, and whose first plans are damaged.
+fn world_with_damaged_plans(flags: &str) -> (World, Sender) {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, flags);
+    (1..=2).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    let plans = world.stored("plan");
+    (3..=6).for_each(|trace| _ = send_and_await(&world, &mut up, &sender, trace));
+    stop(&world, up);
+    plans.iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    (world, sender)
+}
+
+#[test]
+fn damaged_plans_of_a_table_are_given_up_without_a_trace() {
+    let (world, _) = world_with_damaged_plans(LONG);
+    assert!(accept_gap(&world, "").contains("readers can go on"));
+    assert_eq!(cat(&world, "").0, ["1:1", "2:1", "3:1", "4:1", "5:1", "6:1"]);
+}
+
+#[test]
+fn a_cluster_goes_on_once_a_plan_within_its_lookback_is_given_up() {
+    let (world, sender) = world_with_damaged_plans(LONG);
+    accept_gap(&world, "");
+    let mut up = world.up_receiving(&sender, LONG);
+    up.runs_until("the cluster to go on", || {
+        sender.try_send(&[exception(7)]);
+        cat(&world, "").0.contains(&"7:1".into())
+    });
+}

@@ -25,6 +25,7 @@ mod memory;
 mod memory_receiving;
 mod monitoring;
 mod nodes;
+mod other_history;
 mod otlp;
 mod pace;
 mod query;

@@ -183,3 +183,20 @@ fn nodes_die_with_a_killed_up() {
     up.signal(Signal::KILL);
     wait_for("the nodes to die", || world.processes().is_empty().then_some(()));
 }
+
+#[test]
+fn a_node_that_still_waits_for_its_store_stops_in_good_order() {
+    let world = World::new(1);
+    for role in [
+        "collector --streams streams",
+        "assembler --collectors 127.0.0.1:1 --assemblers 127.0.0.1:2",
+        "receiver --listen-otlp 127.0.0.1:0",
+    ] {
+        let mut node = world.etg(&format!("{role} --store store --metrics 127.0.0.1:0"));
+        crate::harness::wait_for("it to wait", || {
+            node.stderr().contains("waiting for a store").then_some(())
+        });
+        node.signal(etg_harness::Signal::TERM);
+        node.succeeds();
+    }
+}

@@ -234,3 +234,21 @@ fn what_cannot_be_done_safely_is_refused_and_leaves_no_trace() {
     assert!(reconfigure(&world, "--reach-time 2s").contains("nothing changes"));
     assert!(!world.path("store/settings").exists());
 }
+
+#[test]
+fn what_is_taken_out_of_the_file_is_taken_out_of_the_store() {
+    let world = World::new(0);
+    let with_file = |settings: &str, command: &str| {
+        let file = format!("store = 'store'\nrequest-log = true\n{settings}");
+        std::fs::write(world.path("etg.toml"), file).unwrap();
+        world.etg(&format!("--config etg.toml {command}"))
+    };
+    let first = "error-rule = ['http.status_code>=500']\nsilent-peer = ['bank']\nhold = '5s'";
+    with_file(first, "init").succeeds();
+    for second in ["error-rule = []\nsilent-peer = []", ""] {
+        with_file(second, "reconfigure").succeeds();
+        let log = with_file(second, "init").succeeds().stderr();
+        assert!(!log.contains("was reconfigured"), "{log}");
+        with_file(first, "reconfigure").succeeds();
+    }
+}

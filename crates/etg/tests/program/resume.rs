@@ -203,14 +203,42 @@ fn a_lost_plan_that_the_work_no_longer_needs_is_named() {
 fn a_window_whose_plan_was_lost_is_not_planned_anew() {
     let world = killed_after_a_dozen_windows();
     let (output, plans) = (world.cat(), world.stored("plan"));
-    // The search for the newest plan looks at this one, and at the last.
-    for plan in [&plans[8], &plans[11]] {
-        std::fs::rename(plan, world.path("backup")).unwrap();
-        assert!(world.up("--collectors 1 --reach 0").fails().contains("missing"));
-        assert!(!plan.exists());
-        assert!(world.etg("cat --store store").fails().contains("missing"));
-        std::fs::rename(world.path("backup"), plan).unwrap();
-    }
+    let plan = &plans[11];
+    std::fs::rename(plan, world.path("backup")).unwrap();
+    assert!(world.up("--collectors 1 --reach 0").fails().contains("missing"));
+    assert!(!plan.exists());
+    assert!(world.etg("cat --store store").fails().contains("missing"));
+    std::fs::rename(world.path("backup"), plan).unwrap();
+    assert_eq!(world.run("--collectors 1 --reach 0"), output);
+}
+
+/// The search for the newest plan probes that of window 8.
+#[test]
+fn a_lost_plan_does_not_hide_the_later_ones_and_is_not_planned_anew() {
+    let world = killed_after_a_dozen_windows();
+    let (output, plan) = (world.cat(), &world.stored("plan")[8]);
+    fs::rename(plan, world.path("backup")).unwrap();
+    world.etg("show 12 --store store").succeeds();
+    assert!(world.etg("repair --streams streams --store store").fails().contains("missing"));
+    assert!(world.up("--collectors 1 --reach 0").succeeds().stderr().contains("0000000008.plan"));
+    assert!(!plan.exists());
+    assert!(world.etg("cat --store store").fails().contains("missing"));
+    fs::rename(world.path("backup"), plan).unwrap();
+    assert_eq!(world.run("--collectors 1 --reach 0"), output);
+}
+
+#[test]
+fn readers_get_every_trace_once_lost_and_damaged_plans_are_given_up() {
+    let world = killed_after_a_dozen_windows();
+    let (output, plans) = (world.cat(), world.stored("plan"));
+    [0, 4, 8].iter().for_each(|&window| fs::remove_file(&plans[window]).unwrap());
+    fs::write(&plans[3], "damaged").unwrap();
+    assert!(world.etg("cat --store store").fails().contains("etg accept-gap"));
+    world.etg("accept-gap --streams streams --store store --dry-run").succeeds();
+    assert!(!plans[0].exists());
+    world.etg("accept-gap --streams streams --store store").succeeds();
+    assert_eq!(world.cat(), output);
+    (1..=12).for_each(|trace| _ = world.etg(&format!("show {trace} --store store")).succeeds());
     assert_eq!(world.run("--collectors 1 --reach 0"), output);
 }
 

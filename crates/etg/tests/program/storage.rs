@@ -258,3 +258,69 @@ fn a_part_without_a_part_summary_is_rebuilt_only_on_the_operators_word() {
     world.etg(&format!("{REPAIR} --trust-streams")).succeeds();
     assert!(world.cat() == output);
 }
+
+#[test]
+fn nothing_is_given_up_because_the_wrong_folder_was_named() {
+    let (world, output) = finished_world();
+    full_parts(&world).iter().for_each(|part| edit(part, |bytes| flip_middle_bit(bytes)));
+    fs::create_dir(world.path("other")).unwrap();
+    for stream in (0..world.stream_count).map(|stream| world.stream(stream)) {
+        let other = world.path("other").join(stream.file_name().unwrap());
+        fs::copy(stream, &other).unwrap();
+        edit(&other, |bytes| bytes.iter_mut().filter(|b| **b == b'1').for_each(|b| *b = b'2'));
+    }
+    for flags in ["", "--yes"] {
+        let refusal =
+            world.etg(&format!("accept-gap --streams other --store store {flags}")).fails();
+        assert!(refusal.contains("nothing was given up"), "{refusal}");
+    }
+    // The right streams are recognised wherever they are.
+    fs::rename(world.path("streams"), world.path("moved")).unwrap();
+    world.etg("accept-gap --streams moved --store store").succeeds();
+    assert!(world.cat() == output);
+}
+
+#[test]
+fn the_status_of_a_finished_store_says_that_traces_were_given_up() {
+    let (world, _) = finished_world();
+    assert!(world.status_text().contains("every error trace is output"));
+    world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
+    edit(&world.stream(0), |bytes| bytes.reverse());
+    world.etg("accept-gap --streams streams --store store --yes").succeeds();
+    let text = world.status_text();
+    assert!(text.contains("given up") && !text.contains("every error trace"), "{text}");
+}
+
+#[test]
+fn a_repair_deletes_no_file_of_another_program() {
+    let (world, _) = finished_world();
+    let theirs = [
+        "backups/a.sql",
+        "backups/a.sql#1",
+        "log/b",
+        "log/b#2",
+        "notes",
+        "notes#3",
+        "manifest#old",
+    ];
+    for file in theirs.iter().chain(&["manifest#1"]).map(|it| world.path("store").join(it)) {
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(file, "").unwrap();
+    }
+    world.etg(REPAIR).succeeds();
+    assert!(theirs.iter().all(|file| world.path("store").join(file).exists()));
+    assert!(!world.path("store/manifest#1").exists());
+}
+
+#[test]
+fn a_repair_does_its_work_though_nobody_reads_its_report() {
+    let (world, output) = finished_world();
+    for command in ["repair", "accept-gap"] {
+        world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
+        let mut etg = std::process::Command::new(env!("CARGO_BIN_EXE_etg"));
+        etg.args([command, "--streams", "streams", "--store", "store"]).current_dir(world.path(""));
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        assert!(etg.stdout(writer).status().unwrap().success() && world.cat() == output);
+    }
+}

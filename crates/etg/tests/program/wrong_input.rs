@@ -77,3 +77,18 @@ fn input_that_turns_malformed_spoils_the_verdict_until_spans_come_again() {
     Traffic::SMALL.append(&world, 2000..3000);
     world.await_status("another verdict", |it| it["verdict"]["condition"] != "malformed_input");
 }
+
+#[test]
+fn a_check_fails_a_file_with_which_no_receiver_starts() {
+    let world = World::new(0);
+    for (receiver, is_right) in [
+        ("", true),
+        ("otlp-cert = 'none.crt'\notlp-key = 'none.key'", false),
+        ("listen-otlp = '0.0.0.0:1'", false),
+    ] {
+        let nodes = "collectors = ['127.0.0.1:1']\nassemblers = ['127.0.0.1:2']";
+        let file = format!("store = 'store'\nrequest-log = true\n{nodes}\n[receiver]\n{receiver}");
+        std::fs::write(world.path("etg.toml"), file).unwrap();
+        assert_eq!(world.etg("--config etg.toml check").exits().success(), is_right, "{receiver}");
+    }
+}

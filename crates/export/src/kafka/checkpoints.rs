@@ -6,7 +6,6 @@
 
 use std::time::{Duration, Instant};
 
-use etg_store::Checkpoint;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
 use rdkafka::client::DefaultClientContext;
 use rdkafka::consumer::{BaseConsumer, Consumer};
@@ -18,6 +17,7 @@ use super::failure::Failure;
 use super::session::Session;
 use super::settings::Settings;
 use crate::ExportError;
+use crate::follower::Position;
 
 const PARTITION: i32 = 0;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -83,7 +83,7 @@ impl Checkpoints {
     /// would not prove that, because another store's open transaction can hold the last stable
     /// offset back. The search starts near the end of the topic, and widens until it finds a
     /// checkpoint.
-    pub fn recover(&self, session: &Session) -> Result<Option<Checkpoint>, Failure> {
+    pub fn recover(&self, session: &Session) -> Result<Option<Position>, Failure> {
         let consumer = self.consumer("read_committed")?;
         let (first, end) = consumer.fetch_watermarks(&self.topic, PARTITION, self.timeout)?;
         let marker = format!("{:032x}", fastrand::u128(..));
@@ -106,7 +106,7 @@ impl Checkpoints {
     ///
     /// A broker without KIP-890 can split a transaction in two. With this order, the result is at
     /// worst repeated traces, and never lost ones.
-    pub fn send(&self, session: &Session, checkpoint: &Checkpoint) -> KafkaResult<()> {
+    pub fn send(&self, session: &Session, checkpoint: &Position) -> KafkaResult<()> {
         session.flush()?;
         let checkpoint = serde_json::to_vec(checkpoint).expect("a checkpoint is plain data");
         session.send(self.record(&self.key, &checkpoint))
@@ -149,7 +149,7 @@ impl Checkpoints {
         )))
     }
 
-    fn parse(&self, checkpoint: &[u8]) -> Result<Checkpoint, Failure> {
+    fn parse(&self, checkpoint: &[u8]) -> Result<Position, Failure> {
         serde_json::from_slice(checkpoint).map_err(|error| {
             let Self { topic, key, .. } = self;
             ExportError::Refused(format!("{key} in {topic} is not a checkpoint: {error}")).into()

@@ -19,7 +19,7 @@ mod settings;
 
 use std::time::{Duration, Instant};
 
-use etg_store::{Checkpoint, Manifest, Store};
+use etg_store::{Manifest, Store, StoreError};
 pub use rdkafka::ClientConfig;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::types::RDKafkaConfRes;
@@ -30,7 +30,7 @@ use self::failure::Failure;
 use self::records::RecordWriter;
 use self::session::Session;
 pub use self::settings::Settings;
-use crate::follower::Follower;
+use crate::follower::{Follower, Position};
 use crate::{ExportError, Health};
 
 /// The smallest limit on a record that leaves room for some of a trace.
@@ -82,7 +82,7 @@ pub async fn run(
             }
             Err(Failure::Kafka(error)) if is_too_large(&error) => exporter.halve_records()?,
             Err(failure) => {
-                warn!("standing by until no other exporter is at work: {failure}");
+                warn!("trying again in a while, unless another exporter is at work: {failure}");
                 // Add jitter, so that two standbys do not take over at the same moment.
                 let silence = exporter.standby_backoff.mul_f64(1.0 + fastrand::f64() / 2.0);
                 health.set_trouble(Some(failure.to_string()));
@@ -104,12 +104,12 @@ impl Exporter<'_> {
         let session = Session::begin(&self.settings, self.manifest.id)?;
         self.standby_backoff =
             (2 * self.standby_backoff).min(STANDBY_BACKOFF_MAX.max(self.settings.takeover));
-        let checkpoint: Checkpoint = self.checkpoints.recover(&session)?.unwrap_or_default();
-        info!("exporting to {}, from {checkpoint}", self.settings.topic);
+        let position = self.recover(&session).await?;
+        info!("exporting to {}, from {}", self.settings.topic, position.checkpoint);
 
         let piece_bytes = STORED_BYTES_PER_RECORD_BYTE * self.settings.record_bytes_max;
         let mut follower =
-            Follower::new(self.store, self.manifest, checkpoint, piece_bytes, self.health);
+            Follower::new(self.store, self.manifest, position, piece_bytes, self.health);
         let mut writer = RecordWriter::new(&session, &self.settings);
         let mut last_commit = Instant::now();
         loop {
@@ -130,13 +130,27 @@ impl Exporter<'_> {
                 batch.traces.clear();
                 batch = follower.next_batch().await?;
             }
-            self.checkpoints.send(&session, &batch.checkpoint)?;
+            self.checkpoints.send(&session, &batch.position)?;
             session.commit()?;
             self.health.set_trouble(None);
             (last_commit, self.standby_backoff) = (Instant::now(), self.settings.takeover);
             if batch.is_last {
                 return Ok(());
             }
+        }
+    }
+
+    /// Starting again would repeat traces, so that is left to the operator.
+    async fn recover(&self, session: &Session) -> Result<Position, Failure> {
+        let position = self.checkpoints.recover(session)?.unwrap_or(Position::first(self.manifest));
+        match position.check(self.store).await {
+            Err(error @ StoreError::Diverged(_)) => Err(ExportError::Refused(format!(
+                "{error}; to send all that it has now, of which {} may have some already, give \
+                 another --checkpoints-topic",
+                self.settings.topic
+            ))
+            .into()),
+            checked => Ok(checked.map(|()| position)?),
         }
     }
 

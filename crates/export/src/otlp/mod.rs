@@ -17,17 +17,17 @@ mod target;
 
 use std::time::{Duration, Instant};
 
-use etg_store::{Checkpoint, CheckpointLog, Manifest, Store};
+use etg_store::{CheckpointLog, Manifest, Store, StoreError};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
 use self::backlog::{Backlog, RETRY_BACKOFF_MAX, Stretch};
 use self::client::Client;
 use self::delivery::{Delivery, Origin, Tally};
 use self::request::Request;
 pub use self::target::{Protocol, Target, parse_headers};
-use crate::follower::{Follower, read_again, retry_while_unavailable};
+use crate::follower::{Follower, Position, read_again, retry_while_unavailable};
 use crate::{ExportError, Health};
 
 /// How often the checkpoint is saved. After a crash, about this much of the export is repeated.
@@ -55,12 +55,12 @@ pub struct Settings {
 }
 
 /// What the exporter saves in the store.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Progress {
     /// The [`Target::fingerprint`] of the receiver.
     target: u32,
     /// Every span before this was accepted, or is in the backlog.
-    checkpoint: Checkpoint,
+    position: Position,
     spans_read: u64,
     backlog: Backlog,
 }
@@ -98,14 +98,23 @@ pub async fn run(
     let target = target.fingerprint(manifest.id);
     let (log, saved) =
         retry_while_unavailable(async || CheckpointLog::open(store, &name).await).await?;
-    let saved: Progress = saved.unwrap_or(Progress { target, ..Progress::default() });
+    let (position, backlog) = (Position::first(manifest), Backlog::default());
+    let first = Progress { target, position, spans_read: 0, backlog };
+    let mut saved = saved.unwrap_or_else(|| first.clone());
+    match saved.position.check(store).await {
+        Err(error @ StoreError::Diverged(_)) => {
+            warn!("the export starts again from the oldest trace, because {error}");
+            saved = first;
+        }
+        checked => checked?,
+    }
     if saved.target != target && !is_name_chosen {
         return Err(ExportError::Refused(format!(
             "the checkpoint {name} belongs to an export with another URL or other headers; give \
              `--name {name}` to go on from it, or another --name to send every trace"
         )));
     }
-    info!("exporting as {name}, from {}", saved.checkpoint);
+    info!("exporting as {name}, from {}", saved.position.checkpoint);
     let mut exporter = Exporter {
         store,
         manifest,
@@ -125,18 +134,18 @@ pub async fn run(
 impl Exporter<'_> {
     /// Sends new traces, and some of the backlog in between, until the output ends.
     async fn follow(&mut self) -> Result<(), ExportError> {
-        let from = self.progress.checkpoint;
+        let from = self.progress.position;
         let mut follower =
             Follower::new(self.store, self.manifest, from, self.piece_bytes, self.health);
         loop {
             let batch = follower.next_batch().await?;
-            let Progress { checkpoint, spans_read, backlog, .. } = &mut self.progress;
+            let Progress { position, spans_read, backlog, .. } = &mut self.progress;
             let mut rest = Duration::ZERO;
             if let Some(request) = Request::of(&batch.traces, *spans_read) {
                 *spans_read += request.span_count();
                 rest = self.delivery.deliver(request, Origin::New, backlog).await?.rest();
             }
-            *checkpoint = batch.checkpoint;
+            *position = batch.position;
             if batch.is_last {
                 return Ok(());
             }

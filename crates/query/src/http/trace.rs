@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use axum::extract::{Path, State};
 use axum::response::Response;
 use etg_core::{Doubt, StreamId, WindowId};
@@ -121,6 +121,7 @@ fn span(trace: &Trace, place: &TreeNode, trace_start_nanos: u64, is_late: bool) 
 /// The window's plan: which positions of each stream were searched for the trace's spans.
 async fn evidence(source: &Source, window: WindowId) -> Result<Value> {
     let plan = source.store.existing_plan(window).await?;
+    ensure!(!plan.is_stand_in(), "the plan of window {window} was lost");
     let streams = (0..).map(StreamId).zip(&plan.streams).map(|(id, stream)| {
         json!({
             "name": source.manifest.stream_name(id),

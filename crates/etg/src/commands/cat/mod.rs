@@ -12,7 +12,7 @@ use anyhow::Result;
 use etg_core::OutputCounts;
 use etg_otlp::{Encoder, JsonWriter};
 use etg_status::words::several;
-use etg_store::{Next, Output, Page, Sections, StoreError};
+use etg_store::{History, Next, Output, Page, Sections, StoreError};
 use tracing::warn;
 
 use self::printer::{Lines, Printer, Sink, Verbatim};
@@ -82,7 +82,8 @@ pub async fn run(args: Args) -> Result<()> {
     }
     // Late records are a small share of their parts, so prefetching would mostly be wasted.
     let parts_ahead = if store.is_billed() && !args.late { PREFETCH_PARTS } else { 0 };
-    let mut output = Output::new(store.clone()).with_sections(sections).with_prefetch(parts_ahead);
+    let output = Output::new(store.clone()).with_history(History::new(&manifest));
+    let mut output = output.with_sections(sections).with_prefetch(parts_ahead);
     let printed = copy_with_warnings(&mut output, args.follow, &mut *out, Some(&warnings)).await;
     if let OutputCounts { late_records: late_records @ 1.., late_spans, .. } = output.counts() {
         // The reach may have been changed since the store was made.

@@ -4,9 +4,11 @@ use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use etg_core::TraceId;
-use etg_store::{Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, TracePiece, Traces};
+use etg_store::{
+    Checkpoint, History, Manifest, NextTrace, Sections, Store, StoreError, TracePiece, Traces,
+};
 use etg_trace::{Criteria, Decoder, parse_duration_nanos};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -74,21 +76,23 @@ fn time_nanos(text: &str) -> Result<u64, &'static str> {
 /// The content of the file that `--checkpoint` names.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct CheckpointFile {
-    store: u64,
+    #[serde(flatten)]
+    history: History,
     checkpoint: Checkpoint,
 }
 
 impl CheckpointFile {
-    fn load(path: &Path, store: u64) -> Result<Option<Checkpoint>> {
+    async fn load(path: &Path, store: &Store, manifest: &Manifest) -> Result<Option<Self>> {
         let file: Self = match std::fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             bytes => serde_json::from_slice(&bytes?)?,
         };
-        ensure!(
-            file.store == store,
-            "it belongs to another store; delete it to start from the beginning"
-        );
-        Ok(Some(file.checkpoint))
+        let remedy = "delete it to start from the beginning";
+        ensure!(file.history.store == manifest.id, "it belongs to another store; {remedy}");
+        match store.check_history(&file.history).await {
+            Err(error @ StoreError::Diverged(_)) => bail!("{error}; {remedy}"),
+            checked => Ok(checked.map(|()| Some(file))?),
+        }
     }
 
     fn save(self, path: &Path) -> Result<()> {
@@ -128,8 +132,9 @@ impl Selection {
         out: &mut dyn Sink,
         warnings: Warnings,
     ) -> Result<()> {
-        let mut at = self.start(&store, &manifest).await?;
-        let mut traces = Traces::new(store, manifest.input, at).with_sections(sections);
+        let CheckpointFile { history, checkpoint: mut at } = self.start(&store, &manifest).await?;
+        let traces = Traces::new(store, manifest.input, at);
+        let mut traces = traces.with_sections(sections).with_history(history);
         let mut filter = TraceFilter::new(self.criteria(), &manifest, warnings);
         let (mut saved, mut retry) = ((None, Instant::now()), RetryPolicy::new(follow));
         loop {
@@ -162,7 +167,8 @@ impl Selection {
             if is_idle || saved.1.elapsed() >= SAVE_INTERVAL {
                 out.flush()?;
                 if let Some(path) = self.checkpoint.as_ref().filter(|_| saved.0 != Some(at)) {
-                    let save = CheckpointFile { store: manifest.id, checkpoint: at }.save(path);
+                    let history = traces.output().history();
+                    let save = CheckpointFile { history, checkpoint: at }.save(path);
                     save.with_context(|| format!("cannot write {}", path.display()))?;
                 }
                 saved = (Some(at), Instant::now());
@@ -175,18 +181,20 @@ impl Selection {
         }
     }
 
-    async fn start(&self, store: &Store, manifest: &Manifest) -> Result<Checkpoint> {
-        let load = |path: &PathBuf| {
-            let file = CheckpointFile::load(path, manifest.id);
-            file.with_context(|| format!("cannot resume from {}", path.display()))
-        };
-        match self.checkpoint.as_ref().map(load).transpose()?.flatten().or(self.from) {
-            Some(checkpoint) => Ok(checkpoint),
-            None => Ok(Checkpoint {
-                window: store.low_watermark().await?.window,
-                ..Checkpoint::default()
-            }),
+    async fn start(&self, store: &Store, manifest: &Manifest) -> Result<CheckpointFile> {
+        if let Some(path) = &self.checkpoint {
+            let file = CheckpointFile::load(path, store, manifest).await;
+            if let Some(file) =
+                file.with_context(|| format!("cannot resume from {}", path.display()))?
+            {
+                return Ok(file);
+            }
         }
+        let checkpoint = match self.from {
+            Some(checkpoint) => checkpoint,
+            None => Checkpoint { window: store.low_watermark().await?.window, ..<_>::default() },
+        };
+        Ok(CheckpointFile { history: History::new(manifest), checkpoint })
     }
 }
 

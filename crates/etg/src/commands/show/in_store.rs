@@ -9,9 +9,12 @@ use etg_store::{
     Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, StoredPlan, TracePiece, Traces,
 };
 use etg_trace::Completeness;
+use futures::{StreamExt, stream};
 
 /// Of a giant trace, about this much is held.
 const HELD_BYTES_MAX: usize = 32 << 20;
+/// So many windows of a bucket are searched at once.
+const WINDOWS_AT_ONCE: usize = 32;
 
 pub struct Stored {
     /// Its spans, as framed items.
@@ -60,10 +63,17 @@ pub async fn find(
     let windows = oldest.max(store.low_watermark().await?.window.0)..latest.window.0 + 1;
     let bar = super::display::progress_bar("Looking in the store", windows.clone().count() as u64);
     let mut search = Search::default();
-    for window in windows.rev().map(WindowId) {
-        match search.read_window(store, manifest, ids, window).await {
+    let search_window = async |window| {
+        let mut search = Search::default();
+        (window, search.read_window(store, manifest, ids, window).await.map(|()| search))
+    };
+    let mut searches = stream::iter(windows.rev().map(WindowId))
+        .map(search_window)
+        .buffered(if store.is_billed() { WINDOWS_AT_ONCE } else { 1 });
+    while let Some((window, earlier)) = searches.next().await {
+        match earlier {
             Err(_) if window < store.low_watermark().await?.window => break,
-            read => read?,
+            earlier => search.add(earlier?, manifest.input),
         }
         if let Some(TracePiece { plan, start: checkpoint, is_arriving, doubts, .. }) = search.found
         {
@@ -84,6 +94,17 @@ pub async fn find(
 }
 
 impl Search {
+    /// Adds what an `earlier` window has of a trace that was not found so far.
+    fn add(&mut self, earlier: Self, format: Format) {
+        if self.late.len() < HELD_BYTES_MAX {
+            self.late.extend(earlier.late);
+        } else {
+            self.spans_left_out += format.items(&earlier.late).count() as u64;
+        }
+        self.spans_left_out += earlier.spans_left_out;
+        (self.framed, self.found) = (earlier.framed, earlier.found);
+    }
+
     async fn read_window(
         &mut self,
         store: &Store,
@@ -93,7 +114,8 @@ impl Search {
     ) -> Result<(), StoreError> {
         let plan = store.existing_plan(window).await?;
         let holds_trace = |&shard: &_| {
-            ids.iter().any(|id| plan.shard_of_trace(*id, manifest.secret()) == Some(shard))
+            plan.is_stand_in()
+                || ids.iter().any(|id| plan.shard_of_trace(*id, manifest.secret()) == Some(shard))
         };
         for shard in plan.shards().filter(holds_trace) {
             let from = Checkpoint { window, shard: shard.index(), spans: 0 };

@@ -91,7 +91,10 @@ fn spellings(id: TraceId, input: Format) -> BTreeSet<TraceId> {
 /// Whether the trace is complete, still arriving or possibly incomplete, and why.
 fn describe_state(stored: &Stored, completeness: &Completeness, width: usize) -> String {
     let (style, mark) = if completeness.is_noteworthy() { (YELLOW, '▲') } else { (GREEN, '✓') };
-    let sentences = match completeness.is_noteworthy() || completeness.is_end_inferred {
+    let sentences = match completeness.is_noteworthy()
+        || completeness.is_end_inferred
+        || stored.plan.is_stand_in()
+    {
         true => completeness.sentences(),
         false => vec![format!("{}: {}.", completeness.headline(), searched(&stored.plan))],
     };

@@ -5,7 +5,7 @@ mod kafka;
 mod otlp;
 mod pipeline;
 mod proxy;
-mod receiver;
+pub mod receiver;
 mod topic;
 
 use std::collections::BTreeMap;

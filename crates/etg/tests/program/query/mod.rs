@@ -50,6 +50,10 @@ impl Query {
         wait_for("the index to reach the end", || has_ended().then_some(()));
     }
 
+    pub fn signal(&self, signal: etg_harness::Signal) {
+        self.process.signal(signal);
+    }
+
     pub fn await_traces(&self, traces: u64) {
         let has_them = || get(&self.url, "/api/etg/status").1["traces"] == traces;
         wait_for(&format!("{traces} traces in the index"), || has_them().then_some(()));
