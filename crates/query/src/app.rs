@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::freshness::{CatchUp, Freshness};
 use crate::index::{Index, Reader};
+use crate::reply::{Replies, Reply};
 
 /// The number of requests that are processed concurrently. Further requests wait.
 const WORKERS: usize = 4;
@@ -62,6 +63,7 @@ pub struct App {
     pub limits: Limits,
     pub runtime: Handle,
     pub workers: Arc<Semaphore>,
+    pub replies: Arc<Replies>,
     pub source: Mutex<Option<Arc<Source>>>,
     pub freshness: Mutex<Freshness>,
     /// Whether traces that the store still has were dropped to keep to the limit on the index's size.
@@ -100,6 +102,7 @@ impl App {
     pub fn new(options: Options) -> Self {
         Self {
             limits: Limits::within(&options),
+            replies: Arc::new(Replies::new(options.memory_bytes as usize / 8)),
             options,
             runtime: Handle::current(),
             workers: Arc::new(Semaphore::new(WORKERS)),
@@ -133,5 +136,15 @@ impl App {
             result.inspect_err(|error| source.index.discard_if_damaged(error))
         };
         tokio::task::spawn_blocking(work).await?
+    }
+
+    /// The same for `work` that writes traces as JSON.
+    pub async fn reply(
+        &self,
+        work: impl FnOnce(&Source, &Reader) -> Result<Option<Vec<u8>>> + Send + 'static,
+    ) -> Result<Option<Reply>> {
+        let replies = Arc::clone(&self.replies);
+        self.read(move |source, reader| Ok(work(source, reader)?.map(|json| replies.admit(json))))
+            .await
     }
 }

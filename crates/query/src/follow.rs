@@ -140,19 +140,14 @@ fn follow(app: &App, source: &Source) -> Result<()> {
 }
 
 fn write(app: &App, source: &Source, mut writer: Writer, work: mpsc::Receiver<Work>) -> Result<()> {
-    let merge_late_records = |writer: &mut Writer| {
-        let input = source.manifest.input;
-        writer.merge_late_records(&source.index.reader()?, input, app.limits.trace_bytes)
-    };
-    merge_late_records(&mut writer)?;
     for work in work {
+        let is_final = matches!(work, Work::CaughtUp | Work::Complete { has_ended: true, .. });
+        let (input, bytes_max) = (source.manifest.input, app.limits.trace_bytes);
+        writer.merge_late_records(|| source.index.reader(), input, bytes_max, is_final)?;
         match work {
             Work::Add(batch, bytes) => {
                 writer.check_disk(source.index.path(), bytes as u64)?;
                 writer.add(&batch)?;
-                if batch.rows.iter().any(|row| row.group.is_none()) {
-                    merge_late_records(&mut writer)?;
-                }
                 app.is_index_full.fetch_or(writer.make_room()?, Relaxed);
                 app.freshness.lock().unwrap().trouble = None;
             }

@@ -65,6 +65,12 @@ impl Decoder {
         let tag = |key, value| Tag { key: text(key), value: Value::Text(text(value)) };
         let mut tags = Vec::with_capacity(1 + memchr::memchr_iter(b'&', line.tags).count());
         tags.extend(line.keys_and_values().map(|(key, value)| tag(key, value)));
+        let (is_error, mut fields) = (self.rules.is_error(line.tags), Vec::new());
+        if is_error {
+            fields.push(tag(from_otlp::STATUS_CODE.as_bytes(), b"ERROR"));
+            let message = line.keys_and_values().find(|tag| tag.0 == b"error.message");
+            fields.extend(message.map(|it| tag(from_otlp::STATUS_DESCRIPTION.as_bytes(), it.1)));
+        }
         Some(Span {
             id: line.id(),
             parent_id: line.parent_id(),
@@ -72,7 +78,8 @@ impl Decoder {
             operation: text(line.name),
             start_nanos: line.start_nanos(),
             duration_nanos: line.duration_nanos(),
-            is_error: self.rules.is_error(line.tags),
+            is_error,
+            fields,
             context: vec![tag(b"host.name", line.host)],
             tags,
             ..Span::default()
@@ -82,6 +89,7 @@ impl Decoder {
     fn of_otlp(&self, item: &[u8]) -> Option<Span<'static>> {
         let (resource, scope, span) = self.encoder.decoded_span(item)?;
         let (service, mut context) = from_otlp::service_and_tags(resource);
+        let fields = from_otlp::fields(&span, &scope);
         context.extend(from_otlp::tags(scope.attributes));
         let event = |event: otlp::span::Event| Event {
             time_nanos: event.time_unix_nano,
@@ -104,6 +112,7 @@ impl Decoder {
             message: span.status.unwrap_or_default().message.into(),
             tags: from_otlp::tags(span.attributes),
             context,
+            fields,
             events: span.events.into_iter().map(event).collect(),
             links: span.links.into_iter().filter_map(link).collect(),
         })

@@ -1,10 +1,13 @@
 //! The fields of decoded OTLP messages, as a [`Span`](crate::Span) has them.
 
-use etg_otlp::proto::common::v1::{AnyValue, KeyValue, any_value};
+use etg_otlp::proto::common::v1::{AnyValue, InstrumentationScope, KeyValue, any_value};
 use etg_otlp::proto::resource::v1::Resource;
+use etg_otlp::proto::trace::v1::Span;
 
 use crate::{Tag, Value};
 
+pub(crate) const STATUS_CODE: &str = "otel.status_code";
+pub(crate) const STATUS_DESCRIPTION: &str = "otel.status_description";
 const KINDS: [&str; 6] = ["", "internal", "server", "client", "producer", "consumer"];
 
 /// The name of a span's kind. Empty if it has none.
@@ -22,6 +25,24 @@ pub fn service_and_tags(resource: Resource) -> (String, Vec<Tag<'static>>) {
     let mut tags = tags(resource.attributes);
     let service = tags.iter().position(|tag| tag.key == "service.name").map(|at| tags.remove(at));
     (service.map_or("unknown_service".into(), |tag| tag.value.text().into_owned()), tags)
+}
+
+/// The fields of a span and its scope for which Jaeger has tags.
+pub fn fields(span: &Span, scope: &InstrumentationScope) -> Vec<Tag<'static>> {
+    let (code, message) = span.status.as_ref().map_or((0, ""), |it| (it.code, &it.message));
+    let texts = [
+        ("otel.scope.name", &*scope.name),
+        ("otel.scope.version", &scope.version),
+        ("span.kind", kind(span.kind)),
+        (STATUS_CODE, ["", "OK", "ERROR"].get(code as usize).unwrap_or(&"")),
+        (STATUS_DESCRIPTION, message),
+        ("w3c.tracestate", &span.trace_state),
+    ];
+    let tag = |(key, text): (&'static str, &str)| Tag {
+        key: key.into(),
+        value: Value::Text(text.to_owned().into()),
+    };
+    texts.into_iter().filter(|(_, text)| !text.is_empty()).map(tag).collect()
 }
 
 /// Attributes as tags.

@@ -17,15 +17,18 @@
 //!
 //! All text in a span is untrusted input. Code that displays it must escape it.
 
+mod call_order;
 mod completeness;
 mod criteria;
 mod decode;
 pub mod from_otlp;
+mod origin;
 mod span;
 mod tree;
 
+pub use call_order::{TreeNode, call_order};
 pub use completeness::{Completeness, State, silent_peer_flag};
 pub use criteria::{Criteria, CriteriaError, parse_duration_nanos};
 pub use decode::Decoder;
 pub use span::{Event, Link, Span, Tag, Value, without_ids};
-pub use tree::{Trace, TreeNode, call_order};
+pub use tree::Trace;

@@ -30,6 +30,8 @@ pub struct Span<'a> {
     pub tags: Vec<Tag<'a>>,
     /// The attributes of the span's resource and scope, except for the service name.
     pub context: Vec<Tag<'a>>,
+    /// What OTLP has fields for, and Jaeger shows as tags, such as `span.kind`. Searches find these too.
+    pub fields: Vec<Tag<'a>>,
     /// The span's events.
     pub events: Vec<Event<'a>>,
     /// Links to spans other than the parent.
@@ -78,11 +80,17 @@ impl<'a> Span<'a> {
         self.start_nanos.saturating_add(self.duration_nanos)
     }
 
-    /// Every tag that a search considers: those of the span, its resource, its scope and its
-    /// events.
+    /// The attributes of the span, its resource, its scope and its events.
     pub fn all_tags(&self) -> impl Iterator<Item = &Tag<'a>> {
         let of_events = self.events.iter().flat_map(|event| &event.tags);
         self.tags.iter().chain(&self.context).chain(of_events)
+    }
+
+    /// Every key and value that a search considers: all that the page or Jaeger's API shows as a tag.
+    pub fn searched_tags(&self) -> impl Iterator<Item = (&str, Cow<'_, str>)> {
+        let tags = self.all_tags().chain(&self.fields).map(|tag| (&*tag.key, tag.value.text()));
+        let events = self.events.iter().map(|event| ("event", Cow::Borrowed(&*event.name)));
+        tags.chain(events).chain([("service.name", Cow::Borrowed(&*self.service))])
     }
 
     /// Whether the span has this tag. `error=true` matches every error span, however it is marked.
@@ -90,7 +98,7 @@ impl<'a> Span<'a> {
         if (key, value) == ("error", "true") {
             return self.is_error;
         }
-        self.all_tags().any(|tag| tag.key == key && tag.value.text() == value)
+        self.searched_tags().any(|tag| tag.0 == key && tag.1 == value)
     }
 }
 

@@ -2,7 +2,8 @@
 
 use etg_core::TraceId;
 
-use crate::Span;
+use crate::call_order::{TreeNode, call_order};
+use crate::{Span, origin};
 
 /// A trace with at least one span.
 #[derive(Clone, Debug)]
@@ -14,32 +15,14 @@ pub struct Trace<'a> {
     origin: usize,
 }
 
-/// The position of a span in the call tree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TreeNode {
-    /// The span, as an index into [`Trace::spans`].
-    pub span: usize,
-    /// The parent's index. It is `None` for a root, an orphan, and the span at which a cycle was
-    /// broken.
-    pub parent: Option<usize>,
-    /// The number of ancestors.
-    pub depth: usize,
-    /// Whether the span names a parent that is missing from the trace.
-    pub is_orphan: bool,
-}
-
 impl<'a> Trace<'a> {
     /// Builds the call tree of `spans`, which must be sorted by start time. Returns `None` if there
     /// are none.
     pub fn new(id: TraceId, spans: Vec<Span<'a>>) -> Option<Self> {
         let parents = parents(&spans);
         let places = call_order(&parents, |span| spans[span].parent_id.is_some());
-        // Among equally deep errors, the one that ended first may have caused the others.
-        let origin = places.iter().min_by_key(|place| {
-            let span = &spans[place.span];
-            (!span.is_error, std::cmp::Reverse(place.depth), span.end_nanos())
-        });
-        Some(Self { id, origin: origin?.span, spans, places })
+        let origin = origin::find(&spans, &places).unwrap_or(places.first()?.span);
+        Some(Self { id, origin, spans, places })
     }
 
     /// The spans, in the order in which they were given.
@@ -58,7 +41,7 @@ impl<'a> Trace<'a> {
         &self.spans[self.places[0].span]
     }
 
-    /// Where the failure began: the deepest error span.
+    /// Where the failure began. The module `origin` has the rule.
     pub fn origin(&self) -> &Span<'a> {
         &self.spans[self.origin]
     }
@@ -92,39 +75,6 @@ fn parents(spans: &[Span]) -> Vec<Option<usize>> {
         (first.0 == id).then_some(first.1)
     };
     spans.iter().map(|span| span.parent_id.and_then(find)).collect()
-}
-
-/// Orders spans depth first, given the index of each span's parent in `parents`. A span without a
-/// parent is an orphan if `names_caller` is true for it, and then follows the true roots.
-pub fn call_order(
-    parents: &[Option<usize>],
-    names_caller: impl Fn(usize) -> bool,
-) -> Vec<TreeNode> {
-    // Each span's children form a linked list, latest first, so that the stack yields the earliest.
-    let (mut last_call, mut call_before) = (vec![None; parents.len()], vec![None; parents.len()]);
-    for (span, parent) in parents.iter().enumerate() {
-        call_before[span] = parent.and_then(|parent| last_call[parent].replace(span));
-    }
-
-    let all = 0..parents.len();
-    let roots = all.clone().filter(|&span| parents[span].is_none() && !names_caller(span));
-    let orphans = all.clone().filter(|&span| parents[span].is_none());
-    let (mut places, mut stack) = (Vec::with_capacity(parents.len()), Vec::new());
-    let mut is_placed = vec![false; parents.len()];
-    for top in roots.chain(orphans).chain(all) {
-        let is_orphan = names_caller(top) && parents[top].is_none();
-        stack.push(TreeNode { span: top, parent: None, depth: 0, is_orphan });
-        while let Some(place) = stack.pop() {
-            if std::mem::replace(&mut is_placed[place.span], true) {
-                continue;
-            }
-            places.push(place);
-            let (parent, depth) = (Some(place.span), place.depth + 1);
-            let calls = std::iter::successors(last_call[place.span], |&call| call_before[call]);
-            stack.extend(calls.map(|span| TreeNode { span, parent, depth, is_orphan: false }));
-        }
-    }
-    places
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! `etg verify`: holds a store against what the naive reference makes of its streams.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, Write};
 use std::ops::Range;
 use std::process::ExitCode;
 
@@ -46,7 +46,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
     // A running cluster may output spans that come after the streams are read here. So how much
     // of the output to check is settled first.
-    let (mut so_far, mut late) = (ByteCount(0), Vec::new());
+    let (mut output, mut late) = (Output::new(store.clone()), Vec::new());
     let mut is_finished = store.has_ended().await?;
     if has_lookback {
         // These first, so that the trace of each is among those checked.
@@ -54,10 +54,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         is_finished = cat::copy(&mut records, &mut late).await?;
     }
     if !is_finished {
-        let is_all = cat::copy(&mut Output::new(store.clone()), &mut so_far).await?;
-        is_finished = is_all && !has_lookback;
+        let mut so_far = Output::new(store.clone());
+        is_finished = cat::copy(&mut so_far, &mut io::sink()).await? && !has_lookback;
+        // A place, and not an amount, because retention moves the start of the output meanwhile.
+        output = output.until(so_far.awaited());
     }
-    let output_bytes = if is_finished { u64::MAX } else { so_far.0 };
     let rules = Rules::parse(&rules)?;
     let gaps = store.gaps(&manifest).await?;
     let (mut expected, is_trimmed) =
@@ -73,7 +74,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     if has_lookback {
         expected = expected.with_late_records(&late[..])?;
     }
-    let (report, parts_given_up) = check(store.clone(), output_bytes, expected).await?;
+    let (report, parts_given_up) = check(output, expected).await?;
 
     let units = if manifest.input == Format::Lines { "lines" } else { "records or spans" };
     let mut out = crate::terminal::raw_stdout();
@@ -243,32 +244,17 @@ async fn copy_slot(
     Ok(())
 }
 
-/// Checks the first `output_bytes` of what `etg cat --format items` would print. Also returns how many
-/// parts were given up.
-async fn check(store: Store, output_bytes: u64, expected: Expected) -> Result<(Report, u64)> {
+/// Checks `output`. Also returns how many of its parts were given up.
+async fn check(mut output: Output, expected: Expected) -> Result<(Report, u64)> {
     let (reader, mut writer) = io::pipe()?;
     let checker = tokio::task::spawn_blocking(move || {
         let mut reader = BufReader::with_capacity(READ_BYTES, reader);
-        let report = expected.check(reader.by_ref().take(output_bytes))?;
-        // The writer goes on to where the store stands by now.
+        let report = expected.check(&mut reader)?;
+        // The check may end early, and the writer must not fail for that.
         io::copy(&mut reader, &mut io::sink())?;
         anyhow::Ok(report)
     });
-    let mut output = Output::new(store);
     cat::copy(&mut output, &mut writer).await?;
     drop(writer);
     Ok((checker.await??, output.parts_given_up()))
-}
-
-struct ByteCount(u64);
-
-impl Write for ByteCount {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0 += bytes.len() as u64;
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }

@@ -54,6 +54,66 @@ fn show_draws_a_trace_or_says_why_it_is_not_there() {
 }
 
 #[test]
+fn show_calls_no_trace_healthy_for_good_that_may_still_fail_nor_missing_by_a_newer_rule() {
+    let world = World::new(1);
+    let mut up = world.up_live("--collectors 1 --reach-time 200ms --lookback 10m");
+    world.append(0, span("a", 1, "first step", "") + &span("b", 1, "get", "code=503"));
+    for traces in 1..=2 {
+        world.append(0, span(&traces.to_string(), 1, "pay", "error=1"));
+        world.await_traces(&mut up, traces);
+    }
+    assert_eq!(world.json("show a --streams streams")["state"], "healthy_so_far");
+    world.etg("reconfigure --store store --error-rule code>=500").succeeds();
+    assert_eq!(world.json("show b --streams streams")["state"], "no_error_seen");
+    world.end_streams();
+    up.succeeds();
+    assert_eq!(world.json("show a --streams streams")["state"], "healthy");
+}
+
+#[test]
+fn show_does_not_call_a_trace_healthy_whose_error_is_deleted() {
+    use crate::hold::{self, cat, exception};
+    let (world, sender) = (World::new(0), crate::harness::Sender::new());
+    let flags = "--run-dir run --reach-time 300ms --lookback 3s --hold 1s --retain 1s";
+    let mut up = world.up_receiving(&sender, flags);
+    sender.send(&[exception(1)]);
+    let mut newest = 1;
+    let mut go_on = || {
+        newest += 1;
+        sender.send(&[exception(newest)]);
+    };
+    let oldest_segment = world.path("store/log/segments/000/000000000000");
+    up.runs_until("retention", || {
+        go_on();
+        let traces = cat(&world, "").0;
+        !oldest_segment.exists() && !traces.is_empty() && !traces.contains(&"1:1".into())
+    });
+    up.runs_until("a later span to be found", || {
+        go_on();
+        sender.send(&[hold::span(1, 2, 1, Default::default())]);
+        let said = world.json("show 1");
+        assert!(!said["state"].as_str().unwrap().starts_with("healthy"), "{said}");
+        said["sentence"].as_str().unwrap().contains("may have failed earlier")
+    });
+}
+
+#[test]
+fn cat_calls_no_trace_complete_that_has_a_late_record() {
+    use crate::hold::{self, callee, cat, exception};
+    let world = World::new(1);
+    let (follower, mut up) = (world.etg("cat --store store --follow"), world.up_live(hold::FLAGS));
+    hold::send(&world, 0, &[exception(1)]);
+    up.runs_until("the trace", || !follower.stdout().is_empty());
+    hold::send(&world, 0, &[callee(1)]);
+    up.runs_until("the late record", || !cat(&world, "--late").0.is_empty());
+    for command in ["cat", "cat --id 1"] {
+        let drawn = printed(&world, command);
+        assert!(drawn.contains("1 late span came after") && !drawn.contains("Complete"), "{drawn}");
+    }
+    up.runs_until("the follower to say so", || follower.stderr().contains("has got 1 late span"));
+}
+
+#[test]
 fn show_marks_late_spans_and_knows_what_retention_has_deleted() {
     let world = World::new(1);
     world.append(0, span("a", 2, "pay", "error=1"));

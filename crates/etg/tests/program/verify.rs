@@ -1,8 +1,14 @@
 //! `etg verify` on real stores, held against streams that say otherwise.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 
-use crate::harness::{Traffic, World, padding, span};
+use etg_harness::{Fate, Proxy, S3};
+
+use crate::harness::{Traffic, World, padding, span, wait_for};
+use crate::retention::{add_round, outlive_all_windows};
 
 const VERIFY: &str = "verify --streams streams --store store";
 const RIGHT: i32 = 0;
@@ -90,4 +96,34 @@ fn a_store_that_grows_during_the_check_is_not_called_wrong() {
         assert_eq!(verify.exits().code(), Some(UNFINISHED));
     }
     world.finish(&mut up);
+}
+
+/// The check reads the cluster's folder as a bucket, so that it can be held up as it begins its second pass.
+#[test]
+fn retention_that_runs_during_the_check_makes_no_store_wrong() {
+    let world = World::new(1);
+    let server = S3::start(&world.path("s3"), "traces").unwrap();
+    fs::create_dir(world.path("s3/traces/p")).unwrap();
+    std::os::unix::fs::symlink("s3/traces/p", world.path("store")).unwrap();
+    let (gate, is_held) = <(Arc<Mutex<()>>, Arc<AtomicBool>)>::default();
+    let (read, shared) = (Mutex::new(BTreeSet::new()), (gate.clone(), is_held.clone()));
+    let proxy = Proxy::start(server.port, move |_, path| {
+        if path.ends_with(".part") && !read.lock().unwrap().insert(path.to_owned()) {
+            shared.1.store(true, SeqCst);
+            drop(shared.0.lock());
+        }
+        Fate::Pass
+    });
+    let (proxy, closed) = (proxy.unwrap(), gate.lock().unwrap());
+
+    let (follower, mut up) =
+        (world.follow(), world.up_live("--collectors 2 --reach 100 --retain 3s"));
+    add_round(&world, &mut up, &follower, 0);
+    let variables = S3::variables(proxy.port);
+    let variables = Vec::from_iter(variables.iter().map(|(name, value)| (*name, &**value)));
+    let mut verify = world.etg_with("verify --streams streams --store s3://traces/p", &variables);
+    wait_for("its second pass", || (is_held.load(SeqCst) || !verify.is_running()).then_some(()));
+    outlive_all_windows(&world, &mut up, &follower, &mut 1);
+    drop(closed);
+    assert_eq!(verify.exits().code(), Some(UNFINISHED), "{:?}", String::from_utf8(verify.stdout()));
 }

@@ -1,22 +1,24 @@
 //! Downloads a trace as a file. It is streamed from the store piece by piece, so it can be of any
 //! size.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use etg_core::{Format, TraceId};
+use etg_core::Format;
 use etg_otlp::{Encoder, JsonWriter};
-use etg_store::{Checkpoint, NextTrace, Sections, Traces};
+use etg_store::{NextTrace, Sections, Traces};
 use futures::SinkExt;
 use futures::channel::mpsc;
 use tokio::sync::Semaphore;
 
 use crate::api::{ApiError, Parameters, trace_id};
 use crate::app::{App, Source};
+use crate::index::Loaded;
 
 /// Limits concurrent downloads, because each holds a page of a part in memory.
 static DOWNLOADS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(2));
@@ -43,8 +45,7 @@ pub async fn download(
     let (mut sender, pieces) = mpsc::channel(0);
     tokio::spawn(async move {
         let _permit = DOWNLOADS.acquire().await;
-        let checkpoints = loaded.records.iter().map(|record| record.checkpoint).collect();
-        if let Err(error) = send(&source, id, checkpoints, as_lines, &mut sender).await {
+        if let Err(error) = send(&app, &source, loaded, as_lines, &mut sender).await {
             // Abort the response, so that the client cannot mistake a partial trace for a whole
             // one.
             _ = sender.send(Err(error)).await;
@@ -60,16 +61,23 @@ pub async fn download(
 }
 
 async fn send(
+    app: &App,
     source: &Source,
-    id: TraceId,
-    checkpoints: Vec<Checkpoint>,
+    loaded: Loaded,
     as_lines: bool,
     sender: &mut mpsc::Sender<Result<Vec<u8>>>,
 ) -> Result<()> {
     let mut json = JsonWriter::default();
     let mut encoder = Encoder::new(source.manifest.input, source.manifest.rules());
-    for checkpoint in checkpoints {
-        let traces = Traces::of_part(source.store.clone(), source.manifest.input, checkpoint);
+    let (id, last_row) = (loaded.id, loaded.version());
+    let mut records = VecDeque::from(loaded.records);
+    while let Some(record) = records.pop_front().filter(|record| record.row <= last_row) {
+        if records.is_empty() && record.row < last_row {
+            records = app.read(move |_, reader| reader.records(id, record.row)).await?.into();
+            ensure!(!records.is_empty(), "the index no longer has this trace");
+        }
+        let traces =
+            Traces::of_part(source.store.clone(), source.manifest.input, record.checkpoint);
         let mut traces = traces.with_sections(Sections::WithArriving);
         let mut is_last = false;
         while !is_last {

@@ -8,6 +8,7 @@ use axum::extract::{Path, State};
 use axum::response::Response;
 use etg_core::{Doubt, StreamId, WindowId};
 use etg_trace::{Span, Tag, Trace, TreeNode};
+use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
 use crate::api::{ApiError, Parameters, json_bytes, trace_id};
@@ -33,19 +34,20 @@ pub async fn trace(
             return Ok(json_bytes(b"null".into()));
         }
     }
+    let replies = Arc::clone(&app.replies);
     let found = app.read(move |source, reader| {
         let Some(loaded) = reader.load(source.manifest.input, id, bytes_max)? else {
             return Ok(None);
         };
-        Ok(Some((loaded.records[0].checkpoint.window, open_json_object(source, &loaded)?)))
+        let json = open_json_object(source, &loaded)?;
+        Ok(Some((loaded.records[0].checkpoint.window, replies.admit(json))))
     });
-    let (window, mut json) = found.await?.ok_or_else(|| ApiError::not_found("trace not found"))?;
+    let (window, reply) = found.await?.ok_or_else(|| ApiError::not_found("trace not found"))?;
     let source = app.source().context("the store was replaced")?;
     let evidence = tokio::time::timeout(PLAN_READ_TIMEOUT, evidence(&source, window)).await;
     let evidence = evidence.context("the store does not answer").flatten();
     let evidence = evidence.unwrap_or_else(|error| json!({"trouble": format!("{error:#}")}));
-    json.extend(format!(r#","evidence":{evidence}}}"#).bytes());
-    Ok(json_bytes(json))
+    Ok(reply.followed_by(format!(r#","evidence":{evidence}}}"#)))
 }
 
 /// The trace as a JSON object without its closing brace, so that the caller can append to it. It is
@@ -88,34 +90,80 @@ fn open_json_object(source: &Source, loaded: &Loaded) -> Result<Vec<u8>> {
     Ok(json)
 }
 
-fn span(trace: &Trace, place: &TreeNode, trace_start_nanos: u64, is_late: bool) -> Value {
+/// One span can have a million events or tags, so not even its own lists become trees of JSON values.
+#[derive(Serialize)]
+struct PageSpan<'a, Events, Links> {
+    id: String,
+    depth: usize,
+    missing_parent: Option<String>,
+    service: &'a str,
+    operation: &'a str,
+    kind: &'a str,
+    offset_us: f64,
+    duration_us: f64,
+    is_error: bool,
+    is_late: bool,
+    message: &'a str,
+    tags: Tags<'a>,
+    context: Tags<'a>,
+    events: Events,
+    links: Links,
+}
+
+#[derive(Serialize)]
+struct PageEvent<'a> {
+    name: &'a str,
+    offset_us: f64,
+    tags: Tags<'a>,
+}
+
+/// Written as a list of pairs.
+struct Tags<'a>(&'a [Tag<'a>]);
+
+impl Serialize for Tags<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().map(|tag| (&tag.key, tag.value.text())))
+    }
+}
+
+/// Written as a list, one element at a time.
+struct Lazy<I>(I);
+
+impl<I: Iterator<Item: Serialize> + Clone> Serialize for Lazy<I> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.clone())
+    }
+}
+
+fn span(trace: &Trace, place: &TreeNode, trace_start_nanos: u64, is_late: bool) -> impl Serialize {
     let span: &Span = &trace.spans()[place.span];
-    let offset_us = |nanos: u64| (i128::from(nanos) - i128::from(trace_start_nanos)) as f64 / 1e3;
-    let tags = |tags: &[Tag]| tags.iter().map(|tag| json!([tag.key, tag.value.text()])).collect();
-    let tags: &dyn Fn(&[Tag]) -> Value = &tags;
-    let events = span.events.iter().map(|event| {
-        json!({"name": event.name, "offset_us": offset_us(event.time_nanos), "tags": tags(&event.tags)})
+    let offset_us =
+        move |nanos: u64| (i128::from(nanos) - i128::from(trace_start_nanos)) as f64 / 1e3;
+    let events = span.events.iter().map(move |event| PageEvent {
+        name: &event.name,
+        offset_us: offset_us(event.time_nanos),
+        tags: Tags(&event.tags),
     });
     let links = span.links.iter().map(|link| {
         json!({"trace": link.trace_id.to_string(), "span": format!("{:016x}", link.span_id)})
     });
-    json!({
-        "id": format!("{:016x}", span.id),
-        "depth": place.depth,
-        "missing_parent": span.parent_id.filter(|_| place.is_orphan).map(|id| format!("{id:016x}")),
-        "service": span.service,
-        "operation": span.operation,
-        "kind": span.kind,
-        "offset_us": offset_us(span.start_nanos),
-        "duration_us": span.duration_nanos as f64 / 1e3,
-        "is_error": span.is_error,
-        "is_late": is_late,
-        "message": span.message,
-        "tags": tags(&span.tags),
-        "context": tags(&span.context),
-        "events": events.collect::<Value>(),
-        "links": links.collect::<Value>(),
-    })
+    PageSpan {
+        id: format!("{:016x}", span.id),
+        depth: place.depth,
+        missing_parent: span.parent_id.filter(|_| place.is_orphan).map(|id| format!("{id:016x}")),
+        service: &span.service,
+        operation: &span.operation,
+        kind: span.kind,
+        offset_us: offset_us(span.start_nanos),
+        duration_us: span.duration_nanos as f64 / 1e3,
+        is_error: span.is_error,
+        is_late,
+        message: &span.message,
+        tags: Tags(&span.tags),
+        context: Tags(&span.context),
+        events: Lazy(events),
+        links: Lazy(links),
+    }
 }
 
 /// The window's plan: which positions of each stream were searched for the trace's spans.

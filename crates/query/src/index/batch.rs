@@ -163,7 +163,7 @@ impl Batcher {
         let group = (!piece.is_late).then(|| self.group(trace.origin()));
         let terms = match group {
             Some(group) => self.terms.of_trace(trace, group),
-            None => self.terms.text([Fact::Id(trace.id)]),
+            None => self.terms.text([Fact::LateOf(trace.id)]),
         };
         // A snapshot's calls are counted when its trace is output, or they would count twice.
         self.record_names(trace, !piece.is_late && !piece.is_arriving);
@@ -193,26 +193,10 @@ impl Batcher {
     }
 
     fn group(&mut self, origin: &Span) -> i64 {
-        let (service, operation) =
-            (truncated(&origin.service), without_ids(truncated(&origin.operation)));
-        let choices = [
-            (service, &*operation, GROUPS_MAX),
-            (service, "(other operations)", 2 * GROUPS_MAX),
-            ("(other services)", "", usize::MAX),
-        ];
-        let mut choices = choices.into_iter().map(|(service, operation, groups_max)| {
-            // The ID depends only on the names, so links survive a rebuild of the index. It has 52
-            // bits, so JavaScript represents it exactly.
-            let seed = xxh3_64_with_seed(service.as_bytes(), 0);
-            let id = (xxh3_64_with_seed(operation.as_bytes(), seed) >> 12) as i64;
-            (id, service, operation, groups_max)
-        });
         let known = &mut self.known_groups;
-        let (id, service, operation, _) = choices
-            .find(|(id, .., groups_max)| known.contains(id) || known.len() < *groups_max)
-            .expect("the last choice has no limit");
+        let (id, names) = choose_group(origin, known.len(), |id| known.contains(&id));
         known.insert(id);
-        self.batch.groups.entry(id).or_insert_with(|| (service.into(), operation.into()));
+        self.batch.groups.entry(id).or_insert(names);
         id
     }
 
@@ -240,6 +224,30 @@ impl Batcher {
     }
 }
 
+/// The ID, the service and the operation of the group for a failure that began in `origin`, if the index has so
+/// many `groups`.
+pub(super) fn choose_group(
+    origin: &Span,
+    groups: usize,
+    mut is_known: impl FnMut(i64) -> bool,
+) -> (i64, (String, String)) {
+    let (service, operation) =
+        (truncated(&origin.service), without_ids(truncated(&origin.operation)));
+    let choices = [
+        (service, &*operation, GROUPS_MAX),
+        (service, "(other operations)", 2 * GROUPS_MAX),
+        ("(other services)", "", usize::MAX),
+    ];
+    let chosen = choices.into_iter().find_map(|(service, operation, groups_max)| {
+        // The ID depends only on the names, so links survive a rebuild of the index. It has 52
+        // bits, so JavaScript represents it exactly.
+        let seed = xxh3_64_with_seed(service.as_bytes(), 0);
+        let id = (xxh3_64_with_seed(operation.as_bytes(), seed) >> 12) as i64;
+        (groups < groups_max || is_known(id)).then(|| (id, (service.into(), operation.into())))
+    });
+    chosen.expect("the last choice has no limit")
+}
+
 /// Completes the row of a trace that was examined for open ends.
 fn add_hold(row: &mut Row, hold: &Hold, piece: &TracePiece, framed: &[u8]) -> Result<()> {
     let marks =
@@ -254,6 +262,6 @@ fn add_hold(row: &mut Row, hold: &Hold, piece: &TracePiece, framed: &[u8]) -> Re
     Ok(())
 }
 
-fn truncated(text: &str) -> &str {
+pub(super) fn truncated(text: &str) -> &str {
     &text[..text.floor_char_boundary(NAME_BYTES_MAX)]
 }

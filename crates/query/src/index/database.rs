@@ -58,7 +58,7 @@ impl Index {
     }
 
     pub fn writer(&self, cache_bytes: usize, bytes_max: u64) -> Result<Writer> {
-        Writer::new(self.connect()?, cache_bytes, bytes_max)
+        Writer::new(self.connect()?, self.terms, cache_bytes, bytes_max)
     }
 
     pub fn reader(&self) -> Result<Reader> {

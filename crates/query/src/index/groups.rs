@@ -22,6 +22,8 @@ const CLOCK_TRACES: usize = 200;
 /// A trace is treated as having a wrong clock if it starts this much later than both the median
 /// trace and our own clock.
 const CLOCK_ERROR_SECONDS_MAX: i64 = 60;
+/// A period is stretched by at most this much to cover traces from a clock that is ahead.
+const STRETCH_SECONDS_MAX: i64 = 2 * 3_600;
 /// A group's entry points and messages are counted among this many of its newest traces.
 const DETAIL_TRACES: usize = 2_000;
 const DETAIL_LINES: usize = 5;
@@ -95,11 +97,26 @@ impl Reader {
         // When traces are rare, correct timestamps are far apart too, so the tolerance grows with
         // the interquartile range. A timestamp close to our own clock is always accepted.
         let slack = CLOCK_ERROR_SECONDS_MAX.max(10 * (high - low));
-        let now = UNIX_EPOCH.elapsed().map_or(0, |now| now.as_secs() as i64);
         let query = "SELECT (SELECT min(slot) FROM counts WHERE width = 1 AND slot >= ?),
                             (SELECT max(slot) FROM counts WHERE width = 1 AND slot <= ?)";
-        let latest = (median + slack).max(now + CLOCK_ERROR_SECONDS_MAX);
+        let latest = (median + slack).max(now_second() + CLOCK_ERROR_SECONDS_MAX);
         Ok(self.rows(query, [median - slack, latest])?.pop())
+    }
+
+    /// The seconds at which the period of the newest `seconds` should start and end, if the newest traces
+    /// seem to start at `newest_second`.
+    ///
+    /// Where that is in our future while other traces are from just now, either their clock is wrong or ours is.
+    /// The period then covers both if it can, and otherwise goes by our clock.
+    fn newest_period(&self, seconds: i64, newest_second: i64) -> Result<(i64, i64)> {
+        let now = now_second();
+        let query = "SELECT max(slot) FROM counts WHERE width = 1 AND slot BETWEEN ? AND ?";
+        let recent =
+            self.rows::<(Option<i64>,)>(query, [now - seconds, now + CLOCK_ERROR_SECONDS_MAX])?;
+        let present = recent[0].0.map_or(newest_second, |second| second.min(newest_second));
+        let last =
+            if newest_second - present > STRETCH_SECONDS_MAX { present } else { newest_second };
+        Ok((present + 1 - seconds, last + 1))
     }
 
     pub fn overview(&self, period: Period) -> Result<Overview> {
@@ -108,8 +125,11 @@ impl Reader {
         else {
             return Ok(Overview::default());
         };
-        let end = period.end_second.map_or(newest_second + 1, i64::from);
-        let wanted = end - i64::from(period.seconds.max(1));
+        let seconds = i64::from(period.seconds.max(1));
+        let newest_period = self.newest_period(seconds, newest_second)?;
+        let newest_second = newest_period.0 + seconds - 1;
+        let (wanted, end) =
+            period.end_second.map(i64::from).map_or(newest_period, |end| (end - seconds, end));
         // Omit the time before the first trace. It would compress the plot, and look like a period
         // without failures.
         let query = "SELECT coalesce(min(slot), ?1) FROM counts WHERE width = 1 AND slot >= ?1";
@@ -222,6 +242,10 @@ impl Reader {
             messages: most_common(messages),
         })
     }
+}
+
+fn now_second() -> i64 {
+    UNIX_EPOCH.elapsed().map_or(0, |now| now.as_secs() as i64)
 }
 
 fn most_common<T: Ord>(counts: HashMap<T, usize>) -> Vec<(T, usize)> {

@@ -2,48 +2,62 @@
 //!
 //! A search may combine a term that only a late span has with one that only the trace has, so both
 //! must be terms of one row. The full-text index cannot add terms to a row, and does not give back
-//! those that the row has. So the trace is loaded again with its late records, and its terms are
-//! replaced. It stays in the group and the time slot in which it was counted.
+//! those that the row has. So the trace is *merged*: it is loaded again with its late records, and its terms are
+//! replaced. Its group and its start may change by that, and the counts with them.
 //!
-//! The transaction that adds a late record also lists its trace in the table `unmerged`, and the one
-//! that replaces the terms takes it out again. A crash between the two therefore loses nothing.
+//! The transaction that adds a late record counts its spans at once, and lists its trace in the table `unmerged`. The
+//! one that merges the trace takes it out again. A crash between the two therefore loses nothing.
+//!
+//! A merge costs as much as the whole trace, and a long job gets a late record in every window. So merging has only a
+//! share of the writer's time, and the traces that have grown most for their size go first.
+
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use etg_core::{Format, TraceId};
-use rusqlite::{Transaction, params};
+use etg_trace::Trace;
+use rusqlite::{OptionalExtension, Transaction, params};
 
+use super::batch::{choose_group, truncated};
 use super::load::Loaded;
 use super::reader::Reader;
-use super::schema::{TIME_RANGE_NANOS, signed, weight};
-use super::write::Writer;
+use super::schema::{signed, weight};
+use super::write::{Writer, count, extend_time_range, upsert_group};
+
+/// No further merge is begun after this time.
+const TURN: Duration = Duration::from_millis(100);
+/// After a turn, merging rests this many times as long as that took.
+const REST_PER_TURN: u32 = 3;
 
 impl Writer {
-    /// Merges all late records that are not merged yet into their traces. `reader` must see every
-    /// transaction so far. As many spans of a trace are merged as [`Reader::load`] returns.
+    /// Merges late records into their traces for one turn, unless merging has had its share of the time.
+    /// With `is_final`, it merges them all. `reader` must see every transaction so far. As many spans of a trace
+    /// are merged as [`Reader::load`] returns.
     pub fn merge_late_records(
         &mut self,
-        reader: &Reader,
+        reader: impl Fn() -> Result<Reader>,
         format: Format,
         bytes_max: usize,
+        is_final: bool,
     ) -> Result<()> {
-        let unmerged: Vec<(String, i64)> = reader.rows("SELECT id, first_row FROM unmerged", [])?;
+        let began = Instant::now();
+        if began < self.merging_rests_until && !is_final {
+            return Ok(());
+        }
+        let query = "SELECT row, id, first_row FROM unmerged CROSS JOIN traces USING (row)
+                     ORDER BY 1.0 * unmerged.spans / (traces.spans + late_spans) DESC";
+        let unmerged: Vec<(i64, String, i64)> = (self.sql.prepare_cached(query)?)
+            .query_map([], |row| row.try_into())?
+            .collect::<Result<_, _>>()?;
         if unmerged.is_empty() {
             return Ok(());
         }
-        let sql = self.sql.transaction()?;
-        for (id, first_row) in unmerged {
+        let (reader, sql) = (reader()?, self.sql.transaction()?);
+        for (row, id, first_row) in unmerged {
+            sql.prepare_cached("DELETE FROM unmerged WHERE row = ?")?.execute([row])?;
             let Some(id) = TraceId::parse(id.as_bytes()) else { continue };
-            let records = reader.records(id)?;
-            // Retention may have deleted the trace, and left its late records.
-            let Some(trace) = records.iter().rev().find_map(|it| Some((it.row, it.group?))) else {
-                continue;
-            };
-            let late_spans: usize =
-                records.iter().filter(|it| it.is_late()).map(|it| it.spans).sum();
-            sql.prepare_cached("UPDATE traces SET late_spans = ? WHERE row = ?")?
-                .execute((late_spans, trace.0))?;
-            // A leaked trace ID gets a late record in every window. Once the trace is at the limit,
-            // loading it again would add nothing.
+            // Once the trace is at the limit, loading it again would add nothing.
+            let records = reader.records(id, 0)?;
             let (merged, new): (Vec<_>, Vec<_>) = records.iter().partition(|it| it.row < first_row);
             let merged_weight: usize =
                 merged.iter().map(|it| weight(it.copy.len(), it.spans)).sum();
@@ -51,11 +65,15 @@ impl Writer {
                 && merged_weight < bytes_max
                 && let Some(loaded) = reader.load(format, id, bytes_max)?
             {
-                merge(&sql, reader, format, trace, &loaded)?;
+                merge(&sql, &reader, format, row, &loaded)?;
+            }
+            if began.elapsed() > TURN && !is_final {
+                break;
             }
         }
-        sql.execute("DELETE FROM unmerged", [])?;
-        Ok(sql.commit()?)
+        sql.commit()?;
+        self.merging_rests_until = Instant::now() + REST_PER_TURN * began.elapsed();
+        Ok(())
     }
 }
 
@@ -64,27 +82,54 @@ fn merge(
     sql: &Transaction,
     reader: &Reader,
     format: Format,
-    (row, group): (i64, i64),
+    row: i64,
     loaded: &Loaded,
 ) -> Result<()> {
     let Some(trace) = loaded.decoder(format).trace(loaded.items(format)) else { return Ok(()) };
-    let completeness = loaded.completeness(format);
-    let duration = signed(trace.duration_nanos());
-    let start: i64 = sql
-        .prepare_cached(
-            "UPDATE traces SET errors = max(errors, ?), duration = ?
-             WHERE row = ? RETURNING start",
-        )?
-        .query_row(params![trace.errors(), duration, row], |it| it.get(0))?;
-    sql.prepare_cached("UPDATE time_ranges SET last_end = max(last_end, ?) WHERE slot = ?")?
-        .execute([start.saturating_add(duration), start / TIME_RANGE_NANOS])?;
+    let group = regroup(sql, row, &trace)?;
+    let (start, duration) = (signed(trace.start_nanos()), signed(trace.duration_nanos()));
+    let (entry, message) = (trace.entry(), truncated(&trace.origin().message));
+    let (service, operation) = (truncated(&entry.service), truncated(&entry.operation));
+    sql.prepare_cached(
+        "UPDATE traces SET errors = max(errors, ?), start = ?, duration = ?, grp = ?,
+             entry_service = ?, entry_operation = ?, message = ? WHERE row = ?",
+    )?
+    .execute(params![
+        trace.errors(),
+        start,
+        duration,
+        group,
+        service,
+        operation,
+        message,
+        row
+    ])?;
+    extend_time_range(sql, start, row..=row, start.saturating_add(duration))?;
 
     // A peer whose span came late is slow, not silent.
     sql.prepare_cached("DELETE FROM unanswered_peers WHERE row = ?")?.execute([row])?;
-    for peer in completeness.unanswered_peers() {
+    for peer in loaded.completeness(format).unanswered_peers() {
         sql.prepare_cached("INSERT INTO unanswered_peers VALUES (?, ?)")?.execute((row, peer))?;
     }
     sql.prepare_cached("REPLACE INTO terms (rowid, text) VALUES (?, ?)")?
         .execute((row, reader.terms.of_trace(&trace, group)))?;
     Ok(())
+}
+
+/// Counts the trace in `row` by the origin and the start that it has now, and returns its group.
+fn regroup(sql: &Transaction, row: i64, trace: &Trace) -> Result<i64> {
+    let groups: usize = sql.query_row("SELECT count(*) FROM groups", [], |it| it.get(0))?;
+    let mut find = sql.prepare_cached("SELECT 1 FROM groups WHERE grp = ?")?;
+    let is_known = |group| matches!(find.query_row([group], |_| Ok(())).optional(), Ok(Some(())));
+    let (group, names) = choose_group(trace.origin(), groups, is_known);
+    let query = "SELECT grp, start FROM traces WHERE row = ?";
+    let before: (i64, i64) = sql.query_row(query, [row], |it| it.try_into())?;
+    let start = signed(trace.start_nanos());
+    if before != (group, start) {
+        upsert_group(sql, group, &names, truncated(&trace.origin().message), start..=start)?;
+        count(sql, [(group, start)].into_iter(), 1)?;
+        count(sql, [before].into_iter(), -1)?;
+        sql.execute("DELETE FROM groups WHERE grp = ? AND traces = 0", [before.0])?;
+    }
+    Ok(group)
 }

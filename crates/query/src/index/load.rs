@@ -14,17 +14,28 @@ use super::reader::Reader;
 use super::schema::weight;
 use super::terms::Fact;
 
-/// At most this many records (a trace and its late records) are loaded for one ID.
-const RECORDS_MAX: usize = 1_000;
+/// At most this many records (a trace and its late records) are loaded for one ID. Further ones are only counted.
+const RECORDS_MAX: usize = 10_000;
 
 /// All that is known under one ID: the trace and any late records, or the snapshot of a held trace.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Loaded {
+    /// The ID as the store spells it.
+    pub id: TraceId,
     /// In the order of the output. There is at least one.
     pub records: Vec<Stored>,
+    further: Further,
     /// The rules of the windows that have output it.
     error_rules: Vec<Rule>,
     weight: usize,
+}
+
+/// The sum of the late records beyond [`RECORDS_MAX`].
+#[derive(Debug, Default)]
+struct Further {
+    spans: usize,
+    doubts: Doubts,
+    last_row: i64,
 }
 
 #[derive(Debug)]
@@ -58,17 +69,18 @@ impl Loaded {
 
     /// A number that changes whenever the trace gains spans or is released.
     pub fn version(&self) -> i64 {
-        self.records.last().map_or(0, |record| record.row)
+        self.records.last().map_or(0, |record| record.row).max(self.further.last_row)
     }
 
     pub fn completeness(&self, format: Format) -> Completeness {
         let records = || self.records.iter();
         let silent_peers = records().find_map(|record| record.silent_peers.as_deref());
+        let late_spans: usize = records().filter(|it| it.is_late()).map(|it| it.spans).sum();
         let marks = Completeness {
             is_arriving: records().any(|record| record.is_arriving),
-            doubts: records().map(|record| record.doubts).fold(Doubts::default(), Doubts::and),
+            doubts: records().map(|record| record.doubts).fold(self.further.doubts, Doubts::and),
             is_end_inferred: silent_peers.is_some(),
-            late_spans: records().filter(|it| it.is_late()).map(|it| it.spans as u64).sum(),
+            late_spans: (late_spans + self.further.spans) as u64,
             open_ends: Vec::new(),
         };
         marks.with_open_ends(format, self.items(format), silent_peers.unwrap_or_default())
@@ -92,7 +104,7 @@ impl Loaded {
     /// The number of spans that are in the store, but were not loaded.
     pub fn spans_left_out(&self, format: Format) -> usize {
         let spans: usize = self.records.iter().map(|record| record.spans).sum();
-        spans.saturating_sub(self.items(format).count())
+        (spans + self.further.spans).saturating_sub(self.items(format).count())
     }
 }
 
@@ -106,46 +118,81 @@ impl fmt::Display for DamagedCopy {
 }
 
 impl Reader {
-    /// Loads the trace with this ID. If there is none, an ID that differs only in leading zeros
-    /// also matches, because Jaeger's clients add and drop them. Once `bytes_max` have been loaded,
-    /// further records are returned without their spans.
+    /// Loads the trace with this ID. Spans beyond `bytes_max` are counted, and left out.
     pub fn load(&self, format: Format, id: TraceId, bytes_max: usize) -> Result<Option<Loaded>> {
-        let records = self.records(id)?;
-        // Late records outlast their trace in retention, and by themselves they are no trace.
-        if records.iter().all(Stored::is_late) {
-            return Ok(None);
-        }
-        let mut loaded = Loaded { error_rules: self.error_rules(&records)?, records, weight: 0 };
+        let Some(id) = self.spelling(format, id)? else { return Ok(None) };
+        let records = self.records(id, 0)?;
+        let (error_rules, further) = (self.error_rules(&records)?, self.further(id, &records)?);
+        let mut loaded = Loaded { id, records, further, error_rules, weight: 0 };
+        let mut is_full = bytes_max == 0;
         for record in &mut loaded.records {
-            let bytes = record.copy.len();
-            if loaded.weight < bytes_max {
-                self.memory.add(weight(bytes, record.spans), bytes_max);
-                record.framed = self.copy(record.row, record.copy.clone())?;
+            if is_full {
+                break;
             }
-            let items = format.items(&record.framed);
-            let weighted_bytes: usize =
-                items.map(|item| etg_otlp::weighted_bytes(format, item)).sum();
-            self.memory.add(weighted_bytes.saturating_sub(bytes), bytes_max);
-            loaded.weight += weight(weighted_bytes, record.spans);
+            self.memory.add(weight(record.copy.len(), record.spans), bytes_max);
+            let copy = self.copy(record.row, record.copy.clone())?;
+            // The index has kept no more of any one record than may be loaded.
+            let is_first = loaded.weight == 0;
+            for item in format.items(&copy) {
+                let weighted_bytes = etg_otlp::weighted_bytes(format, item);
+                is_full = !is_first && loaded.weight + weight(weighted_bytes, 1) > bytes_max;
+                if is_full {
+                    break;
+                }
+                self.memory.add(weighted_bytes - item.len(), bytes_max);
+                loaded.weight += weight(weighted_bytes, 1);
+                format.frame(item, |bytes| record.framed.extend(bytes));
+            }
+            record.framed.shrink_to_fit();
         }
         Ok(Some(loaded))
     }
 
-    /// The records that [`Self::load`] returns, without their spans.
-    pub(super) fn records(&self, id: TraceId) -> Result<Vec<Stored>> {
+    /// The ID of the trace that is meant by `asked`, if the index has one. Late records outlast their trace in
+    /// retention, and by themselves they are no trace.
+    ///
+    /// In OTLP an ID is a number, and leading zeros mean nothing. In lines it is text, and `0a` is not `a`. But
+    /// Jaeger's API and OTLP pad every ID to 16 or 32 digits, so those spellings also stand for shorter ones.
+    fn spelling(&self, format: Format, asked: TraceId) -> Result<Option<TraceId>> {
+        let query =
+            "SELECT id FROM terms CROSS JOIN traces ON row = terms.rowid WHERE terms MATCH ?";
+        let rows = self.rows::<(String,)>(query, [self.terms.text([Fact::Id(asked)])])?;
+        let digits = asked.to_string().len();
+        let is_meant = |(id,): &&(String,)| {
+            format != Format::Lines
+                || id.len() == digits
+                || ([16, 32].contains(&digits) && id.len() < digits)
+        };
+        let ids = rows.iter().filter(is_meant).filter_map(|(id,)| TraceId::parse(id.as_bytes()));
+        Ok(ids.filter(|id| id.equals_padded(asked)).min_by_key(|&id| id != asked))
+    }
+
+    /// The first [`RECORDS_MAX`] records with exactly this ID that come after the row `after`, without their spans.
+    pub fn records(&self, id: TraceId, after: i64) -> Result<Vec<Stored>> {
         let mut statement = self.sql.prepare_cached(
-            "SELECT id, row, window, shard, spans_before, grp, is_arriving, doubts, silent_peers,
+            "SELECT row, window, shard, spans_before, grp, is_arriving, doubts, silent_peers,
                     spans, copy_offset, copy_bytes
              FROM terms CROSS JOIN traces ON row = terms.rowid
-             WHERE terms MATCH ? ORDER BY terms.rowid LIMIT ?",
+             WHERE terms MATCH ? AND terms.rowid > ? AND id = ? ORDER BY terms.rowid LIMIT ?",
         )?;
-        let rows =
-            statement.query_and_then((self.terms.text([Fact::Id(id)]), RECORDS_MAX), record)?;
-        let rows: Vec<(TraceId, Stored)> = rows.collect::<Result<_>>()?;
-        let ids = || rows.iter().map(|row| row.0);
-        let padded = || ids().find(|other| other.equals_padded(id));
-        let id = ids().find(|&other| other == id).or_else(padded);
-        Ok(rows.into_iter().filter(|row| Some(row.0) == id).map(|row| row.1).collect())
+        let terms =
+            self.terms.text([Fact::Id(id), Fact::LateOf(id)]).trim_end().replace(' ', " OR ");
+        statement.query_and_then((terms, after, id.to_string(), RECORDS_MAX), record)?.collect()
+    }
+
+    fn further(&self, id: TraceId, first: &[Stored]) -> Result<Further> {
+        let mut further = Further::default();
+        let mut after = first.get(RECORDS_MAX - 1).map(|last| last.row);
+        while let Some(row) = after {
+            let records = self.records(id, row)?;
+            for record in &records {
+                further.spans += record.spans;
+                (further.doubts, further.last_row) =
+                    (further.doubts.and(record.doubts), record.row);
+            }
+            after = records.last().map(|last| last.row);
+        }
+        Ok(further)
     }
 
     /// The rules of all windows that have output one of `records`.
@@ -171,21 +218,19 @@ impl Reader {
     }
 }
 
-fn record(row: &rusqlite::Row) -> Result<(TraceId, Stored)> {
-    let id = TraceId::parse(row.get::<_, String>(0)?.as_bytes()).context(DamagedCopy)?;
-    let silent_peers = row.get::<_, Option<String>>(8)?.map(|json| serde_json::from_str(&json));
-    let (offset, bytes): (usize, usize) = (row.get(10)?, row.get(11)?);
-    let window = WindowId(row.get(2)?);
-    let record = Stored {
-        row: row.get(1)?,
-        checkpoint: Checkpoint { window, shard: row.get(3)?, spans: row.get(4)? },
-        group: row.get(5)?,
-        is_arriving: row.get(6)?,
-        doubts: Doubts(row.get(7)?),
+fn record(row: &rusqlite::Row) -> Result<Stored> {
+    let silent_peers = row.get::<_, Option<String>>(7)?.map(|json| serde_json::from_str(&json));
+    let (offset, bytes): (usize, usize) = (row.get(9)?, row.get(10)?);
+    let window = WindowId(row.get(1)?);
+    Ok(Stored {
+        row: row.get(0)?,
+        checkpoint: Checkpoint { window, shard: row.get(2)?, spans: row.get(3)? },
+        group: row.get(4)?,
+        is_arriving: row.get(5)?,
+        doubts: Doubts(row.get(6)?),
         silent_peers: silent_peers.transpose().context(DamagedCopy)?,
-        spans: row.get(9)?,
+        spans: row.get(8)?,
         copy: offset..offset + bytes,
         framed: Vec::new(),
-    };
-    Ok((id, record))
+    })
 }

@@ -35,8 +35,8 @@ CREATE TABLE error_rules (window INTEGER PRIMARY KEY, rules TEXT NOT NULL);
 -- The one snapshot of each held trace.
 CREATE TABLE arriving (id TEXT PRIMARY KEY, row INTEGER NOT NULL) WITHOUT ROWID;
 
--- The traces with late records that search does not see yet, and the first such record of each.
-CREATE TABLE unmerged (id TEXT PRIMARY KEY, first_row INTEGER NOT NULL) WITHOUT ROWID;
+-- The traces with late records that search does not see yet, the first such record of each, and their spans.
+CREATE TABLE unmerged (row INTEGER PRIMARY KEY, first_row INTEGER NOT NULL, spans INTEGER NOT NULL);
 
 -- The peers that had sent no span when a trace's hold ran out.
 CREATE TABLE unanswered_peers (row INTEGER, peer TEXT, PRIMARY KEY (row, peer)) WITHOUT ROWID;

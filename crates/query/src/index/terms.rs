@@ -18,6 +18,8 @@ const DURATION_MICROS: RangeInclusive<u64> = 1 << 7..=1 << 26;
 #[derive(Clone, Copy, Debug)]
 pub enum Fact<'a> {
     Id(TraceId),
+    /// The only term of a late record.
+    LateOf(TraceId),
     Group(i64),
     Origin(&'a str),
     Service(&'a str),
@@ -47,6 +49,7 @@ impl Terms {
         let two = |kind, a: &str, b: &str| xxh3_64_with_seed(b.as_bytes(), one(kind, a.as_bytes()));
         match fact {
             Fact::Id(id) => one(0, &id.to_otlp()),
+            Fact::LateOf(id) => one(u64::MAX, &id.to_otlp()),
             Fact::Group(group) => one(1, &group.to_le_bytes()),
             Fact::Origin(service) => one(2, service.as_bytes()),
             Fact::Service(service) => one(3, service.as_bytes()),
@@ -80,7 +83,7 @@ impl Terms {
             if span.is_error {
                 add(Fact::FailingService(&span.service));
             }
-            span.all_tags().for_each(|tag| add(Fact::Tag(&tag.key, &tag.value.text())));
+            span.searched_tags().for_each(|(key, value)| add(Fact::Tag(key, &value)));
         }
         to_words(hashes)
     }

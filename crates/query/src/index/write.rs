@@ -1,7 +1,9 @@
 //! The transactions that change the index.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::path::Path;
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use etg_core::WindowId;
@@ -10,6 +12,7 @@ use rusqlite::{Connection, OptionalExtension, Transaction, params};
 
 use super::rows::Batch;
 use super::schema::{COUNT_WIDTHS, NANOS_PER_SECOND, TIME_RANGE_NANOS, signed};
+use super::terms::{Fact, Terms};
 
 /// Expired rows are deleted in transactions of at most this many.
 const DROP_ROWS_MAX: usize = 20_000;
@@ -22,10 +25,17 @@ pub struct Writer {
     pub(super) sql: Connection,
     /// The most that the index's files may take together.
     bytes_max: u64,
+    terms: Terms,
+    pub(super) merging_rests_until: Instant,
 }
 
 impl Writer {
-    pub(super) fn new(sql: Connection, cache_bytes: usize, bytes_max: u64) -> Result<Self> {
+    pub(super) fn new(
+        sql: Connection,
+        terms: Terms,
+        cache_bytes: usize,
+        bytes_max: u64,
+    ) -> Result<Self> {
         let journal_bytes = JOURNAL_BYTES_MAX.min(bytes_max / 8);
         // A power loss may undo the last transactions. That is safe, as the follower then repeats
         // them.
@@ -40,7 +50,7 @@ impl Writer {
             checkpoint_pages = journal_bytes / 2 / PAGE_BYTES,
         ))?;
         sql.set_prepared_statement_cache_capacity(32);
-        Ok(Self { sql, bytes_max })
+        Ok(Self { sql, bytes_max, terms, merging_rests_until: Instant::now() })
     }
 
     /// Fails if a batch of `bytes` would leave too little of the disk that has the index's `file`. The
@@ -89,6 +99,7 @@ impl Writer {
             insert.execute(params![row.number, row.terms])?;
         }
         drop(insert);
+        count_late_spans(&sql, self.terms, batch)?;
         Ok(sql.commit()?)
     }
 
@@ -149,7 +160,7 @@ impl Writer {
             for table in ["copies", "time_ranges", "operations", "calls"] {
                 sql.execute(&format!("DELETE FROM {table} WHERE last_row <= ?"), [last_row])?;
             }
-            for table in ["traces", "arriving", "unanswered_peers"] {
+            for table in ["traces", "arriving", "unanswered_peers", "unmerged"] {
                 sql.execute(&format!("DELETE FROM {table} WHERE row <= ?"), [last_row])?;
             }
             let mut delete = sql.prepare_cached("DELETE FROM terms WHERE rowid = ?")?;
@@ -165,7 +176,6 @@ fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
         "INSERT INTO traces VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0)",
     )?;
     let mut insert_peer = sql.prepare_cached("INSERT INTO unanswered_peers VALUES (?, ?)")?;
-    let mut insert_unmerged = sql.prepare_cached("INSERT OR IGNORE INTO unmerged VALUES (?, ?)")?;
     let mut time_ranges = BTreeMap::new();
     for row in &batch.rows {
         insert.execute(params![
@@ -191,24 +201,53 @@ fn add_rows(sql: &Transaction, batch: &Batch) -> Result<()> {
         for peer in &row.unanswered_peers {
             insert_peer.execute((row.number, peer))?;
         }
-        if row.group.is_none() {
-            insert_unmerged.execute((row.id.to_string(), row.number))?;
-        }
         let range =
             time_ranges.entry(row.start_nanos / TIME_RANGE_NANOS).or_insert((row.number, 0, 0));
         let end_nanos = row.start_nanos.saturating_add(row.duration_nanos);
         *range = (range.0, row.number, end_nanos.max(range.2));
     }
-    let mut upsert = sql.prepare_cached(
-        "INSERT INTO time_ranges VALUES (?1, ?2, ?3, ?4)
-         ON CONFLICT DO UPDATE SET last_row = ?3, last_end = max(last_end, ?4)",
-    )?;
     for (slot, (first_row, last_row, last_end)) in time_ranges {
-        upsert.execute([slot, first_row, last_row, last_end])?;
+        extend_time_range(sql, slot * TIME_RANGE_NANOS, first_row..=last_row, last_end)?;
     }
     let mut insert = sql.prepare_cached("INSERT INTO copies VALUES (?, ?, ?)")?;
     for (last_row, bytes, compressed) in &batch.copies {
         insert.execute(params![last_row, bytes, compressed])?;
+    }
+    Ok(())
+}
+
+/// Makes the time slot of `start` cover `rows`, which end by `last_end`.
+pub(super) fn extend_time_range(
+    sql: &Transaction,
+    start: i64,
+    rows: RangeInclusive<i64>,
+    last_end: i64,
+) -> Result<()> {
+    let mut upsert = sql.prepare_cached(
+        "INSERT INTO time_ranges VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
+         SET first_row = min(first_row, ?2), last_row = max(last_row, ?3), last_end = max(last_end, ?4)",
+    )?;
+    Ok(upsert
+        .execute([start / TIME_RANGE_NANOS, *rows.start(), *rows.end(), last_end])
+        .map(drop)?)
+}
+
+/// Adds the spans of the batch's late records to their traces, and lists those for merging. Retention may
+/// have deleted a trace, and left its late records.
+fn count_late_spans(sql: &Transaction, terms: Terms, batch: &Batch) -> Result<()> {
+    let mut update = sql.prepare_cached(
+        "UPDATE traces SET late_spans = late_spans + ?3 WHERE row = (
+             SELECT max(row) FROM terms CROSS JOIN traces ON row = terms.rowid WHERE terms MATCH ?1 AND id = ?2
+         ) RETURNING row",
+    )?;
+    let mut upsert = sql.prepare_cached(
+        "INSERT INTO unmerged VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET spans = spans + ?3",
+    )?;
+    for late in batch.rows.iter().filter(|row| row.group.is_none()) {
+        let parameters = (terms.text([Fact::Id(late.id)]), late.id.to_string(), late.spans);
+        if let Some(row) = update.query_row(parameters, |row| row.get::<_, i64>(0)).optional()? {
+            upsert.execute((row, late.number, late.spans))?;
+        }
     }
     Ok(())
 }
@@ -255,14 +294,25 @@ fn add_groups(sql: &Transaction, batch: &Batch) -> Result<()> {
         (*first, *last) = (row.start_nanos.min(*first), row.start_nanos.max(*last));
         *message = row.message.as_str();
     }
+    for (group, (first, last, message)) in seen {
+        upsert_group(sql, group, &batch.groups[&group], message, first..=last)?;
+    }
+    Ok(())
+}
+
+/// Makes a group, or notes that it has traces with these `starts`. It does not count them.
+pub(super) fn upsert_group(
+    sql: &Transaction,
+    group: i64,
+    (service, operation): &(String, String),
+    message: &str,
+    starts: RangeInclusive<i64>,
+) -> Result<()> {
     let mut upsert = sql.prepare_cached(
         "INSERT INTO groups VALUES (?1, ?2, ?3, ?4, 0, ?5, ?6) ON CONFLICT DO UPDATE
          SET message = ?4, first_start = min(first_start, ?5), last_start = max(last_start, ?6)",
     )?;
-    for (group, (first, last, message)) in seen {
-        let (service, operation) = &batch.groups[&group];
-        upsert.execute(params![group, service, operation, message, first, last])?;
-    }
+    upsert.execute(params![group, service, operation, message, starts.start(), starts.end()])?;
     Ok(())
 }
 
@@ -284,7 +334,11 @@ fn add_names(sql: &Transaction, batch: &Batch) -> Result<()> {
 }
 
 /// Adds `step` to the counts of each trace, which is given by its group and start.
-fn count(sql: &Transaction, traces: impl Iterator<Item = (i64, i64)>, step: i64) -> Result<()> {
+pub(super) fn count(
+    sql: &Transaction,
+    traces: impl Iterator<Item = (i64, i64)>,
+    step: i64,
+) -> Result<()> {
     let (mut totals, mut counts) = (BTreeMap::<_, i64>::new(), BTreeMap::<_, i64>::new());
     for (group, start_nanos) in traces {
         *totals.entry(group).or_default() += step;

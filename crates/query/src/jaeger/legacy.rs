@@ -7,16 +7,17 @@ use std::time::UNIX_EPOCH;
 use anyhow::Result;
 use axum::Json;
 use axum::extract::{Path, State};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use etg_core::TraceId;
 use etg_trace::Criteria;
 use serde_json::{Value, json};
 
 use super::model;
 use super::query::{Query, parse_duration_nanos, parse_tags};
-use crate::api::{ApiError, Pairs, Parameters, json_bytes, trace_id};
+use crate::api::{ApiError, Pairs, Parameters, trace_id};
 use crate::app::{App, Source};
 use crate::index::Loaded;
+use crate::reply::Reply;
 
 const LOOKBACK_MILLIS_DEFAULT: u64 = 86_400_000;
 const CUT_SHORT: &str = "The search stopped early, and there may be more traces. Narrow it.";
@@ -79,20 +80,20 @@ pub async fn trace(
 ) -> Result<Response, ApiError> {
     let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
     let is_behind = !app.has_caught_up();
-    let reply = app.read(move |source, reader| {
+    let reply = app.reply(move |source, reader| {
         reader
             .load(source.manifest.input, id, bytes_max)?
             .map(|loaded| traces(source, &[loaded], &[], is_behind))
             .transpose()
     });
-    reply.await?.map(json_bytes).ok_or_else(|| ApiError::not_found("trace not found"))
+    reply.await?.map(Reply::into_response).ok_or_else(|| ApiError::not_found("trace not found"))
 }
 
 pub async fn search(State(app): State<Arc<App>>, params: Parameters) -> Result<Response, ApiError> {
     let ids: Vec<TraceId> = params.all("traceID").map(trace_id).collect::<Result<_, _>>()?;
     let query = if ids.is_empty() { Some(query(&params)?) } else { None };
     let (bytes_max, is_behind) = (app.limits.trace_bytes, !app.has_caught_up());
-    let reply = app.read(move |source, reader| {
+    let reply = app.reply(move |source, reader| {
         let (mut found, mut is_cut_short) = match query {
             Some(query) => query.run(source, reader, bytes_max)?,
             None => Default::default(),
@@ -111,8 +112,8 @@ pub async fn search(State(app): State<Arc<App>>, params: Parameters) -> Result<R
         errors.extend(is_cut_short.then(|| json!({"msg": CUT_SHORT})));
         traces(source, &found, &errors, is_behind).map(Some)
     });
-    let nothing = || list(Vec::new(), 0).to_string().into_bytes();
-    Ok(json_bytes(reply.await?.unwrap_or_else(nothing)))
+    let nothing = || list(Vec::new(), 0).into_response();
+    Ok(reply.await?.map_or_else(nothing, Reply::into_response))
 }
 
 fn required_service(params: &Pairs) -> Result<String, ApiError> {

@@ -27,6 +27,22 @@ struct Field {
 }
 
 #[derive(Serialize)]
+struct Log {
+    timestamp: u64,
+    fields: Vec<Field>,
+}
+
+#[derive(Serialize)]
+struct Reference {
+    #[serde(rename = "refType")]
+    kind: &'static str,
+    #[serde(rename = "traceID")]
+    trace_id: String,
+    #[serde(rename = "spanID")]
+    span_id: String,
+}
+
+#[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 struct JaegerSpan<'a> {
     #[serde(rename = "traceID")]
@@ -34,11 +50,11 @@ struct JaegerSpan<'a> {
     #[serde(rename = "spanID")]
     span_id: String,
     operation_name: String,
-    references: Vec<Value>,
+    references: Vec<Reference>,
     start_time: u64,
     duration: u64,
     tags: Vec<Field>,
-    logs: Vec<Value>,
+    logs: Vec<Log>,
     #[serde(rename = "processID")]
     process_id: &'a str,
     warnings: Option<&'a [String]>,
@@ -76,7 +92,7 @@ pub fn write_trace(
         let number = processes.len() + 1;
         let process_id = processes.entry(process).or_insert_with(|| format!("p{number}"));
         let is_error = encoder.is_error(item);
-        let span = convert(span, scope, is_error, &trace_id, process_id);
+        let span = convert(span, &scope, is_error, &trace_id, process_id);
         serde_json::to_writer(&mut *json, &JaegerSpan { warnings: span_warnings.take(), ..span })?;
     }
     json.extend(br#"],"processes":{"#);
@@ -107,28 +123,14 @@ fn process(resource: Resource) -> Result<String> {
 
 fn convert<'a>(
     span: Span,
-    scope: InstrumentationScope,
+    scope: &InstrumentationScope,
     is_error: bool,
     trace_id: &'a str,
     process_id: &'a str,
 ) -> JaegerSpan<'a> {
-    let status = span.status.unwrap_or_default();
-    let texts = [
-        ("otel.scope.name", scope.name),
-        ("otel.scope.version", scope.version),
-        ("span.kind", from_otlp::kind(span.kind).into()),
-        (
-            "otel.status_code",
-            ["", "OK", "ERROR"].get(status.code as usize).unwrap_or(&"").to_string(),
-        ),
-        ("otel.status_description", status.message),
-        ("w3c.tracestate", span.trace_state),
-    ];
-    let texts = texts.into_iter().filter(|(_, text)| !text.is_empty());
-    let mut tags = from_otlp::tags(span.attributes);
-    tags.extend(
-        texts.map(|(key, text)| Tag { key: key.into(), value: TagValue::Text(text.into()) }),
-    );
+    let of_fields = from_otlp::fields(&span, scope);
+    let (status, mut tags) = (span.status.unwrap_or_default(), from_otlp::tags(span.attributes));
+    tags.extend(of_fields);
     // Add the tag also if only one of the store's rules makes the span an error, so that clients
     // highlight the span for which the trace was kept.
     let error = Tag { key: "error".into(), value: TagValue::Bool(true) };
@@ -149,7 +151,7 @@ fn convert<'a>(
     }
 }
 
-fn references(trace_id: &str, parent: &[u8], links: Vec<Link>) -> Vec<Value> {
+fn references(trace_id: &str, parent: &[u8], links: Vec<Link>) -> Vec<Reference> {
     let has_parent = parent.iter().any(|&byte| byte != 0);
     let mut all = Vec::from_iter(has_parent.then(|| (true, trace_id.to_owned(), span_id(parent))));
     for link in links {
@@ -169,19 +171,20 @@ fn references(trace_id: &str, parent: &[u8], links: Vec<Link>) -> Vec<Value> {
     }
     let reference = |(is_child, trace_id, span_id)| {
         let kind = if is_child { "CHILD_OF" } else { "FOLLOWS_FROM" };
-        json!({"refType": kind, "traceID": trace_id, "spanID": span_id})
+        Reference { kind, trace_id, span_id }
     };
     all.into_iter().map(reference).collect()
 }
 
-fn log(event: Event) -> Value {
+fn log(event: Event) -> Log {
     let mut tags = from_otlp::tags(event.attributes);
     if !event.name.is_empty() && !tags.iter().any(|tag| tag.key == "event") {
         tags.push(Tag { key: "event".into(), value: TagValue::Text(event.name.into()) });
     }
     let mut fields = fields(tags);
     fields.sort_by_key(|field| field.key != "event");
-    json!({"timestamp": event.time_unix_nano / 1000, "fields": fields})
+    fields.shrink_to_fit();
+    Log { timestamp: event.time_unix_nano / 1000, fields }
 }
 
 /// Converts tags to Jaeger's fields, sorted by key.

@@ -15,9 +15,10 @@ use serde_json::{Value, json};
 
 use super::model;
 use super::query::{Query, parse_duration_nanos, parse_tags};
-use crate::api::{ApiError, Pairs, Parameters, json_bytes, trace_id};
+use crate::api::{ApiError, Pairs, Parameters, trace_id};
 use crate::app::{App, Source};
 use crate::index::Loaded;
+use crate::reply::Reply;
 
 const WARNINGS_ATTRIBUTE: &str = "etg.warnings";
 
@@ -59,7 +60,7 @@ pub async fn trace(
     Path(id): Path<String>,
 ) -> Result<Response, Failure> {
     let (id, bytes_max) = (trace_id(&id)?, app.limits.trace_bytes);
-    let read = app.read(move |source, reader| {
+    let read = app.reply(move |source, reader| {
         Ok(otlp(source, reader.load(source.manifest.input, id, bytes_max)?.as_slice()))
     });
     found(read.await?)
@@ -68,7 +69,7 @@ pub async fn trace(
 pub async fn search(State(app): State<Arc<App>>, params: Parameters) -> Result<Response, Failure> {
     let (query, bytes_max) = (query(&params)?, app.limits.trace_bytes);
     let read =
-        app.read(move |source, reader| Ok(otlp(source, &query.run(source, reader, bytes_max)?.0)));
+        app.reply(move |source, reader| Ok(otlp(source, &query.run(source, reader, bytes_max)?.0)));
     found(read.await?)
 }
 
@@ -86,8 +87,8 @@ pub async fn summaries(
     Ok(Json(json!({"summaries": summaries.await?})))
 }
 
-fn found(json: Option<Vec<u8>>) -> Result<Response, Failure> {
-    Ok(json.map(json_bytes).ok_or_else(|| ApiError::not_found("No traces found"))?)
+fn found(reply: Option<Reply>) -> Result<Response, Failure> {
+    Ok(reply.map(Reply::into_response).ok_or_else(|| ApiError::not_found("No traces found"))?)
 }
 
 /// OTLP has no field for warnings, so the first span of a trace that has any carries them in an

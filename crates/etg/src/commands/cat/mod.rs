@@ -1,5 +1,6 @@
 //! `etg cat`: prints the traces in a store.
 
+mod late;
 mod printer;
 mod retry;
 mod select;
@@ -12,9 +13,10 @@ use anyhow::Result;
 use etg_core::OutputCounts;
 use etg_otlp::{Encoder, JsonWriter};
 use etg_status::words::several;
-use etg_store::{History, Next, Output, Page, Sections, StoreError};
+use etg_store::{History, Manifest, Next, Output, Page, Sections, Store, StoreError};
 use tracing::warn;
 
+use self::late::LateRecords;
 use self::printer::{Lines, Printer, Sink, Verbatim};
 use self::retry::RetryPolicy;
 use self::select::Selection;
@@ -59,9 +61,20 @@ pub async fn run(args: Args) -> Result<()> {
     log::start("cat".into());
     let (store, manifest) =
         if args.follow { args.store.wait().await? } else { args.store.open().await? };
+    let is_drawn = matches!(args.format, Format::Tree);
+    let warnings = Warnings::new(manifest.input, is_drawn);
+    let printing = print(&args, store.clone(), manifest.clone(), warnings.clone());
+    // Only the tree says whether a trace is complete, and only a reach in time makes late records.
+    if !is_drawn || args.late || manifest.settings.bounds.reach.millis.is_none() {
+        return printing.await;
+    }
+    let from = args.selection.first_checkpoint(&store, &manifest).await?;
+    LateRecords::new(store, &manifest, from, warnings).around(printing).await
+}
+
+async fn print(args: &Args, store: Store, manifest: Manifest, warnings: Warnings) -> Result<()> {
     let (input, out) = (manifest.input, terminal::raw_stdout());
     let encoder = Encoder::new(input, manifest.rules());
-    let warnings = Warnings::new(input, matches!(args.format, Format::Tree));
     let mut out: Box<dyn Sink> = match (args.format, input) {
         (Format::Items, _) | (Format::Lines, etg_core::Format::Lines) => Box::new(Verbatim(out)),
         (Format::Lines, _) => Box::new(Printer { input, encoder, style: Lines, out }),

@@ -181,6 +181,11 @@ impl Selection {
         }
     }
 
+    /// Where the reading begins.
+    pub async fn first_checkpoint(&self, store: &Store, manifest: &Manifest) -> Result<Checkpoint> {
+        Ok(self.start(store, manifest).await?.checkpoint)
+    }
+
     async fn start(&self, store: &Store, manifest: &Manifest) -> Result<CheckpointFile> {
         if let Some(path) = &self.checkpoint {
             let file = CheckpointFile::load(path, store, manifest).await;

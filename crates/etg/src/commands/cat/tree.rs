@@ -65,10 +65,11 @@ impl printer::Style for Tree {
 
     fn end_trace(&mut self, out: &mut Vec<u8>) {
         let trace = std::mem::take(&mut self.trace);
+        let (doubts, late_spans) = trace.id.map(|id| self.warnings.take(id)).unwrap_or_default();
         let completeness = Completeness {
-            doubts: trace.id.map(|id| self.warnings.take(id)).unwrap_or_default(),
+            doubts,
             is_end_inferred: self.is_end_inferred,
-            late_spans: if self.is_late { trace.spans as u64 } else { 0 },
+            late_spans: if self.is_late { trace.spans as u64 } else { late_spans },
             ..Completeness::default()
         };
         out.extend(trace.draw(&completeness).expect("a string can grow").into_bytes());

@@ -4,23 +4,43 @@
 //! error. The tree format also says it under the trace's headline.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use etg_core::{Doubts, Format, TraceId};
+use etg_status::words::several;
+use etg_store::TracePiece;
 use tracing::warn;
+
+/// About so many of the traces that were drawn are remembered, in case a late record follows.
+const DRAWN_MAX: usize = 500_000;
 
 /// Logs the doubts about traces that are about to be printed. Clones share what they remember.
 #[derive(Clone)]
 pub struct Warnings {
     input: Format,
-    /// The doubts about the traces that the tree format has yet to draw, if that format is used.
-    undrawn: Option<Rc<RefCell<BTreeMap<TraceId, Doubts>>>>,
+    /// Set if the tree format is used.
+    drawing: Option<Rc<RefCell<Drawing>>>,
+}
+
+#[derive(Default)]
+struct Drawing {
+    /// The doubts about the traces that are yet to be drawn, and the numbers of their late spans.
+    undrawn: BTreeMap<TraceId, (Doubts, u64)>,
+    /// The newer and the older half of those that were drawn.
+    drawn: [BTreeSet<TraceId>; 2],
+}
+
+impl Drawing {
+    fn add(&mut self, id: TraceId, doubts: Doubts, late_spans: u64) {
+        let known = self.undrawn.entry(id).or_default();
+        *known = (known.0.and(doubts), known.1 + late_spans);
+    }
 }
 
 impl Warnings {
     pub fn new(input: Format, is_drawn: bool) -> Self {
-        Self { input, undrawn: is_drawn.then(Rc::default) }
+        Self { input, drawing: is_drawn.then(Rc::default) }
     }
 
     /// Logs a warning for each trace in `page` about which there are `doubts`.
@@ -29,18 +49,34 @@ impl Warnings {
         ids.dedup();
         for id in ids.into_iter().filter(|&id| !doubts(id).is_empty()) {
             warn!("trace {id} is possibly incomplete: {}", doubts(id));
-            if let Some(undrawn) = &self.undrawn {
-                undrawn.borrow_mut().insert(id, doubts(id));
+            if let Some(drawing) = &self.drawing {
+                drawing.borrow_mut().add(id, doubts(id), 0);
             }
         }
     }
 
-    /// The doubts that were reported about a trace. They are forgotten afterwards.
-    pub fn take(&self, id: TraceId) -> Doubts {
-        self.undrawn
-            .as_ref()
-            .and_then(|undrawn| undrawn.borrow_mut().remove(&id))
-            .unwrap_or_default()
+    /// Keeps a late record in mind for when its trace is drawn, or logs it if that was drawn already.
+    pub fn report_late(&self, record: &TracePiece) {
+        let Some(mut drawing) = self.drawing.as_ref().map(|it| it.borrow_mut()) else { return };
+        let (id, spans) = (record.id, record.items().count() as u64);
+        if drawing.drawn.iter().any(|ids| ids.contains(&id)) {
+            let spans = several(spans, "late span");
+            warn!("trace {id} has got {spans} since it was drawn; `etg show {id}` has all of it");
+        } else {
+            drawing.add(id, record.doubts, spans);
+        }
+    }
+
+    /// The doubts and the late spans that were reported of a trace, which is now drawn.
+    pub fn take(&self, id: TraceId) -> (Doubts, u64) {
+        let Some(mut drawing) = self.drawing.as_ref().map(|it| it.borrow_mut()) else {
+            return Default::default();
+        };
+        if drawing.drawn[0].len() >= DRAWN_MAX / 2 {
+            drawing.drawn = [BTreeSet::new(), std::mem::take(&mut drawing.drawn[0])];
+        }
+        drawing.drawn[0].insert(id);
+        drawing.undrawn.remove(&id).unwrap_or_default()
     }
 
     pub fn id_of(&self, item: &[u8]) -> Option<TraceId> {

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use etg_core::{StreamId, TraceId};
+use anyhow::Result;
+use etg_core::{Rule, StreamId, TraceId, WindowId};
 use etg_status::words::{count, sanitize, several};
 use etg_status::{ClusterStatus, StoredProgress, Verdict};
 use etg_store::{Manifest, Store};
@@ -67,46 +67,50 @@ pub async fn explain(
     let status = observer.status().await;
     let pending = find_pending_error(store, ids, progress).await?;
     let name = |stream| sanitize(&manifest.stream_name(stream), NAME_CHARS_MAX);
-    let search = async |source| {
-        let config = KafkaConfigFlag { kafka_config: args.kafka.kafka_config.clone() };
-        in_streams::find(
-            &StreamsFlags { source, config },
-            (&args.cluster.store.location, store, manifest),
-            ids,
-            progress,
-        )
-        .await
-    };
     let folders = observer.stream_folders().await;
     let own_folder = folders.iter().map(PathBuf::from).find(|folder| folder.is_dir());
-    let found = match (args.streams.clone(), own_folder) {
-        _ if pending.is_some() => None,
-        (source @ Some(_), _) => Some(search(source).await.context("cannot search the streams")?),
-        // This machine's folder of that name may hold only some of the streams, or others.
-        (None, Some(folder)) => search(Some(Source::Folder(folder))).await.ok(),
-        (None, None) if manifest.log.is_some_and(|log| log.is_with_store) => {
-            search(None).await.ok()
-        }
-        (None, None) => None,
+    let config = KafkaConfigFlag { kafka_config: args.kafka.kafka_config.clone() };
+    let streams =
+        StreamsFlags { source: args.streams.clone().or(own_folder.map(Source::Folder)), config };
+    let search = async |rules: &[Rule]| {
+        let place = (&args.cluster.store.location, store, manifest);
+        in_streams::find(&streams, place, ids, progress, rules).await
+    };
+    let can_search = streams.source.is_some() || manifest.log.is_some_and(|log| log.is_with_store);
+    let found = match pending.is_none() && can_search {
+        true => match search(&progress.settings.error_rules).await {
+            Err(error) if args.streams.is_some() => {
+                return Err(error.context("cannot search the streams"));
+            }
+            // This machine's folder of that name may hold only some of the streams, or others.
+            found => found.ok(),
+        },
+        false => None,
     };
     let low_watermark = store.low_watermark().await?.window;
-    let kept_from = match low_watermark.0 {
-        0 => Vec::new(),
-        _ => store
-            .existing_plan(low_watermark)
-            .await?
-            .streams
-            .iter()
-            .map(|s| s.owned.start.0)
-            .collect(),
-    };
     let (state, sentence) = match (pending, found) {
         (Some(PendingError::Held), _) => held(&status),
         (Some(PendingError::Waiting(stream, position)), _) => {
             waiting(&place(&name(stream), position.0), &status)
         }
-        (None, Some(found)) if found.errors.is_empty() => without_error(&found, progress),
-        (None, Some(found)) => with_error(&found, &kept_from, progress, &status, name),
+        (None, Some(found)) if found.errors.is_empty() => {
+            let has_all_output =
+                low_watermark.0 == 0 && !progress.has_given_up && !manifest.begins_in_mid_stream();
+            without_error(&found, progress, has_all_output)
+        }
+        (None, Some(found)) => {
+            let kept_from = kept_from(store, low_watermark).await?;
+            let judge = |found: &_| with_error(found, &kept_from, progress, &status, name);
+            match (judge(&found), lasting_rules(store, manifest, progress).await?) {
+                ((State::Missing | State::Deleted, _), Some(rules)) => {
+                    match search(&rules).await? {
+                        found if found.errors.is_empty() => by_a_newer_rule(),
+                        found => judge(&found),
+                    }
+                }
+                (verdict, _) => verdict,
+            }
+        }
         (None, None) => unsearched(low_watermark.0, progress),
     };
     let output_positions = (0..).map(StreamId).zip(&progress.output_until);
@@ -120,6 +124,34 @@ pub async fn explain(
         cluster: status.verdict,
         output_positions,
     })
+}
+
+/// For each stream, the position before which retention has deleted the traces of all errors.
+async fn kept_from(store: &Store, low_watermark: WindowId) -> Result<Vec<u64>> {
+    if low_watermark.0 == 0 {
+        return Ok(Vec::new());
+    }
+    let oldest = store.existing_plan(low_watermark).await?;
+    Ok(oldest.streams.iter().map(|stream| stream.owned.start.0).collect())
+}
+
+/// The error rules that the store has always had, unless those are all that it has now. The streams do not show
+/// under which revision of the settings a span came.
+async fn lasting_rules(
+    store: &Store,
+    manifest: &Manifest,
+    progress: &StoredProgress,
+) -> Result<Option<Vec<Rule>>> {
+    let (log, mut rules) =
+        (store.settings_log(manifest).await?, progress.settings.error_rules.clone());
+    rules.retain(|rule| log.iter().all(|settings| settings.error_rules.contains(rule)));
+    Ok((rules != progress.settings.error_rules).then_some(rules))
+}
+
+fn by_a_newer_rule() -> (State, String) {
+    let sentence = "It has an error span only by a rule that the store has not always had. The span came \
+        while that rule did not apply, or retention has deleted the trace.";
+    (State::NoErrorSeen, sentence.into())
 }
 
 fn place(stream: &str, position: u64) -> String {
@@ -162,18 +194,26 @@ fn with_error(
             (State::Deleted, format!("It has an error span {place}. {how}."))
         }
         (None, Some(place)) => {
-            let how = "so it should be in the store. Run `etg verify`";
+            let how = match progress.has_given_up {
+                true => "and may be among the traces that were given up with `etg accept-gap`",
+                false => "so it should be in the store. Run `etg verify`",
+            };
             (State::Missing, format!("It has an error span {place}, {how}."))
         }
         (None, None) => waiting(&place(&found.errors[0]), status),
     }
 }
 
-fn without_error(found: &TraceInStreams, progress: &StoredProgress) -> (State, String) {
+/// `has_all_output` says that a trace would be in the store if an error span of it had ever been read.
+fn without_error(
+    found: &TraceInStreams,
+    progress: &StoredProgress,
+    has_all_output: bool,
+) -> (State, String) {
     let Some(lowest) = found.lowest else {
         if found.is_trimmed {
-            let sentence = "What is left of the log has no span of it. It is healthy and older than the \
-                lookback, retention has deleted it, it has not come yet, or the ID is wrong.";
+            let sentence = "What is left of the streams has no span of it. It is healthy and older than \
+                that, retention has deleted it, it has not come yet, or the ID is wrong.";
             return (State::NoErrorSeen, sentence.into());
         }
         let positions = several(found.ends.iter().sum(), "position");
@@ -182,16 +222,25 @@ fn without_error(found: &TraceInStreams, progress: &StoredProgress) -> (State, S
             format!("None of the streams' {positions} has a span of it."),
         );
     };
-    let is_out_of_reach = progress.settings.bounds.reach.lines.is_some_and(|reach| {
-        let mut streams = found.ends.iter().zip(&progress.streams);
-        streams
-            .all(|(&end, stream)| stream.indexed.has_ended() || end > lowest.saturating_add(reach))
-    });
-    let spans = format!("The streams have {} of it, and no error", several(found.spans, "span"));
-    if found.is_passed || is_out_of_reach {
-        return (State::Healthy, format!("{spans}. Only error traces are kept."));
+    let spans = several(found.spans, "span");
+    if found.is_trimmed && !has_all_output {
+        let sentence = format!(
+            "What is left of the streams has {spans} of it, and no error. But their start is deleted, and \
+             the store no longer has all that came from there. So it may have failed earlier."
+        );
+        return (State::NoErrorSeen, sentence);
     }
-    (State::HealthySoFar, format!("{spans}. More may come within the reach."))
+    // With a reach in time, an error that comes at any later time still makes it an error trace.
+    let reach = progress.settings.bounds.lines_alone();
+    let is_over = (found.is_passed && reach.is_some())
+        || found.ends.iter().zip(&progress.streams).all(|(&end, stream)| {
+            stream.indexed.has_ended() || reach.is_some_and(|it| end > lowest.saturating_add(it))
+        });
+    let spans = format!("The streams have {spans} of it, and no error");
+    match is_over {
+        true => (State::Healthy, format!("{spans}. Only error traces are kept.")),
+        false => (State::HealthySoFar, format!("{spans}. It is output if a later span fails.")),
+    }
 }
 
 fn unsearched(low_watermark: u64, progress: &StoredProgress) -> (State, String) {
@@ -202,6 +251,9 @@ fn unsearched(low_watermark: u64, progress: &StoredProgress) -> (State, String) 
             several(low_watermark, "window")
         ),
     };
+    if progress.has_given_up {
+        sentence.insert_str(0, "It may have been given up with `etg accept-gap`. ");
+    }
     sentence += match progress.has_ended {
         true => " is in the streams, which have ended. It is healthy, or the ID is wrong",
         false => " lies before the positions below. It is healthy or newer, or the ID is wrong",

@@ -8,21 +8,23 @@ use etg_cluster::CollectorLimits;
 use etg_core::otlp::Facts;
 use etg_core::planner::IndexRequest;
 use etg_core::{
-    Block, Cursor, Filter, Format, Frame, Interval, Offset, PendingFrame, Rules, StreamId, TraceId,
+    Block, Cursor, Filter, Format, Frame, Interval, Offset, PendingFrame, Rule, Rules, StreamId,
+    TraceId,
 };
+use etg_kafka::Edge;
 use etg_source::{BlockReader, CachedBlock, NewBlock, Stop, check_cursor};
 use etg_status::StoredProgress;
 use etg_store::{Location, Manifest, Store};
 use indicatif::ProgressBar;
 
-use crate::flags::{EndFlags, StreamsFlags};
+use crate::flags::{EndFlags, Source, StreamsFlags};
 
 const MEMORY_BYTES: u64 = 128 << 20;
 
 /// What the streams hold of a trace.
 #[derive(Default)]
 pub struct TraceInStreams {
-    /// Whether the streams are a log whose oldest segments were deleted, and so were not searched.
+    /// Whether the start of a stream was deleted or given up, and so was not searched.
     pub is_trimmed: bool,
     pub spans: u64,
     /// The lowest position of any of its spans.
@@ -53,20 +55,17 @@ struct Search<'a> {
     bar: ProgressBar,
 }
 
-/// Reads all streams from their start to their present end.
+/// Reads all streams from their present start to their present end. `rules` say which spans are errors.
 pub async fn find(
     flags: &StreamsFlags,
     (location, store, manifest): (&Location, &Store, &Manifest),
     ids: &BTreeSet<TraceId>,
     progress: &StoredProgress,
+    rules: &[Rule],
 ) -> Result<TraceInStreams> {
     // A last line without its newline counts only if the cluster has counted it.
     let end = EndFlags { follow: !progress.has_ended, ..EndFlags::default() };
     let source = flags.open(location, manifest, &end, MEMORY_BYTES).await?;
-    let log = match manifest.log {
-        Some(_) => Some(flags.open_log(location, manifest).await?),
-        None => None,
-    };
     let secret = manifest.secret();
     let filter = Filter::encode(u32::BITS, ids.iter().map(|id| id.key(secret).fingerprint()));
     let positions = progress.streams.iter().map(|stream| stream.totals.positions).sum();
@@ -78,19 +77,16 @@ pub async fn find(
             CollectorLimits::for_store(MEMORY_BYTES, manifest).reading,
         ),
         format: manifest.input,
-        rules: Rules::new(&progress.settings.error_rules),
+        rules: Rules::new(rules),
         ids,
         filter: Filter::decode(&filter)?,
         bar: super::display::progress_bar("Looking in the streams", positions),
     };
     let (gaps, mut found) = (store.gaps(manifest).await?, TraceInStreams::default());
     for (id, planned) in (0..).map(StreamId).zip(&progress.streams) {
-        let start = match &log {
-            Some(log) => log.extents().await?.get(id.index()).map_or(0, |extent| extent.start),
-            None => 0,
-        };
+        let start = starts(flags, location, manifest).await?.get(id.index()).copied().unwrap_or(0);
         let start = gaps.of(id).map(|lost| lost.end).fold(start, Ord::max);
-        found.is_trimmed |= log.is_some() && start > 0;
+        found.is_trimmed |= start > 0;
         let searched = search.read_stream(id, start, planned.indexed).await;
         let (matches, up_to_indexed) =
             searched.with_context(|| format!("stream {}", manifest.stream_name(id)))?;
@@ -105,6 +101,22 @@ pub async fn find(
         found.ends.push(base + matches.searched);
     }
     Ok(found)
+}
+
+/// The oldest offset that each stream still has. Files have all of theirs.
+async fn starts(
+    flags: &StreamsFlags,
+    store: &Location,
+    manifest: &Manifest,
+) -> Result<Vec<Offset>> {
+    Ok(match &flags.source {
+        Some(Source::Topic(address)) => flags.config.client(address)?.offsets(Edge::Start).await?,
+        _ if manifest.log.is_some() => {
+            let extents = flags.open_log(store, manifest).await?.extents().await?;
+            extents.iter().map(|extent| extent.start).collect()
+        }
+        _ => Vec::new(),
+    })
 }
 
 impl Search<'_> {

@@ -162,3 +162,15 @@ fn a_held_trace_whose_errors_are_lost_is_not_shown_as_arriving_for_ever() {
     assert_eq!(query.search(""), [""; 0]);
     assert_eq!(site.world.etg("show 1 --store store").exits().code(), Some(4));
 }
+
+#[test]
+fn show_searches_what_a_topic_has_kept() {
+    let mut site = Site::new(1);
+    site.world.append(0, span("a1", 1, "old", "error=1") + &span("b2", 1, "kept", ""));
+    site.send();
+    site.finish(&mut site.up(BY_TIME));
+    site.delete_before(&[1]);
+    let mut show = site.etg("show b2 --json");
+    assert_eq!(show.exits().code(), Some(4), "{}", show.stderr());
+    assert!(String::from_utf8(show.stdout()).unwrap().contains("have 1 span of it"));
+}

@@ -1,9 +1,12 @@
 //! Spans that take a hundred times more room decoded than stored.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
 use etg_core::otlp::protobuf::put_header;
 
-use super::{Query, get_bytes};
-use crate::harness::{World, span};
+use super::{Query, get_bytes, giant};
+use crate::harness::{World, linger, span};
 
 fn assert_within_budget(world: &World, input: &str, listed: &str) {
     world.up(&format!("--collectors 1 --input {input}")).succeeds();
@@ -37,4 +40,52 @@ fn a_span_of_millions_of_empty_links_stays_within_the_memory_budget() {
         world.append(0, [&(record.len() as u32).to_be_bytes(), &record[..]].concat());
     }
     assert_within_budget(&world, "otlp-proto", &"a".repeat(32));
+}
+
+fn field(number: u32, bytes: &[u8]) -> Vec<u8> {
+    let mut field = Vec::new();
+    put_header(number, bytes.len(), &mut field);
+    [&field, bytes].concat()
+}
+
+/// A world with one failing span, which has these fields too.
+fn world_with(fields: &[u8]) -> World {
+    let span = [&field(1, &[0xaa; 16]), &field(15, &[3 << 3, 2]), fields].concat();
+    let (world, record) = (World::new(1), field(1, &field(2, &field(2, &span))));
+    world.append(0, [&(record.len() as u32).to_be_bytes(), &record[..]].concat());
+    world
+}
+
+#[test]
+fn a_span_of_very_many_empty_events_stays_within_the_memory_budget() {
+    let world = world_with(&field(11, &[]).repeat(440_000));
+    assert_within_budget(&world, "otlp-proto", &"a".repeat(32));
+}
+
+#[test]
+fn a_span_that_repeats_a_field_and_needs_a_repair_stays_within_the_memory_budget() {
+    let kinds = [6 << 3, 1].repeat(5_300_000);
+    let world = world_with(&[kinds, field(5, &[0xff]), field(3, &vec![1; 5_000_000])].concat());
+    assert_within_budget(&world, "otlp-proto", &"a".repeat(32));
+}
+
+#[test]
+fn clients_that_do_not_read_a_large_trace_keep_neither_memory_nor_others_waiting() {
+    let world = World::new(1);
+    world.append(0, giant("a", 60_000));
+    world.up("--collectors 1 --reach 100000").succeeds();
+    let query = Query::of_ended(&world, "--memory 256MiB");
+    let ask = |_| {
+        let mut client =
+            TcpStream::connect(query.url.trim_start_matches("http://").trim_end_matches('/'))
+                .unwrap();
+        client.write_all(b"GET /api/traces/a HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        client
+    };
+    let mut clients = Vec::from_iter((0..24).map(ask));
+    clients.iter_mut().for_each(|client| _ = client.read(&mut [0; 12]).unwrap());
+    linger(1);
+    assert_eq!(query.get("/api/traces/a")["data"][0]["traceID"], "000000000000000a");
+    let peak_bytes = query.process.peak_memory_bytes();
+    assert!(peak_bytes < 256 << 20, "{peak_bytes} bytes");
 }

@@ -8,6 +8,7 @@ mod dense;
 mod held;
 mod index;
 mod jaeger;
+mod late;
 mod rules;
 mod size;
 

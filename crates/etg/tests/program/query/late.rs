@@ -1,0 +1,154 @@
+//! What lists, searches and downloads make of late records, and of IDs and clocks that are easily mistaken.
+
+use std::fs;
+use std::time::UNIX_EPOCH;
+
+use etg_core::Format;
+use etg_otlp::proto::trace::v1::span::SpanKind;
+use etg_store::{PartWriter, Section, Store};
+
+use super::{Query, escape, get, get_bytes, list, text};
+use crate::harness::{World, count_traces, span, wait_for};
+use crate::hold;
+
+const WITH_LOOKBACK: &str = "--collectors 1 --reach-time 200ms --lookback 10m";
+
+#[test]
+fn a_late_error_moves_its_trace_to_the_group_in_which_it_began() {
+    let world = World::new(1);
+    let (query, mut up) = (Query::start(&world, ""), world.up_live(WITH_LOOKBACK));
+    world.append(0, "a|20000000|1|0|900|shop|order|h|error=1\n");
+    world.await_traces(&mut up, 1);
+    world.append(0, "a|1000000|2|1|90|db|insert|h|error=1&error.message=full\n");
+    wait_for("the late span", || (query.search("db") == ["a"]).then_some(()));
+    let listed =
+        query.get("/api/etg/traces?q=origin:db%20until:1970-01-01T00:00:02Z")["traces"].take();
+    assert_eq!(
+        (text(&listed[0]["origin_service"]), text(&listed[0]["message"])),
+        ("db".into(), "full".into())
+    );
+    let overview = query.get("/api/etg/groups");
+    let [group] = list(&overview["groups"]) else { panic!("{overview}") };
+    assert_eq!((text(&group["service"]), &group["traces"]), ("db".into(), &1.into()));
+    assert_eq!(query.get("/api/etg/status")["traces"], 1);
+}
+
+#[test]
+fn every_tag_that_jaegers_api_shows_is_found() {
+    let world = World::new(1);
+    let mut failing = hold::failed(hold::span(1, 1, 0, SpanKind::Server));
+    (failing.status.as_mut().unwrap().message, failing.trace_state) = ("boom".into(), "a=b".into());
+    hold::send(&world, 0, &[failing]);
+    world.up(hold::FLAGS).succeeds();
+    let query = Query::of_ended(&world, "");
+    let tags = query.get("/api/traces/1")["data"][0]["spans"][0]["tags"].take();
+    assert_eq!(list(&tags).len(), 5, "{tags}");
+    for tag in list(&tags) {
+        let (key, value) = (text(&tag["key"]), tag["value"].to_string().replace('"', ""));
+        let tag = escape(&format!("{key}:{value}"));
+        let found = query.get(&format!("/api/traces?service=unknown_service&tag={tag}"));
+        assert_eq!(
+            (list(&found["data"]).len(), query.search(&format!("{key}={value}")).len()),
+            (1, 1),
+            "{key}"
+        );
+    }
+    assert_eq!(query.search("service.name=unknown_service").len(), 1);
+}
+
+#[test]
+fn an_id_of_lines_is_not_taken_for_one_with_other_leading_zeros() {
+    let world = World::new(1);
+    world.append(0, span("01a", 1, "pay", "error=1"));
+    world.run("--collectors 1");
+    let query = Query::of_ended(&world, "");
+    for (id, status) in [("01a", 200), ("000000000000001a", 200), ("1a", 404), ("001a", 404)] {
+        for route in ["etg/traces", "traces", "v3/traces"] {
+            assert_eq!(get(&query.url, &format!("/api/{route}/{id}")).0, status, "{route}/{id}");
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_is_ahead_hides_no_present_failure() {
+    for ahead_seconds in [1_200, 86_400 * 400] {
+        let (world, now) = (World::new(1), UNIX_EPOCH.elapsed().unwrap().as_secs());
+        for number in 1..=30 {
+            let (name, start) =
+                if number <= 10 { ("present", now) } else { ("ahead", now + ahead_seconds) };
+            world.append(0, span(&number.to_string(), start * 1_000_000, name, "error=1"));
+        }
+        world.run("--collectors 1");
+        let groups =
+            Query::of_ended(&world, "").get("/api/etg/groups?seconds=900")["groups"].take();
+        let has = |name| list(&groups).iter().any(|group| group["operation"] == name);
+        assert!(has("present") && has("ahead") == (ahead_seconds == 1_200), "{groups}");
+    }
+}
+
+/// A cluster makes one late record of a trace in each window. To save the time, these are all in one part.
+async fn replace_newest_part_by_late_records(world: &World, id: &str, records: u64) {
+    let part = world.stored("part").pop().unwrap();
+    let window = part.file_name().unwrap().to_str().unwrap()[..10].parse().unwrap();
+    fs::remove_file(part).unwrap();
+    let store = Store::in_folder(&world.path("store")).unwrap();
+    let plan = store.existing_plan(etg_core::WindowId(window)).await.unwrap();
+    let mut part =
+        PartWriter::new(&store, &plan, plan.shards().last().unwrap(), Format::Lines, 4 << 20);
+    part.select(Section::Late);
+    for number in 0..records {
+        _ = part.push_span(span(id, number, "step", "").trim_end().as_bytes());
+        part.end_trace();
+    }
+    part.finish().await.unwrap();
+}
+
+#[test]
+fn the_spans_of_any_number_of_late_records_are_counted_and_downloaded() {
+    const RECORDS: usize = 10_100;
+    let world = World::new(1);
+    let mut up = world.up_live("--collectors 1 --reach 0");
+    for (traces, id) in (1..).zip(["a", "b"]) {
+        world.append(0, span(id, 1, "job", "error=1"));
+        world.await_traces(&mut up, traces);
+    }
+    world.finish(&mut up);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(replace_newest_part_by_late_records(&world, "a", RECORDS as u64));
+
+    let query = Query::of_ended(&world, "");
+    let page = query.get("/api/etg/traces/a");
+    let left_out = page["spans_left_out"].as_u64().unwrap() as usize;
+    assert_eq!(list(&page["spans"]).len() + left_out, 1 + RECORDS);
+    assert_eq!(page["completeness"]["late_spans"], RECORDS);
+    assert_eq!(query.get("/api/etg/traces")["traces"][0]["late_spans"], RECORDS);
+    let download = get_bytes(&query.url, "/api/etg/traces/a/download?format=lines").1;
+    assert_eq!(String::from_utf8(download).unwrap().trim_end().lines().count(), 1 + RECORDS);
+}
+
+#[test]
+fn a_new_trace_is_listed_without_waiting_for_long_jobs_to_be_merged() {
+    const JOBS: usize = 40;
+    let (world, job) = (World::new(1), |number| format!("f{number:02}"));
+    for number in 0..JOBS {
+        world.append(0, span(&job(number), 1, "step", "error=1&a=1&b=2&c=3").repeat(8_000));
+    }
+    let (query, mut up) = (Query::start(&world, ""), world.up_live(WITH_LOOKBACK));
+    query.await_traces(JOBS as u64);
+    let late_records =
+        || count_traces(&world.etg("cat --store store --late --format lines").succeeds().stdout());
+    let mut round = 0;
+    wait_for("a new trace to overtake a merge", || {
+        round += 1;
+        let steps =
+            (0..JOBS).map(|number| span(&job(number), 2, "step", &format!("round={round}")));
+        world.append(0, String::from_iter(steps));
+        up.runs_until("the late records", || late_records() >= round * JOBS as u64);
+        world.append(0, span(&round.to_string(), 1, "pay", "error=1"));
+        query.await_traces(JOBS as u64 + round);
+        (query.search(&format!("round={round}")).len() < JOBS).then_some(())
+    });
+    wait_for("every merge", || {
+        (query.search(&format!("round={round}")).len() == JOBS).then_some(())
+    });
+}

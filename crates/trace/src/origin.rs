@@ -1,0 +1,137 @@
+//! Finds the span in which a trace's failure began.
+//!
+//! An error span's failure is taken to come from one of its children, and so on down, until a span has no child that
+//! explains it. The difficulty is that many errors are handled, or are only effects:
+//!
+//! - A call that succeeded explains nothing, whatever failed behind it.
+//! - Nor does a refusal such as a 404, if its caller went on to do something else.
+//! - Among the rest, a child that failed itself comes before one that only contains an error, a real failure before a
+//!   refusal, and a refusal before a cancellation.
+//! - Of children that failed one after another, as retries do, the last was not handled. Of those that ran at the same
+//!   time as that one, the first to fail may have ended the others.
+//!
+//! So if a checkout gets a 404 for a coupon, and then cannot reach the pricing service, its failure began in the second call.
+
+use crate::call_order::TreeNode;
+use crate::span::Span;
+
+/// The gRPC codes that blame the request, as HTTP's 4xx do.
+const GRPC_REFUSALS: [&str; 7] = ["3", "5", "6", "7", "9", "11", "16"];
+const GRPC_CANCELLED: &str = "1";
+
+/// In the order in which they are suspected.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ErrorKind {
+    Failure,
+    Refusal,
+    Cancellation,
+}
+
+impl ErrorKind {
+    fn of(span: &Span) -> Self {
+        let code = |keys: &[&str]| {
+            Some(span.tags.iter().find(|tag| keys.contains(&&*tag.key))?.value.text())
+        };
+        let http = code(&["http.response.status_code", "http.status_code"]).unwrap_or_default();
+        let grpc = code(&["rpc.grpc.status_code"]).unwrap_or_default();
+        if grpc == GRPC_CANCELLED || span.message.to_ascii_lowercase().contains("cancel") {
+            Self::Cancellation
+        } else if http.starts_with('4') || GRPC_REFUSALS.contains(&&*grpc) {
+            Self::Refusal
+        } else {
+            Self::Failure
+        }
+    }
+}
+
+/// A span that is an error, or has one below it.
+#[derive(Clone, Copy)]
+struct Suspect {
+    span: usize,
+    /// Where its failure began.
+    origin: usize,
+    kind: ErrorKind,
+}
+
+/// The index of the span in which the failure began, if there is an error span. `places` is the call order.
+pub(crate) fn find(spans: &[Span], places: &[TreeNode]) -> Option<usize> {
+    // Going backwards, a span comes after all its descendants. So its children are the suspects that are
+    // deeper than itself, and they are on top of this stack.
+    let (mut stack, mut suspects) = (Vec::<(usize, Suspect)>::new(), Vec::new());
+    let mut last_call_start = vec![0; spans.len()];
+    for place in places.iter().rev() {
+        let span = &spans[place.span];
+        if let Some(parent) = place.parent {
+            last_call_start[parent] = span.start_nanos.max(last_call_start[parent]);
+        }
+        suspects.clear();
+        while let Some((_, child)) = stack.pop_if(|(depth, _)| *depth > place.depth) {
+            let call = &spans[child.span];
+            let has_succeeded = !call.is_error && matches!(call.kind, "client" | "producer");
+            let is_handled = child.kind == ErrorKind::Refusal
+                && call.end_nanos() <= last_call_start[place.span]
+                && call.start_nanos < last_call_start[place.span];
+            if !(span.is_error && (has_succeeded || is_handled)) {
+                suspects.push(child);
+            }
+        }
+        let cause = likeliest(spans, &suspects);
+        let suspect = match span.is_error {
+            true => Some((cause.map_or(place.span, |it| it.origin), ErrorKind::of(span))),
+            false => cause.map(|it| (it.origin, it.kind)),
+        };
+        stack.extend(
+            suspect.map(|(origin, kind)| (place.depth, Suspect { span: place.span, origin, kind })),
+        );
+    }
+    // Spans whose parent is missing count only if the entry's own tree has no error.
+    let tops = Vec::from_iter(stack.iter().rev().map(|&(_, top)| top));
+    let of_entry = tops.first().filter(|top| top.span == places[0].span).copied();
+    Some(of_entry.or_else(|| likeliest(spans, &tops))?.origin)
+}
+
+fn likeliest(spans: &[Span], siblings: &[Suspect]) -> Option<Suspect> {
+    let rank = |it: &Suspect| (!spans[it.span].is_error, it.kind);
+    let best = siblings.iter().map(rank).min()?;
+    let likely = || siblings.iter().filter(|it| rank(it) == best);
+    let last = likely().max_by_key(|it| spans[it.span].end_nanos())?;
+    let concurrent =
+        likely().filter(|it| spans[it.span].end_nanos() > spans[last.span].start_nanos);
+    Some(*concurrent.min_by_key(|it| spans[it.span].end_nanos()).unwrap_or(last))
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::{Format, Rules};
+
+    use crate::Decoder;
+
+    /// Each of `calls` is `START|ID|PARENT|DURATION|NAME|TAGS`, below a root with the ID 1 that fails.
+    fn origin(calls: &[&str]) -> String {
+        let line = |call: &&str| {
+            let (call, tags) = call.rsplit_once('|').unwrap();
+            format!("a|{call}|op|h|{tags}")
+        };
+        let lines = Vec::from_iter(["0|1|0|99|root|error=1"].iter().chain(calls).map(line));
+        let decoder = Decoder::new(Format::Lines, Rules::new(&[]));
+        decoder.trace(lines.iter().map(String::as_bytes)).unwrap().origin().service.to_string()
+    }
+
+    #[test]
+    fn a_handled_error_is_not_the_origin() {
+        let (wrapper, coupon) = ("1|2|1|10|apply|", "2|3|2|5|coupon|error=1&http.status_code=404");
+        assert_eq!(origin(&[wrapper, coupon, "80|4|1|5|pricing|error=1"]), "pricing");
+        assert_eq!(origin(&[wrapper, coupon, "80|4|1|5|pricing|"]), "root");
+        assert_eq!(origin(&[wrapper, coupon]), "coupon");
+        let beside = "1|2|1|5|coupon|error=1&http.status_code=404";
+        assert_eq!(origin(&[beside, "1|4|1|50|pricing|error=1"]), "pricing");
+        assert_eq!(origin(&["1|2|1|5|first try|error=1", "9|3|1|5|retry|error=1"]), "retry");
+    }
+
+    #[test]
+    fn neither_a_cancelled_call_nor_a_cleanup_hides_the_origin() {
+        let cancelled = "1|2|1|9|other|error=1&error.message=context canceled";
+        assert_eq!(origin(&[cancelled, "1|3|1|10|db|error=1", "20|4|1|5|rollback|"]), "db");
+        assert_eq!(origin(&["1|2|1|10|layer|", "2|3|2|5|db|error=1", "20|4|1|5|rollback|"]), "db");
+    }
+}
