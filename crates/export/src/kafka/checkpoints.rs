@@ -104,8 +104,8 @@ impl Checkpoints {
     /// Adds `checkpoint` to the transaction, once the brokers have acknowledged the traces before
     /// it.
     ///
-    /// A broker without KIP-890 can split a transaction in two. With this order, the result is at
-    /// worst repeated traces, and never lost ones.
+    /// Should a broker ever split a transaction in two, the result is then at worst repeated traces, and
+    /// never lost ones.
     pub fn send(&self, session: &Session, checkpoint: &Position) -> KafkaResult<()> {
         session.flush()?;
         let checkpoint = serde_json::to_vec(checkpoint).expect("a checkpoint is plain data");

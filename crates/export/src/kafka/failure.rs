@@ -12,6 +12,8 @@ pub enum Failure {
     Kafka(#[from] KafkaError),
     #[error("{0}")]
     NotReady(String),
+    #[error("a commit was sent twice")]
+    CommitRepeated,
     #[error(transparent)]
     Fatal(#[from] ExportError),
 }

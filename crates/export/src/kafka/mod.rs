@@ -81,6 +81,8 @@ pub async fn run(
                 return Err(ExportError::Refused(error.to_string()));
             }
             Err(Failure::Kafka(error)) if is_too_large(&error) => exporter.halve_records()?,
+            // The commit has succeeded, so no other exporter is at work.
+            Err(failure @ Failure::CommitRepeated) => info!("starting a new session: {failure}"),
             Err(failure) => {
                 warn!("trying again in a while, unless another exporter is at work: {failure}");
                 // Add jitter, so that two standbys do not take over at the same moment.

@@ -1,12 +1,16 @@
 //! One transactional producer, used until its first failure.
 
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use rdkafka::ClientContext;
+use rdkafka::client::DefaultClientContext;
+use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::producer::{BaseProducer, BaseRecord, DeliveryResult, Producer, ProducerContext};
 
+use super::failure::Failure;
 use super::settings::Settings;
 
 const QUEUE_BYTES_MIN: usize = 8 << 20;
@@ -18,21 +22,34 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// starts, the broker completes or aborts the open transaction, and from then on rejects any of
 /// this session's records that are still in flight.
 pub struct Session {
-    producer: BaseProducer<Failures>,
+    producer: BaseProducer<Events>,
     timeout: Duration,
 }
 
-/// The first delivery errors. One failed delivery makes the client purge other records, and it may
-/// report the purges first, so they are kept apart from the real cause.
+/// What the client has told us while it was polled.
 #[derive(Default)]
-struct Failures {
+struct Events {
+    /// The first delivery errors. One failed delivery makes the client purge other records, and it may
+    /// report the purges first, so they are kept apart from the real cause.
     cause: OnceLock<KafkaError>,
     purge: OnceLock<KafkaError>,
+    /// How often it has connected to the transaction coordinator. Only its debug log tells that.
+    connections: AtomicU64,
 }
 
-impl ClientContext for Failures {}
+impl ClientContext for Events {
+    fn log(&self, level: RDKafkaLogLevel, facility: &str, message: &str) {
+        if facility == "CONNECT"
+            && message.contains("TxnCoordinator")
+            && message.contains("Connected")
+        {
+            self.connections.fetch_add(1, Relaxed);
+        }
+        DefaultClientContext.log(level, facility, message);
+    }
+}
 
-impl ProducerContext for Failures {
+impl ProducerContext for Events {
     type DeliveryOpaque = ();
 
     fn delivery(&self, result: &DeliveryResult<'_>, (): ()) {
@@ -56,13 +73,16 @@ impl Session {
                 config.set(key, value);
             }
         }
+        let debug = config.get("debug").map_or("broker".into(), |own| format!("{own},broker"));
         let producer: BaseProducer<_> = config
+            .set("debug", debug)
+            .set_log_level(RDKafkaLogLevel::Debug)
             .set("transactional.id", format!("etg-{}-{store_id:016x}", settings.topic))
             .set("acks", "all")
             .set("linger.ms", "2")
             .set("message.max.bytes", settings.record_bytes_max.to_string())
             .set("queue.buffering.max.kbytes", (queue_bytes >> 10).to_string())
-            .create_with_context(Failures::default())?;
+            .create_with_context(Events::default())?;
         producer.init_transactions(settings.timeout)?;
         Ok(Self { producer, timeout: settings.timeout })
     }
@@ -91,7 +111,7 @@ impl Session {
     /// Waits until the brokers have acknowledged every record. The client's own flush would take
     /// 100 ms.
     pub fn flush(&self) -> KafkaResult<()> {
-        let (started, Failures { cause, purge }) = (Instant::now(), &**self.producer.context());
+        let (started, Events { cause, purge, .. }) = (Instant::now(), &**self.producer.context());
         loop {
             let is_flushed = self.producer.in_flight_count() == 0;
             if let Some(failure) = cause.get().or(purge.get().filter(|_| is_flushed)) {
@@ -106,8 +126,17 @@ impl Session {
     }
 
     /// Commits the transaction. After an error, it may or may not be committed.
-    pub fn commit(&self) -> KafkaResult<()> {
-        self.flush()?;
-        self.producer.commit_transaction(self.timeout)
+    ///
+    /// If the connection breaks, the client sends the commit again by itself. The first copy may then still be on
+    /// its way. Without KIP-890, which the client lacks, a broker would take it for the commit of whatever
+    /// transaction is open when it arrives, and so commit traces without their checkpoint. Only a new session
+    /// fences that copy, so this one ends.
+    pub fn commit(&self) -> Result<(), Failure> {
+        // Flushing also hands us the client's log.
+        let connections =
+            || self.flush().map(|()| self.producer.context().connections.load(Relaxed));
+        let before = connections()?;
+        self.producer.commit_transaction(self.timeout)?;
+        if connections()? == before { Ok(()) } else { Err(Failure::CommitRepeated) }
     }
 }

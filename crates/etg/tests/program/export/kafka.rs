@@ -187,6 +187,28 @@ fn a_commit_of_unknown_outcome_neither_repeats_nor_loses_a_trace() {
 }
 
 #[test]
+fn a_commit_that_arrives_after_its_own_retry_repeats_no_trace() {
+    let world = World::new(4);
+    let kafka = kafka_with(&["traces"], &[]);
+    let proxy = Proxy::start(&kafka.bootstrap());
+    let mut up = world.up_live("--reach 100 --collectors 2");
+    let flags = "--format lines --takeover 2s --timeout 8s";
+    let mut exporter = export(&world, &format!("127.0.0.1:{}", proxy.port), "traces", flags);
+    let mut feeder = Feeder { world: &world, position: 0 };
+    wait_for("a term", || (terms(&exporter) > 0).then_some(()));
+    proxy.delay_a_commit();
+    exporter.runs_until("the delayed commit", || {
+        feeder.feed(1);
+        !proxy.is_delaying()
+    });
+    exporter.runs_until("a fresh start", || proxy.is_done());
+    world.end_streams();
+    exporter.succeeds();
+    world.assert_completes(&mut up);
+    assert_lines_once(&world, &kafka, "traces");
+}
+
+#[test]
 fn a_late_record_follows_its_trace_under_the_same_key() {
     let world = World::new(1);
     let kafka = kafka_with(&["traces"], &[]);

@@ -8,6 +8,7 @@ use std::thread;
 
 const PRODUCE: [u8; 2] = 0_u16.to_be_bytes();
 const INIT_PRODUCER_ID: [u8; 2] = 22_u16.to_be_bytes();
+const ADD_PARTITIONS: [u8; 2] = 24_u16.to_be_bytes();
 const END_TXN: [u8; 2] = 26_u16.to_be_bytes();
 
 /// What is lost of a commit and of its retries, until the client starts afresh.
@@ -23,6 +24,17 @@ struct Plan {
     has_struck: bool,
     /// Commits pass until records were sent to this topic.
     awaited_topic: Option<&'static str>,
+    delay: Delay,
+}
+
+/// The stages of a commit that arrives after its own retry, in the middle of the next transaction with traces.
+#[derive(Default)]
+enum Delay {
+    #[default]
+    None,
+    AwaitsCommit,
+    AwaitsTraces(Vec<u8>),
+    AwaitsCheckpoint(Vec<u8>),
 }
 
 #[derive(Clone)]
@@ -55,7 +67,40 @@ impl Proxy {
     /// As [`Self::lose`], but it spares the empty commits with which an exporter shows that it is alive.
     pub fn lose_after_records(&self, loss: Loss, topic: &'static str) {
         *self.plan.lock().unwrap() =
-            Plan { loss: Some(loss), has_struck: false, awaited_topic: Some(topic) };
+            Plan { loss: Some(loss), awaited_topic: Some(topic), ..Plan::default() };
+    }
+
+    /// Holds a commit back until the client has sent records to the topic `traces`, and is about to add its
+    /// checkpoint. The commit that follows is lost.
+    pub fn delay_a_commit(&self) {
+        self.plan.lock().unwrap().delay = Delay::AwaitsCommit;
+    }
+
+    pub fn is_delaying(&self) -> bool {
+        !matches!(self.plan.lock().unwrap().delay, Delay::None)
+    }
+
+    /// Fails if `frame` is held back, so that its connection breaks.
+    fn delay(&self, frame: &[u8], plan: &mut Plan) -> io::Result<()> {
+        plan.delay = match std::mem::take(&mut plan.delay) {
+            Delay::AwaitsCommit if frame[4..6] == END_TXN => {
+                plan.delay = Delay::AwaitsTraces(frame.into());
+                return Err(io::ErrorKind::ConnectionReset.into());
+            }
+            Delay::AwaitsTraces(commit) if frame[4..6] == PRODUCE && names(frame, "traces") => {
+                Delay::AwaitsCheckpoint(commit)
+            }
+            Delay::AwaitsCheckpoint(commit)
+                if frame[4..6] == ADD_PARTITIONS && names(frame, "traces-bookmarks") =>
+            {
+                let mut broker = TcpStream::connect(("127.0.0.1", self.broker_port))?;
+                broker.write_all(&commit).and_then(|()| read_frame(&broker))?;
+                plan.loss = Some(Loss::Request);
+                Delay::None
+            }
+            unchanged => unchanged,
+        };
+        Ok(())
     }
 
     /// Whether a commit was hit, and the client has started afresh since.
@@ -86,6 +131,7 @@ impl Proxy {
             if frame[4..6] == INIT_PRODUCER_ID && plan.has_struck {
                 *plan = Plan::default();
             }
+            self.delay(&frame, &mut plan)?;
             plan.awaited_topic.take_if(|topic| frame[4..6] == PRODUCE && names(&frame, topic));
             let loss = plan.loss.filter(|_| frame[4..6] == END_TXN && plan.awaited_topic.is_none());
             plan.has_struck |= loss.is_some();
