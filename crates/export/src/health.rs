@@ -124,12 +124,17 @@ impl State {
         let waiting = (self.waiting_spans > 0).then(|| {
             format!("{} spans that its backend has refused will be sent again", self.waiting_spans)
         });
+        // While everything fails, that is part of the trouble, and no warning of its own.
+        let (trouble, waiting) = match (&self.trouble, waiting) {
+            (Some(trouble), Some(waiting)) => (Some(format!("{trouble}; {waiting}")), None),
+            (trouble, waiting) => (trouble.clone(), waiting),
+        };
         let rejected = (self.rejected_spans > 0)
             .then(|| format!("its backend has rejected {} spans", self.rejected_spans));
         let warnings: Vec<String> = lost.into_iter().chain(rejected).chain(waiting).collect();
         ReaderHealth {
             seconds_behind: self.caught_up_at.elapsed().as_secs_f64(),
-            trouble: self.trouble.clone(),
+            trouble,
             warning: (!warnings.is_empty()).then(|| warnings.join(", and ")),
         }
     }
