@@ -7,7 +7,7 @@
 **Cause.** They read one window after another.
 
 **Fix.** A reader that is behind in a bucket fetches up to 64 plans at once, and skips the parts that those record as empty. `etg show`
-searches 32 windows at once. The time still grows with the number of windows.
+does the same, backwards. The time still grows with the number of windows.
 
 **Cost.** A reader of a bucket that is behind does not notice the loss of an empty part.
 

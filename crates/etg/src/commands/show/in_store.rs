@@ -4,17 +4,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use etg_core::{Doubts, Format, TraceId, WindowId};
+use etg_core::{Doubts, Format, Shard, TraceId, WindowId};
 use etg_store::{
     Checkpoint, Manifest, NextTrace, Sections, Store, StoreError, StoredPlan, TracePiece, Traces,
 };
 use etg_trace::Completeness;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 
 /// Of a giant trace, about this much is held.
 const HELD_BYTES_MAX: usize = 32 << 20;
-/// So many windows of a bucket are searched at once.
-const WINDOWS_AT_ONCE: usize = 32;
+/// So many plans of a bucket are fetched at once, and so many windows searched.
+const WINDOWS_AT_ONCE: usize = 48;
 
 pub struct Stored {
     /// Its spans, as framed items.
@@ -63,13 +63,32 @@ pub async fn find(
     let windows = oldest.max(store.low_watermark().await?.window.0)..latest.window.0 + 1;
     let bar = super::display::progress_bar("Looking in the store", windows.clone().count() as u64);
     let mut search = Search::default();
-    let search_window = async |window| {
-        let mut search = Search::default();
-        (window, search.read_window(store, manifest, ids, window).await.map(|()| search))
+    let (at_once, mut empty_parts) =
+        (if store.is_billed() { WINDOWS_AT_ONCE } else { 1 }, BTreeSet::new());
+    // Going backwards, each plan comes before the parts that it records as empty.
+    let search_window = |(window, plan): (WindowId, Result<StoredPlan, StoreError>)| {
+        let shards = plan.map(|plan| {
+            empty_parts.retain(|&(other, _)| other <= window);
+            empty_parts.extend(plan.empty_parts().filter(|_| store.is_billed()));
+            let holds_trace = |shard: &Shard| {
+                let is_its =
+                    |id: &TraceId| plan.shard_of_trace(*id, manifest.secret()) == Some(*shard);
+                (plan.is_stand_in() || ids.iter().any(is_its))
+                    && !empty_parts.contains(&(window, shard.index()))
+            };
+            plan.shards().filter(holds_trace).collect()
+        });
+        async move {
+            let mut search = Search::default();
+            let read = async { search.read_parts(store, manifest, ids, window, shards?).await };
+            (window, read.await.map(|()| search))
+        }
     };
     let mut searches = stream::iter(windows.rev().map(WindowId))
+        .map(|window| store.existing_plan(window).map(move |plan| (window, plan)))
+        .buffered(at_once)
         .map(search_window)
-        .buffered(if store.is_billed() { WINDOWS_AT_ONCE } else { 1 });
+        .buffered(at_once);
     while let Some((window, earlier)) = searches.next().await {
         match earlier {
             Err(_) if window < store.low_watermark().await?.window => break,
@@ -105,19 +124,15 @@ impl Search {
         (self.framed, self.found) = (earlier.framed, earlier.found);
     }
 
-    async fn read_window(
+    async fn read_parts(
         &mut self,
         store: &Store,
         manifest: &Manifest,
         ids: &BTreeSet<TraceId>,
         window: WindowId,
+        shards: Vec<Shard>,
     ) -> Result<(), StoreError> {
-        let plan = store.existing_plan(window).await?;
-        let holds_trace = |&shard: &_| {
-            plan.is_stand_in()
-                || ids.iter().any(|id| plan.shard_of_trace(*id, manifest.secret()) == Some(shard))
-        };
-        for shard in plan.shards().filter(holds_trace) {
+        for shard in shards {
             let from = Checkpoint { window, shard: shard.index(), spans: 0 };
             let traces = Traces::of_part(store.clone(), manifest.input, from);
             let mut traces = traces.with_sections(Sections::WithArriving);
