@@ -166,10 +166,13 @@ fn waiting(place: &str, status: &ClusterStatus) -> (State, String) {
     (State::Waiting, format!("It has an error span {place}. {why}"))
 }
 
-/// A held trace without a snapshot has no open end.
+/// Without a snapshot, the store does not show what a held trace is waiting for. A very large one never has any.
 fn held(status: &ClusterStatus) -> (State, String) {
-    let held = Completeness { is_arriving: true, ..Completeness::default() };
-    let mut sentences = held.sentences();
+    let headline = Completeness { is_arriving: true, ..Completeness::default() }.headline();
+    let mut sentences = vec![format!(
+        "{headline}: it is held while new spans of it come, or a span that it lacks is awaited. The \
+         store has no snapshot of it that would tell which."
+    )];
     sentences
         .extend((!status.verdict.condition.is_well()).then(|| status.verdict.sentence.clone()));
     (State::Waiting, sentences.join(" "))

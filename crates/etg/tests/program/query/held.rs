@@ -128,6 +128,18 @@ fn show_knows_a_held_trace_that_has_no_snapshot() {
 }
 
 #[test]
+fn show_gives_no_false_reason_for_a_held_trace_that_is_too_large_for_a_snapshot() {
+    let world = World::new(1);
+    let _up = world.up_live(&format!("{FLAGS} --hold 1h"));
+    let large = |number| named(&"x".repeat(100_000), span(1, number, 1, SpanKind::Internal));
+    send(&world, 0, &Vec::from_iter((10..70).map(large).chain(timeout(1, "seats"))));
+    let said = wait_for("the trace to be held", || {
+        Some(world.json("show 1").to_string()).filter(|said| said.contains("Still arriving"))
+    });
+    assert!(!said.contains("the reach to pass"), "{said:.500}");
+}
+
+#[test]
 fn a_trace_whose_hold_ran_out_says_so_and_suggests_its_peer_until_that_answers() {
     let world = World::new(1);
     let query = Query::start(&world, "");
