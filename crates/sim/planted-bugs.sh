@@ -21,9 +21,13 @@ plant look-back-from-latest-entry time::spans_that_are \
 
 file=core/src/planner/cuts.rs
 plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away' \
-    'now - since >= OUTAGE_MIN' 'false'
+    'self.outages.open_since.take().or(has_stalled.then_some(self.covered_until))' 'None'
 plant any-hiccup-is-an-outage a_change_of_a_partitions_leader \
-    'now - since >= OUTAGE_MIN' 'true'
+    'slow_for >= OUTAGE_MIN || query.is_in_inherited_outage' 'true'
+plant short-outage-is-ignored 'away_for_about_a_second retried_after_a_short_outage' \
+    'caught_up(Backoff::Tcp).min(reach_end)' 'since'
+plant open-outage-is-not-inherited just_before_a_broker_returns \
+    'self.outages.open_since.is_some()' 'self.outages.open_since.take().is_some() && false'
 plant cut-proves-up-to-its-answer a_cut_that_takes_long \
     'query.requested_at' 'self.time_at(now)'
 plant cut-entered-by-its-request a_cut_that_takes_long \
@@ -35,11 +39,11 @@ plant lost-end-stays-in-cuts is_taken_back \
 
 file=core/src/time.rs
 plant outage-extends-no-wait a_span_that_is_retried \
-    'begun.map(|outage| outage.end).fold(entered, Ord::max)' 'entered'
-plant every-outage-restarts-the-wait keep_recurring \
-    'it.start < entered.plus(reach_millis)' 'true'
+    'begun.map(|it| it.delivered_by(due, reach_millis)).fold(due, Ord::max)' 'due'
+plant every-outage-restarts-the-wait 'keep_recurring a_receiver_that_flaps' \
+    'it.during.start < due' 'true'
 plant retry-looks-back-no-further 'an_error_that_is_retried use_up_the_lookback' \
-    'recent.map(|outage| outage.start).fold(entered, Ord::min)' 'entered'
+    'recent.map(first_due).fold(entered, Ord::min)' 'entered'
 
 file=core/src/planner/machine.rs
 plant any-delay-is-an-outage records_no_outage \
@@ -320,42 +324,62 @@ plant receiver-stays-unready 'a_receiver_gets_no_replies the_bucket_is_killed' \
 file=core/src/planner/clock.rs
 plant clock-runs-through-a-pause everything_is_paused \
     'self.origin.0.plus(elapsed.as_millis() as u64).min(self.limit)' 'self.origin.0.plus(elapsed.as_millis() as u64)'
+plant short-pause-counts paused_for_two_seconds \
+    'since > 2 * TICK' 'false'
+
+file=log/src/reporter.rs
+plant hung-request-is-no-fault a_request_hangs_in_a_receiver \
+    'behind.max(notes.longest_wait.saturating_sub(self.appender.write_interval))' 'Duration::ZERO'
+
+file=log/src/writer.rs
+plant probe-writes-no-segment no_segment_can_be_written \
+    'self.write(&[Request::padding(bytes.min(PROBE_BYTES_MAX))]).await' 'Ok(())'
 
 file=core/src/planner/receivers/mod.rs
 plant receivers-are-not-awaited the_last_moment_of_a_reach \
-    'accepting.map(|it| it.confirmed).fold(times.requested, Ord::min)' 'times.requested'
+    'self.accepting().map(|it| it.confirmed).fold(times.requested, Ord::min)' 'times.requested'
+plant clock-runs-without-receivers 'all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
+    'open.map(|it| it.left.time.plus(SENDER_TIMEOUT_MILLIS))' 'None'
+plant planner-forgets-receivers an_old_fault_of_a_receiver \
+    'known.collect()' 'BTreeMap::new()'
+plant absence-marks-nothing a_quiet_sender_drops \
+    'times.requested.since(since) >= LOSS_MILLIS_MIN' 'false'
+
+file=core/src/planner/receivers/interruption.rs
+plant senders-never-back-off outlast_a_long_outage \
+    'self.backoff().catch_up_millis(self.backed_off_millis())' '2_000'
+plant interruption-marks-nothing stopped_while_it_refuses \
+    'self.lasted_millis() >= LOSS_MILLIS_MIN' 'false'
+
+file=core/src/planner/receivers/process.rs
 plant failed-receiver-is-no-outage before_its_senders_notice \
-    'outages.record_failover(since)' '()'
+    'outages.begin_failover(self.confirmed)' '()'
+plant stall-is-ignored one_receiver_is_paused_for_about \
+    'report.last_stall.until_millis > last.uptime_millis' 'false'
 plant silent-receiver-is-awaited-for-ever 'a_receiver_is_cut_from a_receiver_is_killed a_receiver_is_paused_for_longer
     a_receiver_loses_power machine_is_destroyed was_replaced_returns just_after_a_receiver
     all_receivers_lose_power all_nodes_lose_power a_folder_loses_power' \
     'now.since(self.heard_at) >= ReceiverReport::SILENCE_MILLIS_MAX' 'false'
 plant reported-fault-is-ignored reports_refusals \
-    'has_new_fault || is_refusing' 'false'
+    'new_fault_millis > 0 || is_refusing' 'false'
 plant later-refusals-mark-nothing reports_refusals \
-    'has_refused && lasted_millis >= LOSS_MILLIS_MIN' 'false'
+    'self.report.is_none_or(|it| it.refused_requests < report.refused_requests)' 'false'
 plant drain-is-a-fault drain_one_by_one \
-    'self.health = ReceiverHealth::Stopped' 'self.fail(outages)'
-plant clock-runs-without-receivers 'all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
-    'self.is_none_accepting().then_some(limit)' 'None'
-plant planner-forgets-receivers an_old_fault_of_a_receiver \
-    'saved.processes.iter().map(receiver).collect()' 'BTreeMap::new()'
-plant absence-marks-nothing a_quiet_sender_drops \
-    'so_far == LOSS_MILLIS_MIN' 'false'
+    'self.saved.health = ReceiverHealth::Stopped' 'self.fail(false, outages)'
 
 file=core/src/time.rs
 plant no-fault-extends-a-wait less_than_a_senders_timeout \
-    'after_outages.max(retried.unwrap_or_default())' 'entered'
-plant every-failover-restarts-the-wait a_receiver_that_flaps \
-    'delayed(&self.failovers, FAILOVER_MILLIS)' 'self.failovers.last().map(|it| it.end)'
+    'self.during.end.plus(queue_millis).min(due.plus(self.delay_millis_max()))' 'due'
 plant failover-is-a-full-outage five_seconds_to_spare \
-    'delayed(&self.failovers, FAILOVER_MILLIS)' 'delayed(&self.failovers, 2 * FAILOVER_MILLIS)'
+    'self.delay_millis_max()' 'u64::MAX'
 plant absence-extends-no-wait a_quiet_sender_meets \
-    'retried.unwrap_or_default()' 'entered'
+    'it.kind != OutageKind::FullLog' '!matches!(it.kind, OutageKind::FullLog | OutageKind::Absence)'
 plant absence-looks-back-no-further a_quiet_senders_timeout \
-    'it.start.max(first_tried)' 'entered'
+    'it.during.start.max(entered.minus(it.delay_millis_max()))' 'entered'
 plant every-trace-may-have-lost-spans prompt_and_unmarked \
-    'self.losses.iter().any(|loss| loss.start < times.end && times.start < loss.end)' 'true'
+    'self.losses.iter().any(may_have_cost_a_span)' 'true'
+plant backlog-is-marked-by-its-logical-time begin_after_a_fault \
+    'trace.do_clocks_agree' 'false'
 
 # The table of traces: the decisions on a row.
 file=core/src/table/row.rs
@@ -555,8 +579,8 @@ plant old-lookback-is-not-searched a_shorter_lookback_marks \
     'self.revision.searched_millis(owed_from)' '0'
 plant shorter-lookback-frees-nothing a_mistyped_lookback \
     'owed_from.minus(lookback).max(looks_back_from)' 'LogicalTime(0)'
-plant short-log-keeps-the-lookback 'a_short_log_marks too_small_for_the_lookback a_short_log_keeps_held a_full_log_loses_no' \
-    'self.affordable_from(windows, wanted_from.min(needs.searches_from))' 'None::<LogicalTime>'
+plant short-log-keeps-the-lookback 'a_short_log_marks too_small_for_the_lookback a_short_log_keeps_held' \
+    'self.affordable_from(owed_from, wanted_from.min(needs.searches_from))' 'None::<LogicalTime>'
 plant nothing-is-forgotten is_delivered_after_the_lookback_is_marked \
     'forgotten.fold(last.forgotten_until_millis, Ord::max)' '0'
 plant shards-change-before-they-are-saved changes_again_before \
@@ -620,7 +644,7 @@ plant deferred-spans-are-forgotten errors_that_all_come_late \
 
 file=core/src/time.rs
 plant full-log-delays-no-trace a_full_log_delays \
-    'retried_by(it).max(due)' 'due'
+    'begun.map(|it| it.over_at(reach_millis)).fold(due, Ord::max)' 'due'
 
 file=cluster/src/dispatch/peers.rs
 plant stuck-is-not-compared slow_for_all_assemblers \
@@ -632,8 +656,18 @@ plant shard-is-handed-back-at-once holds_on_to_a_shard \
 
 file=core/src/table/row.rs
 plant age-marks-nothing marked_by_its_own_age \
-    'findings.age_millis' '0'
+    'findings.began_at_millis' 'None'
 
 file=sim/src/runtime/topic.rs
 plant stalled-partition-seems-idle stalled_replication \
     'timeout(STALL_MIN, replicated).await' 'Ok(())'
+
+file=core/src/planner/room.rs
+plant backlog-is-charged-to-the-lookback 'overdraws_a_small_budget stops_a_log_of_a_small_size' \
+    'windows.entered_before(calm_end)' 'windows.entered_before(LogicalTime(u64::MAX))'
+
+file=core/src/planner/receivers/full_log.rs
+plant full-log-is-not-pinned 'a_full_log_of_any_size stops_a_log_of_a_small_size' \
+    'self.write_off.is_none() && !is_too_small' 'false'
+plant gap-unpins-nothing once_a_gap_is_accepted \
+    'self.is_log_pinned() && self.interruption.take_if(|it| it.start < time).is_some()' 'false'

@@ -34,6 +34,9 @@ pub struct Gap {
     pub time: LogicalTime,
     /// The furthest that any stream was indexed then.
     pub position: Position,
+    /// Whether a full log of requests may drop what it keeps for the requests that it was refusing at `time`.
+    #[serde(default)]
+    pub unpins_log: bool,
 }
 
 /// All gaps of a store, oldest first.

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::LogicalTime;
+use crate::time::BACKOFF_MILLIS_FIRST;
 
 /// What a receiver writes into the log of requests, a few times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,8 +15,11 @@ pub struct ReceiverReport {
     pub id: u32,
     /// Chosen at random by each process.
     pub process: u64,
+    /// A hash of the machine's name and of the addresses on which it listens. A process that has the address of an
+    /// earlier one has ended that one's connections, so no request hangs in them any longer.
+    pub address: u64,
     /// When the process started, in milliseconds on its wall clock. It only serves to tell a quick
-    /// restart from a long absence. No trace is released sooner because of it.
+    /// restart from a long absence, and which traces began after a fault.
     pub started_at: u64,
     /// How long the process had run when it made this report. Each report has a higher value.
     pub uptime_millis: u64,
@@ -23,13 +27,58 @@ pub struct ReceiverReport {
     pub state: ReceiverState,
     /// For how much of its uptime it has stalled or refused requests.
     pub fault_millis: u64,
+    /// Its latest fault, as one with those that came shortly before.
+    pub last_fault: Delay,
+    /// The latest time in which requests or replies were slow, though perhaps not for long enough to be a fault.
+    pub last_stall: Delay,
     /// How many requests it has told their senders to retry, through no fault of theirs.
     pub refused_requests: u64,
     /// How much longer than usual its oldest unanswered request has been waiting for the log, or for how
     /// long its replies may have been lost.
     pub behind_millis: u64,
-    /// The size of the log at which it would refuse requests, by its limit or its disk. 0 if unknown.
-    pub log_limit_bytes: u64,
+    /// Whether it has taken a request from a gRPC library, which backs off on its own while it cannot connect.
+    pub has_grpc_senders: bool,
+    /// How large it lets the log be.
+    pub room: LogRoom,
+}
+
+/// The two sizes of a log of requests. The planner's module `room` explains them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRoom {
+    /// Calm traffic keeps no more than this.
+    pub budget_bytes: u64,
+    /// Requests are refused at this size.
+    pub limit_bytes: u64,
+    /// Whether that is what the disk allows at present. Otherwise the user has given it.
+    pub is_limited_by_disk: bool,
+}
+
+impl LogRoom {
+    /// The budget for a log with this limit. The rest takes what comes between a plan and the trimming that follows
+    /// from it, and the backlog of a fault.
+    pub fn budget_within(limit_bytes: u64) -> u64 {
+        limit_bytes / 100 * 70
+    }
+}
+
+/// A time in which a receiver has held its senders up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delay {
+    /// The receiver's uptime when it last did so, or 0 if it never has.
+    pub until_millis: u64,
+    /// How long that had gone on by then.
+    pub millis: u64,
+}
+
+impl Delay {
+    /// This fault and the `next` as one, if a sender that was refused in this may have run into that.
+    pub fn joined(self, next: Self) -> Self {
+        let apart_millis = next.until_millis.saturating_sub(self.until_millis);
+        let is_near = self.until_millis > 0 && apart_millis <= next.millis + BACKOFF_MILLIS_FIRST;
+        let millis =
+            if is_near { next.millis.max(self.millis + apart_millis) } else { next.millis };
+        Self { millis, ..next }
+    }
 }
 
 /// Whether a receiver takes requests.
@@ -48,8 +97,8 @@ pub enum ReceiverState {
 }
 
 impl ReceiverReport {
-    /// A receiver that makes no report for this long has had a fault. A shorter pause only holds traces
-    /// back for as long as it lasts, since no sender gives up on a request so soon.
+    /// A receiver that makes no report for this long has had a fault. A shorter pause is only a stall,
+    /// since no sender gives up on a request so soon.
     pub const SILENCE_MILLIS_MAX: u64 = 2_500;
 
     /// When the report was made, on the receiver's wall clock.
@@ -63,8 +112,64 @@ impl ReceiverReport {
 pub struct KnownReceivers {
     /// One for each process that has a report in the log.
     pub processes: Vec<KnownReceiver>,
-    /// When the last receiver stopped, on its wall clock, if none has been accepting since.
-    pub all_stopped_at: Option<u64>,
+    /// How many cuts have found reports. Unlike the clock, this count never stands still.
+    pub cuts: u64,
+    /// The newest report of the accepting receiver whose wall clock is furthest behind was made at this time on it.
+    pub reported_at: u64,
+    /// The last time in which senders had nowhere to go.
+    pub interruption: Option<Interruption>,
+    /// Set while a full log holds nothing back for the requests that it refuses.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_off: Option<WriteOff>,
+    /// The recent cuts that have found what entered over some seconds, as no planner was at work. The oldest is first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub backlogs: Vec<Backlog>,
+}
+
+/// The decision that a full log is to take requests again, even if traces lose spans by that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteOff {
+    /// It stands until senders have caught up after the log was last full.
+    pub until: LogicalTime,
+    /// Whether an operator has made it. Otherwise the disk is too small for any other.
+    pub is_by_operator: bool,
+}
+
+/// Requests that have entered at very different times, but have the same logical time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// When the cut was answered that found them.
+    pub entered_by: LogicalTime,
+    /// For how long they had been coming.
+    pub millis: u64,
+}
+
+/// A time in which no receiver was accepting, or the log was full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Interruption {
+    /// Whether it began because the log was full.
+    pub is_log_full: bool,
+    /// Whether some receiver [had gRPC senders](ReceiverReport::has_grpc_senders) when it began.
+    pub has_grpc_senders: bool,
+    /// The start of its outage.
+    pub start: LogicalTime,
+    /// When the last receiver was last accepting.
+    pub left: Moment,
+    /// The real time that planners have seen pass in it.
+    pub seen_millis: u64,
+    /// For how long senders had already been backing off when it began.
+    pub earlier_millis: u64,
+    /// When some receiver was accepting again, if one has been.
+    pub back: Option<Moment>,
+}
+
+/// When a receiver began or ceased to accept.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    /// As the planner saw it: no earlier than a beginning, and no later than an end.
+    pub time: LogicalTime,
+    /// In milliseconds on the receiver's wall clock. Nothing else measures a time in which no planner ran.
+    pub at_millis: u64,
 }
 
 /// What a plan records of one receiver.
@@ -72,10 +177,22 @@ pub struct KnownReceivers {
 pub struct KnownReceiver {
     /// Its [`ReceiverReport::process`].
     pub process: u64,
-    /// Its [`ReceiverReport::fault_millis`], all of which the plan's outages allow for.
+    /// The [`ReceiverReport::uptime_millis`] of its newest report. The plan's outages allow for all delays up to then.
+    pub uptime_millis: u64,
+    /// That report's [`ReceiverReport::fault_millis`].
     pub fault_millis: u64,
+    /// Its [`ReceiverReport::has_grpc_senders`].
+    pub has_grpc_senders: bool,
     /// What the planner takes it for.
     pub health: ReceiverHealth,
+    /// Since when it has been accepting without a break, if it is.
+    pub arrived: Moment,
+    /// When its first report was found.
+    pub found_at: LogicalTime,
+    /// The number of the cut that found its first report.
+    pub first_cut: u64,
+    /// The number of the cut that found its newest.
+    pub last_cut: u64,
 }
 
 /// What the planner takes a receiver for.
@@ -95,12 +212,19 @@ pub enum ReceiverHealth {
 impl KnownReceivers {
     /// Whether no receiver is known, as with files and Kafka.
     pub fn is_empty(&self) -> bool {
-        *self == Self::default()
+        self.processes.is_empty()
+    }
+
+    /// Whether requests are refused for a full log, which keeps all that their traces may need.
+    pub fn is_log_pinned(&self) -> bool {
+        self.interruption.is_some_and(|it| it.is_log_full && it.back.is_none())
     }
 
     /// Whether both have the same receivers in the same health.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
-        let health = |it: &KnownReceiver| (it.process, it.health);
+        let health = |it: &KnownReceiver| (it.process, it.health, it.has_grpc_senders);
+        let phase = |it: &Self| (it.interruption.map(|it| (it.start, it.back)), it.is_log_pinned());
         self.processes.iter().map(health).eq(other.processes.iter().map(health))
+            && phase(self) == phase(other)
     }
 }

@@ -63,12 +63,16 @@ impl Floors {
         objects.ensure(&name.into(), Default::default()).await
     }
 
+    /// Makes the floors durable that were listed. Whoever has linked one may not have synced it yet.
+    pub async fn make_durable(objects: &Objects) -> Result<(), StoreError> {
+        objects.make_durable(&format!("{DIRECTORY}/{ALL}").into()).await
+    }
+
     /// Deletes all but the two highest floors of each slot, and returns the highest, which are durable.
     pub async fn prune(objects: &Objects) -> Result<Self, StoreError> {
         let mut names = objects.list(DIRECTORY, ALL).await?;
         let floors = Self::highest(&names);
-        // Another leader may have linked one of these floors, and not have synced it yet.
-        objects.make_durable(&format!("{DIRECTORY}/{ALL}").into()).await?;
+        Self::make_durable(objects).await?;
         floors.retain_lower(&mut names);
         Self::highest(&names).retain_lower(&mut names);
         objects.delete(DIRECTORY, names).await?;

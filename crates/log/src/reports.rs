@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use etg_core::planner::ReceiverProgress;
-use etg_core::{ReceiverReport, ReceiverState};
+use etg_core::{Delay, LogRoom, ReceiverReport, ReceiverState};
 use etg_store::StoreError;
 
 use crate::log::Log;
@@ -68,31 +68,47 @@ impl Log {
 
 /// A bucket lists in ascending order. So a listing that no longer finds a report still has the next ahead.
 fn name(report: &ReceiverReport) -> String {
-    let ReceiverReport { id, process, started_at, uptime_millis, state, .. } = *report;
-    let ReceiverReport { fault_millis, refused_requests, behind_millis, log_limit_bytes, .. } =
-        *report;
+    let ReceiverReport { id, process, address, started_at, uptime_millis, state, .. } = *report;
     let (_, state) = STATES.iter().find(|(it, _)| *it == state).expect("every state has a name");
-    format!(
-        "{id:03}-{process:016x}-{uptime_millis:013}-{state}-{started_at}-{fault_millis}-\
-         {refused_requests}-{behind_millis}-{log_limit_bytes}"
-    )
+    let numbers = [
+        started_at,
+        report.fault_millis,
+        report.last_fault.until_millis,
+        report.last_fault.millis,
+        report.last_stall.until_millis,
+        report.last_stall.millis,
+        report.refused_requests,
+        report.behind_millis,
+        report.has_grpc_senders.into(),
+        report.room.budget_bytes,
+        report.room.limit_bytes,
+        report.room.is_limited_by_disk.into(),
+    ];
+    let numbers = numbers.map(|it| it.to_string()).join("-");
+    format!("{id:03}-{process:016x}-{uptime_millis:013}-{state}-{address:x}-{numbers}")
 }
 
 fn parse(name: &str) -> Option<ReceiverReport> {
-    let fields = Vec::from_iter(name.split('-'));
-    let [id, process, uptime, state, started_at, faults, refused, behind, limit] = fields[..]
-    else {
-        return None;
-    };
+    let mut fields = name.split('-');
+    let [id, process, uptime, state, address] = [(); 5].map(|()| fields.next().unwrap_or_default());
+    let mut number = || fields.next()?.parse().ok();
     Some(ReceiverReport {
         id: id.parse().ok()?,
         process: u64::from_str_radix(process, 16).ok()?,
-        started_at: started_at.parse().ok()?,
         uptime_millis: uptime.parse().ok()?,
         state: STATES.iter().find(|(_, it)| *it == state)?.0,
-        fault_millis: faults.parse().ok()?,
-        refused_requests: refused.parse().ok()?,
-        behind_millis: behind.parse().ok()?,
-        log_limit_bytes: limit.parse().ok()?,
+        address: u64::from_str_radix(address, 16).ok()?,
+        started_at: number()?,
+        fault_millis: number()?,
+        last_fault: Delay { until_millis: number()?, millis: number()? },
+        last_stall: Delay { until_millis: number()?, millis: number()? },
+        refused_requests: number()?,
+        behind_millis: number()?,
+        has_grpc_senders: number()? > 0,
+        room: LogRoom {
+            budget_bytes: number()?,
+            limit_bytes: number()?,
+            is_limited_by_disk: number()? > 0,
+        },
     })
 }

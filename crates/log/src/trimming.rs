@@ -16,7 +16,7 @@ const FOLDER_INTERVAL: Duration = Duration::from_secs(3);
 const BUCKET_INTERVAL: Duration = Duration::from_secs(8);
 /// How often the planner is asked whether the log is short of room. It is then trimmed after every plan.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
-/// The log is also trimmed early whenever it has grown by its limit divided by this.
+/// The log is also trimmed early whenever it has grown by its budget divided by this.
 const ROUNDS_PER_LIMIT: u64 = 32;
 
 impl Log {
@@ -68,6 +68,6 @@ fn is_short_of_room(progress: &Progress, grown_bytes: u64) -> bool {
     progress.shortened_lookback.is_some()
         || reports.any(|it| {
             it.state == ReceiverState::LogFull
-                || grown_bytes > it.log_limit_bytes / ROUNDS_PER_LIMIT
+                || grown_bytes > it.room.budget_bytes.min(it.room.limit_bytes) / ROUNDS_PER_LIMIT
         })
 }

@@ -26,6 +26,8 @@ pub struct LogRecord {
     pub segments: BTreeMap<SegmentId, Segment>,
     /// For each receiver, each time that it became ready or ceased to be.
     pub readiness: BTreeMap<usize, Vec<(Duration, bool)>>,
+    /// Each time that the operator found the log stopped for a lack of room, and acted.
+    pub stops: Vec<Duration>,
     /// When the receivers were stopped for good, so that the streams could end.
     pub stopped_at: Option<Duration>,
     /// How many parts `etg repair` has rebuilt, in copies of the store that were damaged on purpose.
@@ -87,7 +89,9 @@ impl LogRecord {
     /// takes at least a block of the disk.
     pub(crate) fn may_have_been_short(&self, receivers: &[ReceiverFlags]) -> bool {
         let bytes: u64 = self.segments.values().map(|it| it.bytes.max(4096)).sum();
-        receivers.iter().any(|flags| 2 * bytes > flags.log_bytes_max)
+        receivers
+            .iter()
+            .any(|flags| 2 * bytes > flags.log_budget_bytes.unwrap_or(flags.log_bytes_max))
     }
 
     /// How many times as many bytes collectors have fetched as the log was given.

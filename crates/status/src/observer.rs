@@ -125,6 +125,7 @@ impl Observer {
         let warnings = warnings
             .chain(receivers::warning(&detail.receivers))
             .chain(detail.shortened_lookback_seconds.map(receivers::short_log_warning))
+            .chain(detail.log_headroom_seconds.and_then(receivers::headroom_warning))
             .chain(nodes::store_warning(detail.store_seconds))
             .chain(of_disk)
             .chain(detail.readers.iter().filter_map(ReaderStatus::warning));

@@ -72,6 +72,19 @@ pub fn short_log_warning(kept_seconds: f64) -> String {
     )
 }
 
+/// The warning for a log of requests that would be full after `headroom_seconds` of a fault, unless that is enough for
+/// a fault of a minute and the wait for its senders.
+pub fn headroom_warning(headroom_seconds: f64) -> Option<String> {
+    const NEEDED_SECONDS: f64 = 60.0 + 55.0;
+    (headroom_seconds < NEEDED_SECONDS).then(|| {
+        format!(
+            "The log of requests has room for only {} more of the present traffic, so a fault of a minute \
+             could stop the intake. Raise or leave out --log-size, or give the log more of its disk.",
+            seconds(headroom_seconds)
+        )
+    })
+}
+
 /// What is wrong with the first of `receivers` that has a problem, and how many more have one.
 fn problems<'a>(receivers: impl Iterator<Item = &'a ReceiverStatus>) -> Option<String> {
     let mut problems = receivers.filter_map(ReceiverStatus::problem);
@@ -85,6 +98,13 @@ fn problems<'a>(receivers: impl Iterator<Item = &'a ReceiverStatus>) -> Option<S
 /// The verdict, if receivers keep spans out, or if an outage holds traces back.
 pub fn verdict(progress: &Progress) -> Option<Verdict> {
     const SLOW_LOG: &str = "collectors have found the log of requests slow or out of reach";
+    if progress.log.is_stopped {
+        return Some(Condition::NoReceiver.because(
+            "The log of requests is full, and the requests that it refuses may need all that it holds. Restart \
+             the receivers with a larger --log-size or free some disk, and every trace comes out whole. Or run \
+             `etg accept-gap`, which gives up the oldest spans.",
+        ));
+    }
     let receivers = statuses(progress);
     let is_in_outage = !progress.outage_left.is_zero() && !progress.receivers.is_empty();
     let is_log_suspect = is_in_outage && progress.is_source_outage;

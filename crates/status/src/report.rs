@@ -59,6 +59,8 @@ pub struct Detail {
     pub has_lost_store: bool,
     /// How far back the log of requests reaches, while it is too small for the lookback.
     pub shortened_lookback_seconds: Option<f64>,
+    /// For how long it could take the recent traffic without dropping anything.
+    pub log_headroom_seconds: Option<f64>,
     pub streams: Vec<StreamStatus>,
     pub receivers: Vec<ReceiverStatus>,
     pub readers: Vec<ReaderStatus>,

@@ -290,6 +290,7 @@ mod tests {
         let progress = &Progress {
             held: 0,
             shortened_lookback: None,
+            log: Default::default(),
             settings,
             streams: streams.into(),
             output_until: None,

@@ -284,6 +284,9 @@ impl Watch {
             suspected_assemblers: state.suspected_assemblers.clone(),
             store_seconds: state.store_seconds[0].min(state.store_seconds[1]),
             has_lost_store: state.has_lost_store,
+            log_headroom_seconds: progress
+                .as_ref()
+                .and_then(|it| Some(it.log.headroom?.as_secs_f64())),
             shortened_lookback_seconds: progress
                 .as_ref()
                 .and_then(|it| it.shortened_lookback)

@@ -6,7 +6,7 @@
 //!
 //! | Free space below | What happens |
 //! |---|---|
-//! | Twice the reserve | With a limit by size, retention deletes the oldest traces early, as far as `etg` has taken the space itself |
+//! | Twice the reserve, plus the size of the log | With a limit by size, retention deletes the oldest traces early, as far as `etg` has taken the space itself |
 //! | One and a half times the reserve | The page's index stops growing |
 //! | The reserve, plus the size of the log | Receivers refuse requests |
 //! | [`Disk::LAST_BYTES`] | Windows wait. What is left is for low watermarks and floors |
@@ -51,6 +51,12 @@ impl Disk {
     /// The space that is kept free of new requests.
     pub fn reserve_bytes(self) -> u64 {
         (self.total_bytes / RESERVE_DIVISOR).clamp(RESERVE_BYTES_MIN, RESERVE_BYTES_MAX)
+    }
+
+    /// The same disk if `bytes` more were taken.
+    #[must_use]
+    pub fn less(self, bytes: u64) -> Self {
+        Self { free_bytes: self.free_bytes.saturating_sub(bytes), ..self }
     }
 
     /// How much more should be free. See [`Store::own_shortage_bytes`](crate::Store::own_shortage_bytes).

@@ -75,6 +75,15 @@ impl Store {
         Ok((!needed.is_empty()).then_some(ProposedGap { gap, needed }))
     }
 
+    /// The gap that lets a full log of requests take requests again, if it is waiting for one or for more room.
+    pub async fn propose_unpinning(&self) -> Result<Option<Gap>, StoreError> {
+        let latest = self.latest_plan().await?.filter(|it| it.receivers.is_log_pinned());
+        Ok(latest.map(|plan| {
+            let (window, time) = (plan.window, plan.time);
+            Gap { was_indexed: true, window, time, unpins_log: true, ..Gap::default() }
+        }))
+    }
+
     /// The oldest window that lacks a part, or else the one after the newest plan.
     pub async fn first_unfinished(&self) -> Result<WindowId, StoreError> {
         let Some(latest) = self.latest_plan().await? else { return Ok(WindowId(0)) };

@@ -47,10 +47,10 @@ impl Store {
         self.replace(&name, &Envelope::of_json(&text)).await
     }
 
-    /// How much of [`Disk::shortage_bytes`] `etg` has caused itself. This visits all of its files.
+    /// How much of [`Disk::shortage_bytes`] `etg` has caused itself, if `set_aside_bytes` more are to stay free. This visits all of its files.
     ///
     /// Call it now and then while there is no shortage too, so that the room is recorded.
-    pub async fn own_shortage_bytes(&self) -> Result<u64, StoreError> {
+    pub async fn own_shortage_bytes(&self, set_aside_bytes: u64) -> Result<u64, StoreError> {
         let Some((disk, own_bytes)) = self.measure_usage().await? else { return Ok(0) };
         let room = Room { bytes: disk.free_bytes + own_bytes, total_bytes: disk.total_bytes };
         let recorded = self.get_if_intact::<Room>(&ROOM.into()).await?;
@@ -62,7 +62,7 @@ impl Store {
                 self.replace(&ROOM.into(), &Envelope::of_json(&room)).await.map(|()| room.bytes)?
             }
         };
-        Ok(disk.shortage_bytes().saturating_sub(most_bytes - room.bytes))
+        Ok(disk.less(set_aside_bytes).shortage_bytes().saturating_sub(most_bytes - room.bytes))
     }
 
     /// The store's disk, and how much `etg` keeps on it. If files come or go meanwhile, the room errs low.

@@ -42,6 +42,8 @@ pub struct Driver<'a> {
     /// For each shard of the table, who has written its last part, and until when that one keeps it in any case.
     pub keepers: Mutex<BTreeMap<u32, (usize, Instant)>>,
     pub queries: AtomicU64,
+    /// The number of the last query for the streams' ends that was slow, and when it was answered.
+    pub slow_query: Mutex<Option<(u64, Instant)>>,
     /// The newest requests for the slots of a log, each with its turn among those of all slots.
     pub turns: Mutex<VecDeque<(IndexRequest, u64)>>,
     pub malformed_reports: Throttle,
@@ -66,6 +68,7 @@ impl<'a> Driver<'a> {
             keepers: Mutex::default(),
             turns: Mutex::default(),
             queries: AtomicU64::new(0),
+            slow_query: Mutex::default(),
             malformed_reports: Throttle::new(100, Duration::from_secs(1)),
             late_reports: Throttle::new(3, Duration::from_secs(10)),
         }

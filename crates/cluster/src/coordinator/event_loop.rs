@@ -20,6 +20,8 @@ use crate::assembler::Assembler;
 /// contend for its page lists when they read fresh pages together: sixteen at once pay nearly three
 /// times as much for the same bytes (`journal/cpu-a-span.md`).
 const STAGGER: Duration = Duration::from_millis(40);
+/// How often the leader looks at the room in a log of requests.
+const LOG_INTERVAL: Duration = Duration::from_secs(1);
 /// No more intervals of one partition than this are indexed at once.
 const INTERVALS_PER_STREAM_MAX: usize = 16;
 
@@ -50,6 +52,7 @@ impl Driver<'_> {
         let mut tasks = FuturesUnordered::new();
         tasks.push(self.watch_settings().boxed());
         tasks.push(self.watch_expiry().boxed());
+        tasks.push(self.watch_log().boxed());
         loop {
             let now = Instant::now().into_std();
             while let Some(action) = self.with_planner(|planner| planner.poll_action(now)) {
@@ -82,6 +85,24 @@ impl Driver<'_> {
             // Nothing is lost if records count for longer, and an outage is reported by the tasks that it delays.
             if let Ok(window) = oldest_remembered(&self.assembler.store, newest).await {
                 self.handle(Event::Expired(window));
+            }
+        }
+    }
+
+    /// Tells retention how large the log of requests is, and the planner when an operator has unpinned it. Never returns.
+    async fn watch_log(&self) -> Performed {
+        let Assembler { store, manifest, .. } = self.assembler;
+        let Some(origin) = manifest.log else { return std::future::pending().await };
+        loop {
+            sleep(LOG_INTERVAL).await;
+            let log = self.with_planner(|planner| planner.log_progress());
+            self.retainer.leave_room_for(if origin.is_with_store { log.kept_bytes } else { 0 });
+            // An outage of the store is reported by the tasks that it delays.
+            if log.is_pinned
+                && let Ok(gaps) = store.gaps(manifest).await
+                && let Some(gap) = gaps.0.iter().rfind(|gap| gap.unpins_log)
+            {
+                self.handle(Event::LogUnpinned(gap.time));
             }
         }
     }

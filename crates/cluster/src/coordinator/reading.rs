@@ -9,7 +9,7 @@ use etg_core::planner::{Capacity, Cause, Event, IndexOutcome, IndexRequest, Stop
 use etg_core::{BlockEntry, Filter, Interval, Plan, StreamEnd, StreamId};
 use etg_source::{Ends, SourceError};
 use futures::future::try_join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::info;
 
 use super::driver::{Driver, Performed};
@@ -22,6 +22,9 @@ use crate::protocol::{Answer, Call, CallError, Index};
 const STAGGERED_BYTES_MIN: u64 = 64 << 10;
 /// A slot's turn ends if it has had none of so many requests.
 const TURNS_MAX: usize = 256;
+/// A collector that has taken this long to find the streams' ends loses its turn for a while.
+const SLOW_QUERY_MIN: Duration = Duration::from_millis(600);
+const SLOW_QUERY_PENALTY: Duration = Duration::from_secs(30);
 /// A source that claims to have more streams is not believed.
 const STREAMS_MAX: u32 = 100_000;
 
@@ -31,7 +34,7 @@ const HINTED_MAX: usize = 128 << 10;
 impl Driver<'_> {
     /// Asks one collector of each group of streams, and again for whatever that leaves open.
     pub async fn query_ends(&self, mut streams: Vec<StreamId>, mut known: usize) -> Performed {
-        let (query, mut found) = (self.queries.fetch_add(1, Relaxed), Vec::new());
+        let (query, started, mut found) = (self.next_query(), Instant::now(), Vec::new());
         let mut reports = Vec::new();
         while !streams.is_empty() {
             let mut groups = BTreeMap::<_, Vec<_>>::new();
@@ -57,8 +60,23 @@ impl Driver<'_> {
                 }
             }
         }
+        if started.elapsed() >= SLOW_QUERY_MIN && self.assembler.manifest.log.is_none() {
+            *self.slow_query.lock().unwrap() = Some((query, Instant::now()));
+        }
         self.handle(Event::Ends(found, reports));
         Ok(None)
+    }
+
+    /// The number of the next query, which says whose turn it is. A slow query passes for a stall of the streams, but may
+    /// be one collector's alone. So the turn that was slow last is left out for a while.
+    fn next_query(&self) -> u64 {
+        let slow =
+            self.slow_query.lock().unwrap().filter(|(_, at)| at.elapsed() < SLOW_QUERY_PENALTY);
+        let query = self.queries.fetch_add(1, Relaxed);
+        match slow.is_some_and(|(slow, _)| slow % Route::ENDS_TURNS == query % Route::ENDS_TURNS) {
+            true => self.queries.fetch_add(1, Relaxed),
+            false => query,
+        }
     }
 
     async fn ends_of(&self, streams: &[StreamId], query: u64) -> Result<Ends, Halt> {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use etg_core::{LogicalTime, Plan, WindowId};
-use etg_store::{Disk, LowWatermark, Store, StoreError, StoredPlan};
+use etg_store::{LowWatermark, Store, StoreError, StoredPlan};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -43,14 +43,21 @@ pub struct Retainer {
     swept: Mutex<LowWatermark>,
     /// The largest size that the output was seen to have, up to its limit.
     peak_bytes: AtomicU64,
+    /// The size of the log of requests, if that is on the store's disk.
+    log_bytes: AtomicU64,
     warnings: Throttle,
 }
 
 impl Retainer {
     pub fn new(retention: Retention) -> Self {
-        let (newest, swept, peak_bytes) = Default::default();
+        let (newest, swept, peak_bytes, log_bytes) = Default::default();
         let warnings = Throttle::new(1, Duration::from_secs(60));
-        Self { retention, newest, swept, peak_bytes, warnings }
+        Self { retention, newest, swept, peak_bytes, log_bytes, warnings }
+    }
+
+    /// Receivers refuse requests unless as much of the disk is free as the log takes, which is `log_bytes`.
+    pub fn leave_room_for(&self, log_bytes: u64) {
+        self.log_bytes.store(log_bytes, Relaxed);
     }
 
     fn is_off(&self) -> bool {
@@ -65,7 +72,7 @@ impl Retainer {
         loop {
             if self.retention.bytes.is_some() && Instant::now() >= room_due {
                 // This records the room, by which a later shortage is judged.
-                _ = store.own_shortage_bytes().await;
+                _ = store.own_shortage_bytes(0).await;
                 room_due = Instant::now() + ROOM_INTERVAL;
             }
             sleep(self.retention.interval).await;
@@ -150,10 +157,12 @@ impl Retainer {
         let Some(limit) = self.retention.bytes else { return Ok(None) };
         let within_limit = stored_bytes.min(limit);
         let peak_bytes = self.peak_bytes.fetch_max(within_limit, Relaxed).max(within_limit);
-        let shortage_bytes = match store.disk().await?.map_or(0, Disk::shortage_bytes) {
-            0 => 0,
-            _ => store.own_shortage_bytes().await?,
-        };
+        let log_bytes = self.log_bytes.load(Relaxed);
+        let shortage_bytes =
+            match store.disk().await?.map_or(0, |it| it.less(log_bytes).shortage_bytes()) {
+                0 => 0,
+                _ => store.own_shortage_bytes(log_bytes).await?,
+            };
         let lowered = stored_bytes.saturating_sub(shortage_bytes).max(peak_bytes / 2);
         if lowered >= within_limit {
             return Ok(Some(limit));

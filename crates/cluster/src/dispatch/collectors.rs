@@ -40,6 +40,9 @@ pub enum Route<'a> {
 }
 
 impl Route<'_> {
+    /// After so many queries for the ends, the same collector is asked again.
+    pub const ENDS_TURNS: u64 = 4;
+
     fn stream(&self) -> StreamId {
         match *self {
             Self::Ends(stream, _) | Self::Index(stream, _) => stream,
@@ -85,7 +88,7 @@ impl Collectors {
         let readers = self.placement.readers(route.stream());
         match route {
             Route::Ends(_, query) => {
-                let quarter = [0, 2, 1, 3][query as usize % 4];
+                let quarter = [0, 2, 1, 3][(query % Route::ENDS_TURNS) as usize];
                 (readers.get(readers.len() * quarter / 4).copied(), quarter as u64)
             }
             Route::Block(block, NodeIncarnation { node, incarnation }) => {

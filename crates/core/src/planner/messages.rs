@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::table::Tallies;
 use crate::{
-    BlockEntry, IndexedBlock, Interval, PartSummary, Plan, ReceiverReport, Settings, StreamEnd,
-    StreamId, WindowId,
+    BlockEntry, IndexedBlock, Interval, LogicalTime, PartSummary, Plan, ReceiverReport, Settings,
+    StreamEnd, StreamId, WindowId,
 };
 
 /// Something for the driver to do. Any number of actions may be under way at once.
@@ -121,6 +121,8 @@ pub enum Event {
     /// The records of earlier windows than this need no longer count: retention has deleted their traces, or
     /// they are over a day old.
     Expired(WindowId),
+    /// An operator has accepted a gap that [unpins](crate::Gap::unpins_log) the log of requests at this time.
+    LogUnpinned(LogicalTime),
     /// A task is still under way, and this is what it is waiting for.
     Delayed(Task, Failure),
 }

@@ -14,8 +14,8 @@
 //! 4. **Assemble.** Assemblers write the window's parts.
 //!
 //! `state` holds what the planner knows. `cutting`, `indexing` and `planning` each advance it by their
-//! steps, and `machine` passes time and events to them. `reconfiguring` changes the settings, and `table`
-//! keeps what the table of traces needs.
+//! steps, and `machine` passes time and events to them. `reconfiguring` changes the settings, `table`
+//! keeps what the table of traces needs, and `room` decides what a short log of requests keeps.
 //!
 //! A planner holds nothing that it could not get back from the plans and the streams, so it may be
 //! dropped at any point. Several may run at once: the store accepts one plan for each window, and a
@@ -38,6 +38,7 @@ mod planning;
 mod progress;
 mod receivers;
 mod reconfiguring;
+mod room;
 mod state;
 mod table;
 mod windows;
@@ -48,4 +49,5 @@ pub use self::messages::{
 pub use self::pace::Pace;
 pub use self::progress::{Progress, StreamProgress};
 pub use self::receivers::ReceiverProgress;
+pub use self::room::LogProgress;
 pub use self::state::{Planner, Setup};

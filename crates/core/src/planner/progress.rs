@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use super::messages::Wait;
 use super::receivers::ReceiverProgress;
+use super::room::LogProgress;
 use super::state::Planner;
 use crate::{Counts, Offset, OutputCounts, Plan, Position, Settings, StreamId};
 
@@ -28,6 +29,8 @@ pub struct Progress {
     pub held: u64,
     /// How far back the log of requests reaches, if it is too small for the lookback.
     pub shortened_lookback: Option<Duration>,
+    /// How the log of requests is doing for room, if there is one.
+    pub log: LogProgress,
     /// What all finished windows have output.
     pub output: OutputCounts,
     /// The receivers that have a report in the log of requests.
@@ -88,6 +91,7 @@ impl Planner {
                 .as_ref()
                 .and_then(|it| it.table.as_ref()?.kept_millis)
                 .map(Duration::from_millis),
+            log: self.log_progress(),
             windows_open: self.open_windows.len() as u64,
             output: self.output.plus(&self.finished_parts),
             receivers: self.cuts.receivers.progress(),

@@ -196,6 +196,11 @@ impl Planner {
         }
     }
 
+    /// The reach in time, or 0 if there is none.
+    pub(super) fn reach_millis(&self) -> u64 {
+        self.setup.settings.bounds.reach.millis.unwrap_or(0)
+    }
+
     /// The window that the next plan is for.
     pub fn next_window(&self) -> WindowId {
         let last = self.storing.as_ref().map(|(plan, _)| plan).or(self.stored.as_ref());

@@ -140,6 +140,27 @@ fn the_lookback_is_not_given_up_for_another_program() {
     });
 }
 
+/// The other program leaves room for a log of half the size.
+#[test]
+fn the_lookback_is_not_shortened_for_another_program() {
+    on_a_small_disk(|world, sender| {
+        let mut up = world.up_receiving(sender, &format!("{FLAGS} --lookback 5m"));
+        sender.send(&[span(1, 2, 1, SpanKind::Internal)]);
+        for trace in 100..112 {
+            sender.send(&[padded(span(trace, 1, 0, SpanKind::Server))]);
+            std::thread::sleep(std::time::Duration::from_millis(500));
+        }
+        let free_bytes = etg_store::Disk::of(&world.path("store")).unwrap().free_bytes;
+        fs::write(world.path("store/other"), vec![1; free_bytes as usize - 4_100_000]).unwrap();
+        assert!(!sender.try_send(&[exception(1)]));
+        linger(30);
+        fs::remove_file(world.path("store/other")).unwrap();
+        sender.send(&[exception(1)]);
+        up.runs_until("the trace", || !cat(world, "").0.is_empty());
+        assert_eq!(cat(world, "").0, ["1:1,2"]);
+    });
+}
+
 /// The other program leaves room to record a deletion, as one does that fills the disk bit by bit.
 #[test]
 fn no_trace_is_deleted_to_make_room_for_another_program() {

@@ -147,6 +147,14 @@ fn drains_and_refuses_a_sleeper(world: &World) {
     assert!((4..=6).contains(&refused), "trace {refused} was the first to be refused");
 
     let mut nodes = start_nodes(world, "");
+    // The refused request may belong to any trace in the log, so it drains only once that is given up.
+    world.await_status("the stop", |status| {
+        let sentence = status["verdict"]["sentence"].as_str().unwrap();
+        sentence.contains("larger --log-size") && sentence.contains("etg accept-gap")
+    });
+    assert_ne!(busy.try_send(refused, true, &name), 200);
+    let said = world.etg("accept-gap --store store").succeeds().stdout();
+    assert!(String::from_utf8(said).unwrap().contains("the log takes requests again"));
     let segments = || fs::read_dir(world.path("store/log/segments/000")).unwrap();
     let is_segment = |entry: &fs::DirEntry| entry.path().is_file();
     nodes[1]

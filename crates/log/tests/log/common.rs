@@ -86,7 +86,9 @@ pub async fn contents(log: &Log) -> Vec<Vec<String>> {
         let (mut rest, mut texts) = (&bytes[..], Vec::new());
         while let Some((length, after)) = rest.split_first_chunk() {
             let (text, after) = after.split_at(u32::from_be_bytes(*length) as usize);
-            texts.push(String::from_utf8(text.into()).unwrap());
+            if text.first() != Some(&Request::PADDING_KEY) {
+                texts.push(String::from_utf8(text.into()).unwrap());
+            }
             rest = after;
         }
         slots.push(texts);

@@ -161,6 +161,9 @@ fn held_beyond_the_log() -> Script {
 #[test]
 fn a_held_trace_that_has_left_a_short_log_comes_out_whole_through_any_takeover() {
     let (script, both) = (held_beyond_the_log(), [Assembler(0), Assembler(1)]);
+    // The log keeps as much, but has no limit at which it would refuse a backlog.
+    let script = script
+        .layout(|it| it.receivers.iter_mut().for_each(|it| it.log_budget_bytes = Some(630_000)));
     let leader_store = StoreRepliesLost(vec![Assembler(0)]);
     for script in [
         script.clone(),

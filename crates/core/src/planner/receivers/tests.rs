@@ -1,6 +1,7 @@
 //! Receivers as the planner sees them, with a cut every 400 ms and a reach of 6 s.
 
 use super::*;
+use crate::{Delay, LogRoom, ReceiverState, UnderWay};
 
 const CUT_MILLIS: u64 = 400;
 const REACH_MILLIS: u64 = 6_000;
@@ -32,13 +33,17 @@ impl Rig {
         let report = ReceiverReport {
             id,
             process: self.processes.len() as u64,
+            address: id.into(),
             started_at: self.wall_millis,
             uptime_millis: 0,
             state: ReceiverState::Ready,
             fault_millis: 0,
+            last_fault: Delay::default(),
+            last_stall: Delay::default(),
             refused_requests: 0,
             behind_millis: 0,
-            log_limit_bytes: 0,
+            has_grpc_senders: false,
+            room: LogRoom { budget_bytes: 70, limit_bytes: 100, is_limited_by_disk: false },
         };
         self.processes.push((report, true));
     }
@@ -62,17 +67,30 @@ impl Rig {
         self.wall_millis += millis;
         for (report, _) in self.processes.iter_mut().filter(|(_, is_alive)| *is_alive) {
             report.uptime_millis += millis;
-            report.fault_millis += millis * u64::from(report.state != ReceiverState::Ready);
+            if report.state != ReceiverState::Ready {
+                let fault = Delay { until_millis: report.uptime_millis, millis };
+                report.last_fault = report.last_fault.joined(fault);
+                report.fault_millis += millis;
+            }
         }
     }
 
     fn run(&mut self, millis: u64) {
         for _ in 0..millis / CUT_MILLIS {
             self.pass(CUT_MILLIS);
-            let limit = self.receivers.clock_limit(&self.outages).unwrap_or(LogicalTime(u64::MAX));
+            let limit = self
+                .receivers
+                .clock_limit(&self.outages, REACH_MILLIS)
+                .unwrap_or(LogicalTime(u64::MAX));
             self.time = self.time.plus(CUT_MILLIS).min(limit).max(self.time);
             let previous = self.previous.replace(self.time);
-            let times = CutTimes { previous, requested: self.time, answered: self.time.plus(1) };
+            let times = CutTimes {
+                previous,
+                requested: self.time,
+                answered: self.time.plus(1),
+                elapsed_millis: CUT_MILLIS,
+                kept_from: LogicalTime(0),
+            };
             let reports = Vec::from_iter(self.processes.iter().map(|it| it.0));
             self.confirmed = self.receivers.observe(&reports, times, &mut self.outages);
         }
@@ -91,7 +109,12 @@ impl Rig {
             meanwhile(self, self.wall_millis - start);
             self.run(CUT_MILLIS);
         }
-        (self.wall_millis - start, self.outages.may_have_lost(entered..self.confirmed))
+        let trace = UnderWay {
+            during: entered..self.confirmed,
+            began_at_millis: None,
+            do_clocks_agree: true,
+        };
+        (self.wall_millis - start, self.outages.may_have_lost(&trace))
     }
 }
 
@@ -171,18 +194,45 @@ fn the_clock_stands_still_while_no_receiver_accepts() {
         let mut rig = Rig::new(1);
         fault(&mut rig, 0);
         let (wait, is_marked) = rig.release(after(400_000, |rig| rig.start(0)));
-        assert!((407_500..417_000).contains(&wait) && is_marked, "{wait}");
-        assert!(rig.time < LogicalTime(40_000), "the lookback was used up: {:?}", rig.time);
+        assert!((451_000..453_000).contains(&wait) && is_marked, "{wait}");
+        assert!(rig.time < LogicalTime(73_000), "the clock ran on: {:?}", rig.time);
+        let due = rig.outages.due_at_the_earliest(rig.time.minus(1_000), REACH_MILLIS);
+        assert!(due <= LogicalTime(10_000), "the lookback was used up: {due:?}");
     }
 }
 
+/// The second receiver has had no request, so it has not noticed.
 #[test]
-fn the_clock_runs_on_while_the_log_is_full_and_traces_are_marked() {
+fn a_full_log_is_pulled_and_then_holds_the_clock_and_every_release() {
+    let mut rig = Rig::new(2);
+    rig.report(0).state = ReceiverState::LogFull;
+    rig.run(400_000);
+    assert!(rig.time < LogicalTime(57_000), "{:?}", rig.time);
+    let due = LogicalTime(10_000 + REACH_MILLIS);
+    assert_eq!(rig.outages.deadline(LogicalTime(10_000), REACH_MILLIS), due);
+    assert!(rig.outages.last_retried(due, REACH_MILLIS) > rig.time.plus(45_000));
+    assert!(rig.outages.due_at_the_earliest(rig.time, REACH_MILLIS) < LogicalTime(4_000));
+}
+
+#[test]
+fn the_clock_runs_on_while_a_full_log_is_unpinned_and_traces_are_marked() {
     let mut rig = Rig::new(1);
     rig.report(0).state = ReceiverState::LogFull;
-    rig.run(100_000);
+    rig.run(400);
+    rig.receivers.unpin_log(rig.time, &mut rig.outages);
+    rig.run(99_600);
     assert_eq!(rig.time, LogicalTime(110_000));
     assert_eq!(rig.release(|_, _| ()), (6_000, true));
+}
+
+#[test]
+fn one_receivers_small_limit_neither_lowers_the_budget_nor_pins_the_log() {
+    let mut rig = Rig::new(2);
+    rig.report(0).room = LogRoom { budget_bytes: 7, limit_bytes: 10, is_limited_by_disk: false };
+    rig.report(0).state = ReceiverState::LogFull;
+    rig.change_planner();
+    assert!((25_000..27_000).contains(&rig.release(|_, _| ()).0));
+    assert_eq!(rig.receivers.room().map(|it| it.budget_bytes), Some(70));
 }
 
 #[test]
@@ -209,13 +259,13 @@ fn a_new_planner_notices_a_fault_that_came_and_went_before_it_started() {
 
 #[test]
 fn a_new_planner_notices_for_how_long_no_receiver_ran() {
-    for (down_millis, is_marked) in [(1_000, false), (60_000, true)] {
+    for (down_millis, wait, is_marked) in [(1_000, 16_000, false), (60_000, 52_000, true)] {
         let mut rig = Rig::new(1);
         rig.drain(0);
         rig.pass(down_millis);
         rig.start(0);
         rig.change_planner();
-        assert_eq!(rig.release(|_, _| ()), (9_200, is_marked));
+        assert_eq!(rig.release(|_, _| ()), (wait, is_marked));
     }
 }
 
@@ -240,4 +290,84 @@ fn the_last_receiver_is_never_forgotten() {
     rig.kill(1);
     rig.run(700_000);
     assert_eq!(obsolete(&rig), [false, false]);
+}
+
+#[test]
+fn the_wait_after_a_killed_receiver_follows_a_time_away_that_no_planner_saw() {
+    let mut rig = Rig::new(1);
+    rig.kill(0);
+    rig.pass(60_000);
+    rig.start(0);
+    rig.change_planner();
+    assert_eq!(rig.release(|_, _| ()), (52_000, true));
+}
+
+#[test]
+fn senders_on_a_grpc_library_also_get_the_time_that_their_channels_take_to_connect() {
+    let mut rig = Rig::new(1);
+    rig.report(0).has_grpc_senders = true;
+    rig.drain(0);
+    let (wait, _) = rig.release(after(60_000, |rig| rig.start(0)));
+    assert!((157_000..159_000).contains(&wait), "{wait}");
+}
+
+#[test]
+fn a_rolling_restart_that_no_planner_saw_costs_nothing() {
+    let mut rig = Rig::new(1);
+    rig.start(1);
+    rig.pass(5_000);
+    rig.drain(0);
+    rig.change_planner();
+    assert_eq!(rig.release(|_, _| ()), (6_400, false));
+}
+
+#[test]
+fn a_replacement_whose_clock_is_behind_ends_the_absence() {
+    let mut rig = Rig::new(2);
+    rig.run(100_000);
+    rig.kill(0);
+    rig.start(0);
+    rig.report(2).started_at -= 60_000;
+    rig.run(40_000);
+    assert_eq!(rig.release(|_, _| ()), (6_400, false));
+}
+
+#[test]
+fn a_receiver_that_shares_its_id_with_a_live_one_is_not_replaced_by_that() {
+    let mut rig = Rig::new(1);
+    rig.start(0);
+    rig.run(10_000);
+    rig.kill(0);
+    rig.change_planner();
+    rig.run(40_000);
+    assert_eq!(rig.release(|_, _| ()), (16_400, true));
+}
+
+#[test]
+fn a_quick_replacement_at_another_address_marks_the_traces_whose_requests_hang() {
+    let mut rig = Rig::new(2);
+    rig.kill(0);
+    let replace: fn(&mut Rig) = |rig| {
+        rig.start(0);
+        rig.report(2).address = 7;
+    };
+    assert!(rig.release(after(1_200, replace)).1);
+}
+
+#[test]
+fn refusals_that_are_seconds_apart_are_one_fault() {
+    for (times, is_marked) in
+        [(&[0, 1_200, 2_400, 5_200, 9_200][..], true), (&[0, 1_200, 12_000], false)]
+    {
+        let refuse = |rig: &mut Rig, waited| {
+            let report = rig.report(0);
+            if times.contains(&waited) {
+                let fault = Delay { until_millis: report.uptime_millis, millis: 250 };
+                report.last_fault = report.last_fault.joined(fault);
+                report.fault_millis += fault.millis;
+                report.refused_requests += 1;
+            }
+        };
+        assert_eq!(Rig::new(1).release(refuse).1, is_marked);
+    }
 }

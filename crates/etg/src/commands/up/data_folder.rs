@@ -11,8 +11,6 @@ pub const STORE: &str = "etg-data/store";
 pub const RUN_DIR: &str = "etg-data/run";
 /// The default of `--retain-size` there. The page's index takes up to twice as much again.
 pub const TRACES_BYTES: u64 = 500_000_000;
-/// The default of `--log-size` there.
-pub const LOG_BYTES: u64 = 2_000_000_000;
 /// The default budget of the collector and of the assembler there. They keep memory that they have
 /// once used, so with the usual budgets a run would stay large long after a load test.
 pub const MEMORY_BYTES: u64 = 96_000_000;

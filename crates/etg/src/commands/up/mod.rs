@@ -168,7 +168,6 @@ impl Args {
         if self.in_data_folder.0 {
             self.collectors.get_or_insert(1);
             self.assemblers.get_or_insert(1);
-            self.services.log_size.get_or_insert(data_folder::LOG_BYTES);
             self.retention.limit_size_by_default(data_folder::TRACES_BYTES);
         }
         Ok(receives)

@@ -38,4 +38,5 @@ fn a_log_that_is_too_small_for_the_lookback_refuses_nothing() {
     world.await_status("the warning", |status| {
         status["warnings"].to_string().contains("the lookback is shortened")
     });
+    world.await_warning("a fault of a minute could stop the intake");
 }

@@ -1,0 +1,132 @@
+//! What the receivers' reports say about the room in the log of requests. The planner's module `room` has the design.
+
+use super::Receivers;
+use super::process::{CutTimes, Process};
+use crate::time::{Backoff, FAILOVER_MILLIS, SENDER_TIMEOUT_MILLIS};
+use crate::{
+    Backlog, LogRoom, LogicalTime, Outages, ReceiverHealth, ReceiverReport, ReceiverState, WriteOff,
+};
+
+/// A disk that is full with less than this much traffic could ride out no fault, and is filled by calm traffic too.
+const PINNED_MILLIS_MIN: u64 = 60_000;
+/// A cut has found a backlog if some receiver has run for this much longer than the clock since the cut before.
+const BACKLOG_MILLIS_MIN: u64 = 2_000;
+/// Beyond so many backlogs, the shortest is forgotten.
+const BACKLOGS_MAX: usize = 16;
+
+impl Receivers {
+    fn rooms(&self) -> impl Iterator<Item = LogRoom> {
+        let is_running =
+            |it: &&Process| !it.is_silent(self.now) && it.saved.health != ReceiverHealth::Stopped;
+        self.known.values().filter(is_running).filter_map(|it| Some(it.report?.room))
+    }
+
+    /// The most room that a running receiver gives the log. So no single report can shorten the lookback.
+    pub fn room(&self) -> Option<LogRoom> {
+        let room = self.rooms().max_by_key(|it| it.limit_bytes)?;
+        let budget_bytes = self.rooms().map(|it| it.budget_bytes).max()?;
+        let within_limit = self
+            .write_off
+            .filter(|it| it.is_by_operator)
+            .map(|_| LogRoom::budget_within(room.limit_bytes));
+        Some(LogRoom { budget_bytes: budget_bytes.min(within_limit.unwrap_or(u64::MAX)), ..room })
+    }
+
+    /// The receivers that say that the log is full.
+    pub(super) fn full(&self) -> impl Iterator<Item = &Process> {
+        let is_full =
+            |it: &&Process| it.report.is_some_and(|it| it.state == ReceiverState::LogFull);
+        self.known.values().filter(is_full).filter(|it| !it.is_silent(self.now))
+    }
+
+    /// See [`KnownReceivers::is_log_pinned`](crate::KnownReceivers::is_log_pinned).
+    pub fn is_log_pinned(&self) -> bool {
+        self.interruption.is_some_and(|it| it.is_log_full && it.back.is_none())
+    }
+
+    /// The backlogs whose blocks must be kept or dropped together. After a write-off there is no room for that.
+    pub fn backlogs(&self) -> &[Backlog] {
+        if self.write_off.is_some() { &[] } else { &self.backlogs }
+    }
+
+    /// Forgets the backlogs that had entered before `time`.
+    pub fn forget_before(&mut self, time: LogicalTime) {
+        self.backlogs.retain(|it| time <= it.entered_by);
+    }
+
+    /// Call this before the `reports` are heard.
+    pub(super) fn note_backlog(&mut self, reports: &[ReceiverReport], times: CutTimes) {
+        let ran = reports.iter().map(|report| {
+            let known = self.known.get(&report.process).map_or(0, |it| it.saved.uptime_millis);
+            let faulty = self.known.get(&report.process).map_or(0, |it| it.saved.fault_millis);
+            let faulty = report.fault_millis.saturating_sub(faulty);
+            report.uptime_millis.saturating_sub(known).saturating_sub(faulty)
+        });
+        let millis = ran.max().unwrap_or(0);
+        if millis >= BACKLOG_MILLIS_MIN {
+            self.backlogs.push(Backlog { entered_by: times.answered, millis });
+        }
+        let shortest = (0..self.backlogs.len()).min_by_key(|&it| self.backlogs[it].millis);
+        if let Some(shortest) = shortest.filter(|_| self.backlogs.len() > BACKLOGS_MAX) {
+            self.backlogs.remove(shortest);
+        }
+    }
+
+    /// Returns whether the log is full and is to be pinned. If it is full and is not, each receiver that says so gets
+    /// a failover, as for any other refusals.
+    pub(super) fn judge_full_log(&mut self, times: CutTimes, outages: &mut Outages) -> bool {
+        self.write_off.take_if(|it| it.until < times.requested);
+        let full = self.full().filter_map(|it| Some(it.report?.room));
+        let Some(room) = full.max_by_key(|it| it.limit_bytes) else { return false };
+        // Receivers that share a disk measure it at different times.
+        let has_more = |it: &Process| {
+            it.report.is_some_and(|it| it.room.limit_bytes / 9 * 8 > room.limit_bytes)
+        };
+        if !self.accepting().any(has_more) {
+            let backlogs = self.backlogs.iter().filter(|it| it.entered_by >= times.kept_from);
+            let kept_millis =
+                backlogs.map(|it| it.millis).sum::<u64>() + times.answered.since(times.kept_from);
+            let is_too_small =
+                room.is_limited_by_disk && kept_millis < PINNED_MILLIS_MIN && !self.is_log_pinned();
+            if self.write_off.is_none() && !is_too_small {
+                return true;
+            }
+            self.write_off(times.answered, self.write_off.is_some_and(|it| it.is_by_operator));
+            let made_at = self.full().filter_map(|it| Some(it.report?.made_at())).max();
+            outages.record_loss(
+                self.confirmed..times.answered.plus(SENDER_TIMEOUT_MILLIS),
+                made_at.unwrap_or(0),
+            );
+        }
+        for process in self.full() {
+            if let ReceiverHealth::Failed { since } = process.saved.health
+                && self.now < since.plus(FAILOVER_MILLIS)
+            {
+                outages.begin_failover(since);
+            }
+        }
+        false
+    }
+
+    fn write_off(&mut self, now: LogicalTime, is_by_operator: bool) {
+        self.write_off = Some(WriteOff {
+            until: now.plus(Backoff::Sender.catch_up_millis(u64::MAX)),
+            is_by_operator,
+        });
+    }
+
+    /// An operator has given up what the log keeps for the requests that it was refusing at `time`.
+    pub fn unpin_log(&mut self, time: LogicalTime, outages: &mut Outages) {
+        if self.is_log_pinned() && self.interruption.take_if(|it| it.start < time).is_some() {
+            outages.give_up_refused(self.now);
+            self.write_off(self.now, true);
+        }
+    }
+
+    /// While the log is pinned: by when all its blocks are pulled, and those that can be dropped are.
+    pub fn drained_at(&self, outages: &Outages, reach_millis: u64) -> Option<LogicalTime> {
+        const TRIMMING_MILLIS: u64 = 10_000;
+        let full_since = self.interruption.filter(|_| self.is_log_pinned())?.left.time;
+        Some(full_since.max(outages.end()).plus(reach_millis + TRIMMING_MILLIS))
+    }
+}

@@ -1,0 +1,167 @@
+//! One receiver's process: what each of its reports, or its silence, means for its own senders.
+
+use crate::time::{Backoff, FAILOVER_MILLIS, LOSS_MILLIS_MIN, OutageKind, SENDER_TIMEOUT_MILLIS};
+use crate::{
+    KnownReceiver, LogicalTime, Moment, Outages, ReceiverHealth, ReceiverReport, ReceiverState,
+};
+
+/// The times of the cut that has brought some reports.
+#[derive(Clone, Copy, Debug)]
+pub struct CutTimes {
+    /// When the cut before it was requested, if this planner has made one.
+    pub previous: Option<LogicalTime>,
+    pub requested: LogicalTime,
+    pub answered: LogicalTime,
+    /// The real time since the cut before it was answered, or else since this planner started.
+    pub elapsed_millis: u64,
+    /// The oldest block that the log still has to keep entered at this time.
+    pub kept_from: LogicalTime,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Process {
+    pub saved: KnownReceiver,
+    /// Unknown for one that only a plan has named so far.
+    pub report: Option<ReceiverReport>,
+    /// When the cut was answered that found `report`.
+    pub heard_at: LogicalTime,
+    /// It was accepting up to this time, or has had its outage.
+    pub confirmed: LogicalTime,
+    /// What its count of faults was before the present one.
+    fault_millis_before: u64,
+}
+
+impl Process {
+    pub fn resume(saved: KnownReceiver, confirmed: LogicalTime, now: LogicalTime) -> Self {
+        let fault_millis_before = saved.fault_millis;
+        Self { saved, report: None, heard_at: now, confirmed, fault_millis_before }
+    }
+
+    /// A process whose first `report` the cut of this number has found. It has yet to [hear](Self::hear) that.
+    pub fn found(
+        report: ReceiverReport,
+        cut: u64,
+        confirmed: LogicalTime,
+        times: CutTimes,
+    ) -> Self {
+        let saved = KnownReceiver {
+            process: report.process,
+            uptime_millis: 0,
+            fault_millis: 0,
+            has_grpc_senders: false,
+            health: ReceiverHealth::Accepting,
+            arrived: Moment { time: times.answered, at_millis: report.started_at },
+            found_at: times.answered,
+            first_cut: cut,
+            last_cut: cut,
+        };
+        Self::resume(saved, confirmed, times.answered)
+    }
+
+    pub fn is_accepting(&self) -> bool {
+        self.saved.health == ReceiverHealth::Accepting
+    }
+
+    pub fn is_silent(&self, now: LogicalTime) -> bool {
+        now.since(self.heard_at) >= ReceiverReport::SILENCE_MILLIS_MAX
+    }
+
+    /// It has made no report for too long. Returns when it was last accepting, if that is news.
+    pub fn fall_silent(&mut self, outages: &mut Outages) -> Option<Moment> {
+        let at_millis = self.report.map_or(self.saved.arrived.at_millis, |it| it.made_at());
+        let left = self.is_accepting().then_some(Moment { time: self.confirmed, at_millis });
+        self.fail(false, outages);
+        left
+    }
+
+    /// Senders cannot go elsewhere if the log is full. What that means is not for one receiver to say.
+    fn fail(&mut self, is_log_full: bool, outages: &mut Outages) {
+        if self.is_accepting() {
+            self.saved.health = ReceiverHealth::Failed { since: self.confirmed };
+            if !is_log_full {
+                outages.begin_failover(self.confirmed);
+            }
+        }
+    }
+
+    /// Takes in a report that the cut of this number has found. If it shows that the process has ceased to accept, if
+    /// only for a while, this returns when. Single refusals among requests that it took are no such break.
+    pub fn hear(
+        &mut self,
+        report: ReceiverReport,
+        cut: u64,
+        times: CutTimes,
+        outages: &mut Outages,
+    ) -> Option<Moment> {
+        if self.report.is_some_and(|last| report.uptime_millis <= last.uptime_millis) {
+            return None;
+        }
+        let (last, was_accepting) = (self.saved, self.is_accepting());
+        let new_fault_millis = report.fault_millis.saturating_sub(last.fault_millis);
+        let is_refusing = !matches!(report.state, ReceiverState::Ready | ReceiverState::Stopped);
+        if report.last_stall.until_millis > last.uptime_millis {
+            let end = times.answered.plus(Backoff::Tcp.catch_up_millis(report.last_stall.millis));
+            outages.record(OutageKind::Stall, self.confirmed..end);
+        }
+        if new_fault_millis > 0 || is_refusing {
+            self.fail(report.state == ReceiverState::LogFull, outages);
+            self.record_loss(&report, times, outages);
+        } else {
+            self.fault_millis_before = report.fault_millis;
+        }
+        (self.report, self.heard_at) = (Some(report), times.answered);
+        self.saved.fault_millis += new_fault_millis;
+        self.saved.has_grpc_senders = report.has_grpc_senders;
+        if report.uptime_millis > last.uptime_millis {
+            (self.saved.uptime_millis, self.saved.last_cut) = (report.uptime_millis, cut);
+        }
+
+        let had_break = is_refusing || new_fault_millis >= ReceiverReport::SILENCE_MILLIS_MAX;
+        let has_stopped = report.state == ReceiverState::Stopped;
+        let recovered_at = report.started_at + report.last_fault.until_millis;
+        let left = match had_break {
+            true => Moment {
+                time: self.confirmed,
+                at_millis: recovered_at.saturating_sub(new_fault_millis),
+            },
+            false => Moment { time: self.confirmed, at_millis: report.made_at() },
+        };
+        if had_break || !was_accepting {
+            self.saved.arrived = Moment { time: times.answered, at_millis: recovered_at };
+        }
+        // What a planner finds in its first cut may be of any age.
+        match (report.state, times.previous) {
+            (ReceiverState::Stopped, _) => self.saved.health = ReceiverHealth::Stopped,
+            (ReceiverState::Ready, Some(previous)) => {
+                self.saved.health = ReceiverHealth::Accepting;
+                self.confirmed = self.confirmed.max(previous.minus(report.behind_millis));
+            }
+            (ReceiverState::Ready, None) if was_accepting => {
+                self.saved.health = ReceiverHealth::Accepting;
+            }
+            _ => {}
+        }
+        (was_accepting && (had_break || has_stopped)).then_some(left)
+    }
+
+    /// Records that spans may have been lost in the fault that `report` tells of, if it has lasted long enough.
+    ///
+    /// Senders leave a receiver that is not ready, and have all done so by the end of its failover. After that only
+    /// a refusal or a lost reply shows that it still has any.
+    fn record_loss(&self, report: &ReceiverReport, times: CutTimes, outages: &mut Outages) {
+        let ReceiverHealth::Failed { since } = self.saved.health else { return };
+        let fault = report.last_fault;
+        let lasted_millis =
+            fault.millis.max(report.fault_millis.saturating_sub(self.fault_millis_before));
+        let has_refused =
+            self.report.is_none_or(|it| it.refused_requests < report.refused_requests);
+        let is_in_use = times.requested.since(since) < FAILOVER_MILLIS
+            || has_refused
+            || report.state == ReceiverState::RepliesLost;
+        if lasted_millis >= LOSS_MILLIS_MIN && is_in_use {
+            let start = since.max(times.requested.minus(FAILOVER_MILLIS));
+            let end = times.answered.plus(SENDER_TIMEOUT_MILLIS);
+            outages.record_loss(start..end, report.started_at + fault.until_millis);
+        }
+    }
+}

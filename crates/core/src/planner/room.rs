@@ -1,0 +1,109 @@
+//! What a log of requests keeps when it has no room for the whole lookback.
+//!
+//! Any healthy span in the log may belong to an error that still waits in a sender's queue. So no log can have a fixed
+//! size, take requests again unaided after every fault, and lose nothing. This one gives up the second.
+//!
+//! It has two sizes, which the receivers report as a [`LogRoom`](crate::LogRoom). Calm traffic keeps at most the
+//! *budget*. A fault overdraws that, and requests are refused only at the *limit*.
+//!
+//! # Invariants
+//!
+//! 1. **What is dropped depends on the traffic, and not on faults.** The budget is counted back from where the log would
+//!    end if nothing were behind: a reach after the time at which the oldest span that is still owed was due. A backlog
+//!    therefore takes nothing from the lookback, and an outage *pins* the log until its senders have caught up.
+//! 2. **A full log is such an outage.** Its blocks are still pulled, and what lies beyond the budget is dropped. That room
+//!    takes the retries. If they fill it, the log *stops*: nothing is dropped or released, and the clock stands still.
+//! 3. **Only an operator gives a pin up**, by accepting a gap. The exception is a disk that is full with less than a minute
+//!    of traffic. Calm traffic fills that too, and must not stop the work.
+//! 4. **Neither the free space nor one receiver's report lowers the budget.**
+//!
+//! For example, a log with a limit of 100 s of traffic keeps 70 s. If the assemblers are away for 20 s it grows to 90 s, and
+//! every trace is as it would have been. If they are away for 40 s, it refuses the last 10 s. It then drops its oldest 30 s
+//! and takes the retries. But it stays pinned for as long as a sender may be backing off, which is over 30 s, and so stops.
+
+use std::time::Duration;
+
+use super::history::History;
+use super::state::Planner;
+use crate::{LogicalTime, Position};
+
+/// A block is owned at most this much later than a reach after it entered, unless the work is behind.
+const OWNING_MILLIS_MAX: u64 = 3_000;
+/// The rate of traffic is measured over this time.
+const RATE_MILLIS: u64 = 60_000;
+
+/// How a log of requests is doing for room.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LogProgress {
+    /// The size of what it has to keep.
+    pub kept_bytes: u64,
+    /// For how long it could take the recent traffic without dropping anything, if there was any.
+    pub headroom: Option<Duration>,
+    /// Whether it is full, and keeps all that the traces of the requests that it refuses may need.
+    pub is_pinned: bool,
+    /// Whether it stays so until it is given more room, or an operator accepts a gap.
+    pub is_stopped: bool,
+}
+
+impl Planner {
+    /// The earliest time from which the log keeps blocks, if that is later than `wanted_from`. No span that is still
+    /// to be owned was due before `owed_from`.
+    pub(super) fn affordable_from(
+        &self,
+        owed_from: LogicalTime,
+        wanted_from: LogicalTime,
+    ) -> Option<LogicalTime> {
+        let (windows, receivers) = (self.windows(), &self.cuts.receivers);
+        let budget_bytes = receivers.room()?.budget_bytes;
+        let backlogs = || receivers.backlogs().iter().map(|it| it.entered_by);
+        let unowned_from = windows.earliest_entry(&windows.start());
+        let calm_end = owed_from.plus(self.reach_millis() + OWNING_MILLIS_MAX);
+        let calm_end = backlogs().filter(|&it| it >= unowned_from).fold(calm_end, Ord::min);
+        let end = windows.entered_before(calm_end);
+        let fits = |from: u64| {
+            let start = windows.entered_before(LogicalTime(from));
+            windows.estimate(&start, &end).stored_bytes <= budget_bytes
+        };
+        let (mut too_early, mut late_enough) = (wanted_from.0, self.cuts.indexed_until.logical.0);
+        if fits(too_early) {
+            return None;
+        }
+        while too_early + 1 < late_enough {
+            let middle = u64::midpoint(too_early, late_enough);
+            *(if fits(middle) { &mut late_enough } else { &mut too_early }) = middle;
+        }
+        // All blocks of a backlog have one time. They are kept for as long as any of them is within the budget.
+        let is_backlog = backlogs().any(|it| it.0 == too_early);
+        Some(LogicalTime(if is_backlog { too_early } else { late_enough }))
+    }
+
+    /// Where the newest plan begins to read.
+    pub(super) fn kept_start(&self) -> Vec<Position> {
+        self.histories.iter().map(|it| it.read.start).collect()
+    }
+
+    /// How the log of requests is doing for room.
+    pub fn log_progress(&self) -> LogProgress {
+        let Some(room) = self.cuts.receivers.room() else { return LogProgress::default() };
+        let (windows, now) = (self.windows(), self.cuts.indexed_until.logical);
+        let end = Vec::from_iter(self.histories.iter().map(History::end));
+        let kept_start = self.kept_start();
+        let kept_bytes = windows.estimate(&kept_start, &end).stored_bytes;
+        let recent_from = now.minus(RATE_MILLIS).max(windows.earliest_entry(&kept_start));
+        let recent_bytes =
+            windows.estimate(&windows.entered_before(recent_from), &end).stored_bytes;
+        let backlogs =
+            self.cuts.receivers.backlogs().iter().filter(|it| it.entered_by >= recent_from);
+        let recent_millis = now.since(recent_from) + backlogs.map(|it| it.millis).sum::<u64>();
+        // A single burst is no rate.
+        let recent_millis = recent_millis.max(RATE_MILLIS / 6);
+        let free_bytes = room.limit_bytes.saturating_sub(kept_bytes);
+        let headroom_millis = free_bytes.saturating_mul(recent_millis).checked_div(recent_bytes);
+        LogProgress {
+            kept_bytes,
+            headroom: headroom_millis.map(Duration::from_millis),
+            is_pinned: self.cuts.receivers.is_log_pinned(),
+            is_stopped: self.cuts.is_log_stopped(self.reach_millis()),
+        }
+    }
+}
