@@ -15,6 +15,9 @@ the spans that wait, and those that retention took. At the end of a store the ex
 We first meant to read no further while nothing is accepted. That cannot be told from a long run of bad traces, which would then block the
 export. So the exporter reads on slowly, resting 100 ms for each refusal, and stops reading only while it cannot connect.
 
+An independent check broke the first version twice. A refused trace that retention had deleted blocked all other retries, and a trickle of traces that always
+get a 503 held up the good ones, because a batch was not halved for that answer. Both are fixed, and have tests.
+
 **Cost.** The saved checkpoint has a new format. A trace that is always refused is sent about once a minute for as long as the store keeps
 it. Traces can arrive out of order. With over 10,000 separate refused traces, accepted ones between them are sent again.
 

@@ -14,6 +14,8 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
+use crate::node::supervised;
+
 /// A reader that fails at once, and is restarted again and again, reports only its failure.
 const FIRST_DELAY: Duration = Duration::from_millis(500);
 const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -62,7 +64,11 @@ impl Reporting {
             });
             if is_signalled {
                 // Readers are safe to stop at any point, and the main thread may be blocked.
-                signal_hook::low_level::exit(0);
+                signal_hook::low_level::exit(if supervised::is_supervised() {
+                    supervised::EXIT_STOPPED.into()
+                } else {
+                    0
+                });
             }
             runtime.shutdown_background();
         };

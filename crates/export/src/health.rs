@@ -59,6 +59,11 @@ impl Health {
         self.with(|state| (!state.is_standing_by).then(|| state.report()))
     }
 
+    /// Whether the store has deleted traces before they were accepted, while this process ran.
+    pub fn has_lost_traces(&self) -> bool {
+        self.with(|state| state.has_lost_traces)
+    }
+
     fn with<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         change(&mut self.0.lock().unwrap())
     }

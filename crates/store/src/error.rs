@@ -54,8 +54,8 @@ fn remedy(object: &str) -> &'static str {
         "rebuild it from the streams with `etg repair`, or give it up with `etg accept-gap` if they \
          no longer have its spans"
     } else if object.ends_with(".plan") {
-        "restore it from a backup; otherwise `etg accept-gap` lets readers pass an old plan, and a \
-         cluster that still needs it takes a new store"
+        "restore it from a backup. Otherwise, `etg accept-gap` lets readers pass an old plan; one of \
+         the newest, or one that the cluster still needs, takes a new store"
     } else if object.starts_with("the log's") {
         "restore it from a backup, or go on without it with `etg accept-gap`"
     } else {

@@ -167,7 +167,11 @@ impl Store {
         // Where a store began in a topic counts as a gap, but nothing was given up there.
         let has_gaps =
             self.gaps(manifest).await?.0.len() > usize::from(manifest.begins_in_mid_stream());
-        Ok(has_gaps || self.is_visible(&GIVEN_UP.into()).await?)
+        Ok(has_gaps || self.has_placeholders().await?)
+    }
+
+    pub(crate) async fn has_placeholders(&self) -> Result<bool, StoreError> {
+        self.is_visible(&GIVEN_UP.into()).await
     }
 
     async fn has_pages(

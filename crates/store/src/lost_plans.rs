@@ -15,9 +15,14 @@ use crate::{Store, StoreError};
 
 impl Store {
     /// The retained, finished windows whose plans are damaged or missing, newest first. It reads every plan.
+    /// Nothing can stand in for the newest, so it fails if that is lost.
     pub async fn lost_plans(&self) -> Result<Vec<WindowId>, StoreError> {
+        let has_ended = self.has_ended().await?;
         let Some(latest) = self.latest_plan().await? else { return Ok(Vec::new()) };
-        let end = if self.has_ended().await? { latest.window } else { latest.finished_below };
+        let end = if has_ended { latest.window } else { latest.finished_below };
+        if has_ended && !latest.is_last() {
+            return Err(StoreError::damaged(&plan_name(latest.window.next()), "missing"));
+        }
         let mut lost = Vec::new();
         for window in (self.low_watermark().await?.window.0..end.0).rev().map(WindowId) {
             match self.existing_plan(window).await {

@@ -200,6 +200,11 @@ async fn to_otlp(args: OtlpArgs) -> Result<()> {
         rejected_spans == 0,
         "{rejected_spans} spans were rejected; see {reports} in the store"
     );
+    // `etg up` promises that a run which succeeds has forwarded every trace.
+    ensure!(
+        !(health.has_lost_traces() && supervised::is_supervised()),
+        "retention has deleted traces before they were forwarded"
+    );
     Ok(())
 }
 

@@ -17,6 +17,7 @@ use tempfile::TempDir;
 
 use super::cat;
 use crate::flags::{Source, StoreFlag, StreamsFlags};
+use crate::terminal;
 
 /// Neither success nor failure, so that no script takes a part of the answer for all of it.
 const EXIT_UNFINISHED: u8 = 4;
@@ -77,7 +78,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let (report, parts_given_up) = check(output, expected).await?;
 
     let units = if manifest.input == Format::Lines { "lines" } else { "records or spans" };
-    let mut out = crate::terminal::raw_stdout();
+    let mut out = Vec::new();
     writeln!(out, "the streams hold {spans} spans and {malformed} malformed {units}")?;
     let limits = Limits {
         is_finished,
@@ -88,7 +89,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         has_gaps: gaps.0.len() > usize::from(manifest.begins_in_mid_stream()),
         parts_given_up,
     };
-    limits.conclude(report, &mut out)
+    let code = limits.conclude(report, &mut out)?;
+    terminal::ignore_closed(terminal::raw_stdout().write_all(&out).map_err(Into::into))?;
+    Ok(code)
 }
 
 /// What keeps a check from being conclusive.

@@ -6,6 +6,8 @@ use anyhow::Result;
 
 /// The exit code of a node that must not be restarted, because an operator has to act first.
 pub const EXIT_HALTED: u8 = 3;
+/// The exit code of a reader that a signal has stopped. With 0, an exporter would seem to have sent everything.
+pub const EXIT_STOPPED: u8 = 143;
 
 /// Set for the supervisor's own children, and so not for a node that is run by hand.
 pub const SUPERVISOR_PID: &str = "ETG_SUPERVISOR_PID";

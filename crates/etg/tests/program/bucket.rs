@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use etg_harness::{Fate, Proxy, S3};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{SMALL_BUDGET_BYTES, Traffic, World, linger, long_span, noise, send};
+use crate::harness::{Process, SMALL_BUDGET_BYTES, Traffic, World, linger, long_span, noise, send};
 
 const FLAGS: &str = "--collectors 2 --reach 100";
 
@@ -265,4 +265,37 @@ fn readers_that_are_behind_fetch_many_windows_at_once() {
         let at_once = most.swap(0, Ordering::SeqCst);
         assert!(at_once >= 8, "`etg {command}` fetched at most {at_once} plans at once");
     }
+}
+
+#[test]
+fn a_reader_that_is_behind_passes_no_part_that_was_given_up_without_its_warning() {
+    let mut world = World::new(1);
+    let (refused, is_mended) = <(Arc<OnceLock<u64>>, Arc<AtomicBool>)>::default();
+    let shared = (refused.clone(), is_mended.clone());
+    let _bucket = serve(&mut world, move |method, path| {
+        let window =
+            path.strip_suffix("-0.part").and_then(|it| it.rsplit('/').next()?.parse().ok());
+        let window =
+            window.filter(|&it| method == "PUT" && it >= 12 && !shared.1.load(Ordering::SeqCst));
+        let is_refused = window.is_some_and(|it| *shared.0.get_or_init(|| it) == it);
+        if is_refused { Fate::Refuse(500) } else { Fate::Pass }
+    });
+    let flags = "--collectors 1 --assemblers 1 --reach 0";
+    let add_traces = |up: &mut Process, is_enough: &dyn Fn() -> bool| {
+        up.runs_until("more windows", || {
+            world.append(0, long_span(&format!("{:x}", world.streams_bytes()), 100, "error=1"));
+            is_enough()
+        });
+    };
+    add_traces(&mut world.up_live(flags), &|| refused.get().is_some());
+    world.kill_everything();
+    is_mended.store(true, Ordering::SeqCst);
+    let window = refused.get().unwrap();
+    world.etg(&format!("accept-gap --streams streams --store store --window {window}")).succeeds();
+    let mut up = world.up_live(flags);
+    add_traces(&mut up, &|| world.stored("plan").len() as u64 > window + 20);
+    world.end_streams();
+    up.succeeds();
+    let log = world.etg("cat --store store").succeeds().stderr();
+    assert!(log.contains(&format!("of window {window} was given up")), "{log}");
 }

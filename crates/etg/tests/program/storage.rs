@@ -315,12 +315,20 @@ fn a_repair_deletes_no_file_of_another_program() {
 #[test]
 fn a_repair_does_its_work_though_nobody_reads_its_report() {
     let (world, output) = finished_world();
-    for command in ["repair", "accept-gap"] {
-        world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
+    for command in ["repair", "accept-gap", "verify"] {
+        let parts = world.stored("part").into_iter().filter(|_| command != "verify");
+        parts.for_each(|part| fs::remove_file(part).unwrap());
         let mut etg = std::process::Command::new(env!("CARGO_BIN_EXE_etg"));
         etg.args([command, "--streams", "streams", "--store", "store"]).current_dir(world.path(""));
         let (reader, writer) = std::io::pipe().unwrap();
         drop(reader);
         assert!(etg.stdout(writer).status().unwrap().success() && world.cat() == output);
     }
+}
+
+#[test]
+fn the_loss_of_a_finished_stores_last_plan_is_named() {
+    let (world, _) = finished_world();
+    fs::remove_file(world.stored("plan").pop().unwrap()).unwrap();
+    assert!(world.etg("accept-gap --streams streams --store store").fails().contains("missing"));
 }

@@ -17,12 +17,12 @@ use crate::{ExportError, Health};
 const BACKOFF_MAX: Duration = Duration::from_secs(10);
 /// A backend that asks for a longer pause gets this one.
 const QUIET_MAX: Duration = Duration::from_secs(3_600);
-/// How often new spans are sent to a backend that asks for a retry, before others get their turn. One trace
-/// may be all that it is unable to take.
-const ATTEMPTS_MAX: u32 = 5;
 /// After so many refusals in a row, the rest of a batch goes into the backlog unsent. That is enough to find
 /// a few bad traces by halving, and spares a backend that refuses everything.
 const REFUSALS_IN_A_ROW_MAX: u32 = 64;
+/// A request for a retry counts as so many refusals. It mostly means that the backend needs a rest, but
+/// one trace may also be all that it is unable to take.
+const REFUSALS_PER_RETRY: u32 = 4;
 /// After a batch of which nothing was accepted, the exporter rests this long for each refusal.
 const REST_PER_REFUSAL: Duration = Duration::from_millis(100);
 
@@ -39,20 +39,8 @@ pub enum Origin {
 pub struct Tally {
     pub accepted: u32,
     pub refused: u32,
-    /// The pause that is due, if the batch was cut short because the backend asked for a retry.
-    pub retry_pause: Option<Duration>,
-}
-
-impl Tally {
-    pub fn is_all_accepted(&self) -> bool {
-        self.refused == 0 && self.retry_pause.is_none()
-    }
-
-    /// How long to leave the backend alone with spans of the same origin.
-    pub fn rest(&self) -> Duration {
-        let after_refusals = REST_PER_REFUSAL * if self.accepted == 0 { self.refused } else { 0 };
-        after_refusals.max(self.retry_pause.unwrap_or_default())
-    }
+    /// Whether the backend has asked for a retry, or has not answered.
+    pub is_retry_asked: bool,
 }
 
 pub struct Delivery {
@@ -64,8 +52,8 @@ pub struct Delivery {
     /// What the backend said to the last request that it did not accept.
     pub last_failure: String,
     has_accepted: bool,
-    /// How many requests in a row have found the backend unavailable.
-    retries_in_a_row: u32,
+    /// How many batches of new spans in a row have brought only requests for a retry.
+    unavailable_batches: u32,
     /// The backend has asked for no request before this time.
     quiet_until: Instant,
 }
@@ -85,7 +73,7 @@ impl Delivery {
             rejections: Rejections::default(),
             last_failure: String::new(),
             has_accepted: false,
-            retries_in_a_row: 0,
+            unavailable_batches: 0,
             quiet_until: Instant::now(),
         }
     }
@@ -99,13 +87,13 @@ impl Delivery {
     ) -> Result<Tally, ExportError> {
         let (mut unsent, mut tally, mut refusals_in_a_row) = (vec![request], Tally::default(), 0);
         while refusals_in_a_row < REFUSALS_IN_A_ROW_MAX
-            && tally.retry_pause.is_none()
             && let Some(request) = unsent.pop()
         {
             let (body, mut halves) = (Bytes::from(request.encode()), request.halve());
             let (ids, body_bytes) = (request.trace_ids(), body.len());
             if body_bytes <= self.request_bytes_max || halves.is_none() {
-                match self.send(body, origin).await {
+                let is_first = origin == Origin::New && tally.accepted + tally.refused == 0;
+                match self.send(body, is_first).await {
                     Outcome::Refused(reason) => {
                         return Err(ExportError::Refused(format!(
                             "the receiver answered {reason}"
@@ -126,11 +114,10 @@ impl Delivery {
                         (tally.accepted, refusals_in_a_row, halves) = (tally.accepted + 1, 0, None);
                     }
                     failure => {
-                        match failure {
-                            Outcome::Retry { .. } => tally.retry_pause = Some(self.retry_pause()),
-                            _ => tally.refused += 1,
-                        }
-                        refusals_in_a_row += 1;
+                        let is_retry = matches!(failure, Outcome::Retry { .. });
+                        (tally.refused, tally.is_retry_asked) =
+                            (tally.refused + 1, tally.is_retry_asked || is_retry);
+                        refusals_in_a_row += if is_retry { REFUSALS_PER_RETRY } else { 1 };
                         // Several traces are halved, so that a bad one does not take the others with it.
                         if ids.len() == 1 {
                             self.set_aside(&request, &failure, origin, backlog)?;
@@ -146,7 +133,21 @@ impl Delivery {
         if tally.accepted == 0 && (origin == Origin::New || !self.has_accepted) {
             self.health.set_trouble(Some(format!("the backend answers {}", self.last_failure)));
         }
+        if tally.accepted == 0 && tally.is_retry_asked && origin == Origin::New {
+            self.unavailable_batches = self.unavailable_batches.saturating_add(1);
+        }
         Ok(tally)
+    }
+
+    /// How long to leave the backend alone after a batch, with spans of the same origin.
+    pub fn rest(&self, tally: &Tally) -> Duration {
+        match (tally.accepted, tally.is_retry_asked) {
+            (1.., _) => Duration::ZERO,
+            (0, false) => REST_PER_REFUSAL * tally.refused,
+            (0, true) => {
+                backoff(self.unavailable_batches, BACKOFF_MAX).max(REST_PER_REFUSAL * tally.refused)
+            }
+        }
     }
 
     /// Puts a single trace that has failed into the backlog.
@@ -184,45 +185,36 @@ impl Delivery {
         Ok(())
     }
 
-    fn retry_pause(&self) -> Duration {
-        backoff(self.retries_in_a_row.saturating_sub(1), BACKOFF_MAX)
-    }
-
-    /// Sends `body` for as long as the backend cannot be reached, which is never the fault of the spans, and
-    /// a few times if it asks for a retry.
-    async fn send(&mut self, body: Bytes, origin: Origin) -> Outcome {
-        let mut attempts_left = if origin == Origin::New { ATTEMPTS_MAX } else { 1 };
+    /// Sends `body` for as long as the backend cannot be reached, which is never the fault of the spans. The first
+    /// request of a batch is also repeated once if the backend asks for that.
+    async fn send(&mut self, body: Bytes, mut may_repeat: bool) -> Outcome {
+        let mut attempts = 0;
         loop {
             sleep_until(self.quiet_until.into()).await;
             let outcome = self.client.send(body.clone()).await;
-            match outcome.failure() {
-                Some(reason) => self.last_failure = reason.into(),
-                None => {
-                    self.has_accepted = true;
-                    self.health.set_trouble(None);
-                }
-            }
-            let after = match outcome {
-                Outcome::Unreachable(_) => Duration::ZERO,
-                Outcome::Retry { after, .. } => {
-                    attempts_left -= 1;
-                    after
-                }
-                _ => {
-                    self.retries_in_a_row = 0;
-                    return outcome;
-                }
-            };
-            self.quiet_until = Instant::now() + after.min(QUIET_MAX);
-            self.retries_in_a_row = self.retries_in_a_row.saturating_add(1);
-            if attempts_left == 0 {
+            let Some(reason) = outcome.failure() else {
+                (self.has_accepted, self.unavailable_batches) = (true, 0);
+                self.health.set_trouble(None);
                 return outcome;
+            };
+            self.last_failure = reason.into();
+            let mut pause = backoff(attempts, BACKOFF_MAX);
+            match outcome {
+                Outcome::Unreachable(_) => {}
+                Outcome::Retry { after, .. } => {
+                    self.quiet_until = Instant::now() + after.min(QUIET_MAX);
+                    pause = pause.max(after.min(QUIET_MAX));
+                    if !std::mem::take(&mut may_repeat) {
+                        return outcome;
+                    }
+                }
+                _ => return outcome,
             }
-            let pause = self.retry_pause();
-            warn!("trying again in {:.1?}: {}", pause.max(after), self.last_failure);
-            if self.retries_in_a_row > 1 {
-                self.health.set_trouble(Some(self.last_failure.clone()));
+            warn!("trying again in {pause:.1?}: {reason}");
+            if attempts > 0 {
+                self.health.set_trouble(Some(reason.into()));
             }
+            attempts = attempts.saturating_add(1);
             sleep(pause).await;
         }
     }

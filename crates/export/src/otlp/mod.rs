@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
-use self::backlog::{Backlog, RETRY_BACKOFF_MAX, Stretch};
+use self::backlog::{Backlog, RETRY_BACKOFF_MAX, Stretch, backoff};
 use self::client::Client;
 use self::delivery::{Delivery, Origin, Tally};
 use self::request::Request;
@@ -95,7 +95,7 @@ pub async fn run(
     let Settings { target, name, is_name_chosen, request_bytes_max, stops_on_rejection } = settings;
     let delivery =
         Delivery::new(Client::new(&target)?, health.clone(), request_bytes_max, stops_on_rejection);
-    let target = target.fingerprint(manifest.id);
+    let (patience, target) = (target.timeout, target.fingerprint(manifest.id));
     let (log, saved) =
         retry_while_unavailable(async || CheckpointLog::open(store, &name).await).await?;
     let (position, backlog) = (Position::first(manifest), Backlog::default());
@@ -127,7 +127,7 @@ pub async fn run(
         backlog_rests_until: Instant::now(),
     };
     exporter.follow().await?;
-    exporter.finish().await?;
+    exporter.finish(patience).await?;
     Ok(health.rejected_spans())
 }
 
@@ -143,7 +143,8 @@ impl Exporter<'_> {
             let mut rest = Duration::ZERO;
             if let Some(request) = Request::of(&batch.traces, *spans_read) {
                 *spans_read += request.span_count();
-                rest = self.delivery.deliver(request, Origin::New, backlog).await?.rest();
+                let tally = self.delivery.deliver(request, Origin::New, backlog).await?;
+                rest = self.delivery.rest(&tally);
             }
             *position = batch.position;
             if batch.is_last {
@@ -164,8 +165,8 @@ impl Exporter<'_> {
             && let Some(stretch) = self.progress.backlog.take_due(now)
         {
             let tally = self.retry(stretch).await?;
-            if tally.accepted == 0 && !tally.is_all_accepted() {
-                let rest = tally.rest().max(REST_PER_FAILED_RETRY * now.elapsed());
+            if tally.accepted == 0 && tally.refused > 0 {
+                let rest = self.delivery.rest(&tally).max(REST_PER_FAILED_RETRY * now.elapsed());
                 self.backlog_rests_until = Instant::now() + rest.min(RETRY_BACKOFF_MAX);
             }
         }
@@ -173,21 +174,32 @@ impl Exporter<'_> {
         Ok(())
     }
 
-    /// Passes over the backlog until it is empty, or a pass has brought only refusals.
-    async fn finish(&mut self) -> Result<(), ExportError> {
-        let (mut refusals_in_a_row, mut may_gain) = (0, true);
-        while std::mem::take(&mut may_gain) {
+    /// Passes over the backlog until it is empty, or a pass has brought only refusals. A backend that asks for
+    /// a retry gets further passes, until it has accepted nothing for `patience`.
+    async fn finish(&mut self, patience: Duration) -> Result<(), ExportError> {
+        let (mut refusals_in_a_row, mut accepted_at) = (0, Instant::now());
+        for pass in 0.. {
             self.progress.backlog.make_all_due();
-            let began = Instant::now();
+            let (began, mut is_retry_asked) = (Instant::now(), false);
             while refusals_in_a_row < LAST_REFUSALS_MAX
                 && let Some(stretch) = self.progress.backlog.take_due(began)
             {
                 let tally = self.retry(stretch).await?;
-                may_gain |= tally.accepted > 0 || tally.retry_pause.is_some();
-                refusals_in_a_row =
-                    if tally.accepted > 0 { 0 } else { refusals_in_a_row + tally.refused };
+                refusals_in_a_row += tally.refused;
+                if tally.accepted > 0 {
+                    (refusals_in_a_row, accepted_at) = (0, Instant::now());
+                }
+                is_retry_asked |= tally.is_retry_asked;
                 self.save_if_due().await?;
-                sleep(tally.retry_pause.unwrap_or_default()).await;
+                if tally.is_retry_asked && accepted_at.elapsed() < patience {
+                    sleep(self.delivery.rest(&tally)).await;
+                }
+            }
+            if accepted_at < began {
+                if !is_retry_asked || began - accepted_at > patience {
+                    break;
+                }
+                sleep(backoff(pass, patience / 4)).await;
             }
         }
         let spans = self.progress.backlog.spans();
@@ -205,9 +217,9 @@ impl Exporter<'_> {
 
     /// Sends the first batch of a stretch again, and puts what remains of it back into the backlog.
     async fn retry(&mut self, stretch: Stretch) -> Result<Tally, ExportError> {
+        let range = (stretch.start..stretch.end, self.progress.position.history);
         let (traces, goes_on_at) =
-            read_again(self.store, self.manifest, stretch.start..stretch.end, self.piece_bytes)
-                .await?;
+            read_again(self.store, self.manifest, range, self.piece_bytes).await?;
         let request = Request::of(&traces, stretch.spans_before);
         let read = request.as_ref().map_or(0, Request::span_count);
         let (backlog, spans) = (&mut self.progress.backlog, stretch.spans.saturating_sub(read));
@@ -226,7 +238,7 @@ impl Exporter<'_> {
         let sent = request.stretch();
         let tally =
             self.delivery.deliver(request, Origin::Backlog(stretch.failures), backlog).await?;
-        if tally.is_all_accepted() {
+        if tally.refused == 0 {
             backlog.resume_after(&sent);
         }
         Ok(tally)

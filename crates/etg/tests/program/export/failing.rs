@@ -8,7 +8,7 @@ use etg_store::CheckpointLog;
 use serde_json::Value;
 
 use super::otlp::{PROTOCOLS, export};
-use super::receiver::{Answer, Receiver};
+use super::receiver::{Answer, Call, Receiver};
 use super::*;
 use crate::harness::wait_for;
 use crate::retention::{add_round, outlive_all_windows};
@@ -142,6 +142,50 @@ fn neither_a_giant_trace_nor_hundreds_in_a_row_that_fail_block_the_export() {
     exporter.succeeds();
     world.assert_completes(&mut up);
     assert_has_all(&world, &receiver);
+}
+
+#[test]
+fn a_trickle_of_traces_that_always_get_a_503_blocks_no_others_nor_the_end() {
+    let (world, (receiver, _)) = (World::new(1), picky_backend(Answer::Unavailable));
+    let mut up = world.up_live("--collectors 1 --reach-time 200ms");
+    let mut exporter = export(&world, &receiver, "http", "--timeout 3s");
+    let mut round = 0;
+    wait_for("the traces of twenty rounds", || {
+        round += 1;
+        append_trace(&world, &format!("bad{round}"), 1, 16);
+        (0..20).for_each(|number| append_trace(&world, &format!("{round}f{number}"), 1, 16));
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let taken = receiver.taken();
+        let has =
+            |round, number| taken.contains_key(&format!("{:0>32}", format!("{round}f{number}")));
+        (1..=20).all(|round| (0..20).all(|number| has(round, number))).then_some(())
+    });
+    world.end_streams();
+    up.succeeds();
+    assert!(exporter.fails().contains("spans were not accepted"));
+}
+
+#[test]
+fn a_refused_trace_that_retention_deletes_is_counted_and_holds_up_no_other_retry() {
+    let (world, (receiver, is_picky)) = (World::new(2), picky_backend(Answer::Fail));
+    let (follower, mut round) = (world.follow(), 1);
+    let mut up = world.up_live("--collectors 2 --reach 100 --retain 3s");
+    let _exporter = export(&world, &receiver, "http", "");
+    let refuse = |id| {
+        append_trace(&world, id, 2, 100);
+        world.pad_streams(200);
+        let is_sent = |call: Call| span_ids([call.request]).into_keys().eq([format!("{id:0>32}")]);
+        wait_for("a refusal", || {
+            receiver.calls().into_iter().rev().take(50).any(is_sent).then_some(())
+        });
+    };
+    refuse("bad1");
+    outlive_all_windows(&world, &mut up, &follower, &mut round);
+    world.await_warning("retention has deleted 2 spans that its backend had refused");
+    // An idle store keeps its last windows.
+    refuse("bad2");
+    is_picky.store(false, SeqCst);
+    wait_for("the second trace", || receiver.taken().get(&format!("{:0>32}", "bad2")).map(drop));
 }
 
 #[test]

@@ -1,7 +1,11 @@
 //! `etg export otlp`.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use etg_core::Format;
 use etg_harness::{free_port, start_otelcol};
+use serde_json::Value;
 
 use super::receiver::{Answer, Receiver, THROTTLE};
 use super::*;
@@ -234,6 +238,31 @@ fn a_run_that_ends_succeeds_only_once_it_has_forwarded_everything() {
     let slow = Receiver::start(|call, _| if call < 2 { Answer::Throttle } else { Answer::Accept });
     forward(&world, &slow).succeeds();
     assert_same(&slow.taken(), &stored_span_ids(&world));
+}
+
+#[test]
+fn a_run_that_ends_starts_its_exporter_again_if_that_is_stopped() {
+    let world = World::new(4);
+    Traffic::SMALL.append(&world, 0..4_000);
+    let is_busy = Arc::new(AtomicBool::new(true));
+    let flag = is_busy.clone();
+    let receiver =
+        Receiver::start(
+            move |_, _| if flag.load(SeqCst) { Answer::Throttle } else { Answer::Accept },
+        );
+    let mut up = forward(&world, &receiver);
+    wait_for("the end", || {
+        (up.stderr().contains("waiting until") && !receiver.calls().is_empty()).then_some(())
+    });
+    let nodes: Vec<Value> =
+        serde_json::from_slice(&fs::read(world.path("run/nodes.json")).unwrap()).unwrap();
+    let exporter =
+        nodes.iter().find(|node| node["role"] == "export").unwrap()["pid"].as_u64().unwrap() as u32;
+    crate::harness::send(exporter, etg_harness::Signal::TERM);
+    wait_for("it to stop", || (!world.processes().contains(&exporter)).then_some(()));
+    is_busy.store(false, SeqCst);
+    up.succeeds();
+    assert_eq!(receiver.taken().len(), stored_span_ids(&world).len());
 }
 
 #[test]
