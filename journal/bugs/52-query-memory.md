@@ -12,6 +12,7 @@ loaded whole beyond the limit, and the repair of a span kept every repetition of
 heap, late spans count against the limit one by one, and only a scalar's last value is kept.
 
 **Cost.** While that eighth is full, other large replies wait, and one whose client has read nothing for a second, or is not done after 30
-s, is broken off.
+s, is broken off. A request that has waited is answered twice.
+The first version waited inside a worker, and an independent check stalled the whole page with six slow clients.
 
 **Tests.** `cargo test -p etg --test program query::dense`

@@ -63,7 +63,7 @@ pub struct App {
     pub limits: Limits,
     pub runtime: Handle,
     pub workers: Arc<Semaphore>,
-    pub replies: Arc<Replies>,
+    replies: Arc<Replies>,
     pub source: Mutex<Option<Arc<Source>>>,
     pub freshness: Mutex<Freshness>,
     /// Whether traces that the store still has were dropped to keep to the limit on the index's size.
@@ -138,13 +138,34 @@ impl App {
         tokio::task::spawn_blocking(work).await?
     }
 
-    /// The same for `work` that writes traces as JSON.
+    /// The same for `work` that writes traces as JSON. It runs again if there was no room for its reply.
     pub async fn reply(
         &self,
-        work: impl FnOnce(&Source, &Reader) -> Result<Option<Vec<u8>>> + Send + 'static,
+        work: impl Fn(&Source, &Reader) -> Result<Option<Vec<u8>>> + Send + Sync + 'static,
     ) -> Result<Option<Reply>> {
-        let replies = Arc::clone(&self.replies);
-        self.read(move |source, reader| Ok(work(source, reader)?.map(|json| replies.admit(json))))
-            .await
+        let reply = self.reply_with(move |source, reader| Ok(work(source, reader)?.zip(Some(()))));
+        Ok(reply.await?.map(|(reply, ())| reply))
+    }
+
+    /// The same for `work` that also returns something else.
+    pub async fn reply_with<T: Send + 'static>(
+        &self,
+        work: impl Fn(&Source, &Reader) -> Result<Option<(Vec<u8>, T)>> + Send + Sync + 'static,
+    ) -> Result<Option<(Reply, T)>> {
+        let (work, mut turn) = (Arc::new(work), None);
+        loop {
+            let (work, replies) = (Arc::clone(&work), Arc::clone(&self.replies));
+            let admitted = self.read(move |source, reader| {
+                Ok(work(source, reader)?.map(|(json, more)| Ok((replies.admit(json)?, more))))
+            });
+            let bytes = match admitted.await?.transpose() {
+                Ok(reply) => return Ok(reply),
+                Err(bytes) => bytes,
+            };
+            if turn.is_none() {
+                turn = Some(self.replies.queue.lock().await);
+            }
+            self.replies.await_room(bytes).await;
+        }
     }
 }

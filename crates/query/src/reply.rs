@@ -1,8 +1,8 @@
 //! Keeps the replies that clients have yet to read within a share of the memory budget.
 //!
 //! A reply is written in full before it is sent, and a slow client keeps it in memory for as long as it likes. So a
-//! worker hands a reply over only once there is room for it. If it has waited long for that, the oldest reply is
-//! dropped, and its client sees the response break off.
+//! reply for which there is no room is thrown away, and its request waits for room without a worker, and is then
+//! answered anew. A client that is too slow makes way, and sees its response break off.
 
 use std::collections::VecDeque;
 use std::io;
@@ -31,6 +31,8 @@ struct Unsent {
 pub struct Replies {
     bytes_max: usize,
     unsent: Mutex<VecDeque<Weak<Mutex<Unsent>>>>,
+    /// The requests that wait for room take turns.
+    pub queue: tokio::sync::Mutex<()>,
 }
 
 /// A reply in JSON that has room.
@@ -38,20 +40,27 @@ pub struct Reply(Arc<Mutex<Unsent>>);
 
 impl Replies {
     pub fn new(bytes_max: usize) -> Self {
-        Self { bytes_max, unsent: Mutex::default() }
+        Self { bytes_max, unsent: Mutex::default(), queue: Default::default() }
     }
 
-    /// Blocks until there is room for `json`. A single reply may be of any size.
-    pub fn admit(&self, mut json: Vec<u8>) -> Reply {
-        json.shrink_to_fit();
-        let mut unsent = (json.len() > CHUNK_BYTES).then(|| self.unsent.lock().unwrap());
-        while unsent.as_mut().is_some_and(|unsent| !self.make_room(unsent, json.len())) {
-            std::thread::sleep(POLL_INTERVAL);
+    /// Returns once there is room for a reply of `bytes`.
+    pub async fn await_room(&self, bytes: usize) {
+        while !self.make_room(&mut self.unsent.lock().unwrap(), bytes) {
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Fails with the size of `json` if there is no room for it. A single reply may be of any size.
+    pub fn admit(&self, mut json: Vec<u8>) -> Result<Reply, usize> {
+        let mut unsent = (json.len() > CHUNK_BYTES).then(|| self.unsent.lock().unwrap());
+        if unsent.as_mut().is_some_and(|unsent| !self.make_room(unsent, json.len())) {
+            return Err(json.len());
+        }
+        json.shrink_to_fit();
         let now = Instant::now();
         let reply = Arc::new(Mutex::new(Unsent { json: Some(json), made_at: now, read_at: now }));
         unsent.iter_mut().for_each(|unsent| unsent.push_back(Arc::downgrade(&reply)));
-        Reply(reply)
+        Ok(Reply(reply))
     }
 
     /// Drops the replies that are in the way and have had their time. Returns whether there is room now.

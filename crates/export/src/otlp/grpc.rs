@@ -79,7 +79,9 @@ fn outcome_of(status: &Status) -> Outcome {
         }
         (Code::InvalidArgument, _) => Outcome::Invalid(reason),
         (Code::Unknown | Code::Internal | Code::FailedPrecondition, _)
-        | (Code::AlreadyExists | Code::ResourceExhausted, _) => Outcome::Failed(reason),
+        | (Code::AlreadyExists | Code::ResourceExhausted | Code::PermissionDenied, _) => {
+            Outcome::Failed(reason)
+        }
         _ => Outcome::Refused(reason),
     }
 }

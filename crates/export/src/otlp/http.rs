@@ -76,9 +76,10 @@ fn outcome_of(status: StatusCode, headers: &HeaderMap, answer: &[u8]) -> Outcome
         413 => Outcome::TooLarge(reason),
         400 if mentions_size_limit(&reason) => Outcome::TooLarge(reason),
         400 | 422 => Outcome::Invalid(reason),
-        // A firewall answers 403 to a trace that quotes an attack.
-        403 | 409 | 500 | 507 => Outcome::Failed(reason),
-        _ => Outcome::Refused(reason),
+        // These are about the address or the credentials, whatever the request holds.
+        300..400 | 401 | 404 | 405 | 407 => Outcome::Refused(reason),
+        // A firewall may give any other answer to a trace that quotes an attack.
+        _ => Outcome::Failed(reason),
     }
 }
 
@@ -87,4 +88,18 @@ fn retry_after(headers: &HeaderMap) -> Option<Duration> {
     let until_date =
         || httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok();
     text.parse().ok().map(Duration::from_secs).or_else(until_date)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_answer_about_the_address_or_the_credentials_stops_the_export() {
+        let stops = |code: &u16| {
+            let status = StatusCode::from_u16(*code).unwrap();
+            matches!(outcome_of(status, &HeaderMap::new(), b""), Outcome::Refused(_))
+        };
+        assert_eq!(Vec::from_iter((400..600).filter(stops)), [401, 404, 405, 407]);
+    }
 }

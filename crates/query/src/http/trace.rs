@@ -34,15 +34,14 @@ pub async fn trace(
             return Ok(json_bytes(b"null".into()));
         }
     }
-    let replies = Arc::clone(&app.replies);
-    let found = app.read(move |source, reader| {
+    let found = app.reply_with(move |source, reader| {
         let Some(loaded) = reader.load(source.manifest.input, id, bytes_max)? else {
             return Ok(None);
         };
         let json = open_json_object(source, &loaded)?;
-        Ok(Some((loaded.records[0].checkpoint.window, replies.admit(json))))
+        Ok(Some((json, loaded.records[0].checkpoint.window)))
     });
-    let (window, reply) = found.await?.ok_or_else(|| ApiError::not_found("trace not found"))?;
+    let (reply, window) = found.await?.ok_or_else(|| ApiError::not_found("trace not found"))?;
     let source = app.source().context("the store was replaced")?;
     let evidence = tokio::time::timeout(PLAN_READ_TIMEOUT, evidence(&source, window)).await;
     let evidence = evidence.context("the store does not answer").flatten();

@@ -94,12 +94,12 @@ pub async fn search(State(app): State<Arc<App>>, params: Parameters) -> Result<R
     let query = if ids.is_empty() { Some(query(&params)?) } else { None };
     let (bytes_max, is_behind) = (app.limits.trace_bytes, !app.has_caught_up());
     let reply = app.reply(move |source, reader| {
-        let (mut found, mut is_cut_short) = match query {
+        let (mut found, mut is_cut_short) = match &query {
             Some(query) => query.run(source, reader, bytes_max)?,
             None => Default::default(),
         };
         let mut errors = Vec::new();
-        for id in ids {
+        for &id in &ids {
             is_cut_short = found.iter().map(Loaded::bytes).sum::<usize>() >= bytes_max;
             if is_cut_short {
                 break;

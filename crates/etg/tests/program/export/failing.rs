@@ -136,6 +136,7 @@ fn neither_a_giant_trace_nor_hundreds_in_a_row_that_fail_block_the_export() {
     let mut up = world.up_live("--collectors 2 --reach-time 2s");
     let mut exporter = export(&world, &receiver, "http", "--request-size 1500KB");
     world.await_all_traces(&mut up);
+    world.await_status("all to be refused", |status| status.to_string().contains("320 spans that"));
     export_one_more(&world, &receiver, "600d");
     is_picky.store(false, SeqCst);
     world.end_streams();

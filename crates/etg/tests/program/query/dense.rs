@@ -2,11 +2,13 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use etg_core::otlp::protobuf::put_header;
 
 use super::{Query, get_bytes, giant};
-use crate::harness::{World, linger, span};
+use crate::harness::{World, linger, span, wait_for};
 
 fn assert_within_budget(world: &World, input: &str, listed: &str) {
     world.up(&format!("--collectors 1 --input {input}")).succeeds();
@@ -69,20 +71,52 @@ fn a_span_that_repeats_a_field_and_needs_a_repair_stays_within_the_memory_budget
     assert_within_budget(&world, "otlp-proto", &"a".repeat(32));
 }
 
-#[test]
-fn clients_that_do_not_read_a_large_trace_keep_neither_memory_nor_others_waiting() {
+fn query_of_a_large_trace() -> (World, Query) {
     let world = World::new(1);
     world.append(0, giant("a", 60_000));
     world.up("--collectors 1 --reach 100000").succeeds();
     let query = Query::of_ended(&world, "--memory 256MiB");
-    let ask = |_| {
-        let mut client =
-            TcpStream::connect(query.url.trim_start_matches("http://").trim_end_matches('/'))
-                .unwrap();
-        client.write_all(b"GET /api/traces/a HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
-        client
-    };
-    let mut clients = Vec::from_iter((0..24).map(ask));
+    (world, query)
+}
+
+fn ask_for_trace(url: &str) -> TcpStream {
+    let mut client =
+        TcpStream::connect(url.trim_start_matches("http://").trim_end_matches('/')).unwrap();
+    client
+        .write_all(b"GET /api/traces/a HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+        .unwrap();
+    client
+}
+
+#[test]
+fn the_list_does_not_wait_for_clients_that_read_a_large_trace_slowly() {
+    let (_world, query) = query_of_a_large_trace();
+    wait_for("the list to come before any of the replies is over", || {
+        let (is_listed, is_over) = (AtomicBool::new(false), AtomicBool::new(false));
+        std::thread::scope(|scope| {
+            for mut client in [(); 10].map(|()| ask_for_trace(&query.url)) {
+                let (is_listed, is_over) = (&is_listed, &is_over);
+                scope.spawn(move || {
+                    while !is_listed.load(SeqCst) {
+                        is_over
+                            .fetch_or(client.read_exact(&mut vec![0; 256 << 10]).is_err(), SeqCst);
+                        std::thread::sleep(Duration::from_millis(100));
+                    }
+                });
+            }
+            linger(1);
+            let is_first =
+                get_bytes(&query.url, "/api/etg/traces").0 == 200 && !is_over.load(SeqCst);
+            is_listed.store(true, SeqCst);
+            is_first.then_some(())
+        })
+    });
+}
+
+#[test]
+fn clients_that_do_not_read_a_large_trace_keep_neither_memory_nor_others_waiting() {
+    let (_world, query) = query_of_a_large_trace();
+    let mut clients = [(); 24].map(|()| ask_for_trace(&query.url));
     clients.iter_mut().for_each(|client| _ = client.read(&mut [0; 12]).unwrap());
     linger(1);
     assert_eq!(query.get("/api/traces/a")["data"][0]["traceID"], "000000000000000a");
