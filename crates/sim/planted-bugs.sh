@@ -671,3 +671,7 @@ plant full-log-is-not-pinned 'a_full_log_of_any_size stops_a_log_of_a_small_size
     'self.write_off.is_none() && !is_too_small' 'false'
 plant gap-unpins-nothing once_a_gap_is_accepted \
     'self.is_log_pinned() && self.interruption.take_if(|it| it.start < time).is_some()' 'false'
+
+file=sim/src/runtime/receiver.rs
+plant port-closes-before-the-balancer-knows a_rolling_restart_behind \
+    'sleep(self.drain_delay).await' 'sleep(self.drain_delay / 10).await'

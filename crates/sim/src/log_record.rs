@@ -28,6 +28,8 @@ pub struct LogRecord {
     pub readiness: BTreeMap<usize, Vec<(Duration, bool)>>,
     /// Each time that the operator found the log stopped for a lack of room, and acted.
     pub stops: Vec<Duration>,
+    /// Whether senders had nowhere to go at some time after the receivers' start.
+    pub had_outage: bool,
     /// When the receivers were stopped for good, so that the streams could end.
     pub stopped_at: Option<Duration>,
     /// How many parts `etg repair` has rebuilt, in copies of the store that were damaged on purpose.

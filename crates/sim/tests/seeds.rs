@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use etg_core::{Doubt, Plan};
 use etg_sim::{
-    Episode, Fault, Host, Kind, Outcome, Record, Scenario, Try, Weather, check, check_seed, draw,
-    frozen, run,
+    Episode, Fault, Host, Kind, Outcome, Record, Scenario, Try, Twist, Weather, check, check_seed,
+    draw, frozen, run,
 };
 use rayon::prelude::*;
 
@@ -112,6 +112,15 @@ fn no_acknowledged_span_is_lost_or_doubled_and_a_full_log_drains() {
 #[test]
 fn promises_hold_with_the_default_settings() {
     first_seeds(Kind::Defaults, 10);
+}
+
+/// One seed of each twist, with one kind and one weather after another.
+#[test]
+fn promises_hold_with_each_twist() {
+    let seed = |(number, twist): (usize, Twist)| {
+        Twist::first_seed(number, twist.kinds[number % twist.kinds.len()]) + number as u64
+    };
+    checked_seeds(Twist::ALL.into_iter().enumerate().map(seed));
 }
 
 #[test]

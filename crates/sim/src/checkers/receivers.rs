@@ -163,7 +163,8 @@ fn nothing_is_refused(evidence: &Evidence) -> Result<(), String> {
 
 fn the_log_is_trimmed(evidence: &Evidence) -> Result<(), String> {
     evidence.log.segments.iter().try_for_each(|(id, segment)| {
-        let due = segment.created.max(evidence.faults_end) + evidence.scenario.trimmed_within();
+        let due = segment.created.max(evidence.faults_end)
+            + evidence.scenario.trimmed_within(evidence.log);
         ensure(segment.trimmed.is_some_and(|trimmed| trimmed <= due), || {
             let (created, trimmed) = (segment.created, segment.trimmed);
             format!("the segment {id:?} of {created:?} was due at {due:?}, and went at {trimmed:?}")

@@ -14,10 +14,10 @@ use super::{clocks, faults, layouts};
 use crate::fault::{Episode, Fault, Host};
 use crate::random::{chance, millis, pick};
 use crate::scenario::{
-    DEFAULT_BOUNDS, DEFAULT_HOLD, Layout, Limits, ReceiverFlags, Scenario, WAIT_FOR_LOST_RECEIVER,
-    Wholeness,
+    DEFAULT_BOUNDS, DEFAULT_HOLD, DRAIN_DELAY, Layout, Limits, ReceiverFlags, Scenario,
+    WAIT_FOR_LOST_RECEIVER, Wholeness,
 };
-use crate::world::{Sender, TRY_TIMEOUT};
+use crate::world::{BACKOFF_MAX, Sender, TRY_TIMEOUT};
 
 /// Traffic begins once the receivers have had time to start.
 const START_MILLIS: u64 = 3_000;
@@ -59,6 +59,34 @@ pub fn draw(rng: &mut Rng, kind: Kind, weather: Weather, has_clocks: bool) -> Sc
         _ => (storm(rng, layout, during), Limits::default()),
     };
     scenario
+}
+
+/// Patient senders back off as OpenTelemetry's Collector does, and all reach the receivers through a load balancer that
+/// is slow to learn of a drain. So each drain takes longer, and a sender's last try may come sooner before it gives up.
+pub fn use_default_retries(rng: &mut Rng, scenario: &mut Scenario) {
+    let Scenario { world, layout, episodes, limits, .. } = scenario;
+    if layout.balancer_delay.is_some() {
+        return;
+    }
+    layout.balancer_delay = Some(millis(pick(rng, &[300, 1_000, 5_000, 9_000])));
+    let senders = world.sdk_traffic.iter_mut().flat_map(|traffic| &mut traffic.senders);
+    senders.for_each(|sender| sender.backs_off = sender.patience >= Sender::PATIENT);
+    if limits.refuses_nothing {
+        let drains =
+            episodes.iter_mut().filter(|it| matches!(it.fault, Fault::Shutdown(Host::Receiver(_))));
+        for (earlier, drain) in (0..).zip(drains) {
+            drain.at += earlier * DRAIN_DELAY;
+            drain.lasts = drain.lasts.map(|lasts| lasts + DRAIN_DELAY);
+        }
+    }
+    let is_outlasted = |lasts| lasts + BACKOFF_MAX + 2 * TRY_TIMEOUT < Sender::PATIENT;
+    let is_outage = limits.wait_max.is_none();
+    if is_outage
+        && !episodes.iter().all(|it| it.lasts.is_none_or(is_outlasted))
+        && world.senders()[0].patience <= Sender::PATIENT
+    {
+        limits.wholeness = Wholeness::WholeOrMarked;
+    }
 }
 
 /// An outage only delays traces, if senders outlast it with a last try to spare.
@@ -151,7 +179,7 @@ fn of_other_node(rng: &mut Rng, layout: &Layout, during: Range<u64>) -> Episode 
     Episode { at: time_within(rng, &during), ..episode }
 }
 
-fn receiver_fault(rng: &mut Rng, host: Host) -> Fault {
+pub fn receiver_fault(rng: &mut Rng, host: Host) -> Fault {
     match rng.u8(..9) {
         0 => Fault::Crash(host),
         1 | 2 => Fault::Vanish(host),

@@ -87,8 +87,9 @@ pub async fn watch_and_end(sim: Arc<Sim>) {
             continue;
         }
         let quiet_for = sim.now() - *quiet_since.get_or_insert(sim.now());
-        let is_overdue = quiet_for > scenario.trimmed_within() + LATE_WRITE_MAX;
-        if is_overdue || is_trimmed && quiet_for > scenario.output_within() {
+        let log = &sim.state().record.log;
+        let is_overdue = quiet_for > scenario.trimmed_within(log) + LATE_WRITE_MAX;
+        if is_overdue || is_trimmed && quiet_for > scenario.output_within(log) {
             break;
         }
     }
@@ -110,6 +111,12 @@ fn excuse_standstill(sim: &Sim) {
 }
 
 fn note_readiness(sim: &Sim) {
+    let has_started = !sim.state().record.log.readiness.values().all(Vec::is_empty);
+    if has_started
+        && !(0..sim.scenario.layout.receivers.len()).any(|it| senders::takes_requests(sim, it))
+    {
+        sim.state().record.log.had_outage = true;
+    }
     for receiver in 0..sim.scenario.layout.receivers.len() {
         let (now, is_ready) = (sim.now(), senders::is_ready(sim, receiver));
         let mut state = sim.state();

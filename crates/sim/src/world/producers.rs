@@ -57,6 +57,14 @@ pub struct Outage {
     pub during: Range<Duration>,
 }
 
+impl Outage {
+    /// Producers get a reach after it for their retries, or its length again up to 10 s if that is more.
+    pub fn retried_by(&self, reach: Duration) -> Duration {
+        let length = self.during.end - self.during.start;
+        self.during.end + reach.max(length.min(Duration::from_secs(10)))
+    }
+}
+
 impl Timing {
     pub fn streams_at(&self, now: Duration) -> usize {
         self.added_at.partition_point(|&at| at <= now)

@@ -7,7 +7,7 @@ use etg_core::Doubt::{self, *};
 use etg_sim::Fault::{Assemblers, Crash, Pause, StoreRepliesLost, Tables};
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::Role::{Call, Internal, Server, Timeout};
-use etg_sim::{Record, Script, SdkSpan, TableDamage, run};
+use etg_sim::{ReceiverFlags, Record, Script, SdkSpan, TableDamage, run};
 
 use crate::hold::{busy, failed_root, store, with_short_retention};
 
@@ -178,6 +178,18 @@ fn a_held_trace_that_has_left_a_short_log_comes_out_whole_through_any_takeover()
     ] {
         assert_eq!(script.keeps_traces_whole().check().counts.possibly_incomplete, 0);
     }
+}
+
+/// The assemblers fall behind, so a log of a given size may stop until the operator raises that.
+#[test]
+fn a_held_trace_that_has_left_a_log_of_a_given_size_comes_out_whole_while_assemblers_flap() {
+    let raise = |it: &mut ReceiverFlags| it.raised_bytes_max = Some(100 * it.log_bytes_max);
+    let script = held_beyond_the_log().layout(|it| it.receivers.iter_mut().for_each(raise));
+    let script = [(0, 55.0), (1, 56.5)].into_iter().fold(script, |script, (id, from)| {
+        let script = script.flapping(from..90.0, 3.0, &Pause(Assembler(id)));
+        script.fault(92.0..92.5, Crash(Assembler(id)))
+    });
+    script.limits(|it| it.refuses_nothing = false).keeps_traces_whole().check();
 }
 
 #[test]
