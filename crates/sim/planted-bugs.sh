@@ -634,7 +634,7 @@ plant rows-have-no-second-copy survives_the_loss_of_the_saved_tables \
 
 file=store/src/retention.rs
 plant second-copies-expire retention_keeps_the_parts_that_have \
-    'table.kept_millis.is_some() || table.remembers_from < newest.reads_from' 'false'
+    'table.pending_from' 'window'
 
 file=cluster/src/assembler/table/search.rs
 plant new-lookback-applies-to-held-traces loses_nothing_to_a_shorter_lookback \

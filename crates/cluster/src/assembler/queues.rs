@@ -1,12 +1,12 @@
 //! The calls that wait for each shard's table of traces. The module `table` works through them.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use etg_core::table::{Sharding, Tallies};
 use etg_core::{Gaps, PartSummary, Shard, WindowId};
 use etg_store::StoredPlan;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, OnceCell, mpsc, oneshot};
 
 use crate::protocol::CallError;
 
@@ -26,6 +26,8 @@ pub struct Request {
 #[derive(Default)]
 pub struct Tables {
     queues: Mutex<BTreeMap<(Sharding, u32), Queue>>,
+    /// The plans of the calls that are under way.
+    plans: Mutex<BTreeMap<WindowId, Weak<OnceCell<StoredPlan>>>>,
     /// Workers that have a queue, and are yet to be run.
     pub unstarted: Mutex<Vec<(Worker, mpsc::UnboundedReceiver<Request>)>>,
     pub has_unstarted: Notify,
@@ -48,6 +50,15 @@ pub struct Worker {
 impl Tables {
     pub fn count(&self) -> usize {
         self.queues.lock().unwrap().len()
+    }
+
+    /// A place for the plan of `window`, which the calls for all its shards share while any of them holds it.
+    pub fn shared_plan(&self, window: WindowId) -> Arc<OnceCell<StoredPlan>> {
+        let mut plans = self.plans.lock().unwrap();
+        plans.retain(|_, plan| plan.strong_count() > 0);
+        let plan = plans.get(&window).and_then(Weak::upgrade).unwrap_or_default();
+        plans.insert(window, Arc::downgrade(&plan));
+        plan
     }
 
     /// Has the part of `shard` written, and all before it.

@@ -42,6 +42,7 @@ pub struct Pulled {
     /// The reasons for doubt that pulling has found.
     pub doubts: Doubts,
     /// The hashes of the entries in order, each with the time by which its first copy had entered.
+    #[serde(with = "packed")]
     hashes: Vec<(EntryHash, LogicalTime)>,
     /// The [`held_bytes`] of the spans that `hashes` has had.
     bytes: u64,
@@ -58,6 +59,40 @@ impl Pulled {
         hash: EntryHash,
         bytes: usize,
     ) {
+        if let Some((place, bytes)) = self.count(block, entered, hash, bytes) {
+            self.hashes.insert(place, (hash, entered.end));
+            self.bytes += bytes;
+            self.check_overflow();
+        }
+    }
+
+    /// The same for many entries, without moving the hashes for each.
+    pub fn add_all<'a>(
+        &mut self,
+        entries: impl Iterator<Item = (BlockId, &'a Range<LogicalTime>, EntryHash, usize)>,
+    ) {
+        let mut new = Vec::from_iter(entries.filter_map(|(block, entered, hash, bytes)| {
+            Some((hash, entered.end, self.count(block, entered, hash, bytes)?.1))
+        }));
+        new.sort_unstable();
+        new.dedup_by_key(|it| it.0);
+        self.bytes += new.iter().map(|it| it.2).sum::<u64>();
+        self.hashes.reserve_exact(new.len());
+        self.hashes.extend(new.into_iter().map(|(hash, entered, _)| (hash, entered)));
+        // A stable sort merges the two runs.
+        self.hashes.sort();
+        self.check_overflow();
+    }
+
+    /// Counts an entry. If its hash is to be remembered, it returns where that belongs, and the entry's [`held_bytes`].
+    #[inline]
+    fn count(
+        &mut self,
+        block: BlockId,
+        entered: &Range<LogicalTime>,
+        hash: EntryHash,
+        bytes: usize,
+    ) -> Option<(usize, u64)> {
         if self.blocks.last() != Some(&block)
             && let Err(place) = self.blocks.binary_search(&block)
         {
@@ -72,15 +107,17 @@ impl Pulled {
         let bytes = if hash.kind() == EntryKind::Span { held_bytes(bytes) } else { 0 };
         self.totals = (self.totals.0 + 1, self.totals.1 + bytes);
         match self.place_of(hash) {
-            _ if self.has_overflowed => {}
-            Ok(place) => self.hashes[place].1 = self.hashes[place].1.min(entered.end),
-            Err(_) if self.hashes.len() == HASHES_MAX => {
-                (self.hashes, self.has_overflowed) = (Vec::new(), true);
+            Err(place) => (!self.has_overflowed).then_some((place, bytes)),
+            Ok(place) => {
+                self.hashes[place].1 = self.hashes[place].1.min(entered.end);
+                None
             }
-            Err(place) => {
-                self.hashes.insert(place, (hash, entered.end));
-                self.bytes += bytes;
-            }
+        }
+    }
+
+    fn check_overflow(&mut self) {
+        if self.hashes.len() > HASHES_MAX {
+            (self.hashes, self.has_overflowed) = (Vec::new(), true);
         }
     }
 
@@ -131,5 +168,25 @@ impl Pulled {
     /// About the memory that it holds besides itself.
     pub(super) fn heap_bytes(&self) -> usize {
         8 * self.blocks.capacity() + 16 * self.hashes.capacity()
+    }
+}
+
+/// Encodes the hashes as one run of bytes, since a row that does not fit the memory is encoded again and again.
+mod packed {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use crate::{EntryHash, LogicalTime};
+
+    type Hashes = Vec<(EntryHash, LogicalTime)>;
+
+    pub fn serialize<S: Serializer>(hashes: &Hashes, serializer: S) -> Result<S::Ok, S::Error> {
+        let words = Vec::from_iter(hashes.iter().map(|it| [it.0.0, it.1.0].map(u64::to_le_bytes)));
+        serializer.serialize_bytes(words.as_flattened().as_flattened())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Hashes, D::Error> {
+        let pairs = <&[u8]>::deserialize(deserializer)?.as_chunks().0.as_chunks().0.iter();
+        let words = pairs.map(|pair: &[[u8; 8]; 2]| pair.map(u64::from_le_bytes));
+        Ok(words.map(|[hash, time]| (EntryHash(hash), LogicalTime(time))).collect())
     }
 }

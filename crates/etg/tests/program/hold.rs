@@ -331,3 +331,22 @@ fn holds_that_overlap_do_not_keep_the_lookback_from_moving() {
     });
     finish(&world, &mut up);
 }
+
+#[test]
+fn an_assembler_that_stands_in_for_fifteen_keeps_the_smallest_budget() {
+    const TRACES: u128 = 400_000;
+    let world = World::new(4);
+    let flags = "--input otlp-proto --reach-time 3s --hold 8s --collectors 2 --assemblers 16";
+    let _up = world.up_live(&format!("{flags} --assembler-memory 64MiB --no-restart"));
+    let assemblers = world.assemblers();
+    assemblers[1..].iter().for_each(|node| node.signal(Signal::KILL));
+    let orphan = |trace| failed(span(1 + trace, 2, 1, SpanKind::Internal));
+    for (first, stream) in (0..TRACES).step_by(10_000).zip((0..4).cycle()) {
+        send(&world, stream, &Vec::from_iter((first..first + 10_000).map(orphan)));
+    }
+    world.await_status("all traces", |status| {
+        let peak = assemblers[0].peak_memory_bytes().unwrap();
+        assert!(peak <= SMALL_BUDGET_BYTES, "its peak is {peak} bytes");
+        status["counts"]["traces"] == TRACES as u64
+    });
+}

@@ -13,43 +13,70 @@ use crate::world::{Lack, Role, SdkSpan, lacks};
 const EXCUSING_TRACES: usize = 10;
 const SHARE_TRACES: usize = 8;
 
-/// For each kind of span, when so many traces had been read that its treatment can have changed.
-#[derive(Clone, Debug, Default)]
-pub struct Lessons(BTreeMap<Lack, Duration>);
+/// A store that meets no fault has learned from a trace this long after it was output.
+const LEARNING_TIME: Duration = Duration::from_secs(4);
 
-impl Lessons {
-    /// Takes each trace's spans, those of them that were output, and when that was.
-    pub fn new<'a>(outputs: impl Iterator<Item = (&'a [SdkSpan], &'a [usize], Duration)>) -> Self {
-        let mut times = BTreeMap::<Lack, Vec<Duration>>::new();
+/// By this time it has stored that, even on silent streams.
+const STORING_TIME: Duration = Duration::from_secs(15);
+
+/// For each kind of span, the times at which the traces were read that can change its treatment.
+pub struct Teaching {
+    for_change: BTreeMap<Lack, Vec<Duration>>,
+    /// When the first trace was read that had a callee, or a consumer, by which they can never be excused.
+    first_answers: BTreeMap<Lack, Duration>,
+}
+
+/// The kinds of span whose treatment can have changed.
+#[derive(Clone, Debug, Default)]
+pub struct Lessons(BTreeSet<Lack>);
+
+impl Teaching {
+    /// Takes each trace's spans, those of them that were output, and when that was. It is given the time until which
+    /// the store surely loses nothing that it learns.
+    pub fn new<'a>(
+        outputs: impl Iterator<Item = (&'a [SdkSpan], &'a [usize], Duration)>,
+        calm_until: Duration,
+    ) -> Self {
+        let (mut for_change, mut first_answers) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (spans, output, read_at) in outputs {
-            for lack in taught(spans, &output.iter().copied().collect()) {
-                times.entry(lack).or_default().push(read_at);
+            let present = output.iter().copied().collect();
+            taught(spans, &present)
+                .into_iter()
+                .for_each(|it| for_change.entry(it).or_default().push(read_at));
+            for lack in answered(spans, &present).filter(|_| read_at + STORING_TIME < calm_until) {
+                let first = first_answers.entry(lack).or_insert(read_at);
+                *first = read_at.min(*first);
             }
         }
-        let learned_at = |(lack, mut times): (Lack, Vec<Duration>)| {
+        for_change.values_mut().for_each(|times| times.sort_unstable());
+        Self { for_change, first_answers }
+    }
+
+    /// What can have been learned, and not revoked, when a trace is output that is read at `time`.
+    pub fn lessons_by(&self, time: Duration) -> Lessons {
+        let is_learned = |(lack, times): &(&Lack, &Vec<Duration>)| {
             let needed = match lack {
-                Lack::Parent => return None,
+                Lack::Parent => return false,
                 Lack::Callee | Lack::Consumer => EXCUSING_TRACES,
                 Lack::SharedParent | Lack::AnsweredCallee => SHARE_TRACES,
                 Lack::FurtherConsumer => 1,
             };
-            times.sort_unstable();
-            Some((lack, *times.get(needed - 1)?))
+            // An excuse counts only if it can have come before the first answer was learned.
+            let answer =
+                self.first_answers.get(lack).map_or(Duration::MAX, |&at| at + LEARNING_TIME);
+            times.get(needed - 1).is_some_and(|&at| at <= time && at <= answer)
         };
-        Self(times.into_iter().filter_map(learned_at).collect())
+        Lessons(self.for_change.iter().filter(is_learned).map(|it| *it.0).collect())
     }
+}
 
-    /// Those that can have been learned by `time`.
-    pub fn by(&self, time: Duration) -> Self {
-        Self(self.0.iter().filter(|it| *it.1 <= time).map(|(&lack, &at)| (lack, at)).collect())
-    }
-
+impl Lessons {
     pub fn surely_awaits(&self, lack: Lack) -> bool {
-        lack.is_awaited_at_first() && !self.0.contains_key(&lack)
+        lack.is_awaited_at_first() && !self.0.contains(&lack)
     }
 
     pub fn may_await(&self, lack: Lack) -> bool {
-        lack.is_awaited_at_first() || self.0.contains_key(&lack)
+        lack.is_awaited_at_first() || self.0.contains(&lack)
     }
 }
 
@@ -69,4 +96,20 @@ fn taught(spans: &[SdkSpan], present: &BTreeSet<usize>) -> BTreeSet<Lack> {
         }
     });
     excusing.chain(expecting).collect()
+}
+
+/// The kinds of span of which such a trace has one, from a peer that is not named as silent.
+fn answered(spans: &[SdkSpan], present: &BTreeSet<usize>) -> impl Iterator<Item = Lack> {
+    let entries = present
+        .iter()
+        .map(|&it| &spans[it])
+        .filter(|it| matches!(it.role, Role::Server | Role::Consumer));
+    let parents = entries.filter_map(|span| span.parent.filter(|it| present.contains(it)));
+    parents.map(|it| &spans[it]).filter(|it| !it.has_silent_peer).filter_map(|parent| match parent
+        .role
+    {
+        Role::Call | Role::Timeout => Some(Lack::Callee),
+        Role::Message if !parent.is_error => Some(Lack::Consumer),
+        _ => None,
+    })
 }

@@ -138,7 +138,7 @@ impl Table<'_> {
         before: LogicalTime,
         part: &mut PartWriter<'_>,
     ) -> Result<(), CallError> {
-        let Self { assembler, rows, spans, indexes, origins, gaps, rows_saved, .. } = self;
+        let Self { assembler, rows, spans, indexes, origins, gaps, rows_saved, unowned, .. } = self;
         let (mut additions, mut steps, epoch) = (Additions::default(), 0, rows_saved.epoch);
         for &key in keys {
             let mut is_page_full = false;
@@ -149,6 +149,16 @@ impl Table<'_> {
                     let oldest = oldest.as_ref().filter(|_| *is_complete).map(|it| it.start);
                     let needed_from = oldest.unwrap_or(origins[&since].0.needs.searches_from);
                     rows_saved.pulls_from = rows_saved.pulls_from.min(needed_from);
+                    return Ok(());
+                }
+                // Most such rows are about to be released, and the log keeps their blocks anyway.
+                let is_new =
+                    kept.row.as_pending().is_some_and(|it| unowned.contains_key(&it.first_error.1));
+                let searches_from = table_of(plan).searches_from;
+                if is_new
+                    && !rows_saved.is_in_parts
+                    && oldest.as_ref().is_some_and(|it| it.end >= searches_from)
+                {
                     return Ok(());
                 }
                 let (pulled, spans) = (kept.row.pulled.clone(), encode_spans(spans, kept)?);

@@ -26,6 +26,8 @@ use crate::protocol::CallError;
 const READ_BYTES: usize = 256 << 10;
 const GAP_PAGES_MAX: usize = 8;
 const READS_AT_ONCE_MAX: usize = 64;
+/// No checkpoint has this number.
+const NO_CHECKPOINT: u64 = u64::MAX;
 
 /// A sorted file, wherever it is.
 pub struct File {
@@ -50,7 +52,7 @@ pub struct Indexes {
     /// The memory for the indexes of files, and how much of it they take.
     index_bytes_max: AtomicUsize,
     index_bytes: AtomicUsize,
-    /// The number of the checkpoint that was in use when a stored file was found damaged or missing.
+    /// Set once a stored file was found damaged or missing: the number of the checkpoint that is to blame.
     pub damaged_in: OnceLock<u64>,
 }
 
@@ -387,9 +389,13 @@ impl Indexes {
         })
     }
 
-    /// Notes that the next table must do without the checkpoint, unless there is a newer one by then.
+    /// Notes that this table must be dropped, and that the next must do without the checkpoint unless there is a newer
+    /// one by then. The checkpoint is not to blame for a file that it does not list: a table that is behind another
+    /// assembler's goes on using files which that one is free to delete.
     pub fn damaged(&self, file: &File) -> CallError {
-        _ = self.damaged_in.set(self.state.lock().unwrap().checkpoint.number);
+        let checkpoint = &self.state.lock().unwrap().checkpoint;
+        let is_to_blame = checkpoint.files.contains(&file.about) || checkpoint.below == WindowId(0);
+        _ = self.damaged_in.set(if is_to_blame { checkpoint.number } else { NO_CHECKPOINT });
         CallError::Declined(format!(
             "it is rebuilding its table, as {}",
             self.folder.damaged(&file.about)
@@ -421,5 +427,31 @@ struct Read {
 impl Read {
     fn bytes(&self) -> Range<u32> {
         self.index.bytes_of(&(self.wanted[0].0..self.wanted[self.wanted.len() - 1].0 + 1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::table::Sharding;
+    use etg_store::Store;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_checkpoint_is_not_blamed_for_a_missing_file_that_it_does_not_list() {
+        let folder = tempfile::tempdir().unwrap();
+        let folder = Store::in_folder(folder.path()).unwrap().table(Sharding::default(), 0);
+        let [old, listed] = [1, 2].map(|key| {
+            let mut additions = Additions::default();
+            additions.push(TraceKey(key), |value| value.push(1));
+            additions.take_file(IndexKind::Records, WindowId(0)..WindowId(1)).unwrap().0
+        });
+        let (below, files) = (WindowId(9), vec![listed.clone()]);
+        let checkpoint = TableCheckpoint { number: 7, below, files, ..TableCheckpoint::default() };
+        for (about, is_blamed) in [(old, false), (listed, true)] {
+            let indexes = Indexes::new(folder.clone(), checkpoint.clone(), below, 0);
+            assert!(indexes.index_of(&File::new(about, Place::Stored)).await.is_err());
+            assert_eq!(indexes.damaged_in.get().map(|&it| it == 7), Some(is_blamed));
+        }
     }
 }

@@ -71,7 +71,15 @@ impl Intake {
         }
         rows.with_key(key, |rows| {
             for kept in rows.iter_mut().filter(|it| it.row.wants(source.block)) {
-                note(kept, source, span.hash, span.item_bytes());
+                note(kept, source, span.hash);
+                if !source.is_ahead {
+                    kept.row.pulled.add(
+                        source.block,
+                        &source.entered,
+                        span.hash,
+                        span.item_bytes(),
+                    );
+                }
                 push(if source.is_ahead { &mut kept.spans_ahead } else { &mut kept.spans })?;
             }
             if let [Kept { row, spans, spans_ahead, .. }] = &rows[..]
@@ -90,35 +98,37 @@ impl Intake {
         24 * self.entries + BULK_OVERHEAD_BYTES * self.bulks.len() + size_of_val(&self.sources[..])
     }
 
-    /// Hands all to the rows. Call it before anything else uses them.
+    /// Hands all to the rows. Once anything else has changed those, it must be dropped.
     pub fn flush(&mut self, rows: &mut Rows) -> io::Result<()> {
-        let Self { bulks, sources, .. } = std::mem::take(self);
-        for (key, Bulk { chains, entries }) in
-            bulks.into_iter().filter(|it| !it.1.entries.is_empty())
-        {
+        let sources = std::mem::take(&mut self.sources);
+        // The keys that are busy stay, which spares their rows one fetch.
+        self.bulks.retain(|_, bulk| !bulk.entries.is_empty());
+        for (&key, Bulk { chains, entries }) in &mut self.bulks {
+            let entries = std::mem::take(entries);
+            let entries =
+                entries.iter().map(|&(hash, at, bytes)| (&sources[at as usize], hash, bytes));
             rows.with_key(key, |rows| {
-                [rows[0].spans, rows[0].spans_ahead] = chains;
-                for (hash, source, bytes) in entries {
-                    note(&mut rows[0], &sources[source as usize], hash, bytes as usize);
-                }
+                let kept = &mut rows[0];
+                [kept.spans, kept.spans_ahead] = *chains;
+                entries.clone().for_each(|(source, hash, _)| note(kept, source, hash));
+                let owned = entries.filter(|it| !it.0.is_ahead);
+                let owned =
+                    owned.map(|(it, hash, bytes)| (it.block, &it.entered, hash, bytes as usize));
+                kept.row.pulled.add_all(owned);
             })?;
         }
+        self.entries = 0;
         Ok(())
     }
 }
 
+/// Does all for an entry but add it to [`Row::pulled`](etg_core::table::Row).
 #[inline]
-fn note(
-    kept: &mut Kept,
-    Source { block, entered, is_ahead }: &Source,
-    hash: EntryHash,
-    bytes: usize,
-) {
-    if *is_ahead {
-        return kept.row.add_ahead(*block, hash);
+fn note(kept: &mut Kept, Source { block, entered, is_ahead }: &Source, hash: EntryHash) {
+    match is_ahead {
+        true => kept.row.add_ahead(*block, hash),
+        false => kept.gained = Some(kept.gained.unwrap_or(entered.end).min(entered.end)),
     }
-    kept.row.pulled.add(*block, entered, hash, bytes);
-    kept.gained = Some(kept.gained.unwrap_or(entered.end).min(entered.end));
 }
 
 #[cfg(test)]

@@ -165,6 +165,7 @@ impl<'a> Table<'a> {
         let oldest = self.origins.keys().copied().take(1).chain(first_listed).min();
         self.spans.forget_before(oldest.unwrap_or(self.next));
         part.set_table_summary(self.summary(plan));
+        self.let_go();
         Ok(part)
     }
 
@@ -189,12 +190,29 @@ impl<'a> Table<'a> {
 
     /// The tables of one assembler share its memory equally. In each, spans get what rows and filters leave.
     fn divide_memory(&mut self) {
-        let bytes = self.assembler.limits.table_bytes / self.assembler.tables.count().max(1);
+        let bytes = self.share(self.assembler.limits.table_bytes);
         self.rows.set_memory(bytes / 2);
         self.indexes.set_memory(bytes / 3, bytes / 10);
         self.spans.set_memory(
             bytes.saturating_sub(self.rows.bytes() + self.indexes.bytes() + bytes / 16),
         );
+    }
+
+    /// Frees what only a step needs. Few tables step at once, but an assembler that stands in may have many.
+    fn let_go(&mut self) {
+        if self.assembler.tables.count() > self.assembler.limits.parts {
+            self.divide_memory();
+            (self.sorter, self.touched) =
+                (Sorter::new(self.assembler.limits.sort_bytes / 2), Vec::new());
+            self.unsearched
+                .truncate(self.share(self.assembler.limits.set_bytes) / size_of::<TraceId>());
+            self.unsearched.shrink_to_fit();
+        }
+    }
+
+    /// Its share of memory that all tables of the assembler keep between their steps.
+    fn share(&self, bytes: usize) -> usize {
+        bytes / self.assembler.tables.count().max(1)
     }
 
     /// How many rows, keys or postings are handled at once.

@@ -127,6 +127,11 @@ struct Overflow {
 impl Rows {
     pub fn set_memory(&mut self, bytes: usize) {
         self.bytes_max = bytes;
+        if self.slots.capacity() > 4 * self.slots.len()
+            && self.slots.capacity() * OVERHEAD_BYTES > bytes
+        {
+            self.slots.shrink_to_fit();
+        }
     }
 
     /// The memory that it takes.
@@ -268,10 +273,11 @@ impl Overflow {
         // An empty name makes a private file, which is deleted when it is closed. Nothing in it need survive, so
         // its one transaction is never committed.
         let database = Connection::open("")?;
-        database.execute_batch(
-            "PRAGMA journal_mode = OFF; PRAGMA cache_size = -1024;
+        let cache_kib = (2 * filter_bytes / 1024).clamp(32, 1024);
+        database.execute_batch(&format!(
+            "PRAGMA journal_mode = OFF; PRAGMA cache_size = -{cache_kib};
              CREATE TABLE rows (key INTEGER PRIMARY KEY, saved_in, oldest, gained, rows BLOB); BEGIN",
-        )?;
+        ))?;
         Ok(Self {
             database,
             count: 0,

@@ -119,8 +119,9 @@ impl Table<'_> {
                 && shards > 1
                 && pairs * shards > self.batch_length() / PULLED_AT_ONCE_DIVISOR;
             self.choose_blocks(plan, &batch, (&found, &blocks), defers, &mut wanted)?;
-            let is_full =
-                wanted.bytes() + self.deferred.bytes() > 2 * self.assembler.limits.set_bytes;
+            let is_full = wanted.bytes() + self.deferred.bytes()
+                > 2 * self.assembler.limits.set_bytes
+                || self.deferred.bytes() > self.share(8 * self.assembler.limits.set_bytes);
             if ids.is_empty() || is_full {
                 let also = self.deferred.take(|block, _| is_full || wanted.has(block));
                 wanted.append(also);
