@@ -441,6 +441,8 @@ plant released-trace-is-not-watched a_span_within_the_lookback \
 file=core/src/planner/learning.rs
 plant nothing-is-learned 'a_caller_from_outside a_peer_that_sends_no awaits_a_peer_whose second_consumer_group' \
     'history.judge(signature.awaited())' 'None'
+plant new-excuse-releases-nothing as_soon_as_its_open_end \
+    'has_changed && verdict == Some(Verdict::Excused)' 'false'
 plant any-lack-excuses 'inside_and_outside' \
     '8 * traces >= eighths * self.traces' 'traces >= ENOUGH'
 

@@ -8,6 +8,6 @@
 
 **Fix.** Every missing parent is awaited, until three quarters of at least ten recent failing traces of that endpoint have lacked it. Tables count how each signature (an endpoint, a peer or a destination) was answered, and the leader puts its verdicts into the plans, so parts stay reproducible. The verdicts are in a plan only when they have changed or the last such plan expires, which needs no further kind of object. `--silent-peer` also names a service whose callers are outside.
 
-**Cost.** An endpoint with callers outside holds its first ten failing traces, or its first minute of them, for the whole hold, and marks them. A trace that is already held is not released sooner by a new verdict. Counts that have not led to a verdict are lost with the leader. Plans and the answer to `Assemble` have new fields. The simulator's checkers no longer excuse a caller from outside, and allow for what earlier traces can have taught.
+**Cost.** An endpoint with callers outside holds its first ten failing traces, or its first minute of them, for the whole hold, and marks them. A new excuse has all held traces examined again, at most once a second, and more rarely the more there are. Counts that have not led to a verdict are lost with the leader. Plans and the answer to `Assemble` have new fields. The simulator's checkers no longer excuse a caller from outside, and allow for what earlier traces can have taught.
 
 **Tests.** `cargo test -p etg-sim --test scripted -- learning:: whose_parent_usually_comes`, and `cargo test -p etg-core --lib learning`

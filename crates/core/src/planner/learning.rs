@@ -26,6 +26,9 @@ const SIGNATURES_MAX: usize = 16 << 10;
 const VERDICTS_MAX: usize = 4 << 10;
 /// Changed verdicts go into a plan no more often than this.
 const PUBLISHING_MILLIS: u64 = 1_000;
+/// A new excuse has all held traces examined again. For every so many of them, that is put off by a millisecond
+/// after the last time, so that a stream of new endpoints cannot keep the tables at it.
+const HELD_PER_MILLI: u64 = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Learner {
@@ -33,6 +36,9 @@ pub(super) struct Learner {
     /// The newest plan that has verdicts, and its time.
     published: Option<(WindowId, LogicalTime)>,
     has_changed: bool,
+    /// A signature has been excused since all held traces were last examined, and when that was.
+    has_excused: bool,
+    examined_at: LogicalTime,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -100,7 +106,9 @@ impl Learner {
             let history = self.signatures.entry(signature).or_default();
             history.add(tally, now);
             let verdict = history.judge(signature.awaited());
-            self.has_changed |= std::mem::replace(&mut history.verdict, verdict) != verdict;
+            let has_changed = std::mem::replace(&mut history.verdict, verdict) != verdict;
+            self.has_changed |= has_changed;
+            self.has_excused |= has_changed && verdict == Some(Verdict::Excused);
         }
         if self.signatures.len() > SIGNATURES_MAX {
             let kept = self.most_valuable(SIGNATURES_MAX / 8 * 7);
@@ -116,11 +124,17 @@ impl Learner {
         all
     }
 
+    /// Whether the next plan should have the `held` traces examined, as some may be waiting for what is now excused.
+    pub fn is_examination_due(&self, now: LogicalTime, held: u64) -> bool {
+        self.has_excused && now.since(self.examined_at) >= PUBLISHING_MILLIS + held / HELD_PER_MILLI
+    }
+
     /// Names the verdicts in the `table` of `plan`, which is about to be made, and puts them there if need be.
     pub fn fill(&self, table: &mut TablePlan, plan: &Plan) {
         let is_due = self.published.map_or(self.has_changed, |(window, time)| {
             window < plan.first_plan_needed
-                || self.has_changed && plan.time.since(time) >= PUBLISHING_MILLIS
+                || self.has_changed
+                    && (table.examines_all || plan.time.since(time) >= PUBLISHING_MILLIS)
         });
         table.verdicts_in = if is_due { Some(plan.window) } else { self.published.map(|it| it.0) };
         table.verdicts = if is_due { self.verdicts() } else { Verdicts::NONE };
@@ -132,6 +146,9 @@ impl Learner {
     }
 
     pub fn on_planned(&mut self, plan: &Plan) {
+        if plan.table.as_ref().is_some_and(|table| table.examines_all) {
+            (self.has_excused, self.examined_at) = (false, plan.indexed_until);
+        }
         if plan.table.as_ref().is_some_and(|table| table.verdicts_in == Some(plan.window)) {
             (self.published, self.has_changed) = (Some((plan.window, plan.time)), false);
         }

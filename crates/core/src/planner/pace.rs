@@ -2,7 +2,13 @@
 
 use std::time::Duration;
 
-use crate::Block;
+use crate::{Block, ErrorSpan};
+
+/// Rows get three sixteenths of what an assembler's budget has beyond this, and a usual one takes under 700 bytes.
+const ROWLESS_BYTES: u64 = 44 << 20;
+const BUDGET_BYTES_PER_ROW: u64 = 3_700;
+/// No more than one row is admitted for every so many bytes of [`Pace::error_bytes_max`].
+const PLANNED_BYTES_PER_ROW: usize = 128;
 
 /// The planner's sizes and intervals. Only the simulator and tests use other than the defaults.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +30,10 @@ pub struct Pace {
     pub turn_bytes: u64,
     /// The memory for error spans that were asked for, or have come, and are in no stored plan yet.
     pub error_bytes_max: usize,
+    /// How many rows of the table of traces fit the memory of one assembler.
+    /// A window goes through its rows several times, so if they are only a few too many, each is
+    /// moved to a temporary file and back every time.
+    pub rows_max: u64,
     /// A window gets a shard for about this much output, while there are assemblers to take them.
     pub shard_bytes: u64,
 }
@@ -38,6 +48,7 @@ impl Default for Pace {
             block_bytes: Block::BYTES_MAX,
             turn_bytes: 32 << 20,
             error_bytes_max: 16 << 20,
+            rows_max: u64::MAX,
             shard_bytes: 32 << 20,
         }
     }
@@ -49,7 +60,20 @@ impl Pace {
         let defaults = Self::default();
         Self {
             error_bytes_max: defaults.error_bytes_max.min((memory_bytes / 32) as usize),
+            rows_max: (memory_bytes.saturating_sub(ROWLESS_BYTES) / BUDGET_BYTES_PER_ROW).max(1),
             ..defaults
+        }
+    }
+
+    /// The same for the table of traces on so many `assemblers`. A window admits whole plans, so the errors of a full
+    /// plan, which take a quarter of `error_bytes_max`, must be no more than half of the rows that fit.
+    pub(super) fn for_table(self, assemblers: usize) -> Self {
+        let rows_max = self.rows_max.min((self.error_bytes_max / PLANNED_BYTES_PER_ROW) as u64);
+        let fitting = self.rows_max.saturating_mul((2 * assemblers * ErrorSpan::BYTES_MAX) as u64);
+        Self {
+            rows_max,
+            error_bytes_max: fitting.min(self.error_bytes_max as u64) as usize,
+            ..self
         }
     }
 }

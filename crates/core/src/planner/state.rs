@@ -120,7 +120,10 @@ impl Planner {
     ///
     /// If there is such a plan, the caller must then [`Self::replay`] all plans from its
     /// [`Plan::first_plan_needed`] on, and [`Self::adopt`] all from its [`Plan::finished_below`] on.
-    pub fn new(setup: Setup, last: Option<(Arc<Plan>, u64)>, now: Instant) -> Self {
+    pub fn new(mut setup: Setup, last: Option<(Arc<Plan>, u64)>, now: Instant) -> Self {
+        if setup.settings.bounds.reach.millis.is_some() {
+            setup.pace = setup.pace.for_table(setup.assemblers);
+        }
         let (stored, bytes) = last.unzip();
         let (stored_bytes, output) =
             stored.as_ref().map(|it| (it.stored_bytes, it.output)).unwrap_or_default();

@@ -53,7 +53,7 @@ pub struct TablePlan {
     /// Those verdicts, if this is that plan.
     #[serde(default, skip_serializing_if = "Verdicts::is_empty")]
     pub verdicts: Verdicts,
-    /// Any row may have become due: the settings have changed, or senders have had time to retry after a full log.
+    /// Any row may have become due: the settings have changed, an open end was excused, or senders have had time to retry after a full log.
     pub examines_all: bool,
     /// The plan lists a piece of a backlog.
     pub is_catching_up: bool,

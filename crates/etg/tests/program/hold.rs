@@ -334,7 +334,7 @@ fn holds_that_overlap_do_not_keep_the_lookback_from_moving() {
 
 #[test]
 fn an_assembler_that_stands_in_for_fifteen_keeps_the_smallest_budget() {
-    const TRACES: u128 = 400_000;
+    const TRACES: u128 = 250_000;
     let world = World::new(4);
     let flags = "--input otlp-proto --reach-time 3s --hold 8s --collectors 2 --assemblers 16";
     let _up = world.up_live(&format!("{flags} --assembler-memory 64MiB --no-restart"));

@@ -4,7 +4,7 @@ use etg_core::Doubt::HoldExpired;
 use etg_sim::Fault::Crash;
 use etg_sim::Host::Assembler;
 use etg_sim::Role::{Call, Consumer, Message, Server};
-use etg_sim::{Script, SdkSpan};
+use etg_sim::{Script, SdkSpan, seconds};
 
 use crate::hold::{busy, failed_root, store, timeout, with_short_retention};
 use crate::marks::marked;
@@ -82,4 +82,13 @@ fn a_message_awaits_its_second_consumer_group() {
         let counts = script.check().counts;
         assert_eq!((counts.possibly_incomplete, counts.late_spans), (0, 0));
     }
+}
+
+/// The tenth trace is output at 40 s. The hold of the last would run out at 65 s, and no further span comes.
+#[test]
+fn a_held_trace_is_released_as_soon_as_its_open_end_is_excused() {
+    let record =
+        taught_by(|at| called(at, None)).sdk_trace(&called(35.0, None)).true_clocks().check();
+    let all_read = record.progress.iter().find(|&&(_, bytes)| bytes == record.output.len());
+    assert!(all_read.is_some_and(|&(at, _)| at < seconds(44.0)), "{:?}", record.progress);
 }
