@@ -5,10 +5,10 @@
 
 **How it showed.** Six requests of 10 MB, 5 s apart, took the collector to 76 MB and the assembler to 83 MB. One of 16 MiB took the collector to 66.6 MiB.
 
-**Cause.** Not pinned down. Such a plan has 6 MB of errors, and eight plans are read at once whatever their size. A collector keeps 20 MiB for a record and its index,
+**Cause.** A heap profile at the peak shows no single excess. The assembler had three such plans decoded (22 MB), one being compressed (8 MB) and one being decompressed (7 MB). The collector had the record (18 MB), its index twice over (29 MB) and a reply with its errors (7 MB). A collector keeps 20 MiB for a record and its index,
 where the receiver lets 32 MiB pass.
 
-**Fix.** Not tried. Bound the reading of plans by bytes, and count a record's own size in the receiver's check.
+**Fix.** Such plans are now read two at a time, and not eight, which is not enough. Refusing such requests was rejected, as they are accepted today and would be lost. What is left is to keep only one such plan in flight, and to index a record straight into its block.
 
 **Cost.** None yet.
 

@@ -77,3 +77,20 @@ impl Pace {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rows_of_two_full_plans_fit_the_smallest_assemblers() {
+        const ROWS_BYTES: usize = 4 << 20;
+        const ROW_BYTES: usize = 700;
+        for assemblers in [1, 2] {
+            let pace = Pace::within(64 << 20).for_table(assemblers);
+            let errors = pace.error_bytes_max / 4 / ErrorSpan::BYTES_MAX;
+            assert!(2 * errors <= pace.rows_max as usize * assemblers);
+            assert!(pace.rows_max as usize * ROW_BYTES <= ROWS_BYTES);
+        }
+    }
+}

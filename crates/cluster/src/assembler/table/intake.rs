@@ -162,7 +162,7 @@ mod tests {
             }
         }
         intake.flush(&mut rows).unwrap();
-        assert!(rows.fetched() < JOBS * SPANS / 20, "rows were fetched {} times", rows.fetched());
+        assert!(rows.moves() < JOBS * SPANS / 10, "rows were moved {} times", rows.moves());
         for (key, id) in (0..JOBS).map(job) {
             let kept = rows.remove(key, id).unwrap().unwrap();
             let (mut reader, mut read) = (super::super::reader::SpanReader::new(&spans, &kept), 0);

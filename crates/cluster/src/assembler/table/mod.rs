@@ -58,6 +58,8 @@ use crate::protocol::CallError;
 
 /// About the memory that one row, key or posting takes in a batch, with what is looked up for it.
 const BATCHED_ROW_BYTES: usize = 256;
+/// So many take a few milliseconds.
+const MOVES_BETWEEN_YIELDS: u64 = 1_024;
 
 /// One shard's table, as it stands before some window.
 pub struct Table<'a> {
@@ -101,6 +103,8 @@ pub struct Table<'a> {
     /// The rows that the current window has touched, on their way into `sorter`.
     touched: Vec<TraceId>,
     sorter: Sorter,
+    /// The [moves](Rows::moves) of its rows when it last let other tasks run.
+    yielded_at: u64,
 }
 
 /// A block that waits to be owned.
@@ -225,7 +229,17 @@ impl<'a> Table<'a> {
         for id in self.touched.drain(..) {
             self.sorter.push(SortKey::of_evidence(id, Default::default()), &[]).await?;
         }
+        self.yield_if_busy().await;
         Ok(())
+    }
+
+    /// Lets the probes and the planner in, which share the thread. A loop over rows that do not fit the memory can
+    /// take seconds. Others would take the assembler for dead, and add a takeover to all that work.
+    async fn yield_if_busy(&mut self) {
+        if self.rows.moves() >= self.yielded_at + MOVES_BETWEEN_YIELDS {
+            self.yielded_at = self.rows.moves();
+            tokio::task::yield_now().await;
+        }
     }
 
     fn summary(&self, plan: &Plan) -> TableSummary {

@@ -110,8 +110,8 @@ pub struct Rows {
     bytes: usize,
     bytes_max: usize,
     uses: u64,
-    #[cfg(test)]
-    fetched: u64,
+    /// How often it has asked the database for a key or put one there.
+    moves: u64,
     overflow: Option<Overflow>,
 }
 
@@ -139,10 +139,9 @@ impl Rows {
         self.bytes + self.overflow.as_ref().map_or(0, |it| it.filtered.1)
     }
 
-    /// How often it has asked the database for a key.
-    #[cfg(test)]
-    pub fn fetched(&self) -> u64 {
-        self.fetched
+    /// How often it has used the database.
+    pub fn moves(&self) -> u64 {
+        self.moves
     }
 
     /// False only if no row has `key`.
@@ -172,10 +171,7 @@ impl Rows {
                     .transpose()
                     .map_err(io::Error::other)?;
                 self.overflow.take_if(|it| it.count == 0);
-                #[cfg(test)]
-                {
-                    self.fetched += u64::from(rows.is_some());
-                }
+                self.moves += u64::from(rows.is_some());
                 place.insert(Slot { rows: rows.unwrap_or_default(), used_at: 0 })
             }
         };
@@ -251,6 +247,7 @@ impl Rows {
             let slot = self.slots.remove(&key).expect("it was just listed");
             self.bytes -= slot.bytes();
             overflow.put(TraceKey(key), &slot.rows)?;
+            self.moves += 1;
             if self.bytes + overflow.filtered.1 <= self.bytes_max / 8 * 7 {
                 break;
             }

@@ -93,6 +93,7 @@ impl Table<'_> {
     ) -> Result<(), CallError> {
         let (mut wanted, mut length) = (Wanted::default(), self.batch_length());
         while !ids.is_empty() {
+            self.yield_if_busy().await;
             let mut batch = Vec::new();
             for &id in ids.iter().take(length) {
                 let key = id.key(self.secret);

@@ -91,6 +91,7 @@ impl Table<'_> {
         group: FirstError,
         ids: &[TraceId],
     ) -> Result<(), CallError> {
+        self.yield_if_busy().await;
         let mut needed = Vec::new();
         for &id in ids {
             let look =
