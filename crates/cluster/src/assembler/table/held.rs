@@ -107,9 +107,10 @@ impl Table<'_> {
         self.rows_saved = RowsSaved { at: plan.indexed_until, epoch, pulls_from, is_in_parts };
         let (mut from, length) = (Some(TraceKey(0)), self.batch_length().max(BATCH_LENGTH_MIN));
         while let Some(first) = from {
-            let keys =
+            let keys;
+            (keys, from) =
                 self.rows.unsaved((before, epoch), first, length).map_err(SpillError::from)?;
-            from = keys.get(length - 1).and_then(|last| last.0.checked_add(1)).map(TraceKey);
+            self.yield_if_busy().await;
             if is_in_parts {
                 self.complete_all(plan, &keys).await?;
             }

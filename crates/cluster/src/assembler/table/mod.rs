@@ -58,6 +58,8 @@ use crate::protocol::CallError;
 
 /// About the memory that one row, key or posting takes in a batch, with what is looked up for it.
 const BATCHED_ROW_BYTES: usize = 256;
+/// Each batch costs lookups in the indexes, so a lack of memory for rows makes none smaller than this.
+const BATCH_LENGTH_MIN: usize = 1_024;
 /// So many take a few milliseconds.
 const MOVES_BETWEEN_YIELDS: u64 = 1_024;
 
@@ -219,9 +221,11 @@ impl<'a> Table<'a> {
         bytes / self.assembler.tables.count().max(1)
     }
 
-    /// How many rows, keys or postings are handled at once.
+    /// How many rows, keys or postings are handled at once. The rows of a batch must stay in memory together, as it
+    /// goes through them several times.
     fn batch_length(&self) -> usize {
-        (self.assembler.limits.set_bytes / BATCHED_ROW_BYTES).max(1)
+        let fitting = (self.rows.capacity() / 3 * 2).max(BATCH_LENGTH_MIN);
+        (self.assembler.limits.set_bytes / BATCHED_ROW_BYTES).clamp(1, fitting)
     }
 
     /// Moves the rows that were touched into the sorter, which bounds their memory.

@@ -2,6 +2,7 @@
 
 use std::hash::{BuildHasherDefault, Hasher};
 use std::io;
+use std::ops::RangeInclusive;
 
 use etg_core::table::Row;
 use etg_core::{FingerprintSet, LogicalTime, TraceId, TraceKey, WindowId};
@@ -14,6 +15,10 @@ use super::arena::Extent;
 const OVERHEAD_BYTES: usize = 96;
 /// The filter of the overflow takes this share of the memory.
 const FILTER_DIVISOR: usize = 8;
+/// A usual row takes no more memory than this.
+const USUAL_ROW_BYTES: usize = 700;
+/// One query looks at about so many rows, which takes a few milliseconds.
+const SCANNED_ROWS: u64 = 16 << 10;
 
 /// A map whose keys are hashes already. Its order depends on nothing but its history.
 #[allow(clippy::disallowed_types, reason = "this hasher has no random state")]
@@ -139,6 +144,11 @@ impl Rows {
         self.bytes + self.overflow.as_ref().map_or(0, |it| it.filtered.1)
     }
 
+    /// How many usual rows fit its memory.
+    pub fn capacity(&self) -> usize {
+        self.bytes_max / USUAL_ROW_BYTES
+    }
+
     /// How often it has used the database.
     pub fn moves(&self) -> u64 {
         self.moves
@@ -214,23 +224,31 @@ impl Rows {
         self.with_key(key, |rows| Some(rows.remove(rows.iter().position(|it| it.row.id == id)?)))
     }
 
-    /// The lowest `count` of the keys `from` this one on that may have an [unsaved](Kept::is_unsaved) row, in order.
+    /// Up to `count` of the keys `from` this one on that may have an [unsaved](Kept::is_unsaved) row, in order, and
+    /// the key to go on from unless those are all. One call looks at only a small share of a large database.
     pub fn unsaved(
-        &self,
+        &mut self,
         (before, epoch): (LogicalTime, u32),
         from: TraceKey,
         count: usize,
-    ) -> io::Result<Vec<TraceKey>> {
-        let slots = self.slots.iter().filter(|it| *it.0 >= from.0);
+    ) -> io::Result<(Vec<TraceKey>, Option<TraceKey>)> {
+        let shares = self.overflow.as_ref().map_or(0, |it| it.count / SCANNED_ROWS) + 1;
+        let scanned = from..=TraceKey(from.0.saturating_add(u64::MAX / shares));
+        let slots = self.slots.iter().filter(|it| scanned.contains(&TraceKey(*it.0)));
         let slots =
             slots.filter(|(_, slot)| slot.rows.iter().any(|it| it.is_unsaved((before, epoch))));
         let mut keys = Vec::from_iter(slots.map(|(&key, _)| TraceKey(key)));
         if let Some(overflow) = &self.overflow {
-            keys.extend(overflow.unsaved((before, epoch), from, count).map_err(io::Error::other)?);
+            keys.extend(
+                overflow.unsaved((before, epoch), &scanned, count).map_err(io::Error::other)?,
+            );
+            self.moves += overflow.count / shares / 8;
         }
         keys.sort_unstable();
         keys.truncate(count);
-        Ok(keys)
+        let last = keys.get(count - 1).unwrap_or(scanned.end());
+        let next = last.0.checked_add(1).map(TraceKey);
+        Ok((keys, next))
     }
 
     /// Moves the least recently used rows into the database, until an eighth of the memory is free.
@@ -295,8 +313,10 @@ impl Overflow {
             gained,
             encoded,
         ))?;
+        // A row that comes back does not crowd the filter any further.
+        self.filtered.0 += u64::from(!self.filter.may_contain(key.fingerprint()));
         self.filter.insert(key.fingerprint());
-        (self.count, self.filtered.0) = (self.count + 1, self.filtered.0 + 1);
+        self.count += 1;
         Ok(())
     }
 
@@ -319,13 +339,14 @@ impl Overflow {
     fn unsaved(
         &self,
         (before, epoch): (LogicalTime, u32),
-        from: TraceKey,
+        keys: &RangeInclusive<TraceKey>,
         count: usize,
     ) -> rusqlite::Result<Vec<TraceKey>> {
         let mut select = self.database.prepare_cached(
-            "SELECT key FROM rows WHERE key >= ? AND iif(saved_in IS ?, gained, oldest) < ? ORDER BY key LIMIT ?",
+            "SELECT key FROM rows WHERE key BETWEEN ? AND ? AND iif(saved_in IS ?, gained, oldest) < ? ORDER BY key LIMIT ?",
         )?;
-        let values = (to_sql(from), epoch, before.0 as i64, count as i64);
+        let values =
+            (to_sql(*keys.start()), to_sql(*keys.end()), epoch, before.0 as i64, count as i64);
         select.query_map(values, |it| it.get(0).map(from_sql))?.collect()
     }
 
