@@ -447,6 +447,8 @@ plant any-lack-excuses 'inside_and_outside' \
     '8 * traces >= eighths * self.traces' 'traces >= ENOUGH'
 
 file=hold/src/open_ends.rs
+plant late-answers-teach-nothing 'a_late_callee_revokes late_parents_revoke' \
+    'count == 0 && verdict == Some(Verdict::Excused)' 'false'
 plant entry-awaits-no-parent whose_parent_usually_comes \
     'entry.is_some() && span.service.is_silent' 'entry.is_some()'
 

@@ -3,7 +3,7 @@
 //! - A **parent** is excused once three quarters of at least ten recent traces have lacked it. So an endpoint that is
 //!   mostly called from outside does not wait for ever because of its few callers inside.
 //! - A **callee** or a **consumer** is excused after ten traces, and only if none has come for a day. A peer that has
-//!   crashed lacks its spans too, and that must not excuse it. One answer revokes the excuse.
+//!   crashed lacks its spans too, and that must not excuse it. One answer revokes the excuse, even a late one.
 //! - A message awaits as many consumers as its destination has had within a day.
 //! - A call that got its reply awaits its server span if three quarters of at least ten recent traces had one.
 //!
@@ -65,7 +65,7 @@ impl History {
 
     fn add(&mut self, tally: Tally, now: LogicalTime) {
         self.traces += u64::from(tally.traces) * ONE_TRACE;
-        self.answered += u64::from(tally.answered.min(tally.traces)) * ONE_TRACE;
+        self.answered = self.traces.min(self.answered + u64::from(tally.answered) * ONE_TRACE);
         if self.traces > RECENT {
             (self.traces, self.answered) = (RECENT, self.answered * RECENT / self.traces);
         }

@@ -5,6 +5,10 @@
 //! releases a trace, it [tallies](Tallies) how the trace's signatures were answered. The planner adds the tallies up
 //! and puts its [`Verdicts`] into the plans.
 //!
+//! An excuse must not feed itself. A trace that has one leaves after the reach, so a span that is merely slow would
+//! count as missing again. So the record of its release keeps its [`Excuse`]s, and a late span that answers one is
+//! tallied too.
+//!
 //! # Invariants
 //!
 //! - A window decides by the verdicts that its plan names, and by nothing else that was learned. So tallies may be lost
@@ -96,6 +100,15 @@ impl FromIterator<(Signature, Verdict)> for Verdicts {
     }
 }
 
+/// An open end that a trace was released with, because its signature was excused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Excuse {
+    /// That signature.
+    pub signature: Signature,
+    /// The ID of the missing parent, of the call, or of the message.
+    pub span_id: [u8; 8],
+}
+
 /// How one signature was answered in some traces.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
@@ -112,6 +125,13 @@ pub struct Tally {
 pub struct Tallies(pub BTreeMap<Signature, Tally>);
 
 impl Tallies {
+    /// Counts a late answer to an [`Excuse`]. For a parent, it takes back the lack that was counted at the release.
+    pub fn add_late_answer(&mut self, signature: Signature) {
+        let tally = self.0.entry(signature).or_default();
+        tally.answered += u32::from(signature.awaited() == Awaited::Parent);
+        tally.most = tally.most.max(1);
+    }
+
     /// Counts a trace in which `signature` had so many `answers`, in a window that has these `verdicts`.
     pub fn add(&mut self, signature: Signature, answers: u8, verdicts: &Verdicts) {
         if self.0.len() < TALLIES_MAX

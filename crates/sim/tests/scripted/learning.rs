@@ -92,3 +92,23 @@ fn a_held_trace_is_released_as_soon_as_its_open_end_is_excused() {
     let all_read = record.progress.iter().find(|&&(_, bytes)| bytes == record.output.len());
     assert!(all_read.is_some_and(|&(at, _)| at < seconds(44.0)), "{:?}", record.progress);
 }
+
+/// The peer crashes in the first traces. Afterwards it is only slow, and so is never seen within the reach.
+#[test]
+fn a_late_callee_revokes_the_excuse_of_its_peer() {
+    let slow =
+        |at| [timeout(at), vec![SdkSpan::new(Server).child_of(1).enters(1, at + 8.0)]].concat();
+    let script = taught_by(timeout).sdk_trace(&slow(45.0)).sdk_trace(&slow(75.0));
+    for script in with_and_without_takeover(script) {
+        assert_eq!(script.check().counts.late_spans, 1);
+    }
+}
+
+#[test]
+fn late_parents_revoke_the_excuse_of_their_endpoint() {
+    let slow = |script: Script, at| script.sdk_trace(&called(at, Some(at + 8.0)));
+    let script =
+        (0..30).map(|n| 45.0 + 12.0 * f64::from(n)).fold(taught_by(|at| called(at, None)), slow);
+    let late_spans = script.true_clocks().check().counts.late_spans;
+    assert!((1..=8).contains(&late_spans), "{late_spans} parents were late");
+}
