@@ -437,8 +437,8 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_checkpoint_is_not_blamed_for_a_missing_file_that_it_does_not_list() {
+    #[test]
+    fn a_checkpoint_is_not_blamed_for_a_missing_file_that_it_does_not_list() {
         let folder = tempfile::tempdir().unwrap();
         let folder = Store::in_folder(folder.path()).unwrap().table(Sharding::default(), 0);
         let [old, listed] = [1, 2].map(|key| {
@@ -450,7 +450,7 @@ mod tests {
         let checkpoint = TableCheckpoint { number: 7, below, files, ..TableCheckpoint::default() };
         for (about, is_blamed) in [(old, false), (listed, true)] {
             let indexes = Indexes::new(folder.clone(), checkpoint.clone(), below, 0);
-            assert!(indexes.index_of(&File::new(about, Place::Stored)).await.is_err());
+            indexes.damaged(&File::new(about, Place::Stored));
             assert_eq!(indexes.damaged_in.get().map(|&it| it == 7), Some(is_blamed));
         }
     }
