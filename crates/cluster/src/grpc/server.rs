@@ -23,6 +23,8 @@ use super::wire::{
 use crate::protocol::{Answer, Call, Node, decode, encode};
 
 const IDLE_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
+/// Twice what a node's headers take, as HTTP/2 counts them, with the longest host name.
+const HEADER_BYTES_MAX: u32 = 2 << 10;
 const CONTROL_REQUEST_BYTES_MAX: usize = 64;
 const CONTROL_CALLS_MAX: usize = 1024;
 
@@ -47,7 +49,6 @@ fn check_headers(request: Request<()>, store_id: u64) -> Result<Request<()>, Sta
 #[derive(Clone)]
 struct Service {
     node: Arc<dyn Node>,
-    unauthenticated: Arc<Unauthenticated>,
 }
 
 impl Service {
@@ -56,9 +57,6 @@ impl Service {
         request: Request<Frame>,
         is_control: bool,
     ) -> Result<Response<Frame>, Status> {
-        if let Some(caller) = request.remote_addr() {
-            self.unauthenticated.authenticate(caller);
-        }
         let call = decode(&request.into_inner().message)
             .ok()
             .filter(|call: &Call| call.is_control() == is_control);
@@ -94,12 +92,12 @@ pub async fn serve(
     limits: CallLimits,
 ) -> Result<(), TransportError> {
     let (store_id, unauthenticated) = (credentials.store_id, Arc::new(Unauthenticated::default()));
-    let service = Service { node, unauthenticated: unauthenticated.clone() };
+    let service = Service { node };
     let work = WorkServer::new(service.clone()).max_decoding_message_size(limits.request_bytes);
     let control = ControlServer::new(service).max_decoding_message_size(CONTROL_REQUEST_BYTES_MAX);
     let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
-    let mut incoming =
-        incoming.try_filter(|socket| std::future::ready(unauthenticated.register(socket).is_ok()));
+    let mut incoming = incoming
+        .try_filter_map(|socket| std::future::ready(Ok(unauthenticated.register(socket).ok())));
     let work = GlobalConcurrencyLimitLayer::new(limits.calls).named_layer(work);
     let control = GlobalConcurrencyLimitLayer::new(CONTROL_CALLS_MAX).named_layer(control);
     let mut certificates = credentials.tls.as_ref().map(Tls::subscribe);
@@ -110,6 +108,7 @@ pub async fn serve(
             .http2_keepalive_interval(Some(IDLE_KEEPALIVE_INTERVAL))
             // Twice, as abandoned calls linger for a moment.
             .max_concurrent_streams((2 * limits.calls_per_caller + CONTROL_CALLS_PER_CALLER) as u32)
+            .http2_max_header_list_size(HEADER_BYTES_MAX)
             .initial_connection_window_size(128 << 10);
         if let Some(certificates) = &mut certificates {
             server = server.tls_config(certificates.borrow_and_update().server())?;
@@ -117,8 +116,14 @@ pub async fn serve(
         if let Some(call_time) = limits.call_time {
             server = server.timeout(call_time);
         }
+        let unauthenticated = unauthenticated.clone();
+        let authenticate = move |call| {
+            let call = check_headers(call, store_id)?;
+            call.remote_addr().into_iter().for_each(|it| unauthenticated.authenticate(it));
+            Ok(call)
+        };
         let serving = server
-            .layer(InterceptorLayer::new(move |call| check_headers(call, store_id)))
+            .layer(InterceptorLayer::new(authenticate))
             .add_service(work.clone())
             .add_service(control.clone())
             .serve_with_incoming(&mut incoming);

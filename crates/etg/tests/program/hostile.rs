@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use etg_cluster::grpc::headers;
@@ -157,6 +157,49 @@ fn connections_that_say_little_and_stay() {
         (0..100)
             .map(|n| send_raw(addr, &b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..n % 25]))
             .collect::<Vec<_>>()
+    });
+}
+
+/// Each used to leave a task behind for ten seconds. A slow machine can only make this miss that.
+#[test]
+fn a_flood_of_connections_that_hang_up() {
+    survives(|addr| {
+        let (addr, until) = (addr.parse().unwrap(), Instant::now() + Duration::from_secs(12));
+        while Instant::now() < until {
+            if let Ok(socket) = TcpStream::connect_timeout(&addr, Duration::from_millis(50)) {
+                // A reset leaves no port waiting.
+                _ = socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO));
+            }
+        }
+    });
+}
+
+#[test]
+fn many_calls_at_once_with_many_tiny_headers() {
+    let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
+        let length = (payload.len() as u32).to_be_bytes();
+        [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+    };
+    let name = |n: u16| [0, 3, b'a' + (n % 26) as u8, b'a' + (n / 26) as u8, b'a', 0];
+    survives(|addr| {
+        for count in [440, 50] {
+            let mut headers = b"\x83\x86\x04\x01/\x01\x01x".to_vec();
+            headers.extend((0..count).flat_map(name));
+            let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+            let preface = [preface, frame(4, 0, 0, &[]), frame(4, 1, 0, &[])].concat();
+            let mut sockets = Vec::from_iter((0..44).map(|_| send_raw(addr, &preface)));
+            for round in 0..3 {
+                // These keep the node busy, so that it finds all the calls at once.
+                let (busy, calling) = sockets.split_at_mut(4);
+                busy.iter_mut()
+                    .for_each(|it| _ = it.write_all(&frame(0xfb, 0, 0, &[]).repeat(300_000)));
+                let calls =
+                    (0..130).map(|call| frame(1, 4, 2 * (130 * round + call) + 1, &headers));
+                let calls = Vec::from_iter(calls.flatten());
+                calling.iter_mut().for_each(|it| _ = it.write_all(&calls));
+                linger(1);
+            }
+        }
     });
 }
 
