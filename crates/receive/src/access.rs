@@ -13,6 +13,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{RootCertStore, ServerConfig, crypto};
+use tracing::warn;
 
 use crate::host;
 use crate::refusal::Refusal;
@@ -35,7 +36,8 @@ pub struct TlsFiles {
 #[derive(Default)]
 pub struct Credentials {
     tls: Option<Arc<ServerConfig>>,
-    tokens: Vec<String>,
+    /// If this is set, each request needs one of these, even if there is none.
+    tokens: Option<Vec<String>>,
     /// If this is set, the host of each request is checked, and these names pass too.
     hosts: Option<Vec<String>>,
 }
@@ -46,7 +48,7 @@ impl Credentials {
     pub fn load(tls: Option<&TlsFiles>, token_file: Option<&Path>) -> Result<Self> {
         Ok(Self {
             tls: tls.map(server_config).transpose()?.map(Arc::new),
-            tokens: token_file.map(read_tokens).transpose()?.unwrap_or_default(),
+            tokens: token_file.map(read_sound_tokens).transpose()?,
             hosts: None,
         })
     }
@@ -54,7 +56,7 @@ impl Credentials {
     /// The same for a receiver on loopback. Unless it has TLS or tokens, it then refuses requests that
     /// a web site may have sent by DNS rebinding. `hosts` are further names under which it is reached.
     pub fn on_loopback(self, hosts: &[String]) -> Self {
-        let is_open = self.tls.is_none() && self.tokens.is_empty();
+        let is_open = self.tls.is_none() && self.tokens.is_none();
         Self { hosts: is_open.then(|| hosts.to_vec()), ..self }
     }
 }
@@ -70,6 +72,23 @@ impl Access {
         *self.0.lock().unwrap() = credentials;
     }
 
+    /// Reads the files again. The tokens and the files for TLS are put in force apart, so that nothing keeps a
+    /// token valid that was removed. An error means that the former ones of either kind stay in force.
+    pub fn reload(&self, tls: Option<&TlsFiles>, token_file: Option<&Path>) -> Result<()> {
+        let tokens = token_file.map_or(Ok(()), |file| {
+            let mut tokens = read_tokens(file)?;
+            if let Err(error) = check_tokens(&tokens, file) {
+                tokens.retain(|token| token.len() >= TOKEN_BYTES_MIN);
+                warn!("{} tokens are valid now, as {error}", tokens.len());
+            }
+            self.0.lock().unwrap().tokens = Some(tokens);
+            Ok(())
+        });
+        let tls = tls.map(server_config).transpose()?;
+        self.0.lock().unwrap().tls = tls.map(Arc::new);
+        tokens
+    }
+
     pub(crate) fn acceptor(&self) -> Option<TlsAcceptor> {
         self.0.lock().unwrap().tls.clone().map(TlsAcceptor::from)
     }
@@ -78,9 +97,9 @@ impl Access {
     pub(crate) fn check(&self, head: &Parts) -> Result<(), Refusal> {
         let Credentials { tokens, hosts, .. } = &*self.0.lock().unwrap();
         let is_valid = |given: &str| {
-            tokens.iter().any(|token| token.as_bytes().ct_eq(given.as_bytes()).into())
+            tokens.iter().flatten().any(|token| token.as_bytes().ct_eq(given.as_bytes()).into())
         };
-        if !tokens.is_empty() && !bearer_token(&head.headers).is_some_and(is_valid) {
+        if tokens.is_some() && !bearer_token(&head.headers).is_some_and(is_valid) {
             return Err(Refusal::Unauthenticated);
         }
         match hosts {
@@ -99,13 +118,22 @@ fn read_tokens(file: &Path) -> Result<Vec<String>> {
     let shown = file.display();
     let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
     let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
-    let tokens: Vec<_> = lines.map(String::from).collect();
+    Ok(lines.map(String::from).collect())
+}
+
+fn read_sound_tokens(file: &Path) -> Result<Vec<String>> {
+    let tokens = read_tokens(file)?;
+    check_tokens(&tokens, file).map(|()| tokens)
+}
+
+fn check_tokens(tokens: &[String], file: &Path) -> Result<()> {
+    let shown = file.display();
     ensure!(
         !tokens.is_empty() && tokens.iter().all(|token| token.len() >= TOKEN_BYTES_MIN),
         "each token in {shown} needs {TOKEN_BYTES_MIN} characters or more; `openssl rand -hex 24` \
          makes one"
     );
-    Ok(tokens)
+    Ok(())
 }
 
 fn server_config(files: &TlsFiles) -> Result<ServerConfig> {

@@ -13,7 +13,8 @@
 //! The limit counts on most connections being idle. What they really take is up to their clients and to the
 //! libraries, so beyond an assured number it is measured, as the process's resident memory. [`Spare`] has two
 //! marks for that. Above the first, connections are closed in the same order as above, and halfway to the
-//! second no new one is admitted. Above the second, which only an attack reaches, none may read on.
+//! second no new one is admitted, and those that have sent much and had nothing accepted are broken off.
+//! That keeps a flood from the second mark, above which none may read on.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -30,6 +31,8 @@ use crate::limits::Spare;
 /// Until its first request is accepted, a connection is safe for this long after it was last active.
 pub const GRACE: Duration = Duration::from_millis(250);
 const PROGRESS_BYTES: usize = 32 << 10;
+/// Room for a handshake and a small first request.
+const FIRST_REQUEST_BYTES: usize = 16 << 10;
 /// How often a full table is searched for connections whose grace has ended.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// The memory is measured again after so many reads or new connections, which cannot add more than 5 MiB.
@@ -113,9 +116,7 @@ impl Connections {
             {
                 let mut table = self.table.lock().unwrap();
                 on_evicted(table.evict(self.limit - self.limit / 8 - 1, self.limit));
-                let Spare { closing_bytes, breaking_bytes, .. } = self.spare;
-                let is_affordable =
-                    table.is_within(self.spare, closing_bytes.midpoint(breaking_bytes));
+                let is_affordable = table.is_within(self.spare, self.admitting_bytes());
                 if table.open.len() < self.limit && is_affordable {
                     let (id, connection) = (table.next_id, Arc::new(Connection::new()));
                     table.next_id += 1;
@@ -127,9 +128,15 @@ impl Connections {
         }
     }
 
-    /// Whether a connection that has just read something may stay open.
-    pub fn may_go_on(&self) -> bool {
-        self.table.lock().unwrap().is_within(self.spare, self.spare.breaking_bytes)
+    fn admitting_bytes(&self) -> usize {
+        self.spare.closing_bytes.midpoint(self.spare.breaking_bytes)
+    }
+
+    /// Whether a `connection` that has just read something, and `read_bytes` in all, may stay open.
+    pub fn may_go_on(&self, connection: &Connection, read_bytes: usize) -> bool {
+        let is_suspect = read_bytes > FIRST_REQUEST_BYTES && !connection.is_proven();
+        let bytes_max = if is_suspect { self.admitting_bytes() } else { self.spare.breaking_bytes };
+        self.table.lock().unwrap().is_within(self.spare, bytes_max)
     }
 
     /// Whether `bytes` more can be had for a moment. If not, connections are closed to make room for a retry.
@@ -328,6 +335,21 @@ mod tests {
         places[1].connection.record_received(1);
         open(&connections, 1).await;
         assert_eq!(evicted(&places), [1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn strangers_that_send_much_are_broken_off_before_anyone_else() {
+        const RESIDENT_BYTES: usize = 900;
+        let spare = Spare { assured_connections: 2, closing_bytes: 0, breaking_bytes: 1_000 };
+        let connections = Connections::new(16, spare);
+        let (client, stranger) = (Connection::new(), Connection::new());
+        client.record_accepted();
+        let mut table = connections.table.lock().unwrap();
+        table.open.extend((0..3).map(|id| (id, Arc::new(Connection::new()))));
+        (table.resident_bytes, table.events) = (RESIDENT_BYTES, 1);
+        drop(table);
+        assert!(connections.may_go_on(&client, 400_000) && connections.may_go_on(&stranger, 2_000));
+        assert!(!connections.may_go_on(&stranger, 400_000));
     }
 
     #[tokio::test(start_paused = true)]

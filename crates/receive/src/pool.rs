@@ -10,6 +10,9 @@
 //! for longer than [`GRACE`], and those that are many times larger than it. If that is not enough,
 //! the upload itself is refused. Either way the loser is told to retry. A slow sender can therefore
 //! use memory only while no other sender needs it. Complete bodies are never evicted.
+//!
+//! Traces wait for the retry of a request that was refused as overloaded. So an evicted upload whose own sender had
+//! stalled is refused as incomplete instead, or one sender could delay all traces whenever it chose to go on.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -24,6 +27,8 @@ use crate::refusal::Refusal;
 /// How long an upload is safe from others of a similar size. Without this, the large requests of an
 /// overloaded receiver could keep evicting each other, and none would finish.
 const GRACE: Duration = Duration::from_millis(250);
+/// An upload that has had no data for longer has stalled.
+const STALL_MIN: Duration = Duration::from_millis(500);
 /// An upload may evict another at any time if that already holds this many times its own full size.
 const SIZE_RATIO: usize = 4;
 /// What a complete body is charged besides its bytes, for its place in the log's queue.
@@ -53,6 +58,7 @@ pub struct Upload {
     id: u64,
     /// The announced length of the body, if there is one.
     announced_bytes: Option<usize>,
+    extended_at: Instant,
 }
 
 /// A complete body, which is charged to the pool until it is dropped.
@@ -82,7 +88,7 @@ impl Pool {
         let id = state.next_id;
         state.next_id += 1;
         state.uploads.insert(id, Unfinished { buffer: Vec::new(), started: Instant::now() });
-        Upload { pool: self.clone(), id, announced_bytes }
+        Upload { pool: self.clone(), id, announced_bytes, extended_at: Instant::now() }
     }
 
     /// Charges a complete body that was allocated elsewhere.
@@ -127,7 +133,8 @@ impl Upload {
     pub fn extend(&mut self, data: &[u8], bytes_max: usize) -> Result<(), Refusal> {
         let mut state = self.pool.0.lock().unwrap();
         // The upload is out of the table while it is charged anew, so that it cannot evict itself.
-        let mut upload = state.remove(self.id).ok_or(Refusal::Overloaded)?;
+        let mut upload = state.remove(self.id).ok_or_else(|| self.refusal_if_evicted())?;
+        self.extended_at = Instant::now();
         let length = upload.buffer.len() + data.len();
         if length > bytes_max {
             return Err(Refusal::TooLarge { bytes_max });
@@ -149,7 +156,12 @@ impl Upload {
     /// Returns the complete body, which can no longer be evicted.
     pub fn finish(self) -> Result<Bytes, Refusal> {
         let upload = self.pool.0.lock().unwrap().remove(self.id);
-        self.pool.adopt(upload.ok_or(Refusal::Overloaded)?.buffer)
+        self.pool.adopt(upload.ok_or_else(|| self.refusal_if_evicted())?.buffer)
+    }
+
+    fn refusal_if_evicted(&self) -> Refusal {
+        let has_stalled = self.extended_at.elapsed() > STALL_MIN;
+        if has_stalled { Refusal::Incomplete } else { Refusal::Overloaded }
     }
 }
 
@@ -193,6 +205,15 @@ mod tests {
         assert_eq!(stalled.finish(), Err(Refusal::Overloaded), "a part of a body is no body");
         drop(body);
         assert_eq!(pool.free_bytes(), POOL_BYTES);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_evicted_upload_whose_sender_had_stalled_is_no_overload() {
+        let pool = Pool::new(POOL_BYTES);
+        let mut stalled = send(&pool, 59_999, 60_000).unwrap();
+        tokio::time::advance(2 * STALL_MIN).await;
+        assert!(send(&pool, 60_000, 60_000).is_ok());
+        assert_eq!(stalled.extend(&[1], POOL_BYTES), Err(Refusal::Incomplete));
     }
 
     #[tokio::test(start_paused = true)]

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
-use crate::connections::Connections;
+use crate::connections::{Connection, Connections};
 
 /// Most requests come whole with the first read.
 const FIRST_READ_BYTES: usize = 8 << 10;
@@ -20,6 +20,8 @@ const FIRST_READ_BYTES: usize = 8 << 10;
 pub struct Wire<S> {
     stream: S,
     connections: Arc<Connections>,
+    connection: Arc<Connection>,
+    read_bytes: usize,
     /// What the next reads return first.
     pub unread: Bytes,
     /// Whether the last attempt to write has had to wait.
@@ -27,8 +29,9 @@ pub struct Wire<S> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
-    pub fn new(stream: S, connections: Arc<Connections>) -> Self {
-        Self { stream, connections, unread: Bytes::new(), is_blocked: Arc::default() }
+    pub fn new(stream: S, connections: Arc<Connections>, connection: Arc<Connection>) -> Self {
+        let (read_bytes, unread, is_blocked) = Default::default();
+        Self { stream, connections, connection, read_bytes, unread, is_blocked }
     }
 
     /// Waits, without a buffer, until so many bytes are unread. Returns false if the stream ends first.
@@ -54,8 +57,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
     }
 
     fn poll_stream(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        let may_go_on = self.connections.may_go_on();
+        self.read_bytes = self.read_bytes.saturating_add(buffer.filled().len() - before);
+        let may_go_on = self.connections.may_go_on(&self.connection, self.read_bytes);
         Poll::Ready(if may_go_on { Ok(()) } else { Err(io::ErrorKind::OutOfMemory.into()) })
     }
 

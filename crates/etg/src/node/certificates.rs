@@ -11,7 +11,8 @@ use etg_status::Monitor;
 use tracing::{info, warn};
 use x509_parser::pem::Pem;
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A change counts once two polls in a row have found it, as a file that is rewritten in place is empty for a moment.
+const POLL_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Files that are loaded together.
 ///
@@ -40,10 +41,12 @@ impl WatchedFiles {
             return std::future::pending().await;
         }
         self.report_expiry(&monitor);
+        let mut polled = self.contents.clone();
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             let contents = read(&self.paths);
-            if contents == self.contents {
+            let is_settled = contents == std::mem::replace(&mut polled, contents.clone());
+            if !is_settled || contents == self.contents {
                 continue;
             }
             self.contents = contents;

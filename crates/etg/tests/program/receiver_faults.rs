@@ -226,6 +226,29 @@ fn the_status_and_the_metrics_show_a_receiver_that_refuses() {
 }
 
 #[test]
+fn a_refusal_counts_also_on_a_connection_that_has_delivered_nothing() {
+    let world = World::new(0);
+    let (mut up, [receiver]) = start(&world, "--listen-otlp 127.0.0.1:0 --memory 64MiB");
+    // Only one of these fits into memory, and each is refused in the end, so no connection is ever proven.
+    let large = post(&vec![0; 15 << 20]);
+    let is_overloaded = || {
+        let mut socket = TcpStream::connect(&receiver.addr).unwrap();
+        let mut reply = [0; 1024];
+        _ = socket.write_all(&large).and_then(|()| socket.read(&mut reply));
+        String::from_utf8_lossy(&reply).contains("no memory for more requests")
+    };
+    up.runs_until("an overload", || {
+        std::thread::scope(|scope| {
+            let senders = [(); 3].map(|()| scope.spawn(is_overloaded));
+            senders.map(|sender| sender.join().unwrap()).contains(&true)
+        })
+    });
+    world.await_status("the refusal", |it| {
+        it["receivers"][0]["refused_requests"].as_u64() > Some(0)
+    });
+}
+
+#[test]
 fn a_receiver_that_drains_begins_no_outage() {
     let world = World::new(0);
     let (mut up, [draining, other]) = start(&world, TWO_RECEIVERS);

@@ -73,3 +73,26 @@ fn the_certificate_and_the_tokens_are_replaced_without_a_restart() {
     assert_eq!(((receiver.metric(EXPIRY) - first_expiry) / 86_400.0).round(), 10.0);
     assert_eq!(statuses(&client(&world, "new", None)), [Some(401), Some(200)]);
 }
+
+#[test]
+fn a_token_that_is_removed_stops_working_whatever_else_is_wrong() {
+    let world = World::new(0);
+    for folder in ["tls", "new"] {
+        world.etg(&format!("certs {folder}")).succeeds();
+    }
+    fs::write(world.path("token"), TOKENS[0]).unwrap();
+    let receiver = Receiver::start(&world, &format!("{TLS_FLAGS} --otlp-token-file token"));
+    let client = client(&world, "tls", None);
+    let after = |tokens: &str, statuses: [u16; 2]| {
+        let log_bytes = receiver.process.stderr().len();
+        fs::write(world.path("token"), tokens).unwrap();
+        let has_reloaded = || receiver.process.stderr()[log_bytes..].contains("credentials");
+        wait_for("the reload", || has_reloaded().then_some(()));
+        assert_eq!(TOKENS.map(|token| send(&client, &receiver, token)), statuses.map(Some));
+    };
+    after("", [401, 401]);
+    after(&format!("short\n{}", TOKENS[0]), [200, 401]);
+    fs::rename(world.path("new/tls.key"), world.path("tls/tls.key")).unwrap();
+    wait_for("the complaint", || receiver.process.stderr().contains("keeping").then_some(()));
+    after(TOKENS[1], [401, 200]);
+}

@@ -56,7 +56,7 @@ impl Sender {
     }
 }
 
-fn can_open(connections: usize) -> bool {
+pub(super) fn can_open(connections: usize) -> bool {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
     let can_open = maximum.is_none_or(|files| files >= connections as u64 + 4_000);

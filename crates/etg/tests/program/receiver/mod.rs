@@ -7,6 +7,7 @@ mod idle_http2;
 mod lifecycle;
 mod pressure;
 mod protocols;
+mod strangers;
 
 use std::io::Write;
 
@@ -42,10 +43,20 @@ impl Receiver {
     }
 
     fn start_at(world: &World, address: String, flags: &str) -> Self {
+        Self::launch(world, address, flags, |_| {})
+    }
+
+    /// Leaves it to `prepare` to make the store, for which the receiver waits.
+    fn start_with(world: &World, flags: &str, prepare: impl FnOnce(&Process)) -> Self {
+        Self::launch(world, free_address().unwrap(), flags, prepare)
+    }
+
+    fn launch(world: &World, address: String, flags: &str, prepare: impl FnOnce(&Process)) -> Self {
         let metrics_address = free_address().unwrap();
         let mut process = world.etg(&format!(
             "receiver --store store --listen-otlp {address} --metrics {metrics_address} {flags}"
         ));
+        prepare(&process);
         process.runs_until("readiness", || {
             http_get(&metrics_address, "/readyz").is_some_and(|(status, _)| status == 200)
         });

@@ -1,0 +1,110 @@
+//! Clients without the token, which must neither swell a receiver nor keep others out.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use etg_harness::Signal;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+use super::connections::can_open;
+use super::{PROTOBUF, Receiver, TLS_FLAGS, failure, protobuf};
+use crate::harness::{SMALL_BUDGET_BYTES, World, linger, wait_for};
+
+fn connect(address: &str, count: usize) -> Vec<TcpStream> {
+    let sockets = Vec::from_iter((0..count).map(|_| TcpStream::connect(address).unwrap()));
+    sockets.iter().for_each(|it| it.set_write_timeout(Some(Duration::from_millis(200))).unwrap());
+    sockets
+}
+
+/// The receiver may hang up, or stop reading, at any time.
+fn send(sockets: &mut [TcpStream], bytes: &[u8]) {
+    sockets.iter_mut().for_each(|socket| _ = socket.write_all(bytes));
+}
+
+/// Each is admitted while it is cheap, and then sends most of a ClientHello of 64 kB.
+#[test]
+fn handshakes_that_never_finish_do_not_break_the_budget() {
+    if !can_open(0) {
+        return;
+    }
+    let world = World::new(0);
+    world.etg("certs tls").succeeds();
+    let receiver = Receiver::start(&world, &format!("--memory 128MiB {TLS_FLAGS}"));
+    let hello = [&[1, 0, 0xff, 0][..], &[0; 63_996]].concat();
+    let records = hello.chunks(16_000).flat_map(|it| [&[0x16, 3, 1, 0x3e, 0x80], it].concat());
+    let mut sockets = connect(&receiver.address, 2_400);
+    sockets.reverse();
+    linger(1);
+    send(&mut sockets, &Vec::from_iter(records));
+    linger(2);
+    let peak_bytes = receiver.process.peak_memory_bytes();
+    assert!(peak_bytes < 128 << 20, "it took {peak_bytes} bytes");
+}
+
+/// Each frame of one byte is followed by 8 kB that mean nothing, and so has a read buffer to itself.
+#[test]
+fn tiny_frames_that_keep_their_buffers_do_not_break_the_budget() {
+    let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
+        let length = (payload.len() as u32).to_be_bytes();
+        [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+    };
+    let world = World::new(0);
+    let receiver = Receiver::start(&world, "--memory 64MiB");
+    let (junk, mut sockets) = (frame(0xfa, 0, 0, &[0; 8_173]), connect(&receiver.address, 64));
+    // The first megabytes make the kernel enlarge each socket's buffer.
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    send(
+        &mut sockets,
+        &[preface, frame(4, 0, 0, &[]), frame(4, 1, 0, &[]), junk.repeat(700)].concat(),
+    );
+    for stream in [1, 3, 5] {
+        let headers = frame(1, 4, stream, b"\x83\x86\x04\x0a/v1/traces\x01\x01x");
+        let data = [frame(0, 0, stream, b"x"), junk.clone()].concat().repeat(120);
+        linger(1);
+        receiver.process.signal(Signal::STOP);
+        send(&mut sockets, &[headers, data, frame(0, 1, stream, &[])].concat());
+        receiver.process.signal(Signal::CONT);
+    }
+    linger(1);
+    let peak_bytes = receiver.process.peak_memory_bytes();
+    assert!(peak_bytes < SMALL_BUDGET_BYTES, "it took {peak_bytes} bytes");
+}
+
+#[test]
+fn idle_connections_leave_file_descriptors_for_the_log() {
+    if !can_open(0) {
+        return;
+    }
+    let (world, files) = (World::new(0), 1_024);
+    // It reads its limit only once there is a store.
+    let receiver = Receiver::start_with(&world, "", |process| {
+        let limit = Rlimit { current: Some(files), maximum: Some(files) };
+        prlimit(Pid::from_raw(process.pid() as i32), Resource::Nofile, limit).unwrap();
+        world.etg("init --store store --request-log").succeeds();
+    });
+    let _idle = connect(&receiver.address, 1_200);
+    wait_for("an acknowledgement", || {
+        let request = receiver.request("/v1/traces", PROTOBUF).timeout(Duration::from_secs(10));
+        request.body(protobuf(failure(1))).send().ok().filter(|it| it.status() == 200)
+    });
+    assert!(receiver.metric("etg_receiver_connections_max") < files as f64);
+}
+
+#[test]
+fn empty_connections_do_not_keep_a_slow_probe_out() {
+    let world = World::new(0);
+    let receiver = Receiver::start(&world, "");
+    // On a busy machine, an attempt may take longer than a connection is allowed to be silent.
+    let is_answered = |_| {
+        let mut probe = TcpStream::connect(&receiver.metrics_address).unwrap();
+        let _empty = connect(&receiver.metrics_address, 100);
+        // Once this is answered, the node has seen all that came before it.
+        receiver.metrics();
+        let mut reply = String::new();
+        _ = probe.write_all(b"GET /healthz HTTP/1.1\r\nhost: etg\r\n\r\n");
+        _ = probe.read_to_string(&mut reply);
+        reply.starts_with("HTTP/1.1 200")
+    };
+    assert!((0..20).any(is_answered), "every probe was hung up on");
+}
