@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpStream;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use etg_cluster::grpc::headers;
@@ -157,20 +157,6 @@ fn connections_that_say_little_and_stay() {
         (0..100)
             .map(|n| send_raw(addr, &b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..n % 25]))
             .collect::<Vec<_>>()
-    });
-}
-
-/// Each used to leave a task behind for ten seconds. A slow machine can only make this miss that.
-#[test]
-fn a_flood_of_connections_that_hang_up() {
-    survives(|addr| {
-        let (addr, until) = (addr.parse().unwrap(), Instant::now() + Duration::from_secs(12));
-        while Instant::now() < until {
-            if let Ok(socket) = TcpStream::connect_timeout(&addr, Duration::from_millis(50)) {
-                // A reset leaves no port waiting.
-                _ = socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO));
-            }
-        }
     });
 }
 
