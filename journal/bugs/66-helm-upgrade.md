@@ -1,16 +1,17 @@
 # 66. `helm upgrade` leaves readers on the old store, or pods crashing
 
-**Status:** open
-**Known issue:** After `helm upgrade` with another `store`, the page and the exporters go on reading the old one: restart their Deployments. Before an upgrade with other `settings`, run `etg reconfigure` with them, or the new pods exit at their start.
+**Status:** fixed
 
-**How it showed.** After a change of `store`, the backend got nothing of the 403 traces that the new store output. After a change of `hold`, a pod of each role exited again and
-again, and the update never ended.
+**How it showed.** After `--set store=NEW`, the page and the exporters stayed on the old store. After a change of `settings.hold`, a pod of each role
+exited again and again.
 
-**Cause.** The readers' Deployments lack the annotation `checksum/settings`. Nodes refuse settings that the store has never had, and nothing in the chart runs
-`etg reconfigure`.
+**Cause.** The two Deployments lacked the checksum of the settings that the StatefulSets have. Nodes refuse settings that their store has never had,
+and nothing ran `etg reconfigure`.
 
-**Fix.** Not tried. Add the annotation, and a `pre-upgrade` hook that reconfigures the store.
+**Fix.** They have that checksum. A `pre-upgrade` hook runs `etg reconfigure` with the new file, unless the live ConfigMap shows that the store
+changes too.
 
-**Cost.** None yet.
+**Cost.** Each upgrade puts the chart's `settings` back in force over a manual `etg reconfigure`. Tools that render without a cluster cannot see that
+the store changes, and must skip the hook then. The manifests are validated, but were never installed in a real cluster.
 
-**Tests.** The two tests of `cargo test -p etg --test deploy an_upgrade` are known failures.
+**Tests.** `cargo test -p etg --test deploy an_upgrade_to`.

@@ -26,7 +26,7 @@ app.kubernetes.io/component: {{ .role }}
 {{- end }}
 {{- end }}
 
-{{/* What all pods share. Takes the root, and perhaps a secret to mount and callsNoNode. */}}
+{{/* What all pods share. Takes the root, and perhaps a secret to mount, a configMap and callsNoNode. */}}
 {{- define "etg.pod" -}}
 serviceAccountName: {{ include "etg.name" .root }}
 automountServiceAccountToken: false
@@ -40,7 +40,7 @@ imagePullSecrets: {{ toJson .root.Values.image.pullSecrets }}
 nodeSelector: {{ toJson .root.Values.nodeSelector }}
 tolerations: {{ toJson .root.Values.tolerations }}
 volumes:
-  - {name: config, configMap: {name: {{ include "etg.name" .root }}}}
+  - {name: config, configMap: {name: {{ .configMap | default (include "etg.name" .root) }}}}
   {{- if not .callsNoNode }}
   - {name: tls, secret: {secretName: {{ .root.Values.secrets.tls }}, defaultMode: 288}}
   {{- end }}

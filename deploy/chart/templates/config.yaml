@@ -11,6 +11,8 @@ metadata:
   name: {{ include "etg.name" . }}
 data:
   etg.toml: |
+    {{- include "etg.config" . }}
+{{- define "etg.config" }}
     {{- with .Values.streams }}
     {{- if not (regexMatch "^(kafka|s3)://" .) }}
     {{- fail "set streams to kafka://HOST:PORT/TOPIC or s3://BUCKET/PREFIX, or leave it empty" }}
@@ -56,3 +58,4 @@ data:
     tls-cert = "/etc/etg/own/tls.crt"
     tls-key = "/etc/etg/own/tls.key"
     token-file = "/etc/etg/own/token"
+{{- end }}

@@ -20,6 +20,8 @@ spec:
   template:
     metadata:
       labels: {{- include "etg.selector" $context | nindent 8 }}
+      annotations:
+        checksum/settings: {{ list .Values.streams .Values.store .Values.settings .Values.query.memoryMi | toJson | sha256sum }}
     spec:
       {{- include "etg.pod" $context | nindent 6 }}
       containers:
@@ -45,6 +47,8 @@ spec:
   template:
     metadata:
       labels: {{- include "etg.selector" $context | nindent 8 }}
+      annotations:
+        checksum/settings: {{ list $.Values.streams $.Values.store $.Values.settings | toJson | sha256sum }}
     spec:
       {{- include "etg.pod" $context | nindent 6 }}
       containers:
