@@ -1,14 +1,13 @@
 # 73. Hanging lookups of dead nodes' names starve a store in a folder
 
-**Status:** open
-**Known issue:** If the name server stops answering for 16 or more listed collectors, and the store is a folder, traces wait up to 26 s and the status blames the store. Take the dead collectors off the list, or list addresses.
+**Status:** fixed
 
-**How it showed.** With 20 listed collectors down and no answer for their names, traces waited up to 17 and 26 s. With answers, the longest wait was 6.8 s.
+**How it showed.** With 20 listed collectors down and no answer for their names, traces waited up to 26 s, and the status blamed the store.
 
-**Cause.** `getaddrinfo` shares a node's 16 blocking threads with file access, sorting and compression.
+**Cause.** `getaddrinfo` ran on the runtime's 16 blocking threads, which also read and write files.
 
-**Fix.** Not tried. Resolve the names of nodes on threads of their own.
+**Fix.** Each node's name is looked up on a thread of its own, one lookup at a time (`cluster/src/grpc/dialer.rs`).
 
-**Cost.** None yet.
+**Cost.** A thread for each name whose lookup is under way.
 
-**Tests.** `cargo test -p etg --test program bad_network::lookups` is a known failure.
+**Tests.** `cargo test -p etg --test program lookups_of_dead_collectors`.

@@ -1,6 +1,7 @@
 //! [`Node`](crate::Node)s on sockets: [`serve`] answers for one, and a [`Remote`] calls one.
 
 mod client;
+mod dialer;
 mod server;
 mod tls;
 mod unauthenticated;
