@@ -185,6 +185,8 @@ pub struct Health {
     pub is_leaving: bool,
     /// If it is an assembler that plans: the window that its next plan is for.
     pub planning: Option<WindowId>,
+    /// If it is an assembler: the place in the list of assemblers that it takes for its own.
+    pub place: Option<u32>,
 }
 
 impl Health {
