@@ -41,13 +41,18 @@ pub enum Malformed {
          kept"
     )]
     SpanTraceId,
-    /// A record whose spans would take over [`EXPANDED_BYTES_MAX`] as items.
+    /// A request whose spans would take over [`EXPANDED_BYTES_MAX`] as items.
     #[error(
         "its spans would take over {} MiB, as each is stored with a copy of its resource and scope; \
          write fewer spans in a record, or shorten the largest attributes of the resource",
         EXPANDED_BYTES_MAX >> 20
     )]
     RecordExpandsTooMuch,
+    /// A record in which the fields of a resource or a scope lie in very many runs between its children.
+    #[error(
+        "the fields of a resource or a scope are scattered between its spans, as no encoder writes them"
+    )]
+    RecordIsScattered,
 }
 
 /// A line, a record or a span of one that belongs to no trace.

@@ -201,19 +201,21 @@ fn what_is_bad_is_reported_and_stops_nothing() {
 }
 
 #[test]
-fn a_record_that_expands_too_much_is_skipped_whatever_its_own_size() {
+fn a_record_that_expands_greatly_is_output_whatever_its_own_size() {
     for format in BOTH {
         let world = World::new(1);
         // Only the larger of these records gets a first walk before it is indexed.
-        for (count, resource_bytes) in [(1400, 100_000), (50, 3_000_000)] {
-            let spans = Vec::from_iter((0..count).map(|start| span(1, start, "copied", true)));
+        for (trace, count, resource_bytes) in [(1, 1400, 100_000), (2, 50, 3_000_000)] {
+            let spans = Vec::from_iter((0..count).map(|start| span(trace, start, "copied", true)));
             let record = request_under(format, &"x".repeat(resource_bytes), &spans);
             world.append(0, framed(format, &record));
         }
-        world.append(0, record(format, &[span(2, 1, "after", true)]));
+        world.append(0, record(format, &[span(3, 1, "after", true)]));
         let log = world.up(&format!("--input {format} --collectors 1")).succeeds().stderr();
-        assert_eq!(log.matches("its spans would take over 128 MiB").count(), 2, "{log}");
-        assert_eq!(verified(&world).iter().map(names).collect::<Vec<_>>(), [["after"]]);
+        assert!(!log.contains("malformed"), "{log}");
+        let mut counts = Vec::from_iter(verified(&world).iter().map(|trace| names(trace).len()));
+        counts.sort_unstable();
+        assert_eq!(counts, [1, 50, 1400]);
     }
 }
 

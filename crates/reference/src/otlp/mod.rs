@@ -8,10 +8,9 @@ use crate::decoded::{Decoded, Pieces};
 use crate::entry::{Entry, Span};
 use crate::line::{Digest, TraceId, digest};
 
-/// A record is malformed if its spans are larger than this, each with the fields around it.
-const EXPANDED_BYTES_MAX: usize = 128 * 1024 * 1024;
-/// For that limit, each run of a message's fields after the second counts as this much more.
-const UNUSUAL_RUN_BYTES: usize = 1024;
+/// A record is malformed if it has more unusual runs, counted once for each span within their message. Each run of
+/// a message's other fields after the second is unusual.
+const UNUSUAL_RUNS_MAX: usize = 128 * 1024;
 
 /// How a request, a resource or a scope is decoded: into its children, and the runs of other bytes
 /// between them.
@@ -30,17 +29,17 @@ pub fn json(record: &[u8], rules: Option<&Rules>, visit: impl FnMut(Entry<'_>)) 
 fn spans(record: &[u8], split: Split) -> Option<Vec<(&[u8], Digest)>> {
     let mut messages = vec![(record, Digest::default(), 0)];
     for depth in 0..3 {
-        for (message, outer, outer_bytes) in std::mem::take(&mut messages) {
+        for (message, outer, outer_runs) in std::mem::take(&mut messages) {
             let (children, runs) = split(message, depth)?;
             let (others, unusual_runs) = (runs.concat(), runs.len().saturating_sub(2));
             let context = digest(&[&outer[..], &others].concat());
-            let context_bytes = outer_bytes + others.len() + unusual_runs * UNUSUAL_RUN_BYTES;
-            messages.extend(children.into_iter().map(|child| (child, context, context_bytes)));
+            let runs = outer_runs + unusual_runs;
+            messages.extend(children.into_iter().map(|child| (child, context, runs)));
         }
     }
-    let expanded_bytes: usize = messages.iter().map(|(span, _, around)| span.len() + around).sum();
+    let unusual_runs: usize = messages.iter().map(|(_, _, runs)| runs).sum();
     let spans = messages.into_iter().map(|(span, context, _)| (span, context));
-    (expanded_bytes <= EXPANDED_BYTES_MAX).then(|| spans.collect())
+    (unusual_runs <= UNUSUAL_RUNS_MAX).then(|| spans.collect())
 }
 
 fn visit_all(
