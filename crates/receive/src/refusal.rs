@@ -44,6 +44,13 @@ pub enum Refusal {
         EXPANDED_BYTES_MAX >> 20
     )]
     TooLargeExpanded,
+    #[error("the body is compressed in too many tiny blocks; compress each request in one step")]
+    TooManyBlocks,
+    /// It is retryable, as the time may have been due to the machine.
+    #[error(
+        "the body takes too long to decompress; send smaller batches, each compressed in one step"
+    )]
+    TooSlow,
     #[error("a value outside the spans is not valid OTLP JSON: {0}")]
     InvalidValue(InvalidValue),
     #[error("{0}")]
@@ -73,13 +80,15 @@ impl Refusal {
             Self::UnsupportedType | Self::UnsupportedCompression => {
                 (StatusCode::UNSUPPORTED_MEDIA_TYPE, Code::Unimplemented)
             }
-            Self::TooLarge { .. } | Self::TooManySpans | Self::TooLargeExpanded => {
-                (StatusCode::PAYLOAD_TOO_LARGE, Code::ResourceExhausted)
-            }
+            Self::TooLarge { .. }
+            | Self::TooManySpans
+            | Self::TooLargeExpanded
+            | Self::TooManyBlocks => (StatusCode::PAYLOAD_TOO_LARGE, Code::ResourceExhausted),
             Self::Malformed(_) | Self::InvalidValue(_) => {
                 (StatusCode::BAD_REQUEST, Code::InvalidArgument)
             }
             Self::Incomplete
+            | Self::TooSlow
             | Self::Overloaded
             | Self::LogFull { .. }
             | Self::LogUnavailable { .. } => (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable),
@@ -89,7 +98,7 @@ impl Refusal {
     /// How long the client should wait before it retries, or `None` if a retry would fail again.
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
-            Self::Incomplete | Self::Overloaded => Some(RETRY_DELAY),
+            Self::Incomplete | Self::TooSlow | Self::Overloaded => Some(RETRY_DELAY),
             Self::LogFull { retry_after } | Self::LogUnavailable { retry_after } => {
                 Some(*retry_after)
             }
