@@ -51,6 +51,8 @@ pub struct Connections {
 struct Table {
     next_id: u64,
     open: HashMap<u64, Arc<Connection>>,
+    /// The highest ID of a closed connection that had a request accepted.
+    newest_closed_proven: Option<u64>,
     /// As last measured, and how much has happened since.
     resident_bytes: usize,
     events: u32,
@@ -107,6 +109,13 @@ impl Connections {
         let table = self.table.lock().unwrap();
         let proven = table.open.iter().filter(|(_, connection)| connection.is_proven());
         proven.filter_map(|(&id, connection)| Some((id, *connection.socket.get()?))).collect()
+    }
+
+    /// The highest ID of a connection that has had a request accepted, whether or not it is still open.
+    pub fn newest_proven(&self) -> Option<u64> {
+        let table = self.table.lock().unwrap();
+        let proven = table.open.iter().filter(|(_, connection)| connection.is_proven());
+        proven.map(|(&id, _)| id).max().max(table.newest_closed_proven)
     }
 
     /// Waits for a place for a new connection. `on_evicted` is told how many others must close.
@@ -289,7 +298,10 @@ impl Drop for Appending<'_> {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.connections.table.lock().unwrap().open.remove(&self.id);
+        let mut table = self.connections.table.lock().unwrap();
+        table.open.remove(&self.id);
+        let proven = self.connection.is_proven().then_some(self.id);
+        table.newest_closed_proven = table.newest_closed_proven.max(proven);
         self.connections.closed.notify_waiters();
     }
 }

@@ -8,7 +8,13 @@
 //! all** has acknowledged a byte since the first time. So one client's bad link is not taken for a fault of
 //! the receiver. Only connections count that have had a request accepted, so a stranger cannot delay traces.
 //!
-//! A sender that has no connection yet cannot be seen, because its handshake never completes.
+//! A cut in both directions brings no repeats. So the kernel sends keep-alive probes on a few connections, the
+//! *sentinels*, whenever they are idle. Replies also count as lost once none of at least two sentinels answers.
+//! A single one proves nothing, as its client may have vanished.
+//!
+//! A sender that has no connection cannot be seen, because its handshake never completes. That is the state of
+//! every sender once it has timed out. So replies stay lost until some client is heard to get one, or until
+//! nothing has shown the fault for as long as senders retry.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -25,8 +31,15 @@ const INTERVAL: Duration = Duration::from_millis(200);
 const REPEATS_MIN: u32 = 3;
 /// TCP doubles its delay each time. After N repeats, the next must come within N times this.
 const REPEAT_GAP: Duration = Duration::from_millis(1250);
-/// By then the sender has timed out. Its connection may stay open here, but no longer means anything.
-const SENDER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A Collector gives a request up once it has retried it for this long.
+const RETRY_TIME_MAX: Duration = Duration::from_secs(300);
+const SENTINELS_MAX: usize = 8;
+const SILENT_SENTINELS_MIN: usize = 2;
+/// A sentinel is probed this often while it is idle, and closed once so many probes have had no answer.
+const PROBE_INTERVAL_SECONDS: i32 = 1;
+const PROBES_MAX: i32 = 120;
+/// It is silent once so many probes or retransmissions in a row have had none.
+const UNANSWERED_MIN: u8 = 3;
 
 /// What the kernel has counted for one connection.
 #[derive(Clone, Copy, Default)]
@@ -34,6 +47,8 @@ struct Counters {
     data_segments_in: u32,
     bytes_received: u64,
     bytes_acknowledged: u64,
+    /// Keep-alive probes or retransmissions in a row.
+    unanswered: u8,
 }
 
 /// A run of segments that have brought nothing new.
@@ -44,46 +59,72 @@ struct Repeats {
     last: Instant,
 }
 
-impl Repeats {
-    fn is_current(&self, now: Instant) -> bool {
-        match self.count {
-            ..REPEATS_MIN => now - self.last < REPEAT_GAP * self.count,
-            _ => now - self.first < SENDER_TIMEOUT,
-        }
-    }
-}
-
 #[derive(Default)]
 struct Detector {
     connections: HashMap<u64, (Counters, Option<Repeats>)>,
+    sentinels: Vec<u64>,
+    newest_proven: Option<u64>,
+    /// While replies are lost: when that last showed.
+    lost_at: Option<Instant>,
 }
 
 impl Detector {
-    /// Takes in the counters of all connections, by their IDs.
-    fn observe(&mut self, now: Instant, all: impl Iterator<Item = (u64, Counters)>) -> Replies {
-        let (before, mut is_heard) = (std::mem::take(&mut self.connections), false);
+    /// Takes in the counters of all connections, by their IDs. `newest_proven` may be closed by now.
+    fn observe(
+        &mut self,
+        now: Instant,
+        all: impl Iterator<Item = (u64, Counters)>,
+        newest_proven: Option<u64>,
+    ) -> Replies {
+        let before = std::mem::take(&mut self.connections);
+        let mut is_heard =
+            std::mem::replace(&mut self.newest_proven, newest_proven) < newest_proven;
+        let mut has_fallen_silent = false;
         for (id, counters) in all {
             let (last, repeats) = before.get(&id).copied().unwrap_or_default();
+            let [was_silent, is_silent] =
+                [last, counters].map(|it| it.unanswered >= UNANSWERED_MIN);
             is_heard |= counters.bytes_acknowledged > last.bytes_acknowledged;
-            let mut repeats = repeats.filter(|it| it.is_current(now));
+            is_heard |= was_silent && counters.unanswered == 0;
+            has_fallen_silent |= is_silent && !was_silent;
+            let mut repeats = repeats.filter(|it| now - it.last < REPEAT_GAP * it.count);
             if counters.bytes_received > last.bytes_received {
                 repeats = None;
             } else if counters.data_segments_in != last.data_segments_in {
                 let repeats = repeats.get_or_insert(Repeats { count: 0, first: now, last: now });
                 (repeats.count, repeats.last) = (repeats.count + 1, now);
+                if repeats.count >= REPEATS_MIN || self.lost_at.is_some() {
+                    self.lost_at = Some(now);
+                }
             }
             self.connections.insert(id, (counters, repeats));
+        }
+        self.sentinels.retain(|id| self.connections.contains_key(id));
+        let is_silent = |id| self.connections[id].0.unanswered >= UNANSWERED_MIN;
+        if has_fallen_silent
+            && self.sentinels.len() >= SILENT_SENTINELS_MIN
+            && self.sentinels.iter().all(is_silent)
+        {
+            self.lost_at = Some(now);
         }
         if is_heard {
             self.connections.values_mut().for_each(|(_, repeats)| *repeats = None);
         }
+        self.lost_at = self.lost_at.filter(|&at| !is_heard && now - at < RETRY_TIME_MAX);
         let runs = self.connections.values().filter_map(|(_, repeats)| *repeats);
-        match runs.clone().map(|it| it.first).min() {
+        match runs.map(|it| it.first).min() {
+            _ if self.lost_at.is_some() => Replies::Lost,
             None => Replies::Arriving,
-            Some(_) if runs.clone().any(|it| it.count >= REPEATS_MIN) => Replies::Lost,
             // The request was sent one retransmission earlier, and that may have come just after a look.
             Some(first) => Replies::InDoubt { since: first - 2 * INTERVAL },
         }
+    }
+
+    /// Makes `id` a sentinel if there is a vacancy, and returns whether it has.
+    fn appoint(&mut self, id: u64) -> bool {
+        let is_new = self.sentinels.len() < SENTINELS_MAX && !self.sentinels.contains(&id);
+        self.sentinels.extend(is_new.then_some(id));
+        is_new
     }
 }
 
@@ -92,9 +133,10 @@ pub async fn watch(connections: &Connections, appender: &Appender) -> Infallible
     let (mut detector, mut was_lost) = (Detector::default(), false);
     loop {
         sleep(INTERVAL).await;
-        let sockets = connections.proven_sockets().into_iter();
-        let all = sockets.filter_map(|(id, socket)| Some((id, counters(socket)?)));
-        let replies = detector.observe(Instant::now(), all);
+        let sockets = connections.proven_sockets();
+        sockets.iter().filter(|it| detector.appoint(it.0)).for_each(|it| keep_alive(it.1));
+        let all = sockets.into_iter().filter_map(|(id, socket)| Some((id, counters(socket)?)));
+        let replies = detector.observe(Instant::now(), all, connections.newest_proven());
         let is_lost = replies == Replies::Lost;
         if !std::mem::replace(&mut was_lost, is_lost) && is_lost {
             warn!("senders get no packets from this receiver, so traces wait for them to retry");
@@ -118,8 +160,28 @@ fn counters(socket: RawFd) -> Option<Counters> {
         data_segments_in: info.tcpi_data_segs_in,
         bytes_received: info.tcpi_bytes_received,
         bytes_acknowledged: info.tcpi_bytes_acked,
+        unanswered: info.tcpi_probes.max(info.tcpi_retransmits),
     })
 }
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "the socket belongs to its connection's task")]
+fn keep_alive(socket: RawFd) {
+    for (level, name, value) in [
+        (libc::IPPROTO_TCP, libc::TCP_KEEPIDLE, PROBE_INTERVAL_SECONDS),
+        (libc::IPPROTO_TCP, libc::TCP_KEEPINTVL, PROBE_INTERVAL_SECONDS),
+        (libc::IPPROTO_TCP, libc::TCP_KEEPCNT, PROBES_MAX),
+        (libc::SOL_SOCKET, libc::SO_KEEPALIVE, 1),
+    ] {
+        let length = size_of_val(&value) as libc::socklen_t;
+        // SAFETY: the kernel reads `length` bytes of `value`. A descriptor that has just been closed or reused
+        // gives an error, or has another socket probed.
+        unsafe { libc::setsockopt(socket, level, name, (&raw const value).cast(), length) };
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn keep_alive(_: RawFd) {}
 
 #[cfg(not(target_os = "linux"))]
 fn counters(_: RawFd) -> Option<Counters> {
@@ -136,15 +198,48 @@ mod tests {
         let mut counters = Counters { bytes_received: 1, ..Counters::default() };
         let verdicts = Vec::from_iter((0..300).map(|look| {
             counters.data_segments_in += u32::from(is_repeat(look));
-            detector.observe(start + INTERVAL * look, [(0, counters)].into_iter())
+            detector.observe(start + INTERVAL * look, [(0, counters)].into_iter(), Some(0))
         }));
         let in_doubt = verdicts.iter().filter(|it| matches!(it, Replies::InDoubt { .. }));
         (in_doubt.count(), verdicts.iter().filter(|&&it| it == Replies::Lost).count())
     }
 
     #[test]
-    fn retransmissions_are_a_fault_until_the_sender_has_timed_out() {
-        assert_eq!(judge(|look| [1, 3, 7, 15, 31, 63, 127].contains(&look)), (6 + 7 + 7, 44));
+    fn retransmissions_are_a_fault_that_outlasts_the_senders_timeout() {
+        assert_eq!(judge(|look| [1, 3, 7, 15, 31, 63, 127].contains(&look)), (6, 300 - 7));
+    }
+
+    /// A detector of `count` idle sentinels, after they have left so many probes `unanswered`.
+    fn after_silence(count: u64, unanswered: u8, start: Instant) -> (Detector, Replies) {
+        let mut detector = Detector::default();
+        let mut observe = |unanswered| {
+            (0..count).for_each(|id| _ = detector.appoint(id));
+            let all = (0..count).map(|id| (id, Counters { unanswered, ..Counters::default() }));
+            detector.observe(start, all, Some(count))
+        };
+        observe(0);
+        let replies = observe(unanswered);
+        (detector, replies)
+    }
+
+    #[test]
+    fn several_clients_that_all_fall_silent_are_a_fault() {
+        let replies = |count, unanswered| after_silence(count, unanswered, Instant::now()).1;
+        assert_eq!([replies(1, 9), replies(2, 1)], [Replies::Arriving; 2]);
+        assert_eq!([replies(2, 3), replies(100, 3)], [Replies::Lost; 2]);
+    }
+
+    #[test]
+    fn the_fault_ends_only_with_a_client_that_hears_or_when_senders_have_given_up() {
+        let start = Instant::now();
+        let after = |seconds, open: &[(u64, Counters)], newest_proven| {
+            let now = start + Duration::from_secs(seconds);
+            after_silence(2, 3, start).0.observe(now, open.iter().copied(), Some(newest_proven))
+        };
+        assert_eq!(after(299, &[], 2), Replies::Lost);
+        let answering = [(0, Counters::default())];
+        let ended = [after(300, &[], 2), after(1, &[], 3), after(1, &answering, 2)];
+        assert_eq!(ended, [Replies::Arriving; 3]);
     }
 
     /// Those of Windows have one byte of data.

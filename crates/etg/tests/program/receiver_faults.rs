@@ -108,6 +108,32 @@ fn a_span_that_is_retried_because_a_receivers_replies_are_lost_is_waited_for() {
 }
 
 #[test]
+fn a_receiver_that_is_cut_off_from_its_idle_senders_notices_until_they_are_back() {
+    let world = World::new(0);
+    let (_up, [receiver]) = start(&world, ONE_RECEIVER);
+    let sockets = [(); 2].map(|()| working_connection(&receiver));
+    let has_state = |state: &str| {
+        world.await_status(state, |it| it["receivers"][0]["state"] == state);
+    };
+    has_state("accepting");
+    sockets.iter().for_each(drop_incoming);
+    has_state("replies_lost");
+    sockets.iter().for_each(|socket| SockRef::from(socket).detach_filter().unwrap());
+    has_state("accepting");
+}
+
+#[test]
+fn a_receiver_that_is_cut_off_from_its_only_sender_notices() {
+    let world = World::new(0);
+    let (_up, [receiver]) = start(&world, ONE_RECEIVER);
+    let socket = working_connection(&receiver);
+    drop_incoming(&socket);
+    linger(8);
+    let status = world.await_status("the receiver", |it| it["receivers"][0]["state"].is_string());
+    assert!(status["receivers"][0]["state"] == "replies_lost", "the cut goes unnoticed");
+}
+
+#[test]
 fn a_client_that_vanishes_or_alone_hears_nothing_begins_no_outage() {
     let world = World::new(0);
     let (mut up, [receiver]) = start(&world, ONE_RECEIVER);
