@@ -1,14 +1,15 @@
 # 45. A segment that gives EIO stops all output, and cannot be given up
 
-**Status:** open
-**Known issue:** A segment of the log on a bad sector stops all output, and `etg accept-gap` fails without naming it. Find the file by reading all under `log/segments`, delete it, and run `etg accept-gap`.
+**Status:** fixed
 
-**How it showed.** With a link that gives EIO in place of one segment, no later trace came out, and `etg accept-gap` said that the store was unavailable.
+**How it showed.** With one segment that always failed with EIO, the output stopped, no message named the file, and `etg accept-gap` failed with "the
+store is unavailable".
 
-**Cause.** The error loses the file's name, and every I/O error is taken for a passing one.
+**Cause.** Every I/O error was taken for a passing one, and the path was dropped.
 
-**Fix.** Not tried. Name the file, and have `etg accept-gap` count it as damaged if it gives EIO again and again while its neighbours can be read.
+**Fix.** The error names the segment and the command. `etg accept-gap` counts a segment as damaged if it gives EIO three times while the log's ID can
+be read. Collectors still only wait, as the error may pass.
 
-**Cost.** None yet.
+**Cost.** None. Parts that give EIO were not looked at.
 
-**Tests.** `cargo test -p etg --test program a_segment_that_cannot_be_read` is a known failure.
+**Tests.** `cargo test -p etg --test program a_segment_that_cannot_be_read`.

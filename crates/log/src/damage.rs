@@ -82,7 +82,8 @@ impl Log {
     }
 
     async fn is_readable(&self, slot: u32, segment: Offset) -> Result<bool, StoreError> {
-        if !self.objects.exists(&segment::name(slot, segment)).await? {
+        let name = segment::name(slot, segment);
+        if !self.objects.exists(&name).await? {
             return Ok(false);
         }
         let (from, until) = (Cursor::at(segment), StreamEnd::at(segment + 1));
@@ -101,6 +102,7 @@ impl Log {
             Ok(())
         };
         match read_all.await {
+            Err(_) if self.objects.is_unreadable(&name).await? => Ok(false),
             Err(SourceError::Unavailable(reason)) => Err(StoreError::Unavailable(reason)),
             read => Ok(read.is_ok()),
         }
@@ -133,6 +135,9 @@ impl Log {
             Some(it) if self.objects.exists(&segment::name(slot, it)).await? => {
                 match self.mark(slot, segment).await {
                     Err(StoreError::Damaged { .. }) => Ok(None),
+                    Err(_) if self.objects.is_unreadable(&segment::name(slot, it)).await? => {
+                        Ok(None)
+                    }
                     mark => Ok(mark?.map(|mark| mark.total_bytes)),
                 }
             }

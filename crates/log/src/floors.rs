@@ -17,6 +17,8 @@ use crate::objects::{Objects, log_is_gone};
 /// A log has at most this many slots.
 pub const SLOTS_MAX: u32 = 256;
 const DIRECTORY: &str = "floors";
+/// It is kept among the floors, as every write is followed by a listing of those.
+const SEAL: &str = "sealed";
 /// Sorts after the name of every floor.
 const ALL: &str = "~";
 
@@ -31,13 +33,17 @@ pub struct Mark {
 
 /// The floor of each slot, at some time during [`Floors::read`].
 #[derive(Clone, Debug, Default)]
-pub struct Floors(Vec<Mark>);
+pub struct Floors {
+    marks: Vec<Mark>,
+    /// See the log's seventh invariant.
+    pub is_sealed: bool,
+}
 
 impl Floors {
     /// Fails if there are none. A log is created with one slot, so it must have been removed or unmounted.
     pub async fn read(objects: &Objects) -> Result<Self, StoreError> {
         let floors = Self::read_if_any(objects).await?;
-        if floors.0.is_empty() {
+        if floors.marks.is_empty() {
             return Err(log_is_gone());
         }
         Ok(floors)
@@ -54,7 +60,19 @@ impl Floors {
             floors.resize(floors.len().max(slot as usize + 1), Mark::default());
             floors[slot as usize] = floor.max(floors[slot as usize]);
         }
-        Self(floors)
+        Self { marks: floors, is_sealed: names.iter().any(|name| name == SEAL) }
+    }
+
+    pub async fn seal(objects: &Objects) -> Result<(), StoreError> {
+        objects.check_present().await?;
+        objects.ensure(&format!("{DIRECTORY}/{SEAL}").into(), Default::default()).await
+    }
+
+    pub async fn unseal(objects: &Objects) -> Result<(), StoreError> {
+        if Self::read_if_any(objects).await?.is_sealed {
+            objects.delete(DIRECTORY, vec![SEAL.into()]).await?;
+        }
+        Ok(())
     }
 
     /// Durably records that `slot` exists, and that its floor is at least `floor`.
@@ -85,11 +103,11 @@ impl Floors {
     }
 
     pub fn slot_count(&self) -> u32 {
-        self.0.len() as u32
+        self.marks.len() as u32
     }
 
     pub fn of(&self, slot: u32) -> Mark {
-        self.0.get(slot as usize).copied().unwrap_or_default()
+        self.marks.get(slot as usize).copied().unwrap_or_default()
     }
 }
 

@@ -50,7 +50,7 @@ struct Seen {
 
 impl Log {
     /// The log as a source. Once `ending` is due, the slots' present ends count as final, and
-    /// whatever is appended afterwards is never read.
+    /// the log is sealed against further appends.
     pub fn source(&self, ending: Ending) -> LogSource {
         let known_ends = (0..SLOTS_MAX).map(|_| AtomicU64::new(0)).collect();
         let seen = Mutex::new(vec![Seen::default(); SLOTS_MAX as usize]);
@@ -124,6 +124,9 @@ impl Source for LogSource {
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
         // The file first, as an end that was found before it could miss the last write.
         let is_final = self.ending.is_due()?;
+        if is_final {
+            Floors::seal(&self.log.objects).await.map_err(unavailable)?;
+        }
         let known = |stream: &StreamId| match self.known_ends.get(stream.index()) {
             Some(end) => Ok((stream.0, end.load(Relaxed))),
             None => Err(SourceError::Unavailable(format!("a log has no slot {}", stream.0))),

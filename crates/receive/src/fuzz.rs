@@ -152,7 +152,7 @@ impl Case {
 
 /// Indexes the whole log as a collector does, by decompressing it and by its stored indexes, which must agree.
 async fn index(log: &Log, secret: Secret) -> BlockIndex {
-    let (source, stream, rules) = (log.source(Ending::Now), StreamId(0), Rules::new(&[]));
+    let (source, stream, rules) = (log.source(Ending::Never), StreamId(0), Rules::new(&[]));
     let until = source.ends(&[stream]).await.unwrap().ends.remove(0).unwrap();
     let interval = [Interval { stream, from: Cursor::at(0), until }];
     let mut reader = open_one(&source, &interval, 100).await.unwrap();

@@ -21,6 +21,8 @@ use std::path::Path;
 const RESERVE_DIVISOR: u64 = 20;
 const RESERVE_BYTES_MIN: u64 = 4_000_000;
 const RESERVE_BYTES_MAX: u64 = 256_000_000;
+/// These are left for low watermarks, floors and reports, however many bytes an inode stands for.
+const LAST_INODES: u64 = 32;
 
 /// A file system at one moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +41,17 @@ impl Disk {
     pub fn of(path: &Path) -> Option<Self> {
         let found = rustix::fs::statvfs(path).ok().filter(|found| found.f_blocks > 0)?;
         let bytes = |blocks: u64| blocks.saturating_mul(found.f_frsize);
-        Some(Self { free_bytes: bytes(found.f_bavail), total_bytes: bytes(found.f_blocks) })
+        let disk = Self { free_bytes: bytes(found.f_bavail), total_bytes: bytes(found.f_blocks) };
+        Some(disk.with_inodes(found.f_favail, found.f_files))
+    }
+
+    /// Small files use up the inodes long before the blocks. So no larger a share of the disk counts as free than of
+    /// its inodes, if it states any.
+    fn with_inodes(self, free: u64, total: u64) -> Self {
+        let usable = u128::from(free.saturating_sub(LAST_INODES));
+        let share = (usable * u128::from(self.total_bytes)).checked_div(total.into());
+        let free_bytes = share.map_or(self.free_bytes, |it| it.min(self.free_bytes.into()) as u64);
+        Self { free_bytes, ..self }
     }
 
     /// As [`Self::of`], on a thread that may block.
@@ -67,5 +79,19 @@ impl Disk {
     /// Whether the page's index may grow by `bytes`.
     pub fn has_room_for_index(self, bytes: u64) -> bool {
         self.free_bytes >= self.reserve_bytes() / 2 * 3 + bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_is_as_full_as_its_inodes_are() {
+        let disk = Disk { free_bytes: 900_000_000, total_bytes: 1_000_000_000 };
+        let free_bytes = |free, total| disk.with_inodes(free, total).free_bytes;
+        assert_eq!([free_bytes(99_000, 100_000), free_bytes(0, 0)], [disk.free_bytes; 2]);
+        assert_eq!(free_bytes(LAST_INODES + 1_000, 100_000), 10_000_000);
+        assert_eq!(free_bytes(LAST_INODES, 100_000), 0);
     }
 }

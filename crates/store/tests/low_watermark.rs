@@ -34,3 +34,32 @@ async fn a_planner_that_repeats_its_own_write_is_not_overtaken() {
     assert!(store.create_plan(plan(0, 1), &[]).await.unwrap().is_some());
     assert!(store.create_plan(plan(0, 2), &[]).await.unwrap().is_none());
 }
+
+/// The inodes of the files in `low-watermarks/`, after 40 steps of retention.
+async fn inodes_of_low_watermarks() -> Vec<u64> {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("manifest"), "").unwrap();
+    let store = Store::in_folder(folder.path()).unwrap();
+    for window in 0..=40 {
+        let newest = store.create_plan(plan(window, 0), &[]).await.unwrap().unwrap();
+        store.raise_low_watermark(&newest, false).await.unwrap();
+    }
+    let fresh = Store::in_folder(folder.path()).unwrap();
+    assert_eq!(fresh.low_watermark().await.unwrap().window, WindowId(40));
+    let files = std::fs::read_dir(folder.path().join("low-watermarks")).unwrap();
+    files
+        .map(|file| std::os::unix::fs::MetadataExt::ino(&file.unwrap().metadata().unwrap()))
+        .collect()
+}
+
+#[tokio::test]
+async fn old_low_watermarks_take_no_inodes() {
+    let inodes = std::collections::BTreeSet::from_iter(inodes_of_low_watermarks().await);
+    assert_eq!(inodes.len(), 5);
+}
+
+#[tokio::test]
+async fn old_low_watermarks_are_deleted() {
+    let count = inodes_of_low_watermarks().await.len();
+    assert!(count < 40, "every low watermark is still there");
+}

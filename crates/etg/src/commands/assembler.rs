@@ -17,7 +17,7 @@ use tracing::warn;
 use super::init;
 use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, memory_after_connections, open_log};
 use crate::node::members::{MemberFlags, Membership};
-use crate::node::{NodeFlags, terminated, topic};
+use crate::node::{NodeFlags, identity, terminated, topic};
 
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -100,6 +100,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         never = assembler.run_tables() => match never {},
         never = topic::publish(&assembler, client.as_ref(), &args.group) => match never {},
         Some(never) = OptionFuture::from(trimming) => match never {},
+        Some(error) = OptionFuture::from(log.as_ref().map(identity::log_is_replaced)) => Err(error),
         never = topic::watch_compaction(&assembler, client.as_ref(), &monitor) => match never {},
     }
 }

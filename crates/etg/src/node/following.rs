@@ -5,7 +5,7 @@
 //! may prevent such a run, so a marker object in the store would not work: it would outlive a
 //! crash. Instead there are two checks. A follower holds a shared lock on a local store's folder,
 //! which the kernel releases when the process dies. And for any store, the collectors in the
-//! cluster info are asked whether they follow.
+//! cluster info are asked whether they follow. A log of requests is also not ended while a receiver reports.
 
 use std::fs::{File, TryLockError};
 use std::path::Path;
@@ -13,11 +13,12 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use etg_cluster::grpc::Credentials;
+use etg_core::{ReceiverReport, ReceiverState};
 use etg_source::Files;
 use etg_status::Followers;
 use etg_store::{Location, Manifest, Store};
 
-use crate::flags::{EndFlags, Source};
+use crate::flags::{EndFlags, Source, open_log};
 
 /// How often to try the lock. A run that is merely testing the lock holds it far more briefly than
 /// all the attempts take.
@@ -69,6 +70,9 @@ impl Run<'_> {
         if have_ended || self.store.has_ended().await? {
             return Ok(None);
         }
+        if self.manifest.log.is_some() && self.has_live_receiver().await? {
+            bail!("a receiver is running, and this run would end its store; {remedy}, or stop it");
+        }
         let followers = match folder {
             Some(folder) if is_marked(folder).await? => Followers::Found,
             _ => Followers::ask(self.store, &credentials).await?,
@@ -85,6 +89,21 @@ impl Run<'_> {
             ),
             Followers::Silent | Followers::NotFound => Ok(None),
         }
+    }
+
+    /// Whether any receiver goes on reporting. That takes no clock of theirs, and no way to their machines.
+    async fn has_live_receiver(&self) -> Result<bool> {
+        let log = open_log(self.source, self.location, self.manifest).await?;
+        let running = async || {
+            let reports = log.reports().await?.into_iter();
+            anyhow::Ok(Vec::from_iter(reports.filter(|it| it.state != ReceiverState::Stopped)))
+        };
+        let before = running().await?;
+        if before.is_empty() {
+            return Ok(false);
+        }
+        tokio::time::sleep(Duration::from_millis(ReceiverReport::SILENCE_MILLIS_MAX)).await;
+        Ok(running().await?.iter().any(|report| !before.contains(report)))
     }
 }
 

@@ -4,6 +4,7 @@
 pub mod certificates;
 pub mod ending;
 pub mod following;
+pub mod identity;
 pub mod members;
 pub mod metrics;
 pub mod supervised;
@@ -100,9 +101,9 @@ impl NodeFlags {
         tokio::spawn(metrics::serve(self.metrics, monitor.clone()));
         allocator::use_one_heap();
         tokio::spawn(allocator::keep_within(self.memory));
-        let opened = self.store.wait().await?;
+        let (store, manifest) = self.store.wait().await?;
         self.reload_certificates(monitor)?;
-        Ok(opened)
+        Ok((store.pinned()?, manifest))
     }
 
     /// Starts a task that puts the certificates of `--tls` in force whenever their files change.
@@ -137,6 +138,7 @@ impl NodeFlags {
             // A supervised node leaves this to `etg up`. Each poll wakes two threads, which adds up
             // over many idle nodes.
             () = node.ended(store), if !supervised::is_supervised() => Ok(()),
+            error = identity::store_is_replaced(store, manifest) => Err(error),
         }
     }
 }

@@ -76,6 +76,7 @@ fn a_span_with_an_invalid_json_value_is_reported_and_marks_its_trace() {
     let (status, reply) = post(json!({"attributes": {"a": "b"}}), json!([span(3, json!(2))]));
     assert!(status == 400 && reply.to_string().contains("`attributes` must be a list"), "{reply}");
 
+    drop(receiver);
     assert_eq!(output_numbers(&world), [1, 2]);
     let warnings = world.etg("cat --store store").succeeds().stderr();
     assert!(warnings.contains("01 is possibly incomplete: one of its spans"), "{warnings}");

@@ -48,6 +48,7 @@ fn one_port_takes_every_protocol_and_compression() {
     let post = http2.build().unwrap().post(format!("http://{}/v1/traces", receiver.address));
     let reply = post.header("content-type", PROTOBUF).body(protobuf(failure(15))).send().unwrap();
     assert_eq!(reply.status(), 200);
+    drop(receiver);
     assert_eq!(output_numbers(&world), Vec::from_iter(1..=15));
 }
 
@@ -84,6 +85,7 @@ fn a_request_in_json_keeps_every_field() {
     let in_old_names = String::from_utf8(json(failure(1))).unwrap();
     let in_old_names = in_old_names.replace("scopeSpans", "instrumentationLibrarySpans");
     assert_eq!(receiver.post(JSON, "identity", in_old_names.into()).text().unwrap(), "{}");
+    drop(receiver);
     assert_eq!(output(&world)[1..], [serde_json::from_str(&text).unwrap()]);
 }
 
@@ -102,6 +104,7 @@ fn invalid_spans_are_reported_as_a_partial_success_and_the_others_are_kept() {
     let reply: Value = serde_json::from_slice(&by_json.bytes().unwrap()).unwrap();
     assert_eq!(reply["partialSuccess"]["rejectedSpans"], "2");
     assert_eq!(receiver.metric("etg_receiver_rejected_spans_total"), 6.0);
+    drop(receiver);
     assert_eq!(output_numbers(&world), [1, 2, 3]);
 }
 

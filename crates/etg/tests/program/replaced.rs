@@ -1,0 +1,102 @@
+//! Nodes whose store or log is no longer the one that they know, or is being ended. None may acknowledge in vain.
+
+use std::fs;
+
+use etg_harness::{Signal, free_address};
+
+use crate::harness::{Process, Sender, World, wait_for};
+use crate::hold::{cat, exception};
+
+const INIT: &str = "init --request-log --reach-time 300ms --lookback 10m --hold 1s";
+
+fn start_receiver(world: &World, sender: &Sender) -> Process {
+    world.etg(&format!("receiver --store store --listen-otlp {} --drain 0s", sender.address))
+}
+
+/// A collector with these flags, and an assembler.
+fn start_nodes(world: &World, flags: &str) -> [Process; 2] {
+    let [collector, assembler] = [(); 2].map(|()| free_address().unwrap());
+    [
+        format!("collector --listen {collector} {flags}"),
+        format!("assembler --listen {assembler} --collectors {collector} --assemblers {assembler}"),
+    ]
+    .map(|command| world.etg(&format!("{command} --store store")))
+}
+
+fn await_trace(world: &World, trace: u128) {
+    wait_for("the trace", || cat(world, "").0.contains(&format!("{trace}:1")).then_some(()));
+}
+
+/// A store whose nodes have output one trace.
+fn start_all(world: &World, sender: &Sender, flags: &str) -> (Process, [Process; 2]) {
+    world.etg(&format!("{INIT} --store store")).succeeds();
+    let started = (start_receiver(world, sender), start_nodes(world, flags));
+    sender.send(&[exception(1)]);
+    await_trace(world, 1);
+    started
+}
+
+#[test]
+fn nodes_neither_acknowledge_nor_plan_for_a_store_that_has_replaced_theirs() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let (receiver, [collector, assembler]) = start_all(&world, &sender, "");
+    world.etg(&format!("{INIT} --store other")).succeeds();
+    fs::rename(world.path("store"), world.path("old")).unwrap();
+    fs::rename(world.path("other"), world.path("store")).unwrap();
+    assert!(!sender.try_send(&[exception(2)]), "nobody will read that request");
+    for mut node in [receiver, collector, assembler] {
+        assert!(node.fails().contains("has been replaced"));
+    }
+}
+
+#[test]
+fn a_receiver_does_not_write_where_the_plans_have_read_already() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let (mut receiver, nodes) = start_all(&world, &sender, "");
+    sender.send(&[exception(2)]);
+    await_trace(&world, 2);
+    drop(nodes);
+    receiver.signal(Signal::TERM);
+    receiver.exits();
+    let segments = fs::read_dir(world.path("store/log/segments/000")).unwrap();
+    let mut segments = Vec::from_iter(segments.map(|entry| entry.unwrap().path()));
+    segments.retain(|path| !path.to_string_lossy().contains('#'));
+    segments.sort();
+    // As when the log is put back from a copy. The lookback keeps all segments until now.
+    segments[1..].iter().for_each(|path| fs::remove_file(path).unwrap());
+
+    let _receiver = start_receiver(&world, &sender);
+    wait_for("the port", || std::net::TcpStream::connect(&sender.address).ok());
+    assert!(!sender.try_send(&[exception(3)]), "nobody will read that request");
+    world.etg("accept-gap --store store --yes").succeeds();
+    let _nodes = start_nodes(&world, "");
+    sender.send(&[exception(4)]);
+    await_trace(&world, 4);
+}
+
+#[test]
+fn a_store_is_not_ended_beside_a_receiver_that_reports() {
+    let (world, sender) = (World::new(0), Sender::new());
+    world.etg(&format!("{INIT} --store store")).succeeds();
+    let _receiver = start_receiver(&world, &sender);
+    sender.send(&[exception(1)]);
+    let reports = || fs::read_dir(world.path("store/log/receivers")).into_iter().flatten();
+    wait_for("a report", || reports().flatten().next());
+    let refusal = world.etg("up --store store --request-log --run-dir run --stop-at-end").fails();
+    assert!(refusal.contains("a receiver is running"), "{refusal}");
+    sender.send(&[exception(2)]);
+}
+
+#[test]
+fn all_that_is_acknowledged_while_the_log_is_being_ended_is_output() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let (mut receiver, [_collector, mut assembler]) =
+        start_all(&world, &sender, "--stop-file stop");
+    fs::write(world.path("stop"), "").unwrap();
+    let traces = (2..).take_while(|_| receiver.is_running());
+    let acknowledged = Vec::from_iter(traces.filter(|&trace| sender.try_send(&[exception(trace)])));
+    assembler.succeeds();
+    let output = cat(&world, "").0;
+    let lost = acknowledged.iter().filter(|trace| !output.contains(&format!("{trace}:1")));
+    assert_eq!(Vec::from_iter(lost), [&0; 0]);
+}

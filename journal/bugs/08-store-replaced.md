@@ -1,0 +1,18 @@
+# 8. A receiver acknowledges into a store that was replaced
+
+**Status:** fixed
+
+**How it showed.** The store was deleted and made anew beside a running receiver. All 100 failing traces that it then acknowledged were missing, under
+a green status. The same happened when `etg up` had started before its volume was mounted.
+
+**Cause.** The IDs of the store and the log were compared only at the start. The indexes that a receiver stores are keyed by its own store's secret,
+so no pull found their spans.
+
+**Fix.** A segment counts only if the log still has the expected ID afterwards, which is read together with the floors. In a folder it is also read
+beforehand. Every node reads the manifest again every 2 s (10 s in a bucket), receivers and assemblers the log's ID too, and exits with an error if
+one has changed. In a folder, collectors and assemblers also compare the manifest around each write.
+
+**Cost.** One more small read for each segment, at the same time as the listing, and one for each node in each interval. In a bucket, an old assembler
+can still write into the new store for up to 10 s, which then halts, and an old receiver can leave one unacknowledged segment there.
+
+**Tests.** `cargo test -p etg --test program replaced::nodes_neither_acknowledge`.
