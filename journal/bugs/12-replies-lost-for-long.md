@@ -8,9 +8,9 @@ span was acknowledged in the end.
 **Cause.** The detector forgot a run of retransmissions 10 s after its first. By then the sender has timed out and cannot open a new connection, so
 nothing showed the fault again.
 
-**Fix.** The fault stays until a client acknowledges a byte, answers a keep-alive probe again, or has a request accepted on a new connection, or until
-five minutes have passed without a retransmission. The unit test `retransmissions_are_a_fault_until_the_sender_has_timed_out` demanded the old end,
-and was replaced by one that demands the new.
+**Fix.** The fault stays until a client acknowledges a byte, answers two keep-alive probes in a row, or has a request accepted on a new connection, or
+until five minutes have passed without a retransmission. The unit test `retransmissions_are_a_fault_until_the_sender_has_timed_out` demanded the old
+end, and was replaced by one that demands the new.
 
 **Cost.** If a receiver's only client has a bad link and then goes away, the receiver counts as failed until another client comes, or for five
 minutes. If it is the only receiver, traces wait that long.

@@ -34,10 +34,14 @@ const REPEAT_GAP: Duration = Duration::from_millis(1250);
 /// A Collector gives a request up once it has retried it for this long.
 const RETRY_TIME_MAX: Duration = Duration::from_secs(300);
 const SENTINELS_MAX: usize = 8;
+/// While replies are lost, more are appointed, in case the clients of the first have all vanished.
+const SENTINELS_WHILE_LOST_MAX: usize = 64;
 const SILENT_SENTINELS_MIN: usize = 2;
 /// A sentinel is probed this often while it is idle, and closed once so many probes have had no answer.
 const PROBE_INTERVAL_SECONDS: i32 = 1;
 const PROBES_MAX: i32 = 120;
+/// Bare acknowledgements that are this close together answer our probes. A client's own probes are further apart.
+const ANSWER_GAP_MAX: Duration = Duration::from_millis(2500);
 /// It is silent once so many probes or retransmissions in a row have had none.
 const UNANSWERED_MIN: u8 = 3;
 
@@ -45,6 +49,8 @@ const UNANSWERED_MIN: u8 = 3;
 #[derive(Clone, Copy, Default)]
 struct Counters {
     data_segments_in: u32,
+    /// Those without data, as long as neither end has begun to close.
+    bare_segments_in: Option<u32>,
     bytes_received: u64,
     bytes_acknowledged: u64,
     /// Keep-alive probes or retransmissions in a row.
@@ -62,7 +68,8 @@ struct Repeats {
 #[derive(Default)]
 struct Detector {
     connections: HashMap<u64, (Counters, Option<Repeats>)>,
-    sentinels: Vec<u64>,
+    /// Each with the time of its last bare segment.
+    sentinels: HashMap<u64, Option<Instant>>,
     newest_proven: Option<u64>,
     /// While replies are lost: when that last showed.
     lost_at: Option<Instant>,
@@ -85,7 +92,14 @@ impl Detector {
             let [was_silent, is_silent] =
                 [last, counters].map(|it| it.unanswered >= UNANSWERED_MIN);
             is_heard |= counters.bytes_acknowledged > last.bytes_acknowledged;
-            is_heard |= was_silent && counters.unanswered == 0;
+            let bare = counters.bare_segments_in.zip(last.bare_segments_in);
+            if let Some(at) = self.sentinels.get_mut(&id)
+                && bare.is_some_and(|(count, before)| count != before)
+            {
+                let previous = at.replace(now).filter(|_| counters.unanswered == 0);
+                let gaps = ANSWER_GAP_MAX / 4..ANSWER_GAP_MAX;
+                is_heard |= previous.is_some_and(|previous| gaps.contains(&(now - previous)));
+            }
             has_fallen_silent |= is_silent && !was_silent;
             let mut repeats = repeats.filter(|it| now - it.last < REPEAT_GAP * it.count);
             if counters.bytes_received > last.bytes_received {
@@ -99,15 +113,16 @@ impl Detector {
             }
             self.connections.insert(id, (counters, repeats));
         }
-        self.sentinels.retain(|id| self.connections.contains_key(id));
-        let is_silent = |id| self.connections[id].0.unanswered >= UNANSWERED_MIN;
+        self.sentinels.retain(|id, _| self.connections.contains_key(id));
+        let is_silent = |id: &u64| self.connections[id].0.unanswered >= UNANSWERED_MIN;
         if has_fallen_silent
             && self.sentinels.len() >= SILENT_SENTINELS_MIN
-            && self.sentinels.iter().all(is_silent)
+            && self.sentinels.keys().all(is_silent)
         {
             self.lost_at = Some(now);
         }
         if is_heard {
+            self.sentinels.retain(|id, _| !is_silent(id));
             self.connections.values_mut().for_each(|(_, repeats)| *repeats = None);
         }
         self.lost_at = self.lost_at.filter(|&at| !is_heard && now - at < RETRY_TIME_MAX);
@@ -122,8 +137,12 @@ impl Detector {
 
     /// Makes `id` a sentinel if there is a vacancy, and returns whether it has.
     fn appoint(&mut self, id: u64) -> bool {
-        let is_new = self.sentinels.len() < SENTINELS_MAX && !self.sentinels.contains(&id);
-        self.sentinels.extend(is_new.then_some(id));
+        let count_max =
+            if self.lost_at.is_some() { SENTINELS_WHILE_LOST_MAX } else { SENTINELS_MAX };
+        let is_silent = self.connections.get(&id).is_some_and(|it| it.0.unanswered > 0);
+        let is_new =
+            self.sentinels.len() < count_max && !self.sentinels.contains_key(&id) && !is_silent;
+        self.sentinels.extend(is_new.then_some((id, None)));
         is_new
     }
 }
@@ -148,6 +167,7 @@ pub async fn watch(connections: &Connections, appender: &Appender) -> Infallible
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "TCP_INFO has no safe interface")]
 fn counters(socket: RawFd) -> Option<Counters> {
+    const ESTABLISHED: u8 = 1;
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes of it. A
     // descriptor that has just been closed or reused gives an error or another socket's counters.
@@ -158,6 +178,8 @@ fn counters(socket: RawFd) -> Option<Counters> {
     };
     (result == 0).then_some(Counters {
         data_segments_in: info.tcpi_data_segs_in,
+        bare_segments_in: (info.tcpi_state == ESTABLISHED)
+            .then_some(info.tcpi_segs_in.wrapping_sub(info.tcpi_data_segs_in)),
         bytes_received: info.tcpi_bytes_received,
         bytes_acknowledged: info.tcpi_bytes_acked,
         unanswered: info.tcpi_probes.max(info.tcpi_retransmits),
@@ -237,9 +259,22 @@ mod tests {
             after_silence(2, 3, start).0.observe(now, open.iter().copied(), Some(newest_proven))
         };
         assert_eq!(after(299, &[], 2), Replies::Lost);
-        let answering = [(0, Counters::default())];
-        let ended = [after(300, &[], 2), after(1, &[], 3), after(1, &answering, 2)];
-        assert_eq!(ended, [Replies::Arriving; 3]);
+        assert_eq!([after(300, &[], 2), after(1, &[], 3)], [Replies::Arriving; 2]);
+    }
+
+    #[test]
+    fn answers_to_probes_end_the_fault_and_a_clients_own_probes_do_not() {
+        let after_bare_segments = |apart_seconds: u32| {
+            let start = Instant::now();
+            let mut detector = after_silence(2, 3, start).0;
+            let observe = |count: u32| {
+                let counters = Counters { bare_segments_in: Some(count), ..Counters::default() };
+                let now = start + Duration::from_secs((count * apart_seconds).into());
+                detector.observe(now, [(0, counters)].into_iter(), Some(2))
+            };
+            Vec::from_iter((1..5).map(observe)).pop()
+        };
+        assert_eq!([1, 15].map(after_bare_segments), [Replies::Arriving, Replies::Lost].map(Some));
     }
 
     /// Those of Windows have one byte of data.

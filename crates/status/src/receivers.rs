@@ -36,7 +36,9 @@ impl ReceiverStatus {
             ReceiverState::Accepting | ReceiverState::Stopped | ReceiverState::Unknown => {
                 return None;
             }
-            ReceiverState::RepliesLost => "gets requests, but its replies do not reach the senders",
+            ReceiverState::RepliesLost => {
+                "has lost touch with its senders: its replies do not reach them"
+            }
             ReceiverState::LogFull => {
                 "refuses requests, because the log of requests or its disk is full"
             }
