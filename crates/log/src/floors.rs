@@ -68,13 +68,6 @@ impl Floors {
         objects.ensure(&format!("{DIRECTORY}/{SEAL}").into(), Default::default()).await
     }
 
-    pub async fn unseal(objects: &Objects) -> Result<(), StoreError> {
-        if Self::read_if_any(objects).await?.is_sealed {
-            objects.delete(DIRECTORY, vec![SEAL.into()]).await?;
-        }
-        Ok(())
-    }
-
     /// Durably records that `slot` exists, and that its floor is at least `floor`.
     pub async fn record(objects: &Objects, slot: u32, floor: Mark) -> Result<(), StoreError> {
         let name = format!("{DIRECTORY}/{slot:03}-{:012}-{}", floor.segment, floor.total_bytes);

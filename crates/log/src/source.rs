@@ -1,7 +1,7 @@
 //! A log as a [`Source`], whose streams are its slots and whose offsets are segment numbers.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ pub struct LogSource {
     log: Log,
     cache: Arc<SegmentCache>,
     ending: Ending,
+    /// Whether the log has been seen to be sealed, so that all ends that are found afterwards are final.
+    is_sealed: AtomicBool,
     /// For each slot, an end up to which its segments are known to be durable.
     known_ends: Vec<AtomicU64>,
     seen: Mutex<Vec<Seen>>,
@@ -55,7 +57,7 @@ impl Log {
         let known_ends = (0..SLOTS_MAX).map(|_| AtomicU64::new(0)).collect();
         let seen = Mutex::new(vec![Seen::default(); SLOTS_MAX as usize]);
         let cache = SegmentCache::new(self.clone(), 0).into();
-        LogSource { log: self.clone(), cache, ending, known_ends, seen }
+        LogSource { log: self.clone(), cache, ending, is_sealed: false.into(), known_ends, seen }
     }
 }
 
@@ -123,8 +125,9 @@ impl Source for LogSource {
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
         // The file first, as an end that was found before it could miss the last write.
-        let is_final = self.ending.is_due()?;
-        if is_final {
+        let was_sealed = self.is_sealed.load(Relaxed);
+        let is_final = was_sealed || self.ending.is_due()?;
+        if is_final && !was_sealed {
             Floors::seal(&self.log.objects).await.map_err(unavailable)?;
         }
         let known = |stream: &StreamId| match self.known_ends.get(stream.index()) {
@@ -134,6 +137,7 @@ impl Source for LogSource {
         let known = streams.iter().map(known).collect::<Result<Vec<_>, _>>()?;
         let found = futures::try_join!(self.find_ends(&known), self.log.reports());
         let ((ends, floors), receivers) = found.map_err(unavailable)?;
+        self.is_sealed.fetch_or(floors.is_sealed, Relaxed);
         for ((slot, known), &end) in known.into_iter().zip(&ends) {
             if end > known {
                 // A plan must not name a segment that a loss of power could still take away.

@@ -8,7 +8,6 @@ use etg_cluster::grpc::CallLimits;
 use etg_cluster::{Collector, CollectorLimits};
 use etg_status::{Monitor, Role};
 use tokio::time::timeout;
-use tracing::warn;
 
 use super::init;
 use crate::flags::{EndFlags, Source, StreamsFlags};
@@ -48,10 +47,6 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     };
     if let (Some(Source::Folder(folder)), None) = (source, manifest.log) {
         monitor.set_folder(std::path::absolute(folder)?.display().to_string());
-    }
-    if manifest.log.is_some() && !args.end.ending().is_due()? {
-        let log = args.streams.open_log(&args.node.store.location, &manifest).await?;
-        _ = log.unseal().await.inspect_err(|error| warn!("cannot unseal the log: {error}"));
     }
     let source = args
         .streams

@@ -7,7 +7,7 @@ use etg_harness::{Signal, free_address};
 use crate::harness::{Process, Sender, World, wait_for};
 use crate::hold::{cat, exception};
 
-const INIT: &str = "init --request-log --reach-time 300ms --lookback 10m --hold 1s";
+const SETTINGS: &str = "--request-log --reach-time 300ms --lookback 10m --hold 1s";
 
 fn start_receiver(world: &World, sender: &Sender) -> Process {
     world.etg(&format!("receiver --store store --listen-otlp {} --drain 0s", sender.address))
@@ -29,7 +29,7 @@ fn await_trace(world: &World, trace: u128) {
 
 /// A store whose nodes have output one trace.
 fn start_all(world: &World, sender: &Sender, flags: &str) -> (Process, [Process; 2]) {
-    world.etg(&format!("{INIT} --store store")).succeeds();
+    world.etg(&format!("init {SETTINGS} --store store")).succeeds();
     let started = (start_receiver(world, sender), start_nodes(world, flags));
     sender.send(&[exception(1)]);
     await_trace(world, 1);
@@ -40,7 +40,7 @@ fn start_all(world: &World, sender: &Sender, flags: &str) -> (Process, [Process;
 fn nodes_neither_acknowledge_nor_plan_for_a_store_that_has_replaced_theirs() {
     let (world, sender) = (World::new(0), Sender::new());
     let (receiver, [collector, assembler]) = start_all(&world, &sender, "");
-    world.etg(&format!("{INIT} --store other")).succeeds();
+    world.etg(&format!("init {SETTINGS} --store other")).succeeds();
     fs::rename(world.path("store"), world.path("old")).unwrap();
     fs::rename(world.path("other"), world.path("store")).unwrap();
     assert!(!sender.try_send(&[exception(2)]), "nobody will read that request");
@@ -77,12 +77,13 @@ fn a_receiver_does_not_write_where_the_plans_have_read_already() {
 #[test]
 fn a_store_is_not_ended_beside_a_receiver_that_reports() {
     let (world, sender) = (World::new(0), Sender::new());
-    world.etg(&format!("{INIT} --store store")).succeeds();
+    world.etg(&format!("init {SETTINGS} --store store")).succeeds();
     let _receiver = start_receiver(&world, &sender);
     sender.send(&[exception(1)]);
     let reports = || fs::read_dir(world.path("store/log/receivers")).into_iter().flatten();
     wait_for("a report", || reports().flatten().next());
-    let refusal = world.etg("up --store store --request-log --run-dir run --stop-at-end").fails();
+    let refusal =
+        world.etg(&format!("up --store store {SETTINGS} --run-dir run --stop-at-end")).fails();
     assert!(refusal.contains("a receiver is running"), "{refusal}");
     sender.send(&[exception(2)]);
 }
