@@ -10,10 +10,12 @@ came after the reach. The receiver reported an orderly stop, so no trace waited 
 
 **Fix.** The receiver fails `/readyz` first, and goes on accepting for two fifths of `--drain`, which is 10 s by default. As a share, that leaves any
 `--drain` the time to answer and to report the stop. Meanwhile replies in HTTP/1 carry `Connection: close`, so that no connection is closed under a
-sender at the end; HTTP/2 gets its GOAWAY then. `etg up` stops all its receivers together, so it sends them SIGINT, on which a supervised receiver
-skips the wait.
+sender at the end; HTTP/2 gets its GOAWAY then. Its reports say that it drains, so that it does not count as a receiver to which senders can go.
+Without that, an independent check got partial traces when the last receiver drained behind a balancer. `etg up` stops all its receivers together, so
+it sends them SIGINT, on which a supervised receiver skips the wait.
 
-**Cost.** Stopping a receiver takes 10 s longer. A `--drain` so short that balancers cannot follow in two fifths of it brings the bug back.
+**Cost.** Stopping a receiver takes 10 s longer. If it is the last, those count as a time without a receiver, so traces wait longer and are marked. A
+`--drain` so short that balancers cannot follow in two fifths of it brings the bug back.
 
-**Tests.** `cargo test -p etg --test program after_sigterm_a_receiver_is_not_ready`. `stopping_the_whole_cluster_drains_its_receivers` shows that `etg
-up` does not wait, as it would kill its receivers before they had reported.
+**Tests.** `cargo test -p etg --test program after_sigterm_a_receiver_is_not_ready`. `cargo test -p etg-core a_receiver_that_drains_delays_nothing`.
+`stopping_the_whole_cluster_drains_its_receivers` shows that `etg up` does not wait, as it would kill its receivers before they had reported.

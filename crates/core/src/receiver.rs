@@ -25,6 +25,8 @@ pub struct ReceiverReport {
     pub uptime_millis: u64,
     /// Whether it takes requests.
     pub state: ReceiverState,
+    /// Whether it is about to stop. It still takes requests, but load balancers send it none.
+    pub is_draining: bool,
     /// For how much of its uptime it has stalled or refused requests.
     pub fault_millis: u64,
     /// Its latest fault, as one with those that came shortly before.
@@ -183,6 +185,8 @@ pub struct KnownReceiver {
     pub fault_millis: u64,
     /// Its [`ReceiverReport::has_grpc_senders`].
     pub has_grpc_senders: bool,
+    /// Its [`ReceiverReport::is_draining`].
+    pub is_draining: bool,
     /// What the planner takes it for.
     pub health: ReceiverHealth,
     /// Since when it has been accepting without a break, if it is.

@@ -80,6 +80,7 @@ fn name(report: &ReceiverReport) -> String {
         report.refused_requests,
         report.behind_millis,
         report.has_grpc_senders.into(),
+        report.is_draining.into(),
         report.room.budget_bytes,
         report.room.limit_bytes,
         report.room.is_limited_by_disk.into(),
@@ -105,6 +106,7 @@ fn parse(name: &str) -> Option<ReceiverReport> {
         refused_requests: number()?,
         behind_millis: number()?,
         has_grpc_senders: number()? > 0,
+        is_draining: number()? > 0,
         room: LogRoom {
             budget_bytes: number()?,
             limit_bytes: number()?,

@@ -49,6 +49,7 @@ impl Process {
             uptime_millis: 0,
             fault_millis: 0,
             has_grpc_senders: false,
+            is_draining: false,
             health: ReceiverHealth::Accepting,
             arrived: Moment { time: times.answered, at_millis: report.started_at },
             found_at: times.answered,
@@ -112,12 +113,13 @@ impl Process {
         (self.report, self.heard_at) = (Some(report), times.answered);
         self.saved.fault_millis += new_fault_millis;
         self.saved.has_grpc_senders = report.has_grpc_senders;
+        self.saved.is_draining = report.is_draining;
         if report.uptime_millis > last.uptime_millis {
             (self.saved.uptime_millis, self.saved.last_cut) = (report.uptime_millis, cut);
         }
 
         let had_break = is_refusing || new_fault_millis >= ReceiverReport::SILENCE_MILLIS_MAX;
-        let has_stopped = report.state == ReceiverState::Stopped;
+        let is_leaving = report.state == ReceiverState::Stopped || report.is_draining;
         let recovered_at = report.started_at + report.last_fault.until_millis;
         let left = match had_break {
             true => Moment {
@@ -141,7 +143,7 @@ impl Process {
             }
             _ => {}
         }
-        (was_accepting && (had_break || has_stopped)).then_some(left)
+        (was_accepting && !last.is_draining && (had_break || is_leaving)).then_some(left)
     }
 
     /// Records that spans may have been lost in the fault that `report` tells of, if it has lasted long enough.

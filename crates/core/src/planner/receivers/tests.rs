@@ -43,6 +43,7 @@ impl Rig {
             refused_requests: 0,
             behind_millis: 0,
             has_grpc_senders: false,
+            is_draining: false,
             room: LogRoom { budget_bytes: 70, limit_bytes: 100, is_limited_by_disk: false },
         };
         self.processes.push((report, true));
@@ -130,6 +131,19 @@ fn after(millis: u64, action: fn(&mut Rig)) -> impl FnMut(&mut Rig, u64) {
 #[test]
 fn healthy_receivers_cost_one_cut() {
     assert_eq!(Rig::new(3).release(|_, _| ()), (6_400, false));
+}
+
+#[test]
+fn a_receiver_that_drains_delays_nothing_unless_senders_have_no_other() {
+    let begin_drain = |rig: &mut Rig| rig.report(0).is_draining = true;
+    assert_eq!(Rig::new(2).release(after(2_000, begin_drain)), (6_400, false));
+    let (wait, _) = Rig::new(1).release(|rig, waited| match waited {
+        2_000 => begin_drain(rig),
+        12_000 => rig.drain(0),
+        12_400 => rig.start(0),
+        _ => {}
+    });
+    assert!((40_000..45_000).contains(&wait), "{wait}");
 }
 
 #[test]
