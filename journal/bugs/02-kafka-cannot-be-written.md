@@ -14,9 +14,9 @@ there: it fails after 1 s without movement, and believes one that still moves af
 `min.insync.replicas`. Nothing is remembered between queries, since collectors take turns at them. The simulator's partitions can now stall, and about
 half of a topic's drawn outages are stalls.
 
-**Cost.** One more small request to each leader for each cut, and under load one or two more rounds of `ListOffsets`, 5 ms apart. All output waits
-while any partition has too few replicas in sync, even if its producers use `acks=1`. Without the permission `DescribeConfigs`, a
-`min.insync.replicas` above half of the replicas is not seen.
+**Cost.** One more small request to each leader for each cut, and under load one or two more rounds of `ListOffsets`, 5 ms apart. Where a write with
+`acks=all` took 2 s, waits rose from 2 s to 12 to 15 s. All output waits while any partition has too few replicas in sync, even if its producers use
+`acks=1`. Without the permission `DescribeConfigs`, a `min.insync.replicas` above half of the replicas is not seen.
 
 **Tests.** `cargo test -p etg-kafka unwritable::` (real brokers), `cargo test -p etg-kafka --lib writable`, and `cargo test -p etg-sim --test scripted
 stalled_replication`.

@@ -10,7 +10,8 @@ nothing showed the fault again.
 
 **Fix.** The fault stays until a client acknowledges a byte, answers two keep-alive probes in a row, or has a request accepted on a new connection, or
 until five minutes have passed without a retransmission. The unit test `retransmissions_are_a_fault_until_the_sender_has_timed_out` demanded the old
-end, and was replaced by one that demands the new.
+end, and was replaced by one that demands the new. Likewise, `a_span_that_is_retried_because_a_receivers_replies_are_lost_is_waited_for` now demands
+that the fault is still known at its end, and is over once a reply has arrived.
 
 **Cost.** If a receiver's only client has a bad link and then goes away, the receiver counts as failed until another client comes, or for five
 minutes. If it is the only receiver, traces wait that long.

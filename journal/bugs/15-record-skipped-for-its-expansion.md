@@ -12,6 +12,7 @@ encoder writes. `a_record_that_expands_too_much_is_skipped_whatever_its_own_size
 span of the same records.
 
 **Cost.** Assemblers sort each wanted span with a copy of its resource. So a producer that writes many failing spans under a huge resource now delays
-all output, and takes room for temporary files, in proportion. `etg accept-gap --window` gives such a window up.
+all output, and takes room for temporary files, in proportion: in an independent check, 3,000 spans of one trace under a resource of 4 MB stopped it
+for over 100 s. `etg accept-gap --window` gives such a window up.
 
 **Tests.** `cargo test -p etg --test program a_record_that_expands_greatly`.

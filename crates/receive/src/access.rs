@@ -89,6 +89,10 @@ impl Access {
         tokens
     }
 
+    pub(crate) fn needs_token(&self) -> bool {
+        self.0.lock().unwrap().tokens.is_some()
+    }
+
     pub(crate) fn acceptor(&self) -> Option<TlsAcceptor> {
         self.0.lock().unwrap().tls.clone().map(TlsAcceptor::from)
     }

@@ -13,7 +13,7 @@
 //! The limit counts on most connections being idle. What they really take is up to their clients and to the
 //! libraries, so beyond an assured number it is measured, as the process's resident memory. [`Spare`] has two
 //! marks for that. Above the first, connections are closed in the same order as above, and halfway to the
-//! second no new one is admitted, and those that have sent much and had nothing accepted are broken off.
+//! second no new one is admitted, and those that have sent much, without a token or an accepted request, are broken off.
 //! That keeps a flood from the second mark, above which none may read on.
 
 use std::collections::HashMap;
@@ -75,6 +75,10 @@ struct Activity {
     received_bytes: usize,
     /// Whether one of its requests has been accepted.
     is_proven: bool,
+    /// Whether one has had a valid token.
+    has_token: bool,
+    /// Whether it was broken off for the receiver's lack of memory.
+    is_broken_off: bool,
     /// How many of its requests are waiting for the log.
     appends: usize,
     is_evicted: bool,
@@ -143,9 +147,12 @@ impl Connections {
 
     /// Whether a `connection` that has just read something, and `read_bytes` in all, may stay open.
     pub fn may_go_on(&self, connection: &Connection, read_bytes: usize) -> bool {
-        let is_suspect = read_bytes > FIRST_REQUEST_BYTES && !connection.is_proven();
+        let Activity { is_proven, has_token, .. } = connection.activity();
+        let is_suspect = read_bytes > FIRST_REQUEST_BYTES && !is_proven && !has_token;
         let bytes_max = if is_suspect { self.admitting_bytes() } else { self.spare.breaking_bytes };
-        self.table.lock().unwrap().is_within(self.spare, bytes_max)
+        let may_go_on = self.table.lock().unwrap().is_within(self.spare, bytes_max);
+        connection.activity.lock().unwrap().is_broken_off |= !may_go_on;
+        may_go_on
     }
 
     /// Whether `bytes` more can be had for a moment. If not, connections are closed to make room for a retry.
@@ -236,6 +243,8 @@ impl Connection {
             last_active: Instant::now(),
             received_bytes: 0,
             is_proven: false,
+            has_token: false,
+            is_broken_off: false,
             appends: 0,
             is_evicted: false,
         };
@@ -258,6 +267,16 @@ impl Connection {
         let mut activity = self.activity.lock().unwrap();
         (activity.last_active, activity.received_bytes) = (Instant::now(), 0);
         activity.is_proven = true;
+    }
+
+    /// Records that a request has had a valid token.
+    pub fn record_token(&self) {
+        self.activity.lock().unwrap().has_token = true;
+    }
+
+    /// Whether [`Connections::may_go_on`] has said no.
+    pub fn is_broken_off(&self) -> bool {
+        self.activity().is_broken_off
     }
 
     /// Records that `bytes` of a body have arrived.
@@ -362,6 +381,10 @@ mod tests {
         drop(table);
         assert!(connections.may_go_on(&client, 400_000) && connections.may_go_on(&stranger, 2_000));
         assert!(!connections.may_go_on(&stranger, 400_000));
+        assert!(stranger.is_broken_off() && !client.is_broken_off());
+        let newcomer = Connection::new();
+        newcomer.record_token();
+        assert!(connections.may_go_on(&newcomer, 400_000));
     }
 
     #[tokio::test(start_paused = true)]

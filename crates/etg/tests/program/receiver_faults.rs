@@ -104,6 +104,9 @@ fn a_span_that_is_retried_because_a_receivers_replies_are_lost_is_waited_for() {
     send_other_span(&other);
     assert!(comes_out_whole(&world, &mut up), "an SDK would have dropped that span");
     assert_eq!(status["receivers"][0]["state"], "replies_lost");
+    // The sender has long timed out, but only a reply that arrives shows that the fault is over.
+    world.await_status("the fault", |it| it["receivers"][0]["state"] == "replies_lost");
+    let _heard = working_connection(&unheard);
     world.await_condition("flowing");
 }
 
