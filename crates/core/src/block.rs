@@ -17,6 +17,9 @@ pub struct Counts {
     pub bytes: u64,
     /// The spans in them. In a stream of lines, every line that is not malformed counts.
     pub spans: u64,
+    /// The empty lines among those. They take an entry in the index, but are only padding.
+    #[serde(default)]
+    pub empty_lines: u64,
     /// The error spans among those.
     pub errors: u64,
     /// Lines, records and spans that belong to no trace.
@@ -31,6 +34,7 @@ impl AddAssign for Counts {
         self.positions = self.positions.saturating_add(more.positions);
         self.bytes = self.bytes.saturating_add(more.bytes);
         self.spans = self.spans.saturating_add(more.spans);
+        self.empty_lines = self.empty_lines.saturating_add(more.empty_lines);
         self.errors = self.errors.saturating_add(more.errors);
         self.malformed = self.malformed.saturating_add(more.malformed);
         self.stored_bytes = self.stored_bytes.saturating_add(more.stored_bytes);

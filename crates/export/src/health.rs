@@ -60,7 +60,7 @@ impl Health {
     }
 
     /// Whether the store has deleted traces before they were accepted, while this process ran.
-    pub fn has_lost_traces(&self) -> bool {
+    pub(crate) fn has_lost_traces(&self) -> bool {
         self.with(|state| state.has_lost_traces)
     }
 

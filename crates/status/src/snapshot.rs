@@ -141,7 +141,7 @@ impl Condition {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Counts {
-    /// Spans read. In a stream of lines, empty lines count too.
+    /// Spans read.
     pub spans: u64,
     /// Error spans among them.
     pub errors: u64,
@@ -251,7 +251,8 @@ impl StreamStatus {
         read: Offset,
         output: Position,
     ) -> Self {
-        let etg_core::Counts { positions: position, spans, errors, malformed, .. } = totals;
+        let etg_core::Counts { positions: position, errors, malformed, .. } = totals;
+        let spans = totals.spans.saturating_sub(totals.empty_lines);
         let output_position = output.0;
         Self { name, position, output_position, read, spans, errors, malformed, ..Self::default() }
     }

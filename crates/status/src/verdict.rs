@@ -90,8 +90,7 @@ pub fn stream_statuses(
 /// So many malformed lines or records with no span among them mean that all input is malformed.
 const MALFORMED_STREAK_MIN: u64 = 100;
 
-/// The verdict if practically nothing that was read is a span. A few spans are tolerated, because
-/// an empty line counts as one.
+/// The verdict if practically nothing that was read is a span.
 pub fn malformed_input(manifest: &Manifest, counts: Counts) -> Option<Verdict> {
     (counts.malformed > counts.spans.saturating_mul(100)).then(|| {
         Condition::MalformedInput.because(format!(

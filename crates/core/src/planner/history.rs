@@ -223,6 +223,7 @@ impl History {
             positions: positions.end - positions.start,
             bytes: between(|counts| counts.bytes),
             spans: between(|counts| counts.spans),
+            empty_lines: between(|counts| counts.empty_lines),
             errors: after.errors.saturating_sub(before.errors),
             malformed: 0,
             stored_bytes: between(|counts| counts.stored_bytes),

@@ -195,15 +195,16 @@ async fn to_otlp(args: OtlpArgs) -> Result<()> {
     let reports = format!("exports/{}/rejected", settings.name);
     let (reporting, health) = report_on(&args.store, format!("otlp-{}", settings.name))?;
     let exported = otlp::run(&store, &manifest, settings, &health).await;
-    let rejected_spans = reporting.finish(exported.map_err(Into::into))?;
+    let otlp::Losses { rejected_spans, has_any } =
+        reporting.finish(exported.map_err(Into::into))?;
     ensure!(
         rejected_spans == 0,
         "{rejected_spans} spans were rejected; see {reports} in the store"
     );
     // `etg up` promises that a run which succeeds has forwarded every trace.
     ensure!(
-        !(health.has_lost_traces() && supervised::is_supervised()),
-        "retention has deleted traces before they were forwarded"
+        !(has_any && supervised::is_supervised()),
+        "retention has deleted traces before they were forwarded, or an earlier run had spans rejected"
     );
     Ok(())
 }

@@ -299,3 +299,24 @@ fn a_reader_that_is_behind_passes_no_part_that_was_given_up_without_its_warning(
     let log = world.etg("cat --store store").succeeds().stderr();
     assert!(log.contains(&format!("of window {window} was given up")), "{log}");
 }
+
+#[test]
+fn a_reader_need_not_fetch_every_plan_of_a_quiet_store() {
+    let (mut world, fetched) = (World::new(1), Arc::new(AtomicU64::new(0)));
+    let counter = fetched.clone();
+    let _bucket = serve(&mut world, move |method, path| {
+        counter.fetch_add(u64::from(method == "GET" && path.ends_with(".plan")), Ordering::SeqCst);
+        Fate::Pass
+    });
+    let mut up = world.up_live("--collectors 1 --reach-time 100ms");
+    up.runs_until("many windows", || {
+        world.append(0, long_span("b", 100, ""));
+        world.stored("plan").len() > 40
+    });
+    world.end_streams();
+    up.succeeds();
+    fetched.store(0, Ordering::SeqCst);
+    world.cat();
+    let (fetched, plans) = (fetched.load(Ordering::SeqCst), world.stored("plan").len() as u64);
+    assert!(fetched < plans, "it has fetched every plan: {fetched} requests for {plans}");
+}

@@ -58,7 +58,7 @@ fn counts_are_exact_through_kills_and_with_nothing_running() {
     let traces = count_traces(&world.await_all_traces(&mut up));
     let live = world.await_status("all counts", |status| {
         let counts = ["traces", "malformed", "spans"].map(|name| status["counts"][name].as_u64());
-        states(status).contains(&"planning") && counts == [traces, 1, 40_400].map(Some)
+        states(status).contains(&"planning") && counts == [traces, 1, 40_000].map(Some)
     });
     let planner = &live["nodes"][states(&live).iter().position(|s| *s == "planning").unwrap()];
     assert_eq!(planner["memory_budget_bytes"], 512_000_000);
@@ -257,4 +257,13 @@ fn a_cluster_on_tls_answers_only_those_with_its_certificates() {
         (states(&world.json("status --tls tls")) == ["planning", "serving"]).then_some(())
     });
     assert!(sentence(&world.await_condition("stopped")).contains("--tls"));
+}
+
+#[test]
+fn empty_lines_are_not_counted_as_spans() {
+    let world = World::new(1);
+    world.append(0, crate::harness::span("a", 1, "pay", "error=1"));
+    world.pad_streams(500);
+    world.run("--collectors 1");
+    assert_eq!(world.json("status")["counts"]["spans"], 1);
 }

@@ -70,7 +70,10 @@ fn input_that_turns_malformed_spoils_the_verdict_until_spans_come_again() {
     let mut up = world.up_live(FLAGS);
     world.await_all_traces(&mut up);
     world.await_status("all spans", |status| {
-        status["counts"]["spans"] == 2400 && status["verdict"]["condition"] == "flowing"
+        let is_read = |stream: usize| status["streams"][stream]["position"] == 1200;
+        (0..2).all(is_read)
+            && status["counts"]["spans"] == 2000
+            && status["verdict"]["condition"] == "flowing"
     });
     (0..2).for_each(|stream| world.append(stream, OTLP_JSON.repeat(LINES_PER_STREAM)));
     world.await_condition("malformed_input");

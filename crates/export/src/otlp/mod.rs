@@ -63,6 +63,8 @@ struct Progress {
     position: Position,
     spans_read: u64,
     backlog: Backlog,
+    /// Whether some spans will never arrive, because the receiver has dropped them or the store has deleted them.
+    has_losses: bool,
 }
 
 struct Exporter<'a> {
@@ -84,14 +86,21 @@ impl Settings {
     }
 }
 
-/// Exports all that `store` holds and will hold. Returns how many spans the receiver has dropped from
-/// requests that it accepted.
+/// What a finished export lacks.
+pub struct Losses {
+    /// How many spans the receiver has dropped from requests that it accepted, in this run.
+    pub rejected_spans: u64,
+    /// Whether that has happened in any run, or retention has deleted traces before they were accepted.
+    pub has_any: bool,
+}
+
+/// Exports all that `store` holds and will hold.
 pub async fn run(
     store: &Store,
     manifest: &Manifest,
     settings: Settings,
     health: &Health,
-) -> Result<u64, ExportError> {
+) -> Result<Losses, ExportError> {
     let Settings { target, name, is_name_chosen, request_bytes_max, stops_on_rejection } = settings;
     let delivery =
         Delivery::new(Client::new(&target)?, health.clone(), request_bytes_max, stops_on_rejection);
@@ -99,7 +108,7 @@ pub async fn run(
     let (log, saved) =
         retry_while_unavailable(async || CheckpointLog::open(store, &name).await).await?;
     let (position, backlog) = (Position::first(manifest), Backlog::default());
-    let first = Progress { target, position, spans_read: 0, backlog };
+    let first = Progress { target, position, spans_read: 0, backlog, has_losses: false };
     let mut saved = saved.unwrap_or_else(|| first.clone());
     match saved.position.check(store).await {
         Err(error @ StoreError::Diverged(_)) => {
@@ -128,7 +137,7 @@ pub async fn run(
     };
     exporter.follow().await?;
     exporter.finish(patience).await?;
-    Ok(health.rejected_spans())
+    Ok(Losses { rejected_spans: health.rejected_spans(), has_any: exporter.progress.has_losses })
 }
 
 impl Exporter<'_> {
@@ -250,7 +259,8 @@ impl Exporter<'_> {
     }
 
     async fn save(&mut self) -> Result<(), ExportError> {
-        let Self { delivery, log, progress, saved, .. } = self;
+        let Self { delivery, log, progress, saved, health, .. } = self;
+        progress.has_losses |= health.has_lost_traces() || health.rejected_spans() > 0;
         delivery.rejections.save(log).await?;
         if *progress != saved.0 {
             retry_while_unavailable(async || log.save_checkpoint(progress).await).await?;

@@ -76,12 +76,13 @@ fn a_backend_that_fails_on_everything_for_a_while_loses_nothing_and_is_named() {
     assert_same(&receiver.taken(), &stored_span_ids(&world));
 }
 
-/// A backend that gives `answer` to the traces whose IDs start with `bad`, while the returned flag is set.
+/// A backend that gives `answer` to the traces whose IDs are short and start with `bad`, while the returned flag is set.
 fn picky_backend(answer: Answer) -> (Receiver, Arc<AtomicBool>) {
     let is_picky = Arc::new(AtomicBool::new(true));
     let flag = is_picky.clone();
     let receiver = Receiver::start(move |_, spans| {
-        let has_bad = spans.keys().any(|id| id.trim_start_matches('0').starts_with("bad"));
+        let mut ids = spans.keys().map(|id| id.trim_start_matches('0'));
+        let has_bad = ids.any(|id| id.starts_with("bad") && id.len() < 10);
         if has_bad && flag.load(SeqCst) { answer } else { Answer::Accept }
     });
     (receiver, is_picky)

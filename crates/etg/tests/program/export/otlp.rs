@@ -241,6 +241,15 @@ fn a_run_that_ends_succeeds_only_once_it_has_forwarded_everything() {
 }
 
 #[test]
+fn a_run_does_not_forget_what_its_exporter_has_lost_before_a_restart() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Partial));
+    append_trace(&world, "a", 2, 100);
+    for _ in 0..2 {
+        assert!(forward(&world, &receiver).fails().contains("not all traces were forwarded"));
+    }
+}
+
+#[test]
 fn a_run_that_ends_starts_its_exporter_again_if_that_is_stopped() {
     let world = World::new(4);
     Traffic::SMALL.append(&world, 0..4_000);
