@@ -11,7 +11,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use etg_core::Format;
 use etg_otlp::{Encoder, JsonWriter};
-use etg_store::{NextTrace, Sections, Traces};
+use etg_store::{Checkpoint, NextTrace, Sections, Traces};
 use futures::SinkExt;
 use futures::channel::mpsc;
 use tokio::sync::Semaphore;
@@ -71,21 +71,26 @@ async fn send(
     let mut encoder = Encoder::new(source.manifest.input, source.manifest.rules());
     let (id, last_row) = (loaded.id, loaded.version());
     let mut records = VecDeque::from(loaded.records);
+    // A record that follows on from the last needs no new reader.
+    let (mut open, mut reached) = (None, Checkpoint::default());
     while let Some(record) = records.pop_front().filter(|record| record.row <= last_row) {
         if records.is_empty() && record.row < last_row {
             records = app.read(move |_, reader| reader.records(id, record.row)).await?.into();
             ensure!(!records.is_empty(), "the index no longer has this trace");
         }
-        let traces =
-            Traces::of_part(source.store.clone(), source.manifest.input, record.checkpoint);
-        let mut traces = traces.with_sections(Sections::WithArriving);
+        let from_here = || {
+            Traces::of_part(source.store.clone(), source.manifest.input, record.checkpoint)
+                .with_sections(Sections::WithArriving)
+        };
+        open.take_if(|_| reached != record.checkpoint);
+        let traces = open.get_or_insert_with(from_here);
         let mut is_last = false;
         while !is_last {
             let piece = match traces.next().await? {
                 NextTrace::Trace(piece) if piece.id.equals_padded(id) => piece,
                 _ => bail!("the store no longer has this trace"),
             };
-            is_last = piece.is_last;
+            (is_last, reached) = (piece.is_last, piece.end);
             let mut bytes = Vec::new();
             if as_lines {
                 bytes = piece.framed;
