@@ -6,7 +6,7 @@
 
 **Cause.** A part took 1 MiB of snapshots, with each span's resource counted again, and no later window tried the rest.
 
-**Fix.** A resource no longer counts, and the traces that a part has no room for are shown by the next windows, oldest first.
+**Fix.** A resource no longer counts, and the traces whose first snapshot a part has no room for are shown by the next windows, oldest first.
 
 **Cost.** More snapshots are stored during an outage. Above about a thousand held traces a second for each assembler, the page shows them late. A trace of over 4 MiB gets no snapshot.
 

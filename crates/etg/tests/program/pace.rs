@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use etg_harness::{ASSEMBLER, proc};
 use etg_otlp::proto::trace::v1::Span;
+use etg_otlp::proto::trace::v1::span::SpanKind;
 
 use crate::harness::{Process, Sender, World};
-use crate::hold::failed;
+use crate::hold::{FLAGS, exception, failed, send, span};
 use crate::query::{Query, generated};
 
 /// A fifth of the traces fail at 2M spans/s.
@@ -66,5 +67,31 @@ fn requests_of_tiny_failing_traces_take_an_assembler_no_longer_than_other_traces
         let time = proc::busiest_thread(assembler.pid).unwrap();
         assert!(time <= Duration::from_secs(4), "other traces wait for over {time:?} of work");
         status["counts"]["traces"] == traces
+    });
+}
+
+/// The same for jobs that have run side by side, and then fail together.
+#[test]
+fn many_long_jobs_that_fail_take_an_assembler_no_longer_than_other_traces_can_wait() {
+    const JOBS: u128 = 600;
+    let world = World::new(1);
+    let flags = FLAGS.replace("--assemblers 2", "--assemblers 1 --assembler-memory 96MB");
+    let _up = world.up_live(&flags);
+    for number in 2..6_000 {
+        send(
+            &world,
+            0,
+            &Vec::from_iter((1..=JOBS).map(|job| span(job, number, 1, SpanKind::Internal))),
+        );
+    }
+    send(&world, 0, &[exception(JOBS + 1)]);
+    world.await_status("the trace after them", |status| status["counts"]["traces"] == 1);
+    let busiest = || proc::busiest_thread(world.assemblers()[0].pid).unwrap();
+    let before = busiest();
+    send(&world, 0, &Vec::from_iter((1..=JOBS).map(exception)));
+    world.await_status("every trace", |status| {
+        let time = busiest() - before;
+        assert!(time <= Duration::from_secs(4), "other traces wait for over {time:?} of work");
+        status["counts"]["traces"] == JOBS as u64 + 1
     });
 }

@@ -32,11 +32,11 @@ struct Group {
 
 impl Holds {
     /// Counts a row. If it `is_unknown`, as when it is rebuilt, it may need anything without being touched again.
-    pub fn add(&mut self, first_error: FirstError, is_unknown: bool) {
+    pub fn add(&mut self, first_error: FirstError, is_unknown: bool, is_shown: bool) {
         let group = self.0.entry(first_error).or_default();
         (group.rows, group.grown_at) = (group.rows + 1, LogicalTime(0));
         group.may_have_large |= is_unknown;
-        group.unshown_from = is_unknown.then_some(0).or(group.unshown_from);
+        group.unshown_from = (is_unknown && !is_shown).then_some(0).or(group.unshown_from);
     }
 
     pub fn remove(&mut self, first_error: FirstError) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use etg_core::TraceId;
-use etg_core::table::Window;
+use etg_core::table::{Pending, Window};
 use futures::TryStreamExt;
 
 use super::Table;
@@ -31,7 +31,7 @@ impl Table<'_> {
                 while errors.peek().is_some() {
                     let batch = errors.by_ref().take(self.batch_length());
                     let ids = Vec::from_iter(batch.map(|error| error.trace_id()));
-                    self.complete_members(window, group, &ids).await?;
+                    self.complete_members(window, group, &ids, |_| true).await?;
                     for id in ids {
                         let look = member(group, |kept| {
                             self.holds.note(&kept.row);
@@ -61,7 +61,7 @@ impl Table<'_> {
             while errors.peek().is_some() {
                 let batch = errors.by_ref().take(UNSHOWN_BATCH_MAX);
                 let ids = Vec::from_iter(batch.map(|error| error.trace_id()));
-                self.complete_members(window, group, &ids).await?;
+                self.complete_members(window, group, &ids, |it| it.shown.is_none()).await?;
                 for id in ids {
                     if bytes >= SNAPSHOTS_BYTES_MAX as u64 {
                         self.holds.set_unshown(group, Some(place));
@@ -84,18 +84,21 @@ impl Table<'_> {
         self.sort_touched().await
     }
 
-    /// Searches for those of `ids` that have a row in `group` which is not complete.
+    /// Searches for those of `ids` that have a row in `group` which is wanted, and is not complete.
     async fn complete_members(
         &mut self,
         window: &Window<'_>,
         group: FirstError,
         ids: &[TraceId],
+        is_wanted: fn(&Pending) -> bool,
     ) -> Result<(), CallError> {
         self.yield_if_busy().await;
         let mut needed = Vec::new();
         for &id in ids {
-            let look =
-                member(group, |kept| needed.extend((!kept.row.pulled.is_complete).then_some(id)));
+            let look = member(group, |Kept { row, .. }| {
+                let is_needed = !row.pulled.is_complete && row.as_pending().is_some_and(is_wanted);
+                needed.extend(is_needed.then_some(id));
+            });
             self.rows.with(id.key(self.secret), id, look).map_err(SpillError::from)?;
         }
         if needed.is_empty() { Ok(()) } else { self.search(window.plan, needed).await }
