@@ -251,7 +251,7 @@ plant needed-plan-goes created_again_after_retention \
 
 file=cluster/src/plan_log.rs
 plant large-plans-are-read-one-by-one several_at_a_time \
-    'at_once.clamp(LARGE_READS_AT_ONCE, READS_AT_ONCE_MAX)' 'at_once.clamp(1, READS_AT_ONCE_MAX)'
+    'at_once.unwrap_or(0).clamp(LARGE_READS_AT_ONCE, READS_AT_ONCE_MAX)' 'at_once.unwrap_or(0).clamp(1, READS_AT_ONCE_MAX)'
 
 file=core/src/planner/history.rs
 plant oldest-summary-grows-for-ever with_many_partitions \
@@ -386,7 +386,7 @@ file=core/src/table/row.rs
 plant last-window-holds-traces the_end_of_the_streams_releases \
     'time <= self.plan.indexed_until || self.is_last' 'time <= self.plan.indexed_until'
 plant copies-count-as-arrivals copies_neither_prolong \
-    '!self.pulled.has(it.1)' 'true'
+    '!self.pulled.may_have(it.1)' 'true'
 plant reach-runs-from-first-span each_further_span_restarts \
     '!has_open_ends && is_quiet' '!has_open_ends && is_quiet && false'
 plant chatter-outlasts-the-hold each_further_span_restarts \

@@ -40,6 +40,7 @@
 //!    dropped only once its postings are saved, and so are the rows that have spans from it.
 
 mod allowance;
+mod bloom;
 mod learned;
 mod plan;
 mod pulled;

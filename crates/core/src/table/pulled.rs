@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::bloom::Bloom;
 use super::records::BlockId;
 use crate::{Doubt, Doubts, EntryHash, EntryKind, LogicalTime};
 
@@ -37,13 +38,15 @@ pub struct Pulled {
     pub oldest: Option<Range<LogicalTime>>,
     /// By when the newest had entered.
     pub newest: LogicalTime,
-    /// It has had more than [`HASHES_MAX`] distinct entries, and remembers none of them.
+    /// It has had more than [`HASHES_MAX`] distinct entries, and only [guesses](Self::may_have) which.
     pub has_overflowed: bool,
     /// The reasons for doubt that pulling has found.
     pub doubts: Doubts,
     /// The hashes of the entries in order, each with the time by which its first copy had entered.
     #[serde(with = "packed")]
     hashes: Vec<(EntryHash, LogicalTime)>,
+    /// Has all entries once it has overflowed.
+    bloom: Bloom,
     /// The [`held_bytes`] of the spans that `hashes` has had.
     bytes: u64,
     /// The number of all entries and their [`held_bytes`], copies included.
@@ -107,7 +110,11 @@ impl Pulled {
         let bytes = if hash.kind() == EntryKind::Span { held_bytes(bytes) } else { 0 };
         self.totals = (self.totals.0 + 1, self.totals.1 + bytes);
         match self.place_of(hash) {
-            Err(place) => (!self.has_overflowed).then_some((place, bytes)),
+            _ if self.has_overflowed => {
+                self.bloom.insert(hash);
+                None
+            }
+            Err(place) => Some((place, bytes)),
             Ok(place) => {
                 self.hashes[place].1 = self.hashes[place].1.min(entered.end);
                 None
@@ -117,7 +124,8 @@ impl Pulled {
 
     fn check_overflow(&mut self) {
         if self.hashes.len() > HASHES_MAX {
-            (self.hashes, self.has_overflowed) = (Vec::new(), true);
+            std::mem::take(&mut self.hashes).into_iter().for_each(|it| self.bloom.insert(it.0));
+            self.has_overflowed = true;
         }
     }
 
@@ -130,6 +138,13 @@ impl Pulled {
     #[inline]
     pub fn has(&self, hash: EntryHash) -> bool {
         self.place_of(hash).is_ok()
+    }
+
+    /// The same, but if it has overflowed this is true of all its entries, and rarely of others. That may end a wait,
+    /// but must never drop a span.
+    #[inline]
+    pub fn may_have(&self, hash: EntryHash) -> bool {
+        self.has(hash) || self.bloom.may_contain(hash)
     }
 
     /// The time by which the entry with this `hash` had first entered, if it remembers that.
@@ -167,7 +182,7 @@ impl Pulled {
 
     /// About the memory that it holds besides itself.
     pub(super) fn heap_bytes(&self) -> usize {
-        8 * self.blocks.capacity() + 16 * self.hashes.capacity()
+        8 * self.blocks.capacity() + 16 * self.hashes.capacity() + self.bloom.heap_bytes()
     }
 }
 
