@@ -14,7 +14,7 @@ use tracing::{debug, warn};
 use super::driver::{Driver, Outcome, Performed};
 use super::halt::{Halt, StepError, retry};
 use crate::assembler::Assembler;
-use crate::dispatch::CallStatus;
+use crate::dispatch::{CallStatus, Patience};
 use crate::protocol::{Answer, Call, CallError};
 
 /// While a part is slow to be made, the leader looks this often whether an operator has given it up.
@@ -25,6 +25,10 @@ const TIDYING_TIME_MAX: Duration = Duration::from_secs(10);
 /// Whoever takes a shard over in a backlog must read much of that again, which takes seconds and slows all others.
 /// So its assembler is first given this long, in which a busy machine or disk usually recovers.
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(3);
+/// A takeover takes at least this long for each held row that does not fit the memory. If that adds up to a dear one,
+/// an assembler may be silent for as long, which at most doubles the wait if it is really gone.
+const SPILLED_ROW_TIME: Duration = Duration::from_micros(40);
+const DEAR_TAKEOVER: Duration = Duration::from_secs(1);
 
 /// So many numbers fit a request to an assembler.
 const CUT_OFF_NAMED_MAX: usize = 256;
@@ -146,8 +150,7 @@ impl Driver<'_> {
         let cut_off =
             self.collectors.without_source().into_iter().take(CUT_OFF_NAMED_MAX).collect();
         let call = Call::Assemble { window, shard: shard.index(), cut_off };
-        let is_backlog = self.with_planner(|planner| planner.is_in_lockstep());
-        let patience = if is_backlog { BACKLOG_PATIENCE } else { Duration::ZERO };
+        let patience = self.patience();
         match self.assemblers.ask_patiently(order, &call, patience, on_status).await {
             Ok((node, Answer::Assembled(summary, tallies))) => {
                 self.handle(Event::Tallied(tallies));
@@ -159,6 +162,19 @@ impl Driver<'_> {
             }
             Ok(_) => Err(StepError::malformed_answer(Cause::Assemblers)),
             Err(error) => Err(with_remedy(error, window).into()),
+        }
+    }
+
+    fn patience(&self) -> Patience {
+        let (is_backlog, rows) = self.with_planner(|it| (it.is_in_lockstep(), it.spilled_rows()));
+        let takeover = SPILLED_ROW_TIME.saturating_mul(rows.try_into().unwrap_or(u32::MAX));
+        Patience {
+            at_first: if is_backlog { BACKLOG_PATIENCE } else { Duration::ZERO },
+            with_silence: if takeover < DEAR_TAKEOVER {
+                Duration::ZERO
+            } else {
+                takeover.min(KEPT_MAX)
+            },
         }
     }
 
