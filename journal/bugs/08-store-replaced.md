@@ -10,9 +10,11 @@ so no pull found their spans.
 
 **Fix.** A segment counts only if the log still has the expected ID afterwards, which is read together with the floors. In a folder it is also read
 beforehand. Every node reads the manifest again every 2 s (10 s in a bucket), receivers and assemblers the log's ID too, and exits with an error if
-one has changed. In a folder, collectors and assemblers also compare the manifest around each write.
+one has changed. In a folder, collectors and assemblers also compare the manifest around each write. There the leader also halts if its last plan is
+gone, as when the store was put back from a copy with the same IDs, which an independent check found.
 
 **Cost.** One more small read for each segment, at the same time as the listing, and one for each node in each interval. In a bucket, an old assembler
-can still write into the new store for up to 10 s, which then halts, and an old receiver can leave one unacknowledged segment there.
+can still write into the new store for up to 10 s, which then halts, and an old receiver can leave one unacknowledged segment there. A bucket that is
+put back from a copy beside running nodes is not noticed by them, so stop them first.
 
-**Tests.** `cargo test -p etg --test program replaced::nodes_neither_acknowledge`.
+**Tests.** `cargo test -p etg-store a_planner_does_not_go_on` and `cargo test -p etg --test program replaced::nodes_neither_acknowledge`.

@@ -63,3 +63,16 @@ async fn old_low_watermarks_are_deleted() {
     let count = inodes_of_low_watermarks().await.len();
     assert!(count < 40, "every low watermark is still there");
 }
+
+#[tokio::test]
+async fn a_planner_does_not_go_on_beyond_the_plans_that_a_copy_lacks() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("manifest"), "").unwrap();
+    let store = Store::in_folder(folder.path()).unwrap().pinned().unwrap();
+    for window in 0..3 {
+        store.create_plan(plan(window, 0), &[]).await.unwrap().unwrap();
+    }
+    std::fs::remove_file(folder.path().join("windows/000000/0000000002.plan")).unwrap();
+    let created = store.create_plan(plan(3, 0), &[]).await;
+    assert!(matches!(created, Err(StoreError::Damaged { .. })), "{created:?}");
+}
