@@ -97,7 +97,10 @@ impl Gaps {
         let reach = plan.settings.bounds.reach;
         let reads_from = plan.table.as_ref().map_or(plan.reads_from, |it| it.remembers_from);
         self.0.iter().filter(|gap| !gap.was_indexed && gap.window <= plan.window).any(|gap| {
-            let is_near_in_lines = plan.streams.iter().all(|it| it.read.start <= gap.position);
+            // Lost records take no positions, so a gap shifts a stream against the others for good. One at the
+            // very start only sets where positions are counted from.
+            let is_near_in_lines = gap.position > Position(0)
+                || plan.streams.iter().all(|it| it.read.start == Position(0));
             reach.millis.is_some_and(|millis| reads_from <= gap.time.plus(millis))
                 || reach.lines.is_some() && is_near_in_lines
         })
