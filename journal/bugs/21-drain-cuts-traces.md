@@ -14,8 +14,9 @@ sender at the end; HTTP/2 gets its GOAWAY then. Its reports say that it drains, 
 Without that, an independent check got partial traces when the last receiver drained behind a balancer. `etg up` stops all its receivers together, so
 it sends them SIGINT, on which a supervised receiver skips the wait.
 
-**Cost.** Stopping a receiver takes 10 s longer. If it is the last, those count as a time without a receiver, so traces wait longer and are marked. A
-`--drain` so short that balancers cannot follow in two fifths of it brings the bug back.
+**Cost.** Stopping a receiver takes 10 s longer. If it is the last, those count as a time without a receiver, so traces are marked and wait longer:
+with the real Collector, up to 10 s longer than the bound for the stop alone. A `--drain` so short that balancers cannot follow in two fifths of it
+brings the bug back.
 
 **Tests.** `cargo test -p etg --test program after_sigterm_a_receiver_is_not_ready`. `cargo test -p etg-core a_receiver_that_drains_delays_nothing`.
 `stopping_the_whole_cluster_drains_its_receivers` shows that `etg up` does not wait, as it would kill its receivers before they had reported.

@@ -368,17 +368,29 @@ mod tests {
         assert_eq!(evicted(&places), [1]);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn strangers_that_send_much_are_broken_off_before_anyone_else() {
-        const RESIDENT_BYTES: usize = 900;
+    /// Three connections that have long been stalled take nearly all the memory.
+    async fn short_of_memory() -> Arc<Connections> {
         let spare = Spare { assured_connections: 2, closing_bytes: 0, breaking_bytes: 1_000 };
         let connections = Connections::new(16, spare);
+        let open = (0..3).map(|id| (id, Arc::new(Connection::new()))).collect();
+        *connections.table.lock().unwrap() =
+            Table { open, resident_bytes: 900, events: 1, ..Table::default() };
+        tokio::time::advance(10 * GRACE).await;
+        connections
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_connections_give_way_to_a_new_sender_without_a_token() {
+        let (connections, sender) = (short_of_memory().await, Connection::new());
+        sender.record_received(300_000);
+        assert!(connections.may_go_on(&sender, 300_000), "the sender is broken off");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn strangers_that_send_much_are_broken_off_before_anyone_else() {
+        let connections = short_of_memory().await;
         let (client, stranger) = (Connection::new(), Connection::new());
         client.record_accepted();
-        let mut table = connections.table.lock().unwrap();
-        table.open.extend((0..3).map(|id| (id, Arc::new(Connection::new()))));
-        (table.resident_bytes, table.events) = (RESIDENT_BYTES, 1);
-        drop(table);
         assert!(connections.may_go_on(&client, 400_000) && connections.may_go_on(&stranger, 2_000));
         assert!(!connections.may_go_on(&stranger, 400_000));
         assert!(stranger.is_broken_off() && !client.is_broken_off());
