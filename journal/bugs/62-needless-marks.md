@@ -12,3 +12,7 @@
 **Cost.** None.
 
 **Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `slow_clock_marks_a_prompt_error` and `clocks_mark_a_whole_trace` are known failures.
+
+**The page.** A clock that was ahead on a third of the failing traces hid all others from the page's first view, because the outliers widened their own tolerance. That is fixed:
+if the newest traces lie in our future while others are from just now, the period covers both, or ends at the present if they are over two hours apart.
+`cargo test -p etg --test program a_clock_that_is_ahead_hides` tests it.

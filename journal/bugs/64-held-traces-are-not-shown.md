@@ -11,3 +11,6 @@
 **Cost.** More snapshots are stored during an outage. Above about a thousand held traces a second for each assembler, the page shows them late. A trace of over 4 MiB gets no snapshot.
 
 **Tests.** `cargo test -p etg-sim --test scripted held_traces_are_all_shown`
+
+**`etg show`** said that a held trace without a snapshot was waiting for the reach to pass, which it could not know. It now says that the store does not tell.
+`cargo test -p etg --test program show_gives_no_false_reason` tests it.
