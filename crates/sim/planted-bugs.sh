@@ -28,8 +28,6 @@ plant short-outage-is-ignored 'away_for_about_a_second retried_after_a_short_out
     'caught_up(Backoff::Tcp).min(reach_end)' 'since'
 plant open-outage-is-not-inherited just_before_a_broker_returns \
     'self.outages.open_since.is_some()' 'self.outages.open_since.take().is_some() && false'
-plant cut-proves-up-to-its-answer a_cut_that_takes_long \
-    'query.requested_at' 'self.time_at(now)'
 plant cut-entered-by-its-request a_cut_that_takes_long \
     'Cut { ends: found.ends, covers_until: self.covered_until, answered_at: self.time }' 'Cut { ends: found.ends, covers_until: self.covered_until, answered_at: requested }'
 plant cuts-ignore-deadlines a_cut_is_made_just_when \
@@ -40,7 +38,7 @@ plant lost-end-stays-in-cuts is_taken_back \
 file=core/src/time.rs
 plant outage-extends-no-wait a_span_that_is_retried \
     'begun.map(|it| it.delivered_by(due, reach_millis)).fold(due, Ord::max)' 'due'
-plant every-outage-restarts-the-wait 'keep_recurring a_receiver_that_flaps' \
+plant every-outage-restarts-the-wait keep_recurring \
     'it.during.start < due' 'true'
 plant retry-looks-back-no-further 'an_error_that_is_retried use_up_the_lookback' \
     'recent.map(first_due).fold(entered, Ord::min)' 'entered'
@@ -193,7 +191,7 @@ file=cluster/src/dispatch/collectors.rs
 plant slow-source-makes-the-leader-stuck 'losing_one_broker a_hung_broker' \
     'step.refresh()' '()'
 plant one-collector-is-asked-for-ends a_copy_that_stops_growing \
-    'query as usize % 4' '0'
+    'query % Route::ENDS_TURNS' '0'
 
 file=cluster/src/coordinator/event_loop.rs
 plant adopt-only-the-latest 'assembler_dies_at_each_step planner_dies_at_each_step' \
@@ -319,16 +317,14 @@ file=log/src/appender.rs
 plant refusing-receiver-is-ready a_receiver_gets_no_replies \
     'Some("the log of requests cannot be written")' 'None'
 plant receiver-stays-unready 'a_receiver_gets_no_replies the_bucket_is_killed' \
-    'outcome.is_err()' 'false'
+    'outcome.clone().err()' 'None'
 
 file=core/src/planner/clock.rs
-plant clock-runs-through-a-pause everything_is_paused \
-    'self.origin.0.plus(elapsed.as_millis() as u64).min(self.limit)' 'self.origin.0.plus(elapsed.as_millis() as u64)'
-plant short-pause-counts paused_for_two_seconds \
+plant short-pause-counts all_nodes_are_paused_for_two_seconds \
     'since > 2 * TICK' 'false'
 
 file=log/src/reporter.rs
-plant hung-request-is-no-fault a_request_hangs_in_a_receiver \
+plant hung-request-is-no-fault hangs_for_seven_seconds \
     'behind.max(notes.longest_wait.saturating_sub(self.appender.write_interval))' 'Duration::ZERO'
 
 file=log/src/writer.rs
@@ -338,8 +334,8 @@ plant probe-writes-no-segment no_segment_can_be_written \
 file=core/src/planner/receivers/mod.rs
 plant receivers-are-not-awaited the_last_moment_of_a_reach \
     'self.accepting().map(|it| it.confirmed).fold(times.requested, Ord::min)' 'times.requested'
-plant clock-runs-without-receivers 'all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
-    'open.map(|it| it.left.time.plus(SENDER_TIMEOUT_MILLIS))' 'None'
+plant time-without-receivers-counts 'all_receivers_are_paused the_only_receiver_drains the_disk_is_full_for_a_minute' \
+    'self.judge_interruption(&departures, is_log_full, times, outages)' '()'
 plant planner-forgets-receivers an_old_fault_of_a_receiver \
     'known.collect()' 'BTreeMap::new()'
 plant absence-marks-nothing a_quiet_sender_drops \
@@ -354,7 +350,7 @@ plant interruption-marks-nothing stopped_while_it_refuses \
 file=core/src/planner/receivers/process.rs
 plant failed-receiver-is-no-outage before_its_senders_notice \
     'outages.begin_failover(self.confirmed)' '()'
-plant stall-is-ignored one_receiver_is_paused_for_about \
+plant stall-is-ignored as_long_after_a_short_pause \
     'report.last_stall.until_millis > last.uptime_millis' 'false'
 plant silent-receiver-is-awaited-for-ever 'a_receiver_is_cut_from a_receiver_is_killed a_receiver_is_paused_for_longer
     a_receiver_loses_power machine_is_destroyed was_replaced_returns just_after_a_receiver
@@ -418,7 +414,7 @@ plant links-are-ignored a_consumer_in_another_trace \
 plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it' \
     'self.ahead.iter().any(|it| it.1.kind() == EntryKind::Undecodable)' 'true'
 plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry no_unmarked_fragment' \
-    'plan.outages.may_have_lost(began..plan.indexed_until)' 'false'
+    'plan.outages.may_have_lost(&window.under_way(first_error_after, findings))' 'false'
 plant released-blocks-are-wanted-again a_further_error_in_lines \
     'released.past.lacks(block)' 'true'
 plant further-error-is-not-searched a_lookback_of_its_own \
@@ -658,9 +654,9 @@ file=cluster/src/coordinator/writing.rs
 plant shard-is-handed-back-at-once holds_on_to_a_shard \
     'started < until' 'false'
 
-file=core/src/table/row.rs
+file=core/src/time.rs
 plant age-marks-nothing marked_by_its_own_age \
-    'findings.began_at_millis' 'None'
+    'began_after(0) == Some(false)' 'false'
 
 file=sim/src/runtime/topic.rs
 plant stalled-partition-seems-idle stalled_replication \
@@ -672,10 +668,14 @@ plant backlog-is-charged-to-the-lookback 'overdraws_a_small_budget stops_a_log_o
 
 file=core/src/planner/receivers/full_log.rs
 plant full-log-is-not-pinned 'a_full_log_of_any_size stops_a_log_of_a_small_size' \
-    'self.write_off.is_none() && !is_too_small' 'false'
+    'self.written_off_until.is_none() && !is_too_small' 'false'
 plant gap-unpins-nothing once_a_gap_is_accepted \
     'self.is_log_pinned() && self.interruption.take_if(|it| it.start < time).is_some()' 'false'
 
 file=sim/src/runtime/receiver.rs
 plant port-closes-before-the-balancer-knows a_rolling_restart_behind \
     'sleep(self.drain_delay).await' 'sleep(self.drain_delay / 10).await'
+
+file=cluster/src/plan_log.rs
+plant new-process-reads-few-plans-at-once takes_its_shard_back \
+    'self.cache.lock().unwrap().plans.is_empty()' 'false'

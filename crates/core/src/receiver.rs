@@ -120,21 +120,15 @@ pub struct KnownReceivers {
     pub reported_at: u64,
     /// The last time in which senders had nowhere to go.
     pub interruption: Option<Interruption>,
-    /// Set while a full log holds nothing back for the requests that it refuses.
+    /// Until this time a full log holds nothing back for the requests that it refuses.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub write_off: Option<WriteOff>,
+    pub written_off_until: Option<LogicalTime>,
+    /// The highest limit of the log in each of the last few periods, and when each began. The oldest is first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub limits: Vec<(LogicalTime, u64)>,
     /// The recent cuts that have found what entered over some seconds, as no planner was at work. The oldest is first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub backlogs: Vec<Backlog>,
-}
-
-/// The decision that a full log is to take requests again, even if traces lose spans by that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WriteOff {
-    /// It stands until senders have caught up after the log was last full.
-    pub until: LogicalTime,
-    /// Whether an operator has made it. Otherwise the disk is too small for any other.
-    pub is_by_operator: bool,
 }
 
 /// Requests that have entered at very different times, but have the same logical time.

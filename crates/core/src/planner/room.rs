@@ -15,7 +15,8 @@
 //!    takes the retries. If they fill it, the log *stops*: nothing is dropped or released, and the clock stands still.
 //! 3. **Only an operator gives a pin up**, by accepting a gap. The exception is a disk that is full with less than a minute
 //!    of traffic. Calm traffic fills that too, and must not stop the work.
-//! 4. **Neither the free space nor one receiver's report lowers the budget.**
+//! 4. **Neither the free space at one moment nor one receiver's report lowers the budget.** A limit that has been lower
+//!    for a minute without a refusal does, and so does one at which an operator gives a pin up.
 //!
 //! For example, a log with a limit of 100 s of traffic keeps 70 s. If the assemblers are away for 20 s it grows to 90 s, and
 //! every trace is as it would have been. If they are away for 40 s, it refuses the last 10 s. It then drops its oldest 30 s

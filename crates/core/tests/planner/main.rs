@@ -12,7 +12,7 @@ mod worlds;
 use etg_core::{Block, Bounds, Counts, Cursor, Plan, StreamId};
 use proptest::prelude::*;
 
-use self::model::{Span, World};
+use self::model::{Move, Span, World};
 use self::worlds::{HEALTHY_TRACE, count_of_200, in_time, worlds_in_lines, worlds_in_time};
 
 const REACH_MILLIS: u64 = 60;
@@ -86,6 +86,28 @@ fn the_worlds_need_the_whole_reach_and_every_part_of_the_rule() {
     let counts =
         [one_line_short, half_the_time, output_early, with_late_records, resharded, admitted_later];
     assert!(counts.iter().all(|&count| count > 20), "{counts:?}");
+}
+
+/// Each plan's time is rounded up. The spans are exactly a reach apart, and the planner is replaced twice between them.
+#[test]
+fn the_clock_gains_no_time_when_the_planner_is_replaced() {
+    use Move::{Answer, Restart, Wait};
+    let span = |entered, is_error| vec![Span { trace: 0, entered, is_error, is_suspect: false }];
+    let first =
+        [Wait(430), Answer(0), Answer(0), Wait(86), Answer(0), Wait(24), Answer(0), Wait(22)];
+    let second =
+        [Answer(0), Wait(9), Answer(0), Answer(0), Answer(0), Restart, Wait(46), Answer(0)];
+    let third = [Wait(4), Answer(0), Answer(0), Answer(0), Restart];
+    let world = World {
+        streams: vec![span(561, true), span(621, false), Vec::new(), Vec::new()],
+        ends_at: 921,
+        adds_streams: true,
+        intervals_per_stream: 1,
+        block_lines: 1,
+        moves: [&first[..], &second, &third].concat(),
+        requests: Vec::new(),
+    };
+    assert!(is_right(&world, in_time(REACH_MILLIS, None)));
 }
 
 /// Each error is within the lookback of the one before it, but not of the first.

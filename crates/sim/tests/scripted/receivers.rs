@@ -195,6 +195,13 @@ fn a_quiet_sender_meets_a_lost_receiver_long_after_the_outage() {
     );
 }
 
+/// Its machine has reset its connections, so no request can hang in it.
+#[test]
+fn a_receiver_that_was_killed_a_minute_ago_and_not_replaced_costs_nothing() {
+    let script = Script::receivers(3).exports(80.0..90.0, 6.0).one_trace_fails_in(2);
+    another_node_is_lost(script.fault(20.0.., Fault::Crash(Receiver(0))));
+}
+
 #[test]
 fn a_quiet_sender_drops_its_span_long_after_the_outage() {
     let script = Script::receivers(3).impatient_senders().sdk_trace(&two_spans(80.0, 80.0));
@@ -289,6 +296,14 @@ fn a_collector_or_an_assembler_loses_power_or_is_paused() {
         another_node_is_lost(short(60.0).fault(20.0..40.0, Fault::Vanish(host)));
         another_node_is_lost(short(120.0).fault(20.0..100.0, Fault::Pause(host)));
     }
+}
+
+/// The held trace makes a takeover read a minute of plans. The assembler that returns has none of them.
+#[test]
+fn an_assembler_that_returns_on_a_slow_bucket_takes_its_shard_back_in_time() {
+    let held = [SdkSpan::new(Role::Timeout).failed().enters(0, 20.0)];
+    let script = defaults(85.0).bucket_takes(0.1).sdk_trace(&held);
+    another_node_is_lost(script.fault(10.0..70.0, Fault::Crash(Assembler(1))));
 }
 
 #[test]

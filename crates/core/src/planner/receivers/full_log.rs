@@ -4,13 +4,16 @@ use super::Receivers;
 use super::process::{CutTimes, Process};
 use crate::time::{Backoff, FAILOVER_MILLIS, SENDER_TIMEOUT_MILLIS};
 use crate::{
-    Backlog, LogRoom, LogicalTime, Outages, ReceiverHealth, ReceiverReport, ReceiverState, WriteOff,
+    Backlog, LogRoom, LogicalTime, Outages, ReceiverHealth, ReceiverReport, ReceiverState,
 };
 
 /// A disk that is full with less than this much traffic could ride out no fault, and is filled by calm traffic too.
 const PINNED_MILLIS_MIN: u64 = 60_000;
 /// A cut has found a backlog if some receiver has run for this much longer than the clock since the cut before.
 const BACKLOG_MILLIS_MIN: u64 = 2_000;
+/// A lower limit lowers the budget once it has lasted for all of so many periods but the newest, which is a minute.
+const LIMIT_PERIODS: usize = 5;
+const LIMIT_PERIOD_MILLIS: u64 = 15_000;
 /// Beyond so many backlogs, the shortest is forgotten.
 const BACKLOGS_MAX: usize = 16;
 
@@ -25,11 +28,25 @@ impl Receivers {
     pub fn room(&self) -> Option<LogRoom> {
         let room = self.rooms().max_by_key(|it| it.limit_bytes)?;
         let budget_bytes = self.rooms().map(|it| it.budget_bytes).max()?;
-        let within_limit = self
-            .write_off
-            .filter(|it| it.is_by_operator)
-            .map(|_| LogRoom::budget_within(room.limit_bytes));
+        let within_limit = self.limits.iter().map(|it| LogRoom::budget_within(it.1)).max();
         Some(LogRoom { budget_bytes: budget_bytes.min(within_limit.unwrap_or(u64::MAX)), ..room })
+    }
+
+    /// Remembers the log's recent limits. If its disk has less room for good, calm traffic must still fit. But no time
+    /// counts towards that in which requests are refused, as their traces may need all that the log has.
+    pub(super) fn note_limit(&mut self) {
+        let limit = self.rooms().map(|it| it.limit_bytes).max().filter(|&it| it < u64::MAX);
+        let Some(limit_bytes) = limit else { return };
+        let is_interrupted = self.interruption.is_some_and(|it| it.back.is_none());
+        match self.limits.last_mut() {
+            Some((since, bytes))
+                if is_interrupted || self.now.since(*since) < LIMIT_PERIOD_MILLIS =>
+            {
+                *bytes = limit_bytes.max(*bytes);
+            }
+            _ => self.limits.push((self.now, limit_bytes)),
+        }
+        self.limits.drain(..self.limits.len().saturating_sub(LIMIT_PERIODS));
     }
 
     /// The receivers that say that the log is full.
@@ -46,7 +63,7 @@ impl Receivers {
 
     /// The backlogs whose blocks must be kept or dropped together. After a write-off there is no room for that.
     pub fn backlogs(&self) -> &[Backlog] {
-        if self.write_off.is_some() { &[] } else { &self.backlogs }
+        if self.written_off_until.is_some() { &[] } else { &self.backlogs }
     }
 
     /// Forgets the backlogs that had entered before `time`.
@@ -75,7 +92,7 @@ impl Receivers {
     /// Returns whether the log is full and is to be pinned. If it is full and is not, each receiver that says so gets
     /// a failover, as for any other refusals.
     pub(super) fn judge_full_log(&mut self, times: CutTimes, outages: &mut Outages) -> bool {
-        self.write_off.take_if(|it| it.until < times.requested);
+        self.written_off_until.take_if(|until| *until < times.requested);
         let full = self.full().filter_map(|it| Some(it.report?.room));
         let Some(room) = full.max_by_key(|it| it.limit_bytes) else { return false };
         // Receivers that share a disk measure it at different times.
@@ -88,10 +105,10 @@ impl Receivers {
                 backlogs.map(|it| it.millis).sum::<u64>() + times.answered.since(times.kept_from);
             let is_too_small =
                 room.is_limited_by_disk && kept_millis < PINNED_MILLIS_MIN && !self.is_log_pinned();
-            if self.write_off.is_none() && !is_too_small {
+            if self.written_off_until.is_none() && !is_too_small {
                 return true;
             }
-            self.write_off(times.answered, self.write_off.is_some_and(|it| it.is_by_operator));
+            self.write_off();
             let made_at = self.full().filter_map(|it| Some(it.report?.made_at())).max();
             outages.record_loss(
                 self.confirmed..times.answered.plus(SENDER_TIMEOUT_MILLIS),
@@ -108,18 +125,18 @@ impl Receivers {
         false
     }
 
-    fn write_off(&mut self, now: LogicalTime, is_by_operator: bool) {
-        self.write_off = Some(WriteOff {
-            until: now.plus(Backoff::Sender.catch_up_millis(u64::MAX)),
-            is_by_operator,
-        });
+    /// Lets a full log take requests again until the senders have caught up, even if traces lose spans by that.
+    fn write_off(&mut self) {
+        self.written_off_until = Some(self.now.plus(Backoff::Sender.catch_up_millis(u64::MAX)));
     }
 
     /// An operator has given up what the log keeps for the requests that it was refusing at `time`.
     pub fn unpin_log(&mut self, time: LogicalTime, outages: &mut Outages) {
         if self.is_log_pinned() && self.interruption.take_if(|it| it.start < time).is_some() {
             outages.give_up_refused(self.now);
-            self.write_off(self.now, true);
+            self.write_off();
+            self.limits.clear();
+            self.note_limit();
         }
     }
 

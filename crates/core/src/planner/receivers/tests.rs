@@ -250,6 +250,38 @@ fn one_receivers_small_limit_neither_lowers_the_budget_nor_pins_the_log() {
 }
 
 #[test]
+fn a_disk_that_has_less_room_lowers_the_budget_only_if_that_lasts_or_a_gap_is_accepted() {
+    let budget = |rig: &Rig| rig.receivers.room().unwrap().budget_bytes;
+    let shrunk = |state| {
+        let mut rig = Rig::new(1);
+        rig.report(0).room =
+            LogRoom { budget_bytes: 900, limit_bytes: 3_000, is_limited_by_disk: true };
+        rig.run(100_000);
+        (rig.report(0).room.limit_bytes, rig.report(0).state) = (1_000, state);
+        rig.run(55_000);
+        rig.change_planner();
+        rig.run(400);
+        assert_eq!(budget(&rig), 900);
+        rig.run(25_000);
+        rig
+    };
+    assert_eq!(budget(&shrunk(ReceiverState::Ready)), 700);
+
+    let mut rig = shrunk(ReceiverState::LogFull);
+    rig.run(600_000);
+    assert_eq!(budget(&rig), 900, "the refused requests may need all of it");
+    rig.receivers.unpin_log(rig.time, &mut rig.outages);
+    rig.report(0).state = ReceiverState::Ready;
+    for _ in 0..20 {
+        rig.run(10_000);
+        assert_eq!(budget(&rig), 700);
+    }
+    rig.report(0).room.limit_bytes = 3_000;
+    rig.run(400);
+    assert_eq!(budget(&rig), 900);
+}
+
+#[test]
 fn a_receiver_that_keeps_failing_does_not_stop_the_output() {
     let mut rig = Rig::new(1);
     for _ in 0..40 {
