@@ -370,6 +370,8 @@ plant failover-is-a-full-outage five_seconds_to_spare \
     'self.delay_millis_max()' 'u64::MAX'
 plant absence-extends-no-wait a_quiet_sender_meets \
     'it.kind != OutageKind::FullLog' '!matches!(it.kind, OutageKind::FullLog | OutageKind::Absence)'
+plant absence-allows-no-backoff a_quiet_sender_that_backs_off \
+    'SENDER_TIMEOUT_MILLIS + BACKOFF_MILLIS_FIRST' 'SENDER_TIMEOUT_MILLIS'
 plant absence-looks-back-no-further a_quiet_senders_timeout \
     'it.during.start.max(entered.minus(it.delay_millis_max()))' 'entered'
 plant every-trace-may-have-lost-spans prompt_and_unmarked \

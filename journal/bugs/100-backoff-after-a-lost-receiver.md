@@ -1,14 +1,13 @@
 # 100. A quiet sender that backs off is not waited for when it runs into a lost receiver
 
-**Status:** open
-**Known issue:** If a sender first notices over 10 s after the fact that its receiver has vanished, and then backs off as a Collector does, its spans can miss their traces. Those are marked, and the spans become late records.
+**Status:** fixed
 
 **How it showed.** In one of 400 seeds with senders that back off. A span that was due 13 s after the loss entered 17.4 s later.
 
 **Cause.** A receiver's absence lets a span be late by a sender's timeout of 10 s. A Collector rests for up to 7.5 s more before its next try.
 
-**Fix.** Not tried. Add that rest to the delay that an absence and a failover allow.
+**Fix.** An absence allows for that rest too. It begins with the failover, so it also covers a first try during that.
 
-**Cost.** None yet.
+**Cost.** While a receiver is absent, traces wait 24 s where they waited 16 s (bug 71). The unit tests of that wait demand the new figure exactly.
 
-**Tests.** `cargo test -p etg-sim --test scripted a_quiet_sender_that_backs_off` is a known failure.
+**Tests.** `cargo test -p etg-sim --test scripted a_quiet_sender_that_backs_off`.

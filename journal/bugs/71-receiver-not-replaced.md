@@ -1,7 +1,7 @@
 # 71. A receiver that is lost and not replaced makes all traces late and marked for ten minutes
 
 **Status:** open
-**Known issue:** If a receiver is killed or its machine is lost, and none with its `--id` is started, all traces wait about 17 s and are marked `receiver_outage` for ten minutes. Start a receiver with that ID, which you may then stop with SIGTERM.
+**Known issue:** If a receiver is killed or its machine is lost, and none with its `--id` is started, all traces wait about 24 s and are marked `receiver_outage` for ten minutes. Start a receiver with that ID, which you may then stop with SIGTERM.
 
 **How it showed.** One of two receivers was killed. A minute later, all 20 new traces waited 16.7 s and were marked `receiver_outage`.
 **Cause.** A sender that exports rarely finds out that its receiver's machine is gone only when a request has hung for 10 s, and an SDK then drops it. If only the process was killed, nothing hangs. But the planner sees the same silence in both cases.

@@ -123,7 +123,7 @@ pub fn verdict(progress: &Progress) -> Option<Verdict> {
         "Traces wait another {} for senders to retry",
         seconds(progress.outage_left.as_secs_f64())
     );
-    // After its outage, an absent receiver adds only 10 s to each wait. It then only gets a warning.
+    // After its outage, an absent receiver adds only 18 s to each wait. It then only gets a warning.
     let is_awaited = is_in_outage && !is_log_suspect;
     let failing = receivers.iter().filter(|it| is_awaited || it.state != ReceiverState::Absent);
     if let Some(problem) = problems(failing) {
@@ -142,7 +142,7 @@ pub fn warning(receivers: &[ReceiverStatus]) -> Option<String> {
     let absent = receivers.iter().filter(|it| it.state == ReceiverState::Absent);
     Some(format!(
         "Senders must go elsewhere: {}. Until one with its ID starts, and for at most 10 minutes, \
-         traces wait 10 s longer and are marked.",
+         traces wait 18 s longer and are marked.",
         problems(absent)?
     ))
 }

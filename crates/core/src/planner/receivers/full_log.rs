@@ -2,7 +2,7 @@
 
 use super::Receivers;
 use super::process::{CutTimes, Process};
-use crate::time::{Backoff, FAILOVER_MILLIS, SENDER_TIMEOUT_MILLIS};
+use crate::time::{Backoff, FAILOVER_MILLIS, OutageKind, RETRY_MILLIS_MAX};
 use crate::{
     Backlog, LogRoom, LogicalTime, Outages, ReceiverHealth, ReceiverReport, ReceiverState,
 };
@@ -93,13 +93,14 @@ impl Receivers {
     /// a failover, as for any other refusals.
     pub(super) fn judge_full_log(&mut self, times: CutTimes, outages: &mut Outages) -> bool {
         self.written_off_until.take_if(|until| *until < times.requested);
-        let full = self.full().filter_map(|it| Some(it.report?.room));
-        let Some(room) = full.max_by_key(|it| it.limit_bytes) else { return false };
-        // Receivers that share a disk measure it at different times.
-        let has_more = |it: &Process| {
-            it.report.is_some_and(|it| it.room.limit_bytes / 9 * 8 > room.limit_bytes)
-        };
-        if !self.accepting().any(has_more) {
+        let Some(room) = self.room_when_full() else { return false };
+        if self.has_receiver_with_more_room() {
+            // Receivers get a larger size one at a time, and those that are still full keep their senders. But one
+            // that is never restarted must not stop the output.
+            if self.full_since().is_some_and(|since| self.now.since(since) < RETRY_MILLIS_MAX) {
+                return true;
+            }
+        } else {
             let backlogs = self.backlogs.iter().filter(|it| it.entered_by >= times.kept_from);
             let kept_millis =
                 backlogs.map(|it| it.millis).sum::<u64>() + times.answered.since(times.kept_from);
@@ -108,12 +109,11 @@ impl Receivers {
             if self.written_off_until.is_none() && !is_too_small {
                 return true;
             }
-            self.write_off();
-            let made_at = self.full().filter_map(|it| Some(it.report?.made_at())).max();
-            outages.record_loss(
-                self.confirmed..times.answered.plus(SENDER_TIMEOUT_MILLIS),
-                made_at.unwrap_or(0),
-            );
+            self.write_off(outages);
+            if !room.is_limited_by_disk {
+                // An operator has given the wait up, and a failover would keep the log from draining.
+                return false;
+            }
         }
         for process in self.full() {
             if let ReceiverHealth::Failed { since } = process.saved.health
@@ -125,25 +125,52 @@ impl Receivers {
         false
     }
 
-    /// Lets a full log take requests again until the senders have caught up, even if traces lose spans by that.
-    fn write_off(&mut self) {
-        self.written_off_until = Some(self.now.plus(Backoff::Sender.catch_up_millis(u64::MAX)));
+    fn room_when_full(&self) -> Option<LogRoom> {
+        self.full().filter_map(|it| Some(it.report?.room)).max_by_key(|it| it.limit_bytes)
+    }
+
+    /// Whether one accepts that lets the log be clearly larger than do those that find it full. Receivers that share a
+    /// disk measure it at different times.
+    pub(super) fn has_receiver_with_more_room(&self) -> bool {
+        let mut limits = self.accepting().filter_map(|it| Some(it.report?.room.limit_bytes));
+        self.room_when_full().is_some_and(|full| limits.any(|it| it / 9 * 8 > full.limit_bytes))
+    }
+
+    /// Lets a full log take requests again until the senders have caught up, even if traces lose spans by that. Nothing
+    /// waits for them, so the traces of all that time are marked.
+    fn write_off(&mut self, outages: &mut Outages) {
+        let catch_up_millis = Backoff::Sender.catch_up_millis(u64::MAX);
+        let until = *self.written_off_until.insert(self.now.plus(catch_up_millis));
+        outages.unite(OutageKind::WrittenOff, outages.refused_since(self.confirmed)..until);
+        let made_at = self.known.values().filter_map(|it| Some(it.report?.made_at())).max();
+        outages.record_loss(self.confirmed..until, made_at.unwrap_or(0) + catch_up_millis);
     }
 
     /// An operator has given up what the log keeps for the requests that it was refusing at `time`.
     pub fn unpin_log(&mut self, time: LogicalTime, outages: &mut Outages) {
         if self.is_log_pinned() && self.interruption.take_if(|it| it.start < time).is_some() {
+            self.write_off(outages);
             outages.give_up_refused(self.now);
-            self.write_off();
             self.limits.clear();
             self.note_limit();
         }
     }
 
-    /// While the log is pinned: by when all its blocks are pulled, and those that can be dropped are.
+    /// While the log is pinned: when it was last found full.
+    fn full_since(&self) -> Option<LogicalTime> {
+        Some(self.interruption.filter(|_| self.is_log_pinned())?.left.time)
+    }
+
+    /// While the log is pinned and no receiver gives it more room: by when all its blocks are pulled, and those that
+    /// can be dropped are. Once retries have filled it again, that time is past.
     pub fn drained_at(&self, outages: &Outages, reach_millis: u64) -> Option<LogicalTime> {
         const TRIMMING_MILLIS: u64 = 10_000;
-        let full_since = self.interruption.filter(|_| self.is_log_pinned())?.left.time;
-        Some(full_since.max(outages.end()).plus(reach_millis + TRIMMING_MILLIS))
+        let full_since = self.full_since().filter(|_| !self.has_receiver_with_more_room())?;
+        Some(
+            outages
+                .refused_since(full_since)
+                .max(outages.end())
+                .plus(reach_millis + TRIMMING_MILLIS),
+        )
     }
 }

@@ -54,14 +54,22 @@ impl Interruption {
         }
     }
 
-    /// Takes in a cut that may have found some receiver `back`, and prolongs the outage.
-    pub(super) fn go_on(&mut self, back: Option<Moment>, times: CutTimes, outages: &mut Outages) {
+    /// Takes in a cut that may have found some receiver `back`, and prolongs the outage. Senders have been
+    /// catching up for `unseen_millis` before that.
+    pub(super) fn go_on(
+        &mut self,
+        back: Option<Moment>,
+        unseen_millis: u64,
+        times: CutTimes,
+        outages: &mut Outages,
+    ) {
         let until = back.map_or(times.answered, |it| it.time);
         // If it is found out late, that time was not in it.
         let elapsed_millis = if until == times.answered { times.elapsed_millis } else { 0 };
         self.seen_millis = (self.seen_millis + elapsed_millis).max(until.since(self.left.time));
         self.back = back;
-        let end = until.plus(self.backoff().catch_up_millis(self.backed_off_millis()));
+        let catch_up_millis = self.backoff().catch_up_millis(self.backed_off_millis());
+        let end = until.plus(catch_up_millis.saturating_sub(back.map_or(0, |_| unseen_millis)));
         match self.is_log_full {
             // The retries may fill the log again, and some sender may be refused each time.
             true => outages.unite(OutageKind::FullLog, self.start..end),

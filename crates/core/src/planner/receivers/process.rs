@@ -67,6 +67,14 @@ impl Process {
         now.since(self.heard_at) >= ReceiverReport::SILENCE_MILLIS_MAX
     }
 
+    /// For how long it had been accepting again before a planner saw that, if it is more than a cut can take.
+    pub fn unseen_millis(&self, times: CutTimes) -> u64 {
+        const CUT_MILLIS_MAX: u64 = 1_000;
+        let Moment { time, at_millis } = self.saved.arrived;
+        let accepting_millis = self.report.map_or(0, |it| it.made_at().saturating_sub(at_millis));
+        accepting_millis.saturating_sub(times.answered.since(time) + CUT_MILLIS_MAX)
+    }
+
     /// It has made no report for too long. Returns when it was last accepting, if that is news.
     pub fn fall_silent(&mut self, outages: &mut Outages) -> Option<Moment> {
         let at_millis = self.report.map_or(self.saved.arrived.at_millis, |it| it.made_at());

@@ -165,13 +165,13 @@ fn the_only_receiver_holds_such_a_trace_until_a_reach_after_its_outage() {
 }
 
 #[test]
-fn traces_wait_for_one_timeout_more_until_a_lost_receiver_is_replaced() {
+fn traces_wait_for_one_retry_more_until_a_lost_receiver_is_replaced() {
     let mut rig = Rig::new(3);
     rig.kill(0);
     rig.run(100_000);
-    assert_eq!(rig.release(|_, _| ()), (16_400, true));
+    assert_eq!(rig.release(|_, _| ()), (24_000, true));
     rig.change_planner();
-    assert_eq!(rig.release(|_, _| ()), (16_400, true), "a new planner forgets the absence");
+    assert_eq!(rig.release(|_, _| ()), (24_000, true), "a new planner forgets the absence");
     rig.start(0);
     rig.run(10_400);
     assert_eq!(rig.release(|_, _| ()), (6_400, false), "later traces wait for it");
@@ -281,6 +281,46 @@ fn a_disk_that_has_less_room_lowers_the_budget_only_if_that_lasts_or_a_gap_is_ac
     assert_eq!(budget(&rig), 900);
 }
 
+/// The first is restarted with a larger size. The second keeps its senders, and refuses them.
+#[test]
+fn traces_wait_until_all_receivers_of_a_full_log_have_more_room_but_not_for_ever() {
+    let mut rig = Rig::new(2);
+    (rig.report(0).state, rig.report(1).state) = (ReceiverState::LogFull, ReceiverState::LogFull);
+    rig.run(100_000);
+    rig.drain(0);
+    rig.start(0);
+    rig.report(2).room.limit_bytes *= 10;
+    let is_waiting = |rig: &Rig| {
+        rig.outages.last_retried(LogicalTime(16_000), REACH_MILLIS) > rig.time.plus(45_000)
+    };
+    rig.run(200_000);
+    assert!(is_waiting(&rig) && rig.receivers.drained_at(&rig.outages, REACH_MILLIS).is_none());
+    rig.run(200_000);
+    assert!(rig.outages.last_retried(LogicalTime(16_000), REACH_MILLIS) < rig.time);
+}
+
+#[test]
+fn after_a_gap_is_accepted_traces_are_marked_until_the_senders_have_caught_up() {
+    let mut rig = Rig::new(1);
+    rig.report(0).state = ReceiverState::LogFull;
+    rig.run(100_000);
+    rig.receivers.unpin_log(rig.time, &mut rig.outages);
+    rig.report(0).state = ReceiverState::Ready;
+    rig.run(40_000);
+    assert!(rig.release(|_, _| ()).1);
+    assert!(!rig.release(|_, _| ()).1);
+}
+
+#[test]
+fn a_fault_that_fills_a_disk_of_under_a_minute_pins_the_log() {
+    let mut rig = Rig::new(1);
+    rig.pass(15_000);
+    (rig.report(0).room.is_limited_by_disk, rig.report(0).state) = (true, ReceiverState::LogFull);
+    rig.change_planner();
+    rig.run(2_000);
+    assert!(rig.receivers.is_log_pinned(), "the log may drop what the refused requests need");
+}
+
 #[test]
 fn a_receiver_that_keeps_failing_does_not_stop_the_output() {
     let mut rig = Rig::new(1);
@@ -358,6 +398,18 @@ fn senders_on_a_grpc_library_also_get_the_time_that_their_channels_take_to_conne
 }
 
 #[test]
+fn senders_catch_up_while_no_planner_runs() {
+    let mut rig = Rig::new(1);
+    rig.kill(0);
+    rig.pass(60_000);
+    rig.start(0);
+    rig.pass(20_000);
+    rig.change_planner();
+    let (wait, _) = rig.release(|_, _| ());
+    assert!((31_000..34_000).contains(&wait), "{wait}");
+}
+
+#[test]
 fn a_rolling_restart_that_no_planner_saw_costs_nothing() {
     let mut rig = Rig::new(1);
     rig.start(1);
@@ -386,7 +438,7 @@ fn a_receiver_that_shares_its_id_with_a_live_one_is_not_replaced_by_that() {
     rig.kill(0);
     rig.change_planner();
     rig.run(40_000);
-    assert_eq!(rig.release(|_, _| ()), (16_400, true));
+    assert_eq!(rig.release(|_, _| ()), (24_000, true));
 }
 
 #[test]
