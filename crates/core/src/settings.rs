@@ -81,10 +81,11 @@ impl Bounds {
 /// The settings for holding OTLP traces until they are over.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
-    /// A trace is held for no longer than this after its first error entered. Anything up to the
-    /// reach means that none is held.
+    /// A trace is held for no longer than this after its last new span entered, and within a lookback of its first
+    /// error. Anything up to the reach means that none is held.
     pub millis: u64,
-    /// Peers that never send a span into their caller's trace, and so are never awaited. Sorted.
+    /// Peers that never send a span into their caller's trace, and services whose callers send none. Neither is
+    /// awaited. Sorted.
     pub silent_peers: Vec<String>,
 }
 
