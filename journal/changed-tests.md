@@ -230,3 +230,44 @@ An independent reading covered each.
 - The repair of the newest window may now fail if the saved tables were damaged and the log was short and trimmed, and only for that stated reason. The marks of such a part
   depend on what is lost. The reading found the exemption justified, and had it narrowed to this.
 - A replacement for `a_full_log_loses_no_acknowledged_span` was rejected and withdrawn: see [saving held traces](saved-rows.md#wrong-guesses).
+
+## The second restoration
+
+A later audit put back the checkers of 0c2a7d1, and ran the scripts and 3,700 fresh seeds. It found tests that had been eased since, several without a word.
+
+| Change | Verdict on the old test | What is demanded now |
+|---|---|---|
+| 38e340a no longer drew lost replies in storms and outages | Right. It showed bug 12 | They are drawn again, and an outage of that kind must now leave traces whole. The simulator has a model of the receiver's detector |
+| With receivers, the checkers of held traces had no limit on waits | Right | They have the run's limit. That covers snapshots, and a needless `hold_expired`. On a slow bucket they get 20 round trips more: without those, four scenarios miss it by up to 0.5 s, which is bug 70. The 10 s of a trace without an open end get no such allowance |
+| b8c1b23 let a short log drop any acknowledged span that had entered a reach before the error | Too wide: a fault could be the reason for that distance | The span must have been *due* so long before the error, which a calm log of that size would lose too |
+| b8c1b23 let a snapshot lose spans | Right | The excuse is gone |
+| aeec3c1 owed a changed lookback only in part | Right | The excuse is gone |
+| 38e340a excused an erratic bucket and the oldest window, and 5c40f6d old clocks | Right | The excuses are gone |
+| 60ce795 allowed `delivered_late` more widely | Right, but for traces that do lack an earlier span | The old rule, or such a span. Whole traces with that mark are bug 62 |
+| 64eaca5 let a receiver seem ready for 5 s after each pause | Wrong to count the time in which it did not run | It has 5 s of its own running time in all, and none after a refusal |
+| aeec3c1 damaged one window and not eight if the tables were damaged | Wrong where an older part's records are in no part, no table and no segment | Both are tried. With eight, the newest window may fail only for want of such a part, and none may differ |
+| db7f0bf excused a repair without tables on a short log | Wrong, [as was found then](#the-tests-that-saving-held-traces-has-changed) | Unchanged |
+| `a_full_log_loses_no_acknowledged_span` passed by luck | Wrong to demand 15 s of a log that cannot hold them in calm traffic either | It stays. Beside it, 42 sizes and timings must keep all that was due within a reach |
+| 505e000, b8c1b23, 2833609 and 7cf422e reworked scripts of the log and the tables | Right | Each old script or case is back beside its successor. Two no longer assert that a race is lost, which their successor does |
+
+Three checkers were wrong, by two readings.
+
+- `parts_are_reproducible` did not see the mark `lookback_shortened` on a late record. A part is now excused if it has that mark on a trace or a late record, and only if its
+  table says that it is degraded, which was not asked before.
+- A trace counted as untouched by a gap although the gap had taken its undecodable span.
+- The mark of an ID's second output was judged by its first. Each is now judged by itself.
+
+Two limits follow from waiting for senders' backoff. After an outage of a stream, producers get its length again up to 10 s, if that is more than a reach. After a time in
+which no receiver took requests, all output is due 55 s after the hold and not 35 s, and a refusal by a full log counts as a fault. In return, a trace without an open end
+must now be out within 55 s of such an outage, whatever the hold, and 20 round trips to a slow bucket. One seed took 55.04 s with 100 ms.
+
+### What the simulator draws now
+
+- In half the seeds with receivers, patient senders back off as a Collector does, and all go through a load balancer that learns of a drain up to 9 s late.
+- Outages of streams are as short as 0.8 s, and 0.1 s in a twist. After one of under 2 s, producers retry within its length. That twist first let them take a whole reach,
+  which is not promised, and one seed in 200 failed by it. In half of a topic's outages, the leader answers and replication stalls.
+- 25 *twists* add what the kinds draw rarely or never, such as several leaders, a small log, or many faults of under 2 s (`crates/sim/src/generate/twists.rs`).
+  CI runs one seed of each.
+
+A frozen scenario that misses a limit by milliseconds passes or fails with any change of timing. So the waits on a slow bucket are also tried with eight other draws of
+the latencies, in one test.

@@ -15,7 +15,7 @@ use crate::fault::{Episode, Fault, Host};
 use crate::random::{chance, millis, pick};
 use crate::scenario::{
     DEFAULT_BOUNDS, DEFAULT_HOLD, DRAIN_DELAY, Layout, Limits, ReceiverFlags, Scenario,
-    WAIT_FOR_LOST_RECEIVER, Wholeness,
+    WAIT_AFTER_OUTAGE, WAIT_FOR_LOST_RECEIVER, Wholeness,
 };
 use crate::world::{BACKOFF_MAX, Sender, TRY_TIMEOUT};
 
@@ -52,12 +52,18 @@ pub fn draw(rng: &mut Rng, kind: Kind, weather: Weather, has_clocks: bool) -> Sc
         Weather::ReceiverFlaps => (flapping(rng, layout, during), lost_receiver),
         Weather::Outage => {
             let episodes = outage(rng, layout, during);
-            let limits =
-                Limits { wholeness: wholeness_after(&episodes, patience), ..Limits::default() };
+            let limits = Limits {
+                wholeness: wholeness_after(&episodes, patience),
+                wait_after_faults_max: Some(WAIT_AFTER_OUTAGE + layout.bucket_delay()),
+                ..Limits::default()
+            };
             (episodes, limits)
         }
         _ => (storm(rng, layout, during), Limits::default()),
     };
+    if rng.bool() {
+        use_default_retries(rng, &mut scenario);
+    }
     scenario
 }
 
@@ -180,27 +186,22 @@ fn of_other_node(rng: &mut Rng, layout: &Layout, during: Range<u64>) -> Episode 
 }
 
 pub fn receiver_fault(rng: &mut Rng, host: Host) -> Fault {
-    match rng.u8(..9) {
+    match rng.u8(..10) {
         0 => Fault::Crash(host),
         1 | 2 => Fault::Vanish(host),
         3 | 4 => Fault::Pause(host),
         5 => Fault::StoreCut(vec![host]),
         6 => Fault::StoreRepliesLost(vec![host]),
         7 => Fault::StoreAway(vec![host]),
-        _ => Fault::StoreFull(vec![host]),
+        8 => Fault::StoreFull(vec![host]),
+        _ => Fault::RepliesLost(host),
     }
-}
-
-/// Nobody can see that a healthy receiver's replies are lost, and senders then leave it for good. So no
-/// promise covers that together with a fault of the receivers that they go to.
-fn sole_receiver_fault(rng: &mut Rng, host: Host) -> Fault {
-    if chance(rng, 10) { Fault::RepliesLost(host) } else { receiver_fault(rng, host) }
 }
 
 fn of_one_receiver(rng: &mut Rng, layout: &Layout, during: Range<u64>) -> Episode {
     let host = pick(rng, &layout.receiver_hosts());
     let lasts = chance(rng, 75).then(|| length(rng));
-    Episode { fault: sole_receiver_fault(rng, host), at: time_within(rng, &during), lasts }
+    Episode { fault: receiver_fault(rng, host), at: time_within(rng, &during), lasts }
 }
 
 /// A rolling restart, whose last receiver may stay away.
@@ -217,8 +218,7 @@ fn drains(rng: &mut Rng, layout: &Layout, during: Range<u64>) -> Vec<Episode> {
 
 fn flapping(rng: &mut Rng, layout: &Layout, during: Range<u64>) -> Vec<Episode> {
     let host = pick(rng, &layout.receiver_hosts());
-    let (fault, period) =
-        (sole_receiver_fault(rng, host), pick(rng, &[2_000, 5_000, 15_000, 30_000]));
+    let (fault, period) = (receiver_fault(rng, host), pick(rng, &[2_000, 5_000, 15_000, 30_000]));
     let lasts = Some(millis(rng.u64(period / 4..period * 3 / 4)));
     let starts = during.step_by(period as usize).skip(1);
     starts.map(|start| Episode { fault: fault.clone(), at: millis(start), lasts }).collect()

@@ -58,6 +58,13 @@ pub struct Outage {
 }
 
 impl Outage {
+    /// When a producer succeeds that would take `delay` after the end. A short outage lets none back off for longer than
+    /// it has lasted.
+    pub fn retry_after(&self, delay: Duration) -> Duration {
+        let length = self.during.end - self.during.start;
+        self.during.end + if length < Duration::from_secs(2) { delay.min(length) } else { delay }
+    }
+
     /// Producers get a reach after it for their retries, or its length again up to 10 s if that is more.
     pub fn retried_by(&self, reach: Duration) -> Duration {
         let length = self.during.end - self.during.start;
