@@ -119,7 +119,7 @@ CPU, while the cluster as a whole keeps only about one core busy. The next secti
 
 ## Second round: profiles and fixes
 
-By now OTLP traces were [held](../ARCHITECTURE.md#holding-otlp-traces), and the default lookback was 5 minutes. In this section
+By now OTLP traces were [held](../ARCHITECTURE.md#the-table-of-traces), and the default lookback was 5 minutes. In this section
 "before" is 6fd6658. Profiles are from `perf record -a`. The small machines differed in speed by up to a factor of two, and
 each varied by a quarter from run to run, so only figures from one machine are compared.
 

@@ -1,0 +1,202 @@
+package main
+
+// Proof that the judge can fail: each plant spoils a copy of a good record in one way, and the judge must name that promise.
+// A plant without a promise makes the record too thin to show anything, and the judge must say so.
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+type plant struct {
+	promise, name string
+	spoil         func(r *Record, o *Output)
+}
+
+func dropSpan(r *Record, o *Output, late bool) {
+	t := r.Traces[slices.IndexFunc(r.Traces, func(t *Trace) bool { return t.ID == o.ID })]
+	leaf := t.Spans[len(t.Spans)-1].Sum
+	at := slices.Index(o.Sums, leaf)
+	if late {
+		r.FollowedLate = append(r.FollowedLate, Output{o.ID, o.At, []uint64{leaf}, []uint64{0}, false})
+	}
+	o.Sums, o.Starts = slices.Delete(o.Sums, at, at+1), slices.Delete(o.Starts, at, at+1)
+}
+
+func addFault(r *Record, how string, effect Effect, node string, from, to float64) {
+	r.Faults = append(r.Faults, Fault{From: from, To: to, How: how, Effect: effect, Nodes: []string{node}, NoLog: how == "cut"})
+}
+
+// Each gets a trace of the shape "slow leaf", whose last span is a leaf.
+var plants = []plant{
+	{"R1", "a trace is missing", func(r *Record, o *Output) {
+		r.Followed = slices.DeleteFunc(r.Followed, func(it Output) bool { return it.ID == r.Traces[9].ID })
+	}},
+	{"R2", "a trace is doubled", func(r *Record, o *Output) { r.Followed = append(r.Followed, *o) }},
+	{"R3", "a leaf comes as a late record", func(r *Record, o *Output) { dropSpan(r, o, true) }},
+	{"R5", "a trace is out of order", func(r *Record, o *Output) { slices.Reverse(o.Starts) }},
+	{"R6", "a span is changed", func(r *Record, o *Output) { o.Sums[0]++ }},
+	{"R7", "a copy makes a late record", func(r *Record, o *Output) { r.FollowedLate = append(r.FollowedLate, *o) }},
+	{"R8", "a healthy trace is output", func(r *Record, o *Output) { r.Followed = append(r.Followed, Output{ID: ID{1}}) }},
+	{"R9", "an early read had another order", func(r *Record, o *Output) { slices.Reverse(r.Reads[0].Digests[5:7]) }},
+	{"R9", "the last read is short", func(r *Record, o *Output) { last := &r.Reads[len(r.Reads)-1]; last.Digests = last.Digests[:99] }},
+	{"R10", "a trace is 4.5 s later", func(r *Record, o *Output) { o.At += 4.5; r.Stalls = nil }},
+	{"R11", "a marked trace is partial after a fault", func(r *Record, o *Output) {
+		dropSpan(r, o, true)
+		r.FollowedMarks[o.ID] = []string{"receiver_outage"}
+		addFault(r, "kill", OneReceiver, "receiver-0", o.At-8, o.At)
+	}},
+	{"R12", "a span is lost", func(r *Record, o *Output) { dropSpan(r, o, false) }},
+	{"R13", "a takeover takes 8 s", func(r *Record, o *Output) { addFault(r, "kill", Takeover, "collector-9", o.At-3, o.At); o.At += 8 }},
+	{"R14", "a receiver's fault costs 30 s", func(r *Record, o *Output) { addFault(r, "kill", OneReceiver, "receiver-9", o.At-3, o.At); o.At += 33 }},
+	{"R15", "output resumes 40 s after an outage", func(r *Record, o *Output) {
+		addFault(r, "kill", OneReceiver, "receiver-0", o.At-3, o.At)
+		addFault(r, "kill", OneReceiver, "receiver-1", o.At-3, o.At)
+		o.At += 40
+	}},
+	{"R15", "output resumes 56 s after a long outage", func(r *Record, o *Output) {
+		addFault(r, "kill", OneReceiver, "receiver-0", o.At-90, o.At)
+		addFault(r, "kill", OneReceiver, "receiver-1", o.At-90, o.At)
+		o.At, r.Stalls = o.At+56, nil
+	}},
+	{"R15", "output resumes 36 s after all assemblers were away for long", func(r *Record, o *Output) {
+		for id := range r.Setup.Assemblers {
+			addFault(r, "kill", Takeover, fmt.Sprint("assembler-", id), o.At-90, o.At)
+		}
+		o.At, r.Stalls = o.At+36, nil
+	}},
+	{"R15", "refusals beside acknowledgements cost 36 s, on a log with a size", func(r *Record, o *Output) {
+		for _, q := range r.Requests {
+			if q.Acked > o.At-5 && q.Acked < o.At+15 {
+				q.Tries = append([]Try{{From: q.Acked, To: q.Acked, Status: 503}}, q.Tries...)
+			}
+		}
+		r.Setup.LogSize, o.At, r.Stalls = 1e9, o.At+15+36, nil
+	}},
+	{"R14", "a long fault of one receiver costs 36 s", func(r *Record, o *Output) {
+		addFault(r, "kill", OneReceiver, "receiver-0", o.At-90, o.At)
+		o.At, r.Stalls = o.At+36, nil
+	}},
+	{"R16", "a drain costs 8 s", func(r *Record, o *Output) { addFault(r, "drain", Drain, "receiver-9", o.At-3, o.At); o.At += 8 }},
+	{"R16", "a receiver that drains stays ready", func(r *Record, o *Output) { addFault(r, "drain", Drain, "receiver-0", 10, 20) }},
+	{"R22", "a receiver refuses as soon as it drains", func(r *Record, o *Output) {
+		try := &r.Requests[50].Tries[0]
+		addFault(r, "drain", Drain, fmt.Sprint("receiver-", try.Receiver), try.To-1, try.To+10)
+		try.Status, r.Stalls = 503, nil
+	}},
+	{"R17", "a node is a byte over", func(r *Record, o *Output) { r.Peaks[0].Bytes = r.Peaks[0].Budget + 1 }},
+	{"R19", "a mark has no cause", func(r *Record, o *Output) { r.FollowedMarks[o.ID] = []string{"hold_expired"} }},
+	{"R19", "a whole trace began before the lookback", func(r *Record, o *Output) { r.FollowedMarks[o.ID] = []string{"began_before_lookback"} }},
+	{"R20", "the marks are left out", func(r *Record, o *Output) { clear(r.FollowedMarks) }},
+	{"R21", "the hold is 20 s too long", func(r *Record, o *Output) { r.Settings[0].Hold -= 20 }},
+	{"R3", "a growing trace is cut a hold after its error", func(r *Record, o *Output) {
+		t := r.Traces[slices.IndexFunc(r.Traces, func(t *Trace) bool { return t.Shape == "long, early error" })]
+		o = &r.Followed[slices.IndexFunc(r.Followed, func(o Output) bool { return o.ID == t.ID })]
+		at := slices.Index(o.Sums, t.Spans[0].Sum) // the root, which comes 45 s after the error
+		o.Sums, o.Starts = slices.Delete(o.Sums, at, at+1), slices.Delete(o.Starts, at, at+1)
+		r.Settings[0].Hold = 20
+	}},
+	{"R10", "an outside caller is awaited after ten others", func(r *Record, o *Output) {
+		for _, t := range r.Traces {
+			t.Spans[0].Outside = true
+		}
+		last := slices.MaxFunc(r.Statuses, func(a, b Status) int { return a.Canary - b.Canary })
+		r.Followed[slices.IndexFunc(r.Followed, func(o Output) bool { return o.ID == r.Traces[last.Canary].ID })].At += 20
+		r.Stalls = nil
+	}},
+	{"R21", "an outside caller is still awaited once it has been learned", func(r *Record, o *Output) {
+		for _, t := range r.Traces {
+			t.Spans[0].Outside = true
+		}
+		r.Followed[0].At, r.Stalls = r.Followed[10].At+20, nil
+	}},
+	{"R22", "a request is refused", func(r *Record, o *Output) { r.Requests[50].Tries[0].Status = 503; r.Stalls = nil }},
+	{"R23", "a receiver without a log stays ready", func(r *Record, o *Output) { addFault(r, "cut", OneReceiver, "receiver-0", 10, 30) }},
+	{"R24", "the status misses the loss of all collectors", func(r *Record, o *Output) { addFault(r, "kill", Stop, "collector-0", 10, 30) }},
+	{"R25", "the status misses a dead node", func(r *Record, o *Output) { addFault(r, "kill", Takeover, "collector-0", 10, 30) }},
+	{"R26", "a count is off by one", func(r *Record, o *Output) { r.Statuses[len(r.Statuses)-1].Counts.Traces++ }},
+	{"R27", "unread errors have no age", func(r *Record, o *Output) { addFault(r, "kill", Stop, "collector-0", 10, 30) }},
+	{"R28", "the status fails", func(r *Record, o *Output) { r.Statuses[3].Failure = "exit status 1" }},
+	{"R29", "a rule is ignored", func(r *Record, o *Output) { r.Settings[0].Rule = true }},
+	{"R30", "retention is early", func(r *Record, o *Output) {
+		last := &r.Reads[len(r.Reads)-1]
+		last.Digests, r.Setup.Retain = last.Digests[5:], 1000
+	}},
+	{"R13", "work stops while two nodes are away and others are left", func(r *Record, o *Output) {
+		addFault(r, "kill", Takeover, "collector-0", o.At-3, o.At+60)
+		addFault(r, "kill", Takeover, "assembler-0", o.At-3, o.At+60)
+		o.At += 40
+	}},
+	{"R14", "work stops while one receiver and one collector are away", func(r *Record, o *Output) {
+		addFault(r, "kill", OneReceiver, "receiver-0", o.At-3, o.At+60)
+		addFault(r, "kill", Takeover, "collector-0", o.At-3, o.At+60)
+		o.At += 40
+	}},
+	{"R19", "a pause of 2 s is an outage", func(r *Record, o *Output) {
+		addFault(r, "pause", OneReceiver, "receiver-0", o.At-8, o.At-6)
+		r.FollowedMarks[o.ID], r.Stalls = []string{"receiver_outage"}, nil
+	}},
+	{"R19", "a longer reach is called shorter", func(r *Record, o *Output) {
+		r.Settings, r.FollowedMarks[o.ID] = append(r.Settings, Settings{o.At - 3, o.At - 2, 8, 300, 60, false}), []string{"reach_shortened"}
+	}},
+	{"R20", "a trace in an outage has no mark", func(r *Record, o *Output) { addFault(r, "kill", OneReceiver, "receiver-0", 10, 30) }},
+	{"R22", "a request is refused for memory", func(r *Record, o *Output) {
+		r.Requests[50].Tries[0].Status, r.Requests[50].Tries[0].Text, r.Stalls = 503, "the memory for requests is in use", nil
+	}},
+	{"R22", "a request is refused while collectors are away", func(r *Record, o *Output) {
+		addFault(r, "kill", Stop, "collector-0", 0, 60)
+		r.Requests[50].Tries[0].Status, r.Stalls = 503, nil
+	}},
+	{"R22", "an acknowledgement is held back", func(r *Record, o *Output) { r.Requests[50].Tries[0].From -= 5; r.Stalls = nil }},
+	{"R25", "the status always warns", func(r *Record, o *Output) {
+		r.Statuses[5].Warnings, r.Statuses[6].Warnings, r.Stalls = []string{"?"}, []string{"?"}, nil
+	}},
+	{"", "nothing was sent", func(r *Record, o *Output) { r.Traces, r.Statuses = nil, nil }},
+	{"", "the status was not asked", func(r *Record, o *Output) { r.Statuses = r.Statuses[len(r.Statuses)-1:] }},
+	{"", "no node was weighed", func(r *Record, o *Output) { r.Peaks = nil }},
+	{"", "the script caused no fault", func(r *Record, o *Output) { r.Setup.Calm = false }},
+	{"", "a receiver answered while it was killed", func(r *Record, o *Output) { addFault(r, "kill", OneReceiver, "receiver-0", 10, 15) }},
+	{"", "the check got no CPU", func(r *Record, o *Output) { r.Stalls = [][2]float64{{10, 20}} }},
+	{"R46", "a checkpoint skips a trace", func(r *Record, o *Output) { r.Resumed = r.Resumed[1:] }},
+	{"R31", "the log is too large", func(r *Record, o *Output) { r.Setup.LogSize, r.LogSizes = 1e6, []LogSize{{1, 2e6, 1e4, 1e6}} }},
+	{"R22", "calm traffic stops the intake", func(r *Record, o *Output) {
+		r.Setup.LogSize, r.LogSizes = 1e9, []LogSize{{30, 1e9, 1e4, 1e9}}
+		addFault(r, stopped, Outage, "receiver-0", 30, 40)
+	}},
+	{"R22", "a log that is half empty stops the intake", func(r *Record, o *Output) {
+		r.Setup.LogSize, r.LogSizes = 1e9, []LogSize{{30, 5e8, 1e4, 1e9}}
+		addFault(r, "kill", Stop, "assembler-0", 20, 29)
+		addFault(r, stopped, Outage, "receiver-0", 30, 40)
+	}},
+	{"R22", "a full log refuses 40 s after a fault, and the status names no stop", func(r *Record, o *Output) {
+		try := &r.Requests[50].Tries[0]
+		addFault(r, "kill", Stop, "assembler-0", try.From-60, try.From-40)
+		r.Setup.LogSize, try.Status, r.Stalls = 1e9, 503, nil
+	}},
+	{"R12", "a span is lost in a stop", func(r *Record, o *Output) {
+		dropSpan(r, o, false)
+		r.Setup.LogSize, r.FollowedMarks[o.ID] = 1e9, []string{"lookback_shortened"}
+		addFault(r, stopped, Outage, "receiver-0", o.At-8, o.At)
+	}},
+}
+
+func plantAll(good *Record) int {
+	if v := judge(good); len(v.findings)+len(v.gaps) > 0 {
+		return v.print()
+	}
+	var encoded bytes.Buffer
+	good.encode(&encoded)
+	for _, p := range plants {
+		r := decode(bytes.NewReader(encoded.Bytes()))
+		t := r.Traces[slices.IndexFunc(r.Traces, func(t *Trace) bool { return t.Shape == "slow leaf" })]
+		p.spoil(r, &r.Followed[slices.IndexFunc(r.Followed, func(o Output) bool { return o.ID == t.ID })])
+		v := judge(r)
+		if named := v.promises(); !slices.Contains(named, p.promise) && (p.promise != "" || len(v.gaps) == 0) {
+			check(fmt.Errorf("the judge missed that %s: it named %v, not %s", p.name, named, p.promise))
+		}
+	}
+	judge(good).print()
+	fmt.Printf("held: the record was good, and the judge found each of %d planted faults\n", len(plants))
+	return 0
+}
