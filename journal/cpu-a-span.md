@@ -1,7 +1,7 @@
 # Where a span's CPU goes
 
 The aim was 4 F live, 8 F in a burst and 2 F on a backlog, where F is `wc -l`. We halved the cost of the sale, and missed all
-three: 4.6, 12.5 and 4.4 F ([the table](../docs/performance.md)). All figures here are nanoseconds a span.
+three: 4.6, 12.5 and 4.4 F ([the table](earlier-performance.md)). All figures here are nanoseconds a span.
 
 ## Steps
 

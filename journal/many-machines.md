@@ -3,7 +3,7 @@
 Up to 42 virtual machines of 8 cores and 32 GB. Traffic between them went through software tunnels that use their cores
 (counted in a machine's load, not in a node's CPU), with round trips from 2 ms. Their speeds differ, and their clocks agree
 within tens of milliseconds. Nodes used mutual TLS, and the store was one versitygw. Each row is a single run. The final
-figures are in [performance.md](../docs/performance.md#on-many-machines).
+figures are in [performance.md](earlier-performance.md#on-many-machines).
 
 ## Checking two billion spans
 
