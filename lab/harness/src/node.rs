@@ -69,6 +69,12 @@ impl Node {
         assert!(wait_until(KILL_TIMEOUT, || !self.is_alive()), "{self:?} outlives SIGKILL");
     }
 
+    /// Pauses the node and waits until all its threads have stopped.
+    pub fn pause(&self) {
+        self.signal(Signal::STOP);
+        assert!(wait_until(KILL_TIMEOUT, || proc::is_stopped(self.pid)), "{self:?} runs on");
+    }
+
     /// A zombie is not alive.
     pub fn is_alive(&self) -> bool {
         self.peak_memory_bytes().is_some()

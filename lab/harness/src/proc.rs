@@ -15,6 +15,14 @@ pub fn number(file: &str, label: &str) -> Option<u64> {
     numbers(file, label)?.first().copied()
 }
 
+/// Whether a signal has stopped every thread of a process.
+pub fn is_stopped(pid: u32) -> bool {
+    let is_stopped = |thread: fs::DirEntry| {
+        fs::read_to_string(thread.path().join("status")).is_ok_and(|it| it.contains("State:\tT"))
+    };
+    fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|threads| threads.flatten().all(is_stopped))
+}
+
 /// The most resident memory that a process has had.
 pub fn peak_bytes(pid: u32) -> Option<u64> {
     Some(number(&format!("{pid}/status"), "VmHWM:")? * 1024)

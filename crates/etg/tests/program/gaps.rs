@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use etg_harness::Signal;
+use etg_harness::{Node, Signal};
 use etg_otlp::proto::trace::v1::span::SpanKind;
 
 use crate::harness::{Process, Sender, World, linger, long_span, span as line, wait_for};
@@ -139,9 +139,12 @@ fn a_list_of_held_traces_that_cannot_be_rebuilt_is_given_up_beside_a_running_clu
     let mut up = world.up_live(&flags);
     hold::send(&world, 1, &[failed(callee(1)), exception(3)]);
     world.await_condition("store_unavailable");
+    // Only the command may see the change. A collector that happened to read it would rightly halt the cluster.
+    world.collectors().iter().for_each(Node::pause);
     flip_a_bit(&stream, |_| host);
     let said = accept_gap(&world, "--streams streams");
     flip_a_bit(&stream, |_| host);
+    world.collectors().iter().for_each(|collector| collector.signal(Signal::CONT));
     assert!(
         said.contains("loses 1 held trace") || said.contains("the traces that it held"),
         "{said}"
