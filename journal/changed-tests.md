@@ -127,7 +127,7 @@ The first version of the new checker for 1876f67 failed seed 5000002800, and was
 had begun under the earlier lookback, so the mark was true. A trace now begins when its first span starts. The other 2,499 seeds from 5000000500 had passed.
 
 **The guarantees** had been narrowed to fit the program. They state the whole promise again for a large backlog, small collectors, short outages, a lost
-leader, snapshots, copies and every acknowledged span. What falls short is under [Known failures](../docs/guarantees.md#known-failures). One of those has no test
+leader, snapshots, copies and every acknowledged span. What falls short is under [Known failures](../README.md#known-issues). One of those has no test
 in the list. An outage of 1.15 s made a span late in a trial script, as only one of 1.2 s or more is recorded. The seeds with a reach in time draw none under 2 s.
 
 ### Tests that changed after 0c2a7d1

@@ -1,0 +1,87 @@
+# Bugs
+
+One entry for each bug of commit bfd119b, and for each that was found since: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
+Numbers 1 to 77 are in order of harm: lost data, partial or doubled traces, stalls and security, false statements, and waits. Higher numbers are in the order of their finding.
+Those that are not fixed are the README's [known issues](../../README.md#known-issues).
+
+| | Bug | Status |
+|---|---|---|
+| 1 | [A fault or a backlog on a log that is near its size costs traces acknowledged spans](01-fault-on-a-small-log.md) | partly fixed |
+| 2 | [While Kafka answers but cannot be written, traces come out partial](02-kafka-cannot-be-written.md) | fixed |
+| 3 | [The OTLP exporter threw good traces away, and bad traces blocked it](03-exporter-gives-up-traces.md) | fixed |
+| 4 | [A trace that is still growing is cut, and its end is later dropped](04-growing-trace-is-cut.md) | fixed |
+| 5 | [`etg up --forward-to` exited with 0 before it had forwarded](05-forwarding-ends-early.md) | fixed |
+| 6 | [Another program borrows the disk for 3 s, and the lookback is gone](06-borrowed-disk.md) | fixed |
+| 7 | [A dead receiver's old `--log-size` makes a new leader drop the lookback](07-stale-log-size.md) | fixed |
+| 8 | [A receiver acknowledges into a store that was replaced](08-store-replaced.md) | fixed |
+| 9 | [Readers skipped the start of a new store in silence](09-readers-of-another-store.md) | fixed |
+| 10 | [After a log loses its newest segments, new requests are acknowledged and never read](10-lost-newest-segments.md) | fixed |
+| 11 | [While segments cannot be written but probes can, the lookback runs out, with no mark](11-segments-refused.md) | fixed |
+| 12 | [A receiver whose replies are lost for over 10 s counts as healthy again](12-replies-lost-for-long.md) | fixed |
+| 13 | [Receivers that restart during an outage use up the lookback](13-restarts-use-up-the-lookback.md) | fixed |
+| 14 | [A trace with 262,144 spans before its error loses most of them](14-big-job-loses-its-spans.md) | fixed |
+| 15 | [A valid record that expands beyond 128 MiB is skipped](15-record-skipped-for-its-expansion.md) | fixed |
+| 16 | [A store can be ended beside a live receiver](16-ended-beside-a-receiver.md) | fixed |
+| 17 | [A second exporter to the same host took the first one's checkpoint](17-shared-checkpoint.md) | fixed |
+| 18 | [`etg accept-gap` with the wrong `--streams` destroyed parts that could be rebuilt](18-accept-gap-with-other-streams.md) | fixed |
+| 19 | [With `etg query --index DIR`, other programs' files there made retention delete traces](19-index-folder.md) | fixed |
+| 20 | [`etg repair` deleted files that were not its own](20-repair-deletes-other-files.md) | fixed |
+| 21 | [Stopping a receiver in good order cuts traces short](21-drain-cuts-traces.md) | fixed |
+| 22 | [After receivers were away, senders that back off as a Collector does are not waited for](22-senders-that-back-off.md) | fixed |
+| 23 | [The late parent of a server or consumer span is left out, unmarked](23-late-parent.md) | fixed |
+| 24 | [The callee of a timeout under 100 ms, and a second consumer group, are left out, unmarked](24-short-timeouts-and-second-consumers.md) | fixed |
+| 25 | [A refusal on a new connection begins no outage](25-refusal-on-a-new-connection.md) | fixed |
+| 26 | [A fault or a pause of one to four seconds cuts traces short, unmarked](26-short-faults.md) | fixed |
+| 27 | [A receiver that is cut off from its connected senders cuts traces short](27-cut-off-from-senders.md) | partly fixed |
+| 28 | [A change of leader as a broker's outage ends cuts traces short](28-leader-changes-in-an-outage.md) | fixed |
+| 29 | [A trace whose start has left the lookback is called complete](29-start-before-the-lookback.md) | fixed |
+| 30 | [Four faults after which a sender drops spans leave no mark](30-dropped-spans-without-a-mark.md) | fixed |
+| 31 | [A trace that is cut by a smaller setting, or is large under `--hold 0s`, has no mark](31-cut-without-a-mark.md) | fixed |
+| 32 | [A retry of a very large trace outputs its spans twice](32-giant-retry-is-doubled.md) | fixed |
+| 33 | [If `tables/` is lost under short retention, traces are output twice](33-tables-lost-beside-retention.md) | fixed |
+| 34 | [Four wrong answers that the documents had admitted](34-admitted-limits.md) | partly fixed |
+| 35 | [A few hundred large failing traces stop all output for minutes](35-many-large-traces.md) | partly fixed |
+| 36 | [A few requests of tiny failing traces delay all others by a minute](36-tiny-failing-traces.md) | partly fixed |
+| 37 | [A disk that runs out of inodes stays full for good, and retention leaves files behind](37-inodes.md) | partly fixed |
+| 38 | [A client without a token takes a receiver far past its budget](38-stranger-swells-a-receiver.md) | fixed |
+| 39 | [Idle connections use up the file descriptors](39-descriptors-used-up.md) | fixed |
+| 40 | [A token that was removed can go on working](40-removed-token.md) | fixed |
+| 41 | [One valid request stalls a receiver, and can stop all output](41-slow-request.md) | fixed |
+| 42 | [One small Kafka batch stops all output](42-costly-kafka-batches.md) | open |
+| 43 | [After a moment of stale DNS, no assembler ever leads](43-no-assembler-leads.md) | fixed |
+| 44 | [A damaged or lost plan blocked readers for good, or made the store seem to end there](44-lost-plan.md) | partly fixed |
+| 45 | [A segment that gives EIO stops all output, and cannot be given up](45-unreadable-segment.md) | fixed |
+| 46 | [`etg accept-gap` does not restart the output while half the collectors are down](46-gap-does-not-restart.md) | fixed |
+| 47 | [A stranger takes a small collector or assembler past its budget](47-stranger-swells-a-node.md) | fixed |
+| 48 | [A stranger's empty connections fail a healthy node's probes](48-probes-kept-out.md) | fixed |
+| 49 | [Stalled uploads break other senders' requests, and get every trace marked](49-stalled-uploads.md) | partly fixed |
+| 50 | [An assembler passes its budget with many late spans, or with many shards](50-assembler-passes-its-budget.md) | fixed |
+| 51 | [The densest requests take nodes of 64MiB past their budget](51-densest-requests.md) | open |
+| 52 | [`etg query` took up to four times its budget](52-query-memory.md) | fixed |
+| 53 | [Two commands aborted on a closed pipe, and a node that was still starting died of SIGTERM](53-closed-pipe-and-early-sigterm.md) | fixed |
+| 54 | [`etg show` called failing traces healthy, and failed on a trimmed topic](54-show-false-answers.md) | fixed |
+| 55 | [A handled 404 was named as where a failure began](55-wrong-origin.md) | fixed |
+| 56 | [`etg cat` called a trace complete that has a late record](56-cat-calls-it-complete.md) | fixed |
+| 57 | [Searches missed traces, and contradicted the lists](57-searches-miss-traces.md) | fixed |
+| 58 | [`receiver_outage` marks traces that began long after the fault](58-marks-long-after-a-fault.md) | fixed |
+| 59 | [A replacement whose clock is behind leaves a receiver "absent"](59-replacement-with-a-slow-clock.md) | fixed |
+| 60 | [`etg verify` called a sound store WRONG while retention ran](60-verify-during-retention.md) | fixed |
+| 61 | [Beyond 1,000 late records, the page and its download lacked spans in silence](61-many-late-records.md) | fixed |
+| 62 | [Whole traces get marks by clocks, or after a change of settings](62-needless-marks.md) | partly fixed |
+| 63 | [The status and `etg check` gave false all-clears, and blamed healthy nodes](63-false-all-clears.md) | fixed |
+| 64 | [Held traces are missing from the page](64-held-traces-are-not-shown.md) | fixed |
+| 65 | [Removing the last error rule from the file did nothing, and nodes then refused the file](65-last-rule-not-removed.md) | fixed |
+| 66 | [`helm upgrade` leaves readers on the old store, or pods crashing](66-helm-upgrade.md) | fixed |
+| 67 | [`--retain-size` is exceeded whenever the lookback is shortened](67-retention-waits-for-holds.md) | fixed |
+| 68 | [A dozen statements, examples and figures in the documents are false](68-false-statements.md) | fixed |
+| 69 | [Whole traces wait 60 s and are marked behind a proxy, on a silent peer, or with shared span IDs](69-needless-holds.md) | fixed |
+| 70 | [On a bucket of 100 ms, losing or regaining one assembler makes waits of 13 to 16 s](70-takeover-on-a-slow-bucket.md) | partly fixed |
+| 71 | [A receiver that is lost and not replaced makes all traces late and marked for ten minutes](71-receiver-not-replaced.md) | open |
+| 72 | [A receiver that has just started can refuse its first request](72-first-request-refused.md) | fixed |
+| 73 | [Hanging lookups of dead nodes' names starve a store in a folder](73-hanging-lookups.md) | fixed |
+| 74 | [A new page and `etg show` are slow on an old store in a bucket](74-old-store-is-slow.md) | partly fixed |
+| 75 | [A hundred long-lived failing traces delayed every trace on the page](75-long-jobs-delay-the-page.md) | fixed |
+| 76 | [At 2M spans/s, bursts of timeouts or late errors wait far over 10 s](76-bursts-wait-too-long.md) | open |
+| 77 | [In the burst, the page, the OTLP exporter and JSON output fall behind](77-readers-fall-behind.md) | open |
+| 80 | [The logical clock gains a millisecond at each change of the leader](80-clock-gains-at-a-takeover.md) | fixed |
+| 100 | [A quiet sender that backs off is not waited for when it runs into a lost receiver](100-backoff-after-a-lost-receiver.md) | fixed |
