@@ -153,7 +153,10 @@ fn a_list_of_held_traces_that_cannot_be_rebuilt_is_given_up_beside_a_running_clu
     // The trace in a part whose list is lost is kept, and the held trace does not begin anew.
     up.runs_until("the next trace", || cat(&world, "").0 == ["2:1", "3:1"]);
     assert!(cat(&world, "").1.contains("was given up, with the traces that it held"));
+    // The late record may be in a later part.
+    up.runs_until("the late record", || !cat(&world, "--late").0.is_empty());
     assert_eq!(cat(&world, "--late").0, ["1:3"]);
+    assert_eq!(cat(&world, "").0, ["2:1", "3:1"]);
 }
 
 #[test]
