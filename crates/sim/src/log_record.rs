@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use etg_core::Offset;
 
-use crate::scenario::ReceiverFlags;
-
 /// A request: the number of its sender, and its place in that sender's queue.
 pub type RequestId = (usize, usize);
 
@@ -85,15 +83,6 @@ impl LogRecord {
     /// How many tries ended in a refusal.
     pub fn refusals(&self) -> usize {
         self.tries.iter().filter(|it| matches!(it.outcome, Outcome::Refused(_))).count()
-    }
-
-    /// Whether all that was ever written would have taken half the room that `receivers` give the log. A segment
-    /// takes at least a block of the disk.
-    pub(crate) fn may_have_been_short(&self, receivers: &[ReceiverFlags]) -> bool {
-        let bytes: u64 = self.segments.values().map(|it| it.bytes.max(4096)).sum();
-        receivers
-            .iter()
-            .any(|flags| 2 * bytes > flags.log_budget_bytes.unwrap_or(flags.log_bytes_max))
     }
 
     /// How many times as many bytes collectors have fetched as the log was given.
