@@ -3,6 +3,7 @@
 use std::fs;
 
 use etg_harness::{Signal, free_address};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::harness::{Process, Sender, World, wait_for};
 use crate::hold::{cat, exception};
@@ -41,8 +42,9 @@ fn nodes_neither_acknowledge_nor_plan_for_a_store_that_has_replaced_theirs() {
     let (world, sender) = (World::new(0), Sender::new());
     let (receiver, [collector, assembler]) = start_all(&world, &sender, "");
     world.etg(&format!("init {SETTINGS} --store other")).succeeds();
-    fs::rename(world.path("store"), world.path("old")).unwrap();
-    fs::rename(world.path("other"), world.path("store")).unwrap();
+    // In one step, or a write that is under way could make the folder anew in between.
+    renameat_with(CWD, world.path("other"), CWD, world.path("store"), RenameFlags::EXCHANGE)
+        .unwrap();
     assert!(!sender.try_send(&[exception(2)]), "nobody will read that request");
     for mut node in [receiver, collector, assembler] {
         assert!(node.fails().contains("has been replaced"));
