@@ -20,8 +20,8 @@ get a 503 held up the good ones, because a batch was not halved for that answer.
 
 **Cost.** The saved checkpoint has a new format. A trace that is always refused is sent about once a minute for as long as the store keeps
 it. Traces can arrive out of order. With over 10,000 separate refused traces, accepted ones between them are sent again.
-A good trace that is output in the same moment as a burst of bad ones waits while the exporter searches among them, at about ten requests a second: 8 s among 300
-that get a 500, 48 s among 300 that get a 503, and minutes among 3,000. Later traces do not wait.
+A good trace that is output in the same moment as a burst of bad ones waits while the exporter searches among them. That is bug
+[90](90-good-traces-among-refused.md), which is open. Later traces do not wait.
 
 **Tests.** `cargo test -p etg --test program export::failing`: `a_trace_that_alone_fails_leaves_a_warning_and_is_sent_until_it_is_accepted`,
 `neither_a_giant_trace_nor_hundreds_in_a_row_that_fail_block_the_export`,

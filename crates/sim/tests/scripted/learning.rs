@@ -1,6 +1,6 @@
 //! What a store learns about the spans that never come, and about those that always do.
 
-use etg_core::Doubt::HoldExpired;
+use etg_core::Doubt::{self, HoldExpired};
 use etg_sim::Fault::Crash;
 use etg_sim::Host::Assembler;
 use etg_sim::Role::{Call, Consumer, Message, Server};
@@ -111,4 +111,38 @@ fn late_parents_revoke_the_excuse_of_their_endpoint() {
         (0..30).map(|n| 45.0 + 12.0 * f64::from(n)).fold(taught_by(|at| called(at, None)), slow);
     let late_spans = script.true_clocks().check().counts.late_spans;
     assert!((1..=8).contains(&late_spans), "{late_spans} parents were late");
+}
+
+/// The awaited span of the first twelve failing traces never comes. That of the next is `slow`. All the while, `healthy`
+/// traces have theirs, which tells this from a span that is never sent.
+fn assert_whole_or_marked_after_a_crash(
+    crashed: impl Fn(f64) -> Vec<SdkSpan>,
+    slow: &[SdkSpan],
+    healthy: impl Fn(f64) -> Vec<SdkSpan>,
+) {
+    let script = taught_by(crashed).sdk_trace(slow);
+    let script = (1..600).fold(script, |it, n| it.sdk_trace(&healthy(f64::from(n) / 10.0)));
+    let record = script.true_clocks().check();
+    let is_marked = Doubt::ALL.into_iter().any(|doubt| marked(&record, doubt).contains(&12));
+    assert!(record.counts.late_spans == 0 || is_marked, "the trace is partial and has no mark");
+}
+
+#[test]
+fn a_slow_callee_is_awaited_or_marked_after_its_peer_has_crashed() {
+    let callee = |at| SdkSpan::new(Server).child_of(1).enters(1, at);
+    let healthy = |at| {
+        let call = SdkSpan::new(Call).child_of(0).enters(0, at);
+        vec![SdkSpan::new(Server).enters(0, at), call, callee(at)]
+    };
+    let slow = [timeout(45.0), vec![callee(53.0)]].concat();
+    assert_whole_or_marked_after_a_crash(timeout, &slow, healthy);
+}
+
+#[test]
+fn a_slow_parent_is_awaited_or_marked_after_its_caller_has_crashed() {
+    let healthy = |at| {
+        let served = SdkSpan::new(Server).child_of(0).of_shared_endpoint().enters(0, at);
+        vec![SdkSpan::new(Server).enters(1, at), served]
+    };
+    assert_whole_or_marked_after_a_crash(|at| called(at, None), &called(45.0, Some(53.0)), healthy);
 }

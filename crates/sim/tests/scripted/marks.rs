@@ -316,3 +316,24 @@ fn a_prompt_error_that_lasted_longer_than_the_lookback_is_not_called_late() {
         [vec![0], vec![]]
     );
 }
+
+/// The usual checkers take too long for such traces. The second shows that it will not do just to drop the mark.
+#[test]
+fn a_whole_trace_of_forty_thousand_spans_has_no_mark() {
+    let steps = || (0..40_000).map(|_| SdkSpan::new(Internal).child_of(0).enters(1, 1.0));
+    let whole = [failed_root(2.0)].into_iter().chain(steps());
+    let call = SdkSpan::new(Timeout).child_of(0).enters(0, 2.0);
+    let callee = SdkSpan::new(Server).child_of(1).enters(1, 15.0);
+    let open = [failed_root(2.0), call, callee].into_iter().chain(steps());
+    let script = store().lookback_seconds(60.0).true_clocks();
+    let script = script.sdk_trace(&Vec::from_iter(whole)).sdk_trace(&Vec::from_iter(open));
+    let record = run(&script.layout(|layout| layout.pace.block_bytes = 1 << 20).scenario());
+    assert!(record.saw_end && record.panics == 0, "the work did not get done");
+
+    let text = str::from_utf8(&record.output).unwrap();
+    let spans = |trace| text.lines().filter(|it| !it.is_empty() && trace_of(it) == trace).count();
+    let is_marked = |trace| Doubt::ALL.into_iter().any(|it| marked(&record, it).contains(&trace));
+    assert_eq!(spans(0), 40_001);
+    assert!(spans(1) == 40_003 || is_marked(1), "a partial trace has no mark");
+    assert!(!is_marked(0), "a whole trace is marked");
+}

@@ -1,7 +1,9 @@
 //! Exporters whose backend fails, and what `etg status` says of them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 use etg_harness::{Signal, free_port};
 use etg_store::CheckpointLog;
@@ -146,6 +148,53 @@ fn neither_a_giant_trace_nor_hundreds_in_a_row_that_fail_block_the_export() {
     assert_has_all(&world, &receiver);
 }
 
+/// How long the backend has gone without a refused request, in pauses of a second or more that lie after `since`.
+fn rest_between_refusals(receiver: &Receiver, since: Instant) -> Duration {
+    let refused = receiver.calls().into_iter().filter(|call| call.answer != Answer::Accept);
+    let times = Vec::from_iter(refused.map(|call| call.at.max(since)).chain([Instant::now()]));
+    let pauses = times.windows(2).map(|pair| pair[1] - pair[0]);
+    pauses.filter(|pause| pause.as_secs() >= 1).sum()
+}
+
+/// The backend gives `answer` to all but three of a burst of so many `traces`, and accepts every later trace.
+///
+/// To find the three may take a request for each trace, so neither the requests nor their time are bounded here.
+/// Only the rests are, which a backend does not need while it accepts new traces.
+fn assert_searches_a_burst_without_resting(answer: Answer, traces: usize) {
+    let world = World::new(1);
+    (0..traces).for_each(|number| append_trace(&world, &format!("b{number}"), 1, 16));
+    let mut up = world.up_live("--collectors 1 --reach-time 200ms");
+    let output = world.await_all_traces(&mut up);
+    let lines = output.split(|&byte| byte == b'\n').filter(|line| !line.is_empty());
+    let burst = Vec::from_iter(lines.map(|line| format!("{:0>32}", field(line, 0))));
+    let good = [1, 2, 3].map(|thirds| burst[thirds * traces / 3 - 1].clone());
+    let bad = BTreeSet::from_iter(burst.into_iter().filter(|id| !good.contains(id)));
+    let receiver = Receiver::start(move |_, spans| {
+        if spans.keys().any(|id| bad.contains(id)) { answer } else { Answer::Accept }
+    });
+    let _exporter = export(&world, &receiver, "http", "");
+    wait_for("the first request", || receiver.calls().pop());
+    export_one_more(&world, &receiver, "c0");
+
+    let (accepts_since, mut round) = (Instant::now(), 0);
+    while !good.iter().all(|id| receiver.taken().contains_key(id)) {
+        let rest = rest_between_refusals(&receiver, accepts_since);
+        assert!(rest.as_secs() < 10, "good traces wait while the exporter rests for {rest:?}");
+        round += 1;
+        export_one_more(&world, &receiver, &format!("c{round}"));
+    }
+}
+
+#[test]
+fn good_traces_among_thousands_that_get_a_500_wait_for_no_needless_rest() {
+    assert_searches_a_burst_without_resting(Answer::Fail, 3_000);
+}
+
+#[test]
+fn good_traces_among_hundreds_that_get_a_503_wait_for_no_needless_rest() {
+    assert_searches_a_burst_without_resting(Answer::Unavailable, 300);
+}
+
 #[test]
 fn a_trickle_of_traces_that_always_get_a_503_blocks_no_others_nor_the_end() {
     let (world, (receiver, _)) = (World::new(1), picky_backend(Answer::Unavailable));
@@ -156,7 +205,7 @@ fn a_trickle_of_traces_that_always_get_a_503_blocks_no_others_nor_the_end() {
         round += 1;
         append_trace(&world, &format!("bad{round}"), 1, 16);
         (0..20).for_each(|number| append_trace(&world, &format!("{round}f{number}"), 1, 16));
-        std::thread::sleep(std::time::Duration::from_millis(200));
+        std::thread::sleep(Duration::from_millis(200));
         let taken = receiver.taken();
         let has =
             |round, number| taken.contains_key(&format!("{:0>32}", format!("{round}f{number}")));
