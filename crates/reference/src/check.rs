@@ -124,12 +124,13 @@ impl Checker<'_> {
         let starts = HashMap::<_, _>::from_iter(starts.map(|span| (span.digest, span.start)));
         // The copy that is first in the order may be the one that came late. The span was then
         // output in the place of another copy.
+        let may_be_copy = may_be_late || self.expected.has_reach_in_time;
         let is_sorted = |piece: &Vec<Digest>| {
             if self.expected.is_partial {
                 // Of spans with one start time, a deleted copy may have decided the order.
                 return piece.iter().map(|digest| starts.get(digest)).is_sorted();
             }
-            let mut rest = with_copies.iter().filter(|span| may_be_late || !span.is_copy);
+            let mut rest = with_copies.iter().filter(|span| may_be_copy || !span.is_copy);
             piece.iter().all(|digest| rest.any(|span| span.digest == *digest))
         };
 

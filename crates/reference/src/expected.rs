@@ -47,6 +47,7 @@ pub struct Expected {
     pub(crate) ids: Vec<TraceId>,
     pub(crate) indexes: HashMap<TraceId, u32>,
     pub(crate) reach: Option<u64>,
+    pub(crate) has_reach_in_time: bool,
     pub(crate) rules: Rules,
     /// Some of the streams was deleted before it could be read here.
     pub(crate) is_partial: bool,
@@ -99,6 +100,12 @@ impl Expected {
     #[must_use]
     pub fn with_reach(self, reach: u64) -> Self {
         Self { reach: Some(reach), ..self }
+    }
+
+    /// The streams do not show when a span entered them, so any of its copies may be the one that came in time.
+    #[must_use]
+    pub fn with_reach_in_time(self) -> Self {
+        Self { has_reach_in_time: true, ..self }
     }
 
     /// Allows for streams of which some was deleted. A span of the output that they do not hold then

@@ -224,6 +224,11 @@ fn identical_otlp_spans_count_once() {
     assert_eq!(check(expected(), format!("{a}{b}")).count(Flaw::Partial), 1);
     assert_eq!(check(expected(), format!("{b}{a}{a_elsewhere}")).count(Flaw::Misordered), 1);
 
+    // Without a lookback there are no late records to show that the first `a` came too late.
+    let in_time = || expected().with_reach_in_time();
+    assert!(check(in_time(), format!("{b}{a}{a_elsewhere}")).is_right());
+    assert_eq!(check(in_time(), format!("{a_elsewhere}{b}{a}")).count(Flaw::Misordered), 1);
+
     let with_late = |late: &str| expected().with_late_records(late.as_bytes()).unwrap();
     let only_a_copy = with_late(&format!("{a}\n"));
     assert_eq!(check(only_a_copy, format!("{a}{b}{a_elsewhere}")).count(Flaw::Foreign), 1);

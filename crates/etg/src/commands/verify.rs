@@ -70,7 +70,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     match reach {
         _ if is_trimmed => expected = expected.of_partial_streams(),
         Some(reach) => expected = expected.with_reach(reach),
-        None => {}
+        None => expected = expected.with_reach_in_time(),
     }
     if has_lookback {
         expected = expected.with_late_records(&late[..])?;
