@@ -247,7 +247,7 @@ A later audit put back the checkers of 0c2a7d1, and ran the scripts and 3,700 fr
 | 64eaca5 let a receiver seem ready for 5 s after each pause | Wrong to count the time in which it did not run | It has 5 s of its own running time in all, and none after a refusal |
 | aeec3c1 damaged one window and not eight if the tables were damaged | Wrong where an older part's records are in no part, no table and no segment | Both are tried. With eight, the newest window may fail only for want of such a part, and none may differ |
 | db7f0bf excused a repair without tables on a short log | Wrong, [as was found then](#the-tests-that-saving-held-traces-has-changed) | Unchanged |
-| `a_full_log_loses_no_acknowledged_span` passed by luck | Wrong to demand 15 s of a log that cannot hold them in calm traffic either | It stays. Beside it, 42 sizes and timings must keep all that was due within a reach |
+| `a_full_log_loses_no_acknowledged_span` passed by luck | Right for a log that fills | It stays. Beside it, 36 sizes and timings that fill the log must keep traces whole, and six with a log that never fills must keep all that was due within a reach. No other run may stop its log without a fault |
 | 505e000, b8c1b23, 2833609 and 7cf422e reworked scripts of the log and the tables | Right | Each old script or case is back beside its successor. Two no longer assert that a race is lost, which their successor does |
 
 Three checkers were wrong, by two readings.
@@ -257,15 +257,15 @@ Three checkers were wrong, by two readings.
 - A trace counted as untouched by a gap although the gap had taken its undecodable span.
 - The mark of an ID's second output was judged by its first. Each is now judged by itself.
 
-Two limits follow from waiting for senders' backoff. After an outage of a stream, producers get its length again up to 10 s, if that is more than a reach. After a time in
+Two limits follow from waiting for senders' backoff. After an outage of a stream, producers get its length again up to 10 s, if that is more than a reach, or with OTLP a Collector's backoff. After a time in
 which no receiver took requests, all output is due 55 s after the hold and not 35 s, and a refusal by a full log counts as a fault. In return, a trace without an open end
 must now be out within 55 s of such an outage, whatever the hold, and 20 round trips to a slow bucket. One seed took 55.04 s with 100 ms.
 
 ### What the simulator draws now
 
 - In half the seeds with receivers, patient senders back off as a Collector does, and all go through a load balancer that learns of a drain up to 9 s late.
-- Outages of streams are as short as 0.8 s, and 0.1 s in a twist. After one of under 2 s, producers retry within its length. That twist first let them take a whole reach,
-  which is not promised, and one seed in 200 failed by it. In half of a topic's outages, the leader answers and replication stalls.
+- Outages of streams are as short as 0.8 s, and 0.1 s in a twist. In the plain seeds, producers retry within the length of one of under 2 s. The twist lets them take a whole reach,
+  and one seed in 200 fails by that. It was made milder for a while, which a review refused: it is what is left of [bug 26](bugs/26-short-faults.md). In half of a topic's outages, the leader answers and replication stalls.
 - 25 *twists* add what the kinds draw rarely or never, such as several leaders, a small log, or many faults of under 2 s (`crates/sim/src/generate/twists.rs`).
   CI runs one seed of each.
 

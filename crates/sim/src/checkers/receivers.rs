@@ -32,6 +32,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         ("is_not_ready_without_the_log", is_not_ready_without_the_log),
         ("is_ready_after_faults", is_ready_after_faults),
         ("nothing_is_refused", nothing_is_refused),
+        ("only_a_fault_stops_the_log", only_a_fault_stops_the_log),
         ("the_log_is_trimmed", the_log_is_trimmed),
         ("the_newest_window_can_be_repaired", the_newest_window_can_be_repaired),
     ];
@@ -159,6 +160,13 @@ fn nothing_is_refused(evidence: &Evidence) -> Result<(), String> {
             || evidence.stays_ready(receiver, READINESS_TIME..evidence.stopped_at());
         ensure(stays_ready, || format!("the readiness was {:?}", log.readiness))
     })
+}
+
+/// The operator ends every stop, so no other checker would notice one.
+fn only_a_fault_stops_the_log(Evidence { scenario, log, .. }: &Evidence) -> Result<(), String> {
+    let may_stop = scenario.limits.overfills_the_log || scenario.trap.is_some();
+    let has_cause = |&stop: &Duration| may_stop || scenario.episodes.iter().any(|it| it.at <= stop);
+    ensure(log.stops.iter().all(has_cause), || format!("it stopped at {:?}", log.stops))
 }
 
 fn the_log_is_trimmed(evidence: &Evidence) -> Result<(), String> {

@@ -65,6 +65,16 @@ impl Outage {
         self.during.end + if length < Duration::from_secs(2) { delay.min(length) } else { delay }
     }
 
+    /// Producers of OTLP back off as a Collector does after one of 5 s, and then get a reach. Cuts can make an outage
+    /// seem longer than it was, by up to `vagueness`.
+    pub fn retried_by_otlp(&self, reach: Duration, vagueness: Duration) -> Duration {
+        let length = self.during.end - self.during.start + vagueness;
+        let backoff = (Duration::from_millis(7_500) + length * 3 / 2).min(Duration::from_secs(45));
+        self.during.end
+            + reach
+            + if length >= Duration::from_secs(5) { backoff } else { Duration::ZERO }
+    }
+
     /// Producers get a reach after it for their retries, or its length again up to 10 s if that is more.
     pub fn retried_by(&self, reach: Duration) -> Duration {
         let length = self.during.end - self.during.start;
