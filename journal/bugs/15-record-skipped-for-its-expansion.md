@@ -11,8 +11,7 @@ called complete, and `etg verify` said that the store was right.
 encoder writes. `a_record_that_expands_too_much_is_skipped_whatever_its_own_size` demanded the loss, and was replaced by a test that demands every
 span of the same records.
 
-**Cost.** Assemblers sort each wanted span with a copy of its resource. So a producer that writes many failing spans under a huge resource now delays
-all output, and takes room for temporary files, in proportion: in an independent check, 3,000 spans of one trace under a resource of 4 MB stopped it
-for over 100 s. `etg accept-gap --window` gives such a window up.
+**Cost.** A record with many failing spans under a huge resource, which used to be skipped, now delays all output. That is bug
+[95](95-huge-resource-stops-output.md). The fix stays, as a wait is less harmful than lost spans.
 
 **Tests.** `cargo test -p etg --test program a_record_that_expands_greatly`.

@@ -5,6 +5,7 @@ mod common;
 use common::plan;
 use etg_core::WindowId;
 use etg_store::{Next, Output, Store, StoreError};
+use object_store::ObjectStoreExt;
 
 // The plans have no parts, so a reader would pass over one without a word.
 #[tokio::test]
@@ -75,4 +76,21 @@ async fn a_planner_does_not_go_on_beyond_the_plans_that_a_copy_lacks() {
     std::fs::remove_file(folder.path().join("windows/000000/0000000002.plan")).unwrap();
     let created = store.create_plan(plan(3, 0), &[]).await;
     assert!(matches!(created, Err(StoreError::Damaged { .. })), "{created:?}");
+}
+
+#[tokio::test]
+async fn a_planner_does_not_go_on_in_a_bucket_that_was_put_back_from_a_copy() {
+    let objects = std::sync::Arc::new(object_store::memory::InMemory::new());
+    let store = Store::new(objects.clone()).pinned().unwrap();
+    for window in 0..3 {
+        store.create_plan(plan(window, 0), &[]).await.unwrap().unwrap();
+    }
+    let newest = "windows/000000/0000000002.plan".into();
+    objects.head(&newest).await.unwrap();
+    objects.delete(&newest).await.unwrap();
+    let created = store.create_plan(plan(3, 0), &[]).await;
+    assert!(
+        matches!(created, Err(StoreError::Damaged { .. })),
+        "the planner goes on beyond a missing plan: {created:?}"
+    );
 }

@@ -1,6 +1,7 @@
 //! Streams of OTLP records, in protobuf and in JSON.
 
 use etg_core::Format;
+use etg_harness::proc;
 use etg_otlp::ExportTraceServiceRequest;
 use etg_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
 use prost::Message;
@@ -216,6 +217,33 @@ fn a_record_that_expands_greatly_is_output_whatever_its_own_size() {
         let mut counts = Vec::from_iter(verified(&world).iter().map(|trace| names(trace).len()));
         counts.sort_unstable();
         assert_eq!(counts, [1, 50, 1400]);
+    }
+}
+
+/// All later output waits for these writes, so they must grow with the record, and not with its expansion.
+#[test]
+fn a_large_resource_is_not_written_once_for_each_of_its_spans() {
+    const SPANS: usize = 120;
+    let format = Format::OtlpProto;
+    let spans = Vec::from_iter((0..SPANS as u64).map(|start| span(1, start, "copied", true)));
+    // With a reach in time, only a resource of over 512 KiB is copied.
+    let resource: String = (0..75_000).map(|n| format!("{:016x}", noise(n, 0))).collect();
+    let crafted = framed(format, &request_under(format, &resource, &spans));
+    for reach in ["--reach-time 1s", "--reach 0"] {
+        let world = World::new(1);
+        let nodes = "--collectors 1 --assemblers 1 --assembler-memory 64MiB --no-restart";
+        let _up = world.up_live(&format!("--input {format} {nodes} {reach}"));
+        let counters = format!("{}/io", world.assemblers()[0].pid);
+        world.append(0, &crafted);
+        world.append(0, record(format, &[span(2, 1, "after", true)]));
+        world.await_status("both traces", |status| {
+            let copies = proc::number(&counters, "wchar:").unwrap() / crafted.len() as u64;
+            assert!(copies < 30, "other traces wait for copies of the resource, with {reach}");
+            status["counts"]["traces"] == 2
+        });
+        let json = world.etg("cat --store store --format otlp-json").succeeds().stdout();
+        let count = |line| names(&serde_json::from_slice(line).unwrap()).len();
+        assert_eq!(Format::OtlpJson.items(&json).map(count).sum::<usize>(), SPANS + 1);
     }
 }
 
