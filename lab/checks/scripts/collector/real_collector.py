@@ -190,8 +190,8 @@ if CASE == "rolling":
     for it in nodes["receiver"] * 2:
         stop([it], signal.SIGTERM), time.sleep(1), start([it]), time.sleep(6)
 elif CASE == "stop":
+    gone = now()  # a receiver that drains is not ready, so a balancer may refuse connections from now on
     stop(nodes["receiver"], signal.SIGKILL if option("how", "term") == "kill" else signal.SIGTERM)
-    gone = now()
     time.sleep(SECONDS), start(nodes["receiver"])
     back = now()
     allowed = max(35, 10 + min(7.5 + 1.5 * (back - gone + 5), 45)) + min(0.75 * (back - gone) + 1, 144) * option("grpc", 1)
