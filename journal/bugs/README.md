@@ -13,7 +13,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 5 | [`etg up --forward-to` exited with 0 before it had forwarded](05-forwarding-ends-early.md) | fixed |
 | 6 | [Another program borrows the disk for 3 s, and the lookback is gone](06-borrowed-disk.md) | fixed |
 | 7 | [A dead receiver's old `--log-size` makes a new leader drop the lookback](07-stale-log-size.md) | fixed |
-| 8 | [A receiver acknowledges into a store that was replaced](08-store-replaced.md) | fixed |
+| 8 | [A receiver acknowledges into a store that was replaced](08-store-replaced.md) | partly fixed |
 | 9 | [Readers skipped the start of a new store in silence](09-readers-of-another-store.md) | fixed |
 | 10 | [After a log loses its newest segments, new requests are acknowledged and never read](10-lost-newest-segments.md) | fixed |
 | 11 | [While segments cannot be written but probes can, the lookback runs out, with no mark](11-segments-refused.md) | fixed |
@@ -31,7 +31,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 23 | [The late parent of a server or consumer span is left out, unmarked](23-late-parent.md) | fixed |
 | 24 | [The callee of a timeout under 100 ms, and a second consumer group, are left out, unmarked](24-short-timeouts-and-second-consumers.md) | fixed |
 | 25 | [A refusal on a new connection begins no outage](25-refusal-on-a-new-connection.md) | fixed |
-| 26 | [A fault or a pause of one to four seconds cuts traces short, unmarked](26-short-faults.md) | fixed |
+| 26 | [A fault or a pause of one to four seconds cuts traces short, unmarked](26-short-faults.md) | partly fixed |
 | 27 | [A receiver that is cut off from its connected senders cuts traces short](27-cut-off-from-senders.md) | partly fixed |
 | 28 | [A change of leader as a broker's outage ends cuts traces short](28-leader-changes-in-an-outage.md) | fixed |
 | 29 | [A trace whose start has left the lookback is called complete](29-start-before-the-lookback.md) | fixed |
@@ -84,4 +84,10 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 76 | [At 2M spans/s, bursts of timeouts or late errors wait far over 10 s](76-bursts-wait-too-long.md) | open |
 | 77 | [In the burst, the page, the OTLP exporter and JSON output fall behind](77-readers-fall-behind.md) | open |
 | 80 | [The logical clock gains a millisecond at each change of the leader](80-clock-gains-at-a-takeover.md) | fixed |
+| 85 | [After a peer or a caller has crashed, traces whose spans come late are partial and unmarked](85-excused-after-a-crash.md) | open |
+| 86 | [A whole trace of over 32,768 spans is marked `too_large_to_hold`](86-whole-giant-is-marked.md) | open |
+| 90 | [Good traces that are output with a burst of refused ones reach the OTLP backend late](90-good-traces-among-refused.md) | open |
+| 91 | [Without a lookback, `etg verify` calls traces misordered that were sent again](91-verify-misorders-copies.md) | fixed |
+| 95 | [One record with many spans under a huge resource stops all output](95-huge-resource-stops-output.md) | open |
 | 100 | [A quiet sender that backs off is not waited for when it runs into a lost receiver](100-backoff-after-a-lost-receiver.md) | fixed |
+| 101 | [While a receiver is absent, the log is trimmed a few seconds late](101-absence-keeps-the-log-longer.md) | open |
