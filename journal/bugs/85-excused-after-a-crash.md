@@ -1,7 +1,7 @@
 # 85. After a peer or a caller has crashed, traces whose spans come late are partial and unmarked
 
 **Status:** open
-**Known issue:** If a peer crashes or hangs in ten failing traces, and has answered in no failing trace for a day, `etg` stops awaiting its spans. Much the same holds for the killed caller of an endpoint. If those spans then come more than a reach late, traces are output without them and with no mark, until the late spans have revoked the excuse: 11 of 60 traces for a peer, and 25 of 60 for a caller. The spans are in `etg cat --late`, and a longer `--reach-time` gets them into their traces.
+**Known issue:** If a peer crashes, hangs or is slower than the hold in ten failing traces, and has answered in no failing trace for a day, `etg` stops awaiting its spans. Much the same holds for the killed caller of an endpoint. If those spans then come more than a reach late, traces are output without them and with no mark, until the late spans have revoked the excuse: 11 of 60 traces for a peer, and 25 of 60 for a caller. The spans are in `etg cat --late`, and a longer `--reach-time` gets them into their traces.
 
 **How it showed.** An independent check sent 15 failing traces whose callee never came, and then one a second whose callee came 10 s late. It did the same
 with parents. For callees this is a regression: before the fix of [69](69-needless-holds.md), all 60 were whole. Late parents were always left out

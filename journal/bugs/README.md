@@ -86,8 +86,14 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 80 | [The logical clock gains a millisecond at each change of the leader](80-clock-gains-at-a-takeover.md) | fixed |
 | 85 | [After a peer or a caller has crashed, traces whose spans come late are partial and unmarked](85-excused-after-a-crash.md) | open |
 | 86 | [A whole trace of over 32,768 spans is marked `too_large_to_hold`](86-whole-giant-is-marked.md) | open |
+| 87 | [A hold that is no longer than the reach cuts a growing trace](87-hold-within-the-reach.md) | open |
 | 90 | [Good traces that are output with a burst of refused ones reach the OTLP backend late](90-good-traces-among-refused.md) | open |
 | 91 | [Without a lookback, `etg verify` calls traces misordered that were sent again](91-verify-misorders-copies.md) | fixed |
 | 95 | [One record with many spans under a huge resource stops all output](95-huge-resource-stops-output.md) | open |
 | 100 | [A quiet sender that backs off is not waited for when it runs into a lost receiver](100-backoff-after-a-lost-receiver.md) | fixed |
 | 101 | [While a receiver is absent, the log is trimmed a few seconds late](101-absence-keeps-the-log-longer.md) | open |
+| 102 | [A span can be output twice after a part is given up](102-doubled-after-a-given-up-part.md) | open |
+| 103 | [A sender that runs into several failed receivers in turn is not waited for](103-backoff-through-several-faults.md) | open |
+| 104 | [A hold can run out although an outage has delayed an awaited span](104-hold-runs-out-in-outages.md) | open |
+| 105 | [Calm traffic can stop a log of a very small size](105-calm-traffic-stops-a-small-log.md) | open |
+| 106 | [A held trace can be lost if a part is destroyed while the saved table is damaged](106-held-trace-is-lost.md) | open |
