@@ -271,3 +271,29 @@ must now be out within 55 s of such an outage, whatever the hold, and 20 round t
 
 A frozen scenario that misses a limit by milliseconds passes or fails with any change of timing. So the waits on a slow bucket are also tried with eight other draws of
 the latencies, in one test.
+
+## Tests that the fixes of the listed bugs replaced
+
+Each [bug's entry](bugs/README.md) names the tests that its fix replaced. Someone who had not written the change read each replacement, by its diff or, for some unit tests, by its description.
+
+| The old test demanded | Its replacement demands | Bug |
+|---|---|---|
+| That a log which a fault has filled drains unaided | That nothing is lost, the status names the stop, and every trace is whole with more room. Without `--log-size`, no help | 1 |
+| That the exporter gives a failing trace up | That it arrives once the backend takes it, also after a crash | 3 |
+| A cut at the hold or at 4 MiB, the loss of a leaked ID's past, and a doubled span | Every span once, and a whole trace within the lookback | 4, 14, 32 |
+| That lost replies are forgotten after 10 s | That the fault lasts until a sender is heard | 12 |
+| That a record which expands greatly is skipped | All its spans | 15 |
+| That a store is ended beside a live receiver | The same answers, once the receiver is killed | 16 |
+| Waits of 9 to 17 s after all receivers were away, and of 16 s during an absence | The longer waits, as narrowly | 22, 100 |
+| That a trace with a caller from outside is prompt at once | That it is once that is learned. The benchmarks name their gateway with `--silent-peer`, so they no longer show the first minute of learning | 23 |
+| A halt at an old plan that is lost | That the cluster goes on, names it, and never plans it anew | 44 |
+| That empty lines count as spans | The exact count without them | 63 |
+
+The readings objected five times.
+
+- The checker of what is learned excused too much, and `a_full_log_of_any_size_…` owed too little of the lookback. The simulator's operator ended stops that no fault had caused. All three were tightened, and the last found bug 105.
+- A twist had stopped drawing slow retries after short outages, once a seed had failed by that. It draws them again, and the seed is the rest of bug 26.
+- Some frozen scenarios began to pass only because the timing moved. Those of bug 70 became a sweep over latencies. The takeover in bug 46 was then fixed, but its frozen scenario no longer fails without the fix.
+
+`a_list_of_held_traces_that_cannot_be_rebuilt_…` failed now and then on a busy machine, at bfd119b too, by two races of its own. It changed a stream that running collectors could read, which rightly halts
+the cluster, and it did not wait for a late record. It now pauses the collectors for that moment, and waits.
