@@ -1,7 +1,7 @@
 # 34. Four wrong answers that the documents had admitted
 
 **Status:** partly fixed
-**Known issue:** (1) On a bucket, a run without `--follow` on another machine ends a live store of files or a topic: always give `--follow`. (3) Brokers that are all cut off from their controller can get traces cut short.
+**Known issue:** (1) On a bucket, a run without `--follow` on another machine takes a following run for dead, and ends its store, if that has had no leader that could write to the bucket for 12 s. (3) Brokers that are all cut off from their controller can get traces cut short.
 
 **How it showed.** By reading the documents. The first two have since been shown by tests, and so has the fourth: the Kafka exporter repeated traces
 when the network delayed a commit until after its retry.
@@ -12,12 +12,13 @@ librdkafka lacks the transaction protocol of KIP-890.
 
 **Fix.** (4) is fixed: after a commit during which the client has reconnected to the coordinator, the exporter starts a new session, which fences the
 delayed copy. (2) is fixed: with a reach in lines, every trace after a gap is marked. (1) is fixed for a log of requests (bug 16). For other streams,
-the leader would have to renew its notes in the store every few seconds, also while idle, and a run would have to watch them. That and (3) were not
-tried.
+the leader on a bucket notes in the cluster info whether its collectors follow, and if so writes it every 3 s, also while idle. A run that would end
+the store is refused if it sees that change twice, and goes ahead after 12 s without a change. A run that is both out of reach and silent for longer
+cannot be told from a dead one, after which a run must work unaided. (3) was not tried.
 
 **Cost.** The exporter learns of the reconnection from librdkafka's debug log, so a new version of that must pass the test. With a reach in lines, no
-trace after a gap is ever called complete.
+trace after a gap is ever called complete. A followed bucket takes up to 28,800 more writes a day, and a run that would end it starts 12 s later.
 
-**Tests.** `cargo test -p etg --test program a_run_without_follow_does_not_end_a_bucket` is a known failure. The second has `cargo test -p etg-sim
+**Tests.** `cargo test -p etg --test program a_run_without_follow_does_not_end_a_bucket`, and `nor_does_it_on_a_bucket` for a run after a crash. The second has `cargo test -p etg-sim
 --test scripted a_gap_tears_apart`. No test stages the third. The fourth has `cargo test -p etg --test program
 a_commit_that_arrives_after_its_own_retry`.

@@ -86,6 +86,10 @@ pub struct ClusterInfo {
     pub addresses: Addresses,
     /// Every error that entered a stream before this Unix time is output.
     pub output_until_millis: u64,
+    /// Whether the collectors follow the streams. `None` until one has told the leader, and in a folder.
+    pub is_followed: Option<bool>,
+    /// The Unix time of writing, so that each version differs from the last.
+    pub written_millis: u64,
 }
 
 impl ClusterInfo {

@@ -12,6 +12,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
+use crate::followers::{self, HEARTBEAT_INTERVAL};
 use crate::readers::Readers;
 use crate::receivers;
 use crate::report::{self, Addresses, ClusterInfo, Detail, Overview, now_millis};
@@ -25,7 +26,7 @@ const TICK: Duration = Duration::from_secs(1);
 const READINGS_PER_TICK: u32 = 4;
 /// A standby repeats the leader's last verdict for this long, and then says that there is no leader.
 const LEADER_VERDICT_TTL: Duration = Duration::from_secs(3);
-/// How often the cluster info is written while the totals change, and while they do not.
+/// How often the cluster info is written while the totals change, and while they do not, unless it is a heartbeat.
 const INFO_INTERVAL_BUSY: Duration = Duration::from_secs(10);
 const INFO_INTERVAL_IDLE: Duration = Duration::from_secs(300);
 /// How often the store is tried, and how long it is given. A standby would otherwise never find it lost.
@@ -42,6 +43,8 @@ pub struct Members {
     pub addresses: Addresses,
     /// The assemblers other than this one.
     pub peers: Vec<Arc<dyn Node>>,
+    /// The collectors.
+    pub collectors: Vec<Arc<dyn Node>>,
 }
 
 /// Tracks the age of the oldest error that is not yet output, and what that error is waiting for.
@@ -62,6 +65,8 @@ struct State {
     /// The last verdict of another assembler that was the leader, and when it was asked.
     leader_verdict: Option<(Instant, Verdict)>,
     has_led: bool,
+    /// As in [`ClusterInfo`]. It stays as it is while no collector answers.
+    is_followed: Option<bool>,
     /// How long the last two tries of the store have taken, newest first.
     store_seconds: [f64; 2],
     has_lost_store: bool,
@@ -100,7 +105,23 @@ impl Watch {
             sleep(TICK).await;
         }
         let (history, readers) = (self.record_history(coordinator), self.poll_readers());
-        tokio::join!(history, readers, self.poll_peers(), self.update_store(), self.check_store()).0
+        let (peers, collectors) = (self.poll_peers(), self.poll_collectors());
+        tokio::join!(history, readers, peers, collectors, self.update_store(), self.check_store()).0
+    }
+
+    /// While this node leads on a bucket, it asks the collectors whether they follow the streams.
+    async fn poll_collectors(&self) -> Infallible {
+        loop {
+            let mut pause = TICK / READINGS_PER_TICK;
+            if self.store.is_billed() && self.is_leader() {
+                let collectors = self.state.lock().unwrap().members.collectors.clone();
+                if let Some(follows) = followers::any_follows(&collectors).await {
+                    self.state.lock().unwrap().is_followed = Some(follows);
+                    pause = HEARTBEAT_INTERVAL;
+                }
+            }
+            sleep(pause).await;
+        }
     }
 
     async fn check_store(&self) -> Infallible {
@@ -213,12 +234,17 @@ impl Watch {
         let (mut written, mut healthy_ticks, mut is_halt_cleared) = (None, 0, false);
         loop {
             if let Some(own) = self.overview(true).filter(|_| self.is_leader()) {
-                let is_due = |(at, counts): (Instant, Counts)| {
-                    let is_idle = counts == own.counts;
-                    at.elapsed() >= if is_idle { INFO_INTERVAL_IDLE } else { INFO_INTERVAL_BUSY }
+                let (now, is_followed) = (Instant::now(), self.state.lock().unwrap().is_followed);
+                let is_due = |(at, counts, was_followed): (Instant, Counts, Option<bool>)| {
+                    let interval = match followers::has_heartbeat(&self.store, is_followed) {
+                        true => HEARTBEAT_INTERVAL,
+                        false if counts == own.counts => INFO_INTERVAL_IDLE,
+                        false => INFO_INTERVAL_BUSY,
+                    };
+                    now >= at + interval || is_followed != was_followed
                 };
                 if written.is_none_or(is_due) && self.write_info().await {
-                    written = Some((Instant::now(), own.counts));
+                    written = Some((now, own.counts, is_followed));
                 }
                 use Condition::*;
                 let is_blocked = matches!(
@@ -241,8 +267,12 @@ impl Watch {
     async fn write_info(&self) -> bool {
         let Some(own) = self.overview(false) else { return false };
         let age_millis = (own.oldest_error_seconds * 1e3) as u64;
-        let output_until_millis = now_millis().saturating_sub(age_millis);
-        let info = ClusterInfo { addresses: own.detail.addresses, output_until_millis };
+        let info = ClusterInfo {
+            addresses: own.detail.addresses,
+            output_until_millis: now_millis().saturating_sub(age_millis),
+            is_followed: self.state.lock().unwrap().is_followed,
+            written_millis: now_millis(),
+        };
         let written = self.store.write_cluster_info(&info).await;
         written.inspect_err(|error| debug!("cannot write the cluster info: {error}")).is_ok()
     }

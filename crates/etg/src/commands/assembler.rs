@@ -76,9 +76,11 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let mut terminated = std::pin::pin!(terminated(&monitor)?);
     let plan = async {
         loop {
-            assembler.set_collectors(membership.collectors(&manifest)?);
+            let collectors = membership.collectors(&manifest)?;
+            let nodes = collectors.iter().map(|(node, _)| node.clone()).collect();
+            assembler.set_collectors(collectors);
             let (id, assemblers) = membership.assemblers()?;
-            let members = membership.members(&assemblers, credentials.tls.is_some());
+            let members = membership.members(nodes, &assemblers, credentials.tls.is_some());
             let (pace, retention) = (Pace::within(memory), args.retention.resolve());
             let coordinator = Coordinator::new(assembler.clone(), id, assemblers, pace, retention);
             tokio::select! {

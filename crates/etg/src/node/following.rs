@@ -5,7 +5,8 @@
 //! may prevent such a run, so a marker object in the store would not work: it would outlive a
 //! crash. Instead there are two checks. A follower holds a shared lock on a local store's folder,
 //! which the kernel releases when the process dies. And for any store, the collectors in the
-//! cluster info are asked whether they follow. A log of requests is also not ended while a receiver reports.
+//! cluster info are asked whether they follow, or on a bucket show that by their leader's heartbeat.
+//! A log of requests is also not ended while a receiver reports.
 
 use std::fs::{File, TryLockError};
 use std::path::Path;
