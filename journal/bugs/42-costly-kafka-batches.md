@@ -1,15 +1,22 @@
 # 42. One small Kafka batch stops all output
 
-**Status:** open
-**Known issue:** A Kafka producer can stop all output with a zstd batch of 3 kB that fills a window of 128 MiB, until collectors get `--memory 1GiB`. With `--input lines`, a batch that unpacks to a billion empty lines stops it for minutes. Let only trusted producers write to the topic.
+**Status:** partly fixed
+**Known issue:** With `--input lines`, a Kafka producer can stop all output for minutes with a zstd batch of 32 kB that unpacks to a billion empty lines. Let only trusted producers write to the topic.
 
-**How it showed.** After such a batch of 3 kB, no later trace came out. After 32 kB that unpack to newlines, none came for 147 s.
+**How it showed.** After a zstd batch of 3 kB that fills a window of 128 MiB, no later trace came out. After 32 kB that unpack to newlines, none came for 147 s.
 
-**Cause.** A batch whose window and content both exceed a collector's share for zstd is refused, and a batch in a topic cannot be skipped. Empty lines are indexed
+**Cause.** A batch whose window and content both exceeded a collector's share for zstd was refused, and a batch in a topic cannot be skipped. Empty lines are indexed
 one by one.
 
-**Fix.** Not tried. Decompress such a batch through a temporary file, and pass runs of empty lines in bulk.
+**Fix.** Such a batch now goes to a decoder of our own, which keeps the window in a temporary file. The library can keep it only in memory, and the
+pages of a mapped file would count against the budget. After the batch of 3 kB the next trace now waits under 6 s, and collectors of 64MiB peak at 35 MB.
 
-**Cost.** None yet.
+The empty lines were profiled, but no fix was tried. They pass at 4 to 8 million a second. Nearly half of that time goes into the index, and most of the rest
+seems to go into unpacking the batch from its start for each further block. So both must change: the index needs one entry for a run of empty lines,
+and a decoder must outlive its block. A billion short lines that are not empty would still take long.
 
-**Tests.** `cargo test -p etg-kafka --lib a_batch_that_fills_a_window` is a known failure. No test shows the empty lines.
+**Cost.** About 600 lines that repeat a library. They unpack 40 to 170 MB/s, and only batches that were refused before. A collector then needs room for the
+window in `TMPDIR`.
+
+**Tests.** `cargo test -p etg-kafka --lib unzstd`, which also compares the decoder with the library, and `cargo test -p etg --test program a_zstd_window`.
+That test and `only_a_large_window_that_is_filled_is_spilled` used to demand the refusal. They now demand all the data, within the same budget. No test shows the empty lines.

@@ -89,15 +89,9 @@ fn a_zstd_window_is_filled_only_as_far_as_the_budget_allows() {
     assert_within_budget(&site);
 
     send(&mut site, 22, 90);
-    let (traces, follower) = (site.world.expected().traces(), site.world.follow());
-    wait_for("the remedy, or else the traces", || {
-        (up.stderr().contains("--memory") || count_traces(&follower.stdout()) == traces)
-            .then_some(())
-    });
+    site.world.await_all_traces(&mut up);
     assert_within_budget(&site);
-    assert!(up.stderr().contains("zstd window of over 8 MiB"));
-    site.world.kill_everything();
-    site.finish(&mut site.up(&format!("{FLAGS} --memory 1GiB")));
+    site.finish(&mut up);
 }
 
 #[test]

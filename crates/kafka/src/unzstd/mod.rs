@@ -2,25 +2,32 @@
 //!
 //! A decoder keeps as much of its output as the producer's window says, which Java's highest level
 //! sets to 128 MiB for even the smallest batch. But it touches that memory only as it decompresses.
-//! So a batch is refused only if both its window and its content are larger than the budget.
+//! So the library reads a batch unless both its window and its content are larger than the budget. Such
+//! a batch cannot be skipped. It goes to `spilling`, a decoder that keeps its window in a file, and that
+//! parses with `block` and `entropy`.
 //!
 //! Only one decoder at a time may have produced more than [`SMALL_BYTES`]. A reader that gets that
 //! far frees the previous such decoder, whose owner starts its batch again when it next reads. That
 //! is rare, as a reader seldom pauses within a batch. Waiting for a turn instead could deadlock with
 //! the other locks that readers hold.
 
+mod block;
+mod entropy;
+mod spilling;
+
 use std::io::{self, Cursor, Read};
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
 
-use crate::failure;
+use self::spilling::SpillingDecoder;
 
 /// The largest window that the library takes.
 const WINDOW_LOG_MAX: u32 = 30;
 const SMALL_BYTES: u64 = 512 << 10;
 
-type Slot = Mutex<Option<zstd::Decoder<'static, Cursor<Bytes>>>>;
+type Decoder = Box<dyn Read + Send>;
+type Slot = Mutex<Option<Decoder>>;
 
 pub struct ZstdBudget {
     window_log_max: u32,
@@ -47,11 +54,28 @@ pub struct Zstd {
     budget: Arc<ZstdBudget>,
     decoder: Arc<Slot>,
     produced_bytes: u64,
+    /// Whether the library has refused a window.
+    spills: bool,
 }
 
 impl Zstd {
     pub fn new(compressed: Bytes, budget: Arc<ZstdBudget>) -> Self {
-        Self { compressed, budget, decoder: Arc::default(), produced_bytes: 0 }
+        Self { compressed, budget, decoder: Arc::default(), produced_bytes: 0, spills: false }
+    }
+
+    /// A new decoder that has got as far as the last.
+    fn restart(&self, window_log_max: u32) -> io::Result<Decoder> {
+        let mut decoder: Decoder = if self.spills {
+            // The other half of the budget is for the block that it works on.
+            let memory_bytes = 1 << self.budget.window_log_max >> 1;
+            Box::new(SpillingDecoder::new(self.compressed.clone(), memory_bytes))
+        } else {
+            let mut decoder = zstd::Decoder::with_buffer(Cursor::new(self.compressed.clone()))?;
+            decoder.window_log_max(window_log_max)?;
+            Box::new(decoder)
+        };
+        io::copy(&mut decoder.by_ref().take(self.produced_bytes), &mut io::sink())?;
+        Ok(decoder)
     }
 
     fn decompress(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -68,12 +92,7 @@ impl Zstd {
         let mut slot = self.decoder.lock().unwrap();
         let mut decoder = match slot.take().filter(|_| self.produced_bytes != budget_bytes) {
             Some(decoder) => decoder,
-            None => {
-                let mut decoder = zstd::Decoder::with_buffer(Cursor::new(self.compressed.clone()))?;
-                decoder.window_log_max(window_log_max)?;
-                io::copy(&mut decoder.by_ref().take(self.produced_bytes), &mut io::sink())?;
-                decoder
-            }
+            None => self.restart(window_log_max)?,
         };
         let bytes = decoder.by_ref().take(bytes_max).read(buffer)?;
         self.produced_bytes += bytes as u64;
@@ -84,14 +103,13 @@ impl Zstd {
 
 impl Read for Zstd {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.decompress(buffer).map_err(|error| match error.to_string().contains("too much memory") {
-            true => failure(format!(
-                "a batch has a zstd window of over {} MiB, and fills it; give collectors a --memory \
-                 of eight times that window (1GiB for zstd's level 22), and lower the producer's level",
-                1 << self.budget.window_log_max >> 20
-            )),
-            false => error,
-        })
+        match self.decompress(buffer) {
+            Err(error) if error.to_string().contains("too much memory") => {
+                self.spills = true;
+                self.decompress(buffer)
+            }
+            read => read,
+        }
     }
 }
 
@@ -104,7 +122,8 @@ mod tests {
     const MIB: usize = 1 << 20;
 
     /// Compresses a frame for each window and length, and reads them back with a budget of 1 MiB.
-    fn round_trip(frames: &[(u32, usize)]) -> io::Result<()> {
+    /// Returns whether that took a file.
+    fn round_trip(frames: &[(u32, usize)]) -> io::Result<bool> {
         let (mut compressed, mut content, mut output) = (Vec::new(), Vec::new(), Vec::new());
         for &(window_log, bytes) in frames {
             let start = content.len();
@@ -117,15 +136,15 @@ mod tests {
         let mut zstd = Zstd::new(compressed.into(), ZstdBudget::new(MIB as u64));
         zstd.by_ref().take(content.len() as u64).read_to_end(&mut output)?;
         assert!(output == content);
-        Ok(())
+        Ok(zstd.spills)
     }
 
     #[test]
-    fn only_a_large_window_that_is_filled_is_refused() {
-        round_trip(&[(20, 5 * MIB)]).unwrap();
-        round_trip(&[(27, MIB - 1)]).unwrap();
+    fn only_a_large_window_that_is_filled_is_spilled() {
+        assert!(!round_trip(&[(20, 5 * MIB)]).unwrap());
+        assert!(!round_trip(&[(27, MIB - 1)]).unwrap());
         for frames in [&[(21, MIB + 1)][..], &[(20, 2 * MIB), (27, 2 * MIB)]] {
-            assert!(round_trip(frames).unwrap_err().to_string().contains("over 1 MiB"));
+            assert!(round_trip(frames).unwrap());
         }
     }
 
