@@ -99,6 +99,28 @@ proptest! {
     }
 }
 
+/// A Kafka batch of 32 kB can unpack to a billion of them, and is unpacked anew for each block.
+#[tokio::test]
+async fn a_million_empty_lines_make_one_block_with_a_small_index() {
+    const LINES: usize = 1_000_000;
+    let rig = Rig::new();
+    rig.append("a.log", &vec![b'\n'; LINES]);
+    let until = rig.reader.source().ends(&[STREAM]).await.unwrap().ends.remove(0).unwrap();
+    let interval = Interval { stream: STREAM, from: Cursor::default(), until };
+    let request =
+        IndexRequest { interval, bytes_max: 2 * LINES, error_bytes_max: 1 << 20, turn: 0 };
+    let mut first = None;
+    let take = |_, block: Result<etg_source::NewBlock, _>| {
+        first = Some(block.unwrap().cached);
+        ControlFlow::Continue(())
+    };
+    rig.reader.index(&[request], &Rules::new(&[]), take).await;
+    let first = first.unwrap();
+    let (lines, bytes) = (first.block.counts.positions, first.index.bytes());
+    assert!(bytes < LINES / 100, "each empty line is indexed: {lines} take {bytes} bytes");
+    assert_eq!(lines, LINES as u64);
+}
+
 #[test]
 fn a_changed_stream_is_noticed() {
     let rig = Rig::new();

@@ -18,6 +18,8 @@ use crate::failure;
 const FRAME_MAGIC: u64 = 0xfd2f_b528;
 /// Its lowest four bits may be anything.
 const SKIPPABLE_MAGIC: u64 = 0x184d_2a50;
+/// It bounds the file. No compression level takes more, and by default the library refuses more too.
+const WINDOW_BYTES_MAX: usize = 1 << 27;
 const PAGE_BYTES: usize = 4 << 10;
 /// A match at one of the three recent offsets takes next to no input, so it must not cost a read of the file.
 const CACHED_PAGES: usize = 8;
@@ -103,7 +105,9 @@ impl Frame {
             _ => size,
         } as usize;
         let frame = Self { parser: Parser::new(), window_bytes, checksum_bytes: 4 * has_checksum };
-        (magic == FRAME_MAGIC && dictionary == 0).then_some(Some(frame))
+        let is_readable =
+            magic == FRAME_MAGIC && dictionary == 0 && window_bytes <= WINDOW_BYTES_MAX;
+        is_readable.then_some(Some(frame))
     }
 }
 
@@ -189,7 +193,7 @@ impl Window {
 }
 
 fn malformed() -> io::Error {
-    failure("a batch has malformed zstd")
+    failure("a batch has malformed zstd, or a window of over 128 MiB")
 }
 
 fn no_room(error: io::Error) -> io::Error {
@@ -258,6 +262,17 @@ mod tests {
                 all.extend(content);
             }
             assert!(decompress(compressed).unwrap() == all, "seed {seed}");
+        }
+    }
+
+    /// The window is all that bounds the file.
+    #[test]
+    fn a_window_of_over_128_mib_is_refused() {
+        let frame = |header: &[u8]| [b"\x28\xb5\x2f\xfd", header, b"\x09\0\0x"].concat();
+        assert_eq!(decompress(frame(&[0, 17 << 3])).unwrap(), b"x");
+        // The next larger window, the largest, and a single segment, whose size is its window.
+        for header in [&[0, 17 << 3 | 1][..], &[0, 0xff], &[0xa0, 1, 0, 0, 8]] {
+            assert!(decompress(frame(header)).is_err(), "{header:?} is accepted");
         }
     }
 
