@@ -1,7 +1,7 @@
 # 34. Four wrong answers that the documents had admitted
 
 **Status:** partly fixed
-**Known issue:** (1) On a bucket, a run without `--follow` on another machine takes a following run for dead, and ends its store, if that has had no leader that could write to the bucket for 12 s. (3) Brokers that are all cut off from their controller can get traces cut short.
+**Known issue:** Kafka brokers that are all cut off from their controller can get traces cut short. This was found by reading, and no test stages it.
 
 **How it showed.** By reading the documents. The first two have since been shown by tests, and so has the fourth: the Kafka exporter repeated traces
 when the network delayed a commit until after its retry.
@@ -14,11 +14,15 @@ librdkafka lacks the transaction protocol of KIP-890.
 delayed copy. (2) is fixed: with a reach in lines, every trace after a gap is marked. (1) is fixed for a log of requests (bug 16). For other streams,
 the leader on a bucket notes in the cluster info whether its collectors follow, and if so writes it every 3 s, also while idle. A run that would end
 the store is refused if it sees that change twice, and goes ahead after 12 s without a change. A run that is both out of reach and silent for longer
-cannot be told from a dead one, after which a run must work unaided. (3) was not tried.
+cannot be told from a dead one, after which a run must work unaided. That is listed under [what no design can
+fix](../../docs/guarantees.md#what-no-design-can-fix). (3) was not tried.
 
 **Cost.** The exporter learns of the reconnection from librdkafka's debug log, so a new version of that must pass the test. With a reach in lines, no
 trace after a gap is ever called complete. A followed bucket takes up to 28,800 more writes a day, and a run that would end it starts 12 s later.
+With nodes that are run by hand on a bucket, a collector without `--follow` is refused for as long as the following run's assemblers run, as their
+leader writes the heartbeat. They must be stopped too, and the message says so.
 
 **Tests.** `cargo test -p etg --test program a_run_without_follow_does_not_end_a_bucket`, and `nor_does_it_on_a_bucket` for a run after a crash. The second has `cargo test -p etg-sim
---test scripted a_gap_tears_apart`. No test stages the third. The fourth has `cargo test -p etg --test program
+--test scripted a_gap_tears_apart`. No test stages the third: such brokers give the same answers as healthy ones, so a unit test
+of those cannot show it, and the tests' cluster can cut off only one broker. The fourth has `cargo test -p etg --test program
 a_commit_that_arrives_after_its_own_retry`.

@@ -81,7 +81,8 @@ impl Run<'_> {
         match followers {
             Followers::Found => {
                 bail!(
-                    "another run follows this store, and this run would end it; {remedy}, or stop it"
+                    "another run follows this store, and this run would end it; \
+                     {remedy}, or stop it, with its assemblers"
                 )
             }
             Followers::Silent if on_unresponsive == OnUnresponsive::Refuse => bail!(
