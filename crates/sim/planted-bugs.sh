@@ -23,7 +23,9 @@ file=core/src/planner/cuts.rs
 plant no-outages 'a_leader_that_starts_during seen_while_the_store_is_away' \
     'self.outages.open_since.take().or(has_stalled.then_some(self.covered_until))' 'None'
 plant any-hiccup-is-an-outage a_change_of_a_partitions_leader \
-    'slow_for >= OUTAGE_MIN || query.is_in_inherited_outage' 'true'
+    'slow_for >= OUTAGE_MIN || query.has_failed' 'true'
+plant failed-requests-are-a-stall rests_after_a_short_outage \
+    'query.has_failed = true' 'query.has_failed = false'
 plant short-outage-is-ignored 'away_for_about_a_second retried_after_a_short_outage' \
     'caught_up(Backoff::Tcp).min(reach_end)' 'since'
 plant open-outage-is-not-inherited just_before_a_broker_returns \

@@ -26,7 +26,7 @@ use crate::connection::check;
 use crate::metadata::{BrokerAddress, Metadata, host_and_port};
 use crate::offsets::{Answer, Answers};
 use crate::security::Security;
-use crate::{Address, Properties, failure};
+use crate::{Address, ELECTION, Properties, failure};
 
 /// Longer than Kafka takes by default to replace a leader that has died.
 const ELECTION_MAX: Duration = Duration::from_secs(30);
@@ -306,7 +306,10 @@ impl Client {
             if leads(partition) {
                 let offset = check(listed.error_code)
                     .and_then(|()| listed.offset.try_into().map_err(|_| failure("no offset")));
-                let failed = |error| Answer::Failed(format!("broker {broker}: {error}"));
+                let failed = |error: io::Error| match error.kind() {
+                    ELECTION => Answer::NotLeading(format!("broker {broker}: {error}")),
+                    _ => Answer::Failed(format!("broker {broker}: {error}")),
+                };
                 answers.insert(partition, offset.map_or_else(failed, Answer::Offset));
             } else if listed.error_code == ResponseError::UnknownLeaderEpoch.code() {
                 answers.insert(partition, Answer::Confirmed);

@@ -15,8 +15,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
-use crate::failure;
 use crate::security::Security;
+use crate::{election, failure};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A request fails once the broker has sent nothing for this long.
@@ -134,5 +134,30 @@ async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> 
 
 /// Fails with the name of a broker's error code, if it is one.
 pub fn check(code: i16) -> io::Result<()> {
-    ResponseError::try_from_code(code).map_or(Ok(()), |error| Err(failure(format!("{error:?}"))))
+    let Some(error) = ResponseError::try_from_code(code) else { return Ok(()) };
+    match error {
+        ResponseError::NotLeaderOrFollower
+        | ResponseError::LeaderNotAvailable
+        | ResponseError::FencedLeaderEpoch
+        | ResponseError::UnknownLeaderEpoch
+        | ResponseError::OffsetNotAvailable
+        // A new partition's first leader has not heard of it yet.
+        | ResponseError::UnknownTopicOrPartition => Err(election(format!("{error:?}"))),
+        _ => Err(failure(format!("{error:?}"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first two are what real brokers answer while a leader is moved, or shuts down in good order.
+    #[test]
+    fn a_change_of_leader_is_told_from_other_failures() {
+        let is_election =
+            |it: ResponseError| check(it.code()).unwrap_err().kind() == crate::ELECTION;
+        assert!(is_election(ResponseError::FencedLeaderEpoch));
+        assert!(is_election(ResponseError::UnknownLeaderEpoch));
+        assert!(!is_election(ResponseError::KafkaStorageError));
+    }
 }

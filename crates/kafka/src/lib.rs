@@ -41,3 +41,10 @@ pub use topic::Topic;
 fn failure(reason: impl ToString) -> std::io::Error {
     std::io::Error::other(reason.to_string())
 }
+
+/// The kind of a failure that an orderly change of a partition's leader causes too.
+const ELECTION: std::io::ErrorKind = std::io::ErrorKind::ResourceBusy;
+
+fn election(reason: impl ToString) -> std::io::Error {
+    std::io::Error::new(ELECTION, reason.to_string())
+}

@@ -10,7 +10,7 @@ use kafka_protocol::messages::MetadataResponse;
 use uuid::Uuid;
 
 use crate::connection::check;
-use crate::failure;
+use crate::{election, failure};
 
 /// A quorum is a majority of the live brokers, but no more than this.
 const QUORUM_MAX: usize = 3;
@@ -104,7 +104,7 @@ impl Metadata {
     pub fn leader(&self, partition: u32) -> io::Result<(&BrokerAddress, i32)> {
         let listed = self.partitions.get(partition as usize);
         let leader = listed.and_then(|it| Some((it.leader.as_ref()?, it.leader_epoch)));
-        leader.ok_or_else(|| failure(format!("partition {partition} has no leader")))
+        leader.ok_or_else(|| election(format!("partition {partition} has no leader")))
     }
 }
 

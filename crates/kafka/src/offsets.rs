@@ -14,8 +14,8 @@
 use std::collections::HashMap;
 use std::io;
 
-use crate::failure;
 use crate::metadata::{BrokerAddress, Metadata};
+use crate::{election, failure};
 
 /// What one replica has said about one partition.
 #[derive(Clone)]
@@ -26,6 +26,8 @@ pub enum Answer {
     Confirmed,
     /// From a follower that knows of a later epoch, or of no leader at all.
     Deposed,
+    /// From a leader that is none any more, or not yet.
+    NotLeading(String),
     Failed(String),
 }
 
@@ -46,6 +48,7 @@ impl Answers {
     pub fn verdict(&self, metadata: &Metadata, partition: u32) -> io::Result<Option<u64>> {
         let offset = match self.of(metadata.leader(partition)?.0, partition) {
             Some(Answer::Offset(offset)) => Some(offset),
+            Some(Answer::NotLeading(reason)) => return Err(election(reason)),
             Some(Answer::Failed(reason)) => return Err(failure(reason)),
             _ => None,
         };
@@ -58,7 +61,7 @@ impl Answers {
                 Some(Answer::Confirmed) => confirmations += 1,
                 Some(Answer::Failed(reason)) if is_in_sync => return Err(failure(reason)),
                 Some(Answer::Failed(_)) => {}
-                Some(_) => return Err(failure(format!("partition {partition} has a new leader"))),
+                Some(_) => return Err(election(format!("partition {partition} has a new leader"))),
             }
         }
         if confirmations + pending < listed.confirmations_min() {

@@ -58,7 +58,7 @@ impl Client {
         let (mut ends, mut replicating) = (HashMap::new(), Vec::new());
         for (&partition, listed) in partitions.iter().zip(listed) {
             let log_end = || match log_ends.get(&partition) {
-                Some(log_end) => log_end.clone().map_err(failure),
+                Some(log_end) => log_end.as_ref().copied().map_err(copy),
                 None => Err(failure(format!("partition {partition}: no end was listed"))),
             };
             match listed.and_then(|high_watermark| Ok((high_watermark, log_end()?))) {
@@ -100,7 +100,7 @@ impl Client {
         &self,
         metadata: &Metadata,
         partitions: &[u32],
-    ) -> HashMap<u32, Result<u64, String>> {
+    ) -> HashMap<u32, io::Result<u64>> {
         let mut by_leader = HashMap::<_, Vec<_>>::new();
         for &number in partitions {
             if let Ok((leader, _)) = metadata.leader(number) {
@@ -110,7 +110,7 @@ impl Client {
         }
         let ask = async |(leader, led): (_, Vec<_>)| match self.log_ends_at(leader, &led).await {
             Ok(ends) => ends,
-            Err(error) => led.iter().map(|it| (it.0, Err(error.to_string()))).collect(),
+            Err(error) => led.iter().map(|it| (it.0, Err(copy(&error)))).collect(),
         };
         join_all(by_leader.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
@@ -119,7 +119,7 @@ impl Client {
         &self,
         leader: &BrokerAddress,
         led: &[(u32, &Partition)],
-    ) -> io::Result<HashMap<u32, Result<u64, String>>> {
+    ) -> io::Result<HashMap<u32, io::Result<u64>>> {
         // The present epoch ends where the log does.
         let asked = led.iter().map(|&(number, partition)| {
             OffsetForLeaderPartition::default()
@@ -134,9 +134,10 @@ impl Client {
             .with_replica_id((-1).into())
             .with_topics(vec![topic]);
         let reply = self.broker(leader).ask(request, 4, Wait::Briefly).await?;
+        let of_leader = |it: io::Error| io::Error::new(it.kind(), format!("broker {leader}: {it}"));
         let ends = reply.topics.into_iter().flat_map(|topic| topic.partitions).map(|it| {
             let end = check(it.error_code).map(|()| it.end_offset.max(0) as u64);
-            (it.partition as u32, end.map_err(|error| format!("broker {leader}: {error}")))
+            (it.partition as u32, end.map_err(of_leader))
         });
         let mut ends = HashMap::from_iter(ends);
 
@@ -145,11 +146,15 @@ impl Client {
             let setting = setting.ok().flatten().and_then(|text| text.parse().ok());
             for (number, _) in led.iter().filter(|(_, it)| !it.has_enough_in_sync(setting)) {
                 let reason = "cannot be written, as fewer replicas are in sync than it needs";
-                ends.insert(*number, Err(format!("partition {number} {reason}")));
+                ends.insert(*number, Err(failure(format!("partition {number} {reason}"))));
             }
         }
         Ok(ends)
     }
+}
+
+fn copy(error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), error.to_string())
 }
 
 impl Partition {

@@ -178,6 +178,9 @@ pub enum SourceError {
     /// Another node may be able to, or this one later.
     #[error("{0}")]
     Unavailable(String),
+    /// The stream is getting a new leader. Producers follow that at once, so it is no outage unless it lasts.
+    #[error("{0}")]
+    Election(String),
     /// This node's copy of the stream goes on from the cursor, but does not reach the interval's end.
     #[error("this copy of it is shorter than another")]
     BeyondEnd,

@@ -91,7 +91,11 @@ impl Driver<'_> {
                 && ends.iter().flatten().all(is_possible)
         };
         let attempt = || async {
-            match self.collectors.ask(route, &call, &step, &on_delay).await? {
+            let answer = self.collectors.ask_each(route, &call, &step, &on_delay).await;
+            if let Err(CallError::Source(_, SourceError::Unavailable(_))) = answer {
+                self.handle(Event::SourceFailed);
+            }
+            match answer.map_err(|error| self.collectors.conclude(route, error))? {
                 (_, Answer::Ends(ends)) if is_sound(&ends) => Ok(ends),
                 _ => Err(StepError::malformed_answer(Cause::Collectors)),
             }

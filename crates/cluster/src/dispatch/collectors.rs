@@ -136,6 +136,17 @@ impl Collectors {
         step: &Step,
         on_delay: impl Fn(Failure) + Send + Sync,
     ) -> Result<(usize, Answer), CallError> {
+        self.ask_each(route, call, step, on_delay).await.map_err(|it| self.conclude(route, it))
+    }
+
+    /// The same, but if all collectors fail, this does with the most telling of their own errors.
+    pub async fn ask_each(
+        &self,
+        route: Route<'_>,
+        call: &Call,
+        step: &Step,
+        on_delay: impl Fn(Failure) + Send + Sync,
+    ) -> Result<(usize, Answer), CallError> {
         let name = || self.manifest.stream_name(route.stream());
         let on_status = |status: CallStatus| {
             let failure = match status {
@@ -154,7 +165,12 @@ impl Collectors {
             }
             on_delay(failure);
         };
-        self.peers.ask(self.order(route), call, on_status).await.map_err(|error| match error {
+        self.peers.ask(self.order(route), call, on_status).await
+    }
+
+    /// What an `error` of [`Self::ask_each`] means for the step.
+    pub fn conclude(&self, route: Route, error: CallError) -> CallError {
+        match error {
             CallError::Source(stream, SourceError::Changed(change)) => {
                 CallError::StreamChanged(format!(
                     "stream {} {}",
@@ -164,7 +180,7 @@ impl Collectors {
             }
             CallError::Source(_, SourceError::BeyondEnd) => error,
             _ => CallError::Blocked(self.explain(route, &error)),
-        })
+        }
     }
 
     fn explain(&self, route: Route, error: &CallError) -> Failure {

@@ -93,7 +93,7 @@ impl Topic {
         {
             Err(unavailable("its broker refuses connections"))
         } else if election.is_some_and(|since| sim.now() < since + ELECTION_TIME) {
-            Err(unavailable("it has no leader"))
+            Err(SourceError::Election("it has no leader".into()))
         } else {
             Ok(())
         }
