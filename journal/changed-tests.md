@@ -297,3 +297,5 @@ The readings objected five times.
 
 `a_list_of_held_traces_that_cannot_be_rebuilt_…` failed now and then on a busy machine, at bfd119b too, by two races of its own. It changed a stream that running collectors could read, which rightly halts
 the cluster, and it did not wait for a late record. It now pauses the collectors for that moment, and waits.
+
+`the_message_that_grows_most_when_it_is_decoded` checks that its message is as large as a request may be. A slice gained a byte, so the test now works out how many fit, and its message has the same size as before.

@@ -1,7 +1,7 @@
 # 37. A disk that runs out of inodes stays full for good, and retention leaves files behind
 
 **Status:** partly fixed
-**Known issue:** Each step of retention leaves one name in `low-watermarks/` for ever, at most a few million a year. They take about 30 bytes each and no inodes, and must not be deleted.
+**Known issue:** Each step of retention leaves one name in `low-watermarks/` for ever, up to 30 million a year with the smallest `--retain-size`. They take about 30 bytes each and no inodes, and must not be deleted.
 
 **How it showed.** On a disk with few inodes, light traffic used them all up while most bytes were free. Retention could then record no deletion, and
 every request was refused for good. And each step of retention left an empty file in `low-watermarks/`, 3 million a year.

@@ -1,7 +1,7 @@
 # 51. The densest requests take nodes of 64MiB past their budget
 
 **Status:** open
-**Known issue:** Several requests in a row of some 300,000 tiny failing traces each take a collector or an assembler of 64MiB to as much as 83 MB. Give nodes at least 96 MB if senders are not trusted.
+**Known issue:** Several requests in a row of some 300,000 tiny failing traces each take a collector or an assembler of 64MiB to as much as 83 MB. They have also taken the assembler of a bare `etg up` to 97 MB of its 96. Give nodes more than that, such as the 512 MB that they have with `--store`, if senders are not trusted.
 
 **How it showed.** Six requests of 10 MB, 5 s apart, took the collector to 76 MB and the assembler to 83 MB. One of 16 MiB took the collector to 66.6 MiB.
 

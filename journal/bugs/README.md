@@ -47,7 +47,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 39 | [Idle connections use up the file descriptors](39-descriptors-used-up.md) | fixed |
 | 40 | [A token that was removed can go on working](40-removed-token.md) | fixed |
 | 41 | [One valid request stalls a receiver, and can stop all output](41-slow-request.md) | fixed |
-| 42 | [One small Kafka batch stops all output](42-costly-kafka-batches.md) | open |
+| 42 | [One small Kafka batch stops all output](42-costly-kafka-batches.md) | partly fixed |
 | 43 | [After a moment of stale DNS, no assembler ever leads](43-no-assembler-leads.md) | fixed |
 | 44 | [A damaged or lost plan blocked readers for good, or made the store seem to end there](44-lost-plan.md) | partly fixed |
 | 45 | [A segment that gives EIO stops all output, and cannot be given up](45-unreadable-segment.md) | fixed |
@@ -94,6 +94,6 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 101 | [While a receiver is absent, the log is trimmed a few seconds late](101-absence-keeps-the-log-longer.md) | open |
 | 102 | [A span can be output twice after a part is given up](102-doubled-after-a-given-up-part.md) | open |
 | 103 | [A sender that runs into several failed receivers in turn is not waited for](103-backoff-through-several-faults.md) | open |
-| 104 | [A hold can run out although an outage has delayed an awaited span](104-hold-runs-out-in-outages.md) | open |
+| 104 | [A hold can run out although an outage has delayed an awaited span](104-hold-runs-out-in-outages.md) | fixed |
 | 105 | [Calm traffic can stop a log of a very small size](105-calm-traffic-stops-a-small-log.md) | open |
 | 106 | [A held trace can be lost if a part is destroyed while the saved table is damaged](106-held-trace-is-lost.md) | open |
