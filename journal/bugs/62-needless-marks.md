@@ -1,7 +1,7 @@
 # 62. Whole traces get marks by clocks, or after a change of settings
 
 **Status:** partly fixed
-**Known issue:** The failing traces of a host whose clock is more than the lookback (5 minutes) behind are marked `delivered_late`, although they are whole. Set that clock.
+**Known issue:** The failing traces of a host whose clock is more than the lookback (5 minutes) behind are marked `delivered_late`, although they are whole. Set that clock. A few whole traces also get `reach_shortened` or `began_before_lookback` around `etg reconfigure`, or after a long stop of the intake.
 
 **How it showed.** A whole trace was marked `began_before_lookback` after the lookback had grown twice. A root that ran for longer than the lookback was marked `delivered_late` although it was delivered at once. The errors of a host whose clock is more than a lookback behind are all marked `delivered_late`.
 

@@ -1,7 +1,7 @@
 # 70. On a bucket of 100 ms, losing or regaining one assembler makes waits of 13 to 16 s
 
 **Status:** partly fixed
-**Known issue:** If each request to the bucket takes 100 ms, the loss or the return of an assembler makes some traces wait 10 to 12 s. They are whole. Use a bucket in the same region.
+**Known issue:** If each request to the bucket takes 100 ms, the loss or the return of an assembler makes some traces wait 10 to 12 s, and up to 18 s was seen on a busy machine. They are whole. Use a bucket in the same region.
 
 **How it showed.** At 3,000 spans/s, the longest waits came just after an assembler was back. In the simulator, one fault made waits of up to 11.1 s.
 **Cause.** There were three. A process that had just started read a minute of plans only eight at a time, so it took 5.4 s to take its shard back, where a stand-in had taken 1.4 s. A leader that was cut off from the collectors still wrote an empty plan, and its successor lost that race and started again. And a takeover is about 25 round trips to the bucket, on top of a usual wait of 8 s.

@@ -1,7 +1,7 @@
 # 74. A new page and `etg show` are slow on an old store in a bucket
 
 **Status:** partly fixed
-**Known issue:** In a bucket, a page with a new index, and `etg show` of an old or absent trace, fetch one object for each window. We measured up to 25 minutes for each day that the store keeps. Set `--retain`, and keep the page's index on a lasting volume.
+**Known issue:** In a bucket, a page with a new index, and `etg show` of an old or absent trace, fetch one object for each window. At 20 ms a request that comes to between 25 minutes and 2 hours for each day that the store keeps, extrapolated from short runs. Set `--retain`, and keep the page's index on a lasting volume.
 
 **How it showed.** Both took one to three round trips for each window, and a quiet store has 230,000 windows a day. That is hours for each
 day of a store's age.
