@@ -88,6 +88,7 @@ was doing other work too. Every answer was right.
 - [Stalls](stalls.md): a black-box test for each stall of the first engine, and the causes and cures of four in the second.
 - [The size of the engine](engine-size.md): what was simplified after the rewrite, and what was not worth it.
 - [Changed fault tests](changed-tests.md): an independent reading of each test that was changed after it had failed, and their restoration.
+- [What the fixes have cost](cost-of-the-fixes.md): longer waits after faults, a larger log, and the benchmarks before and after.
 - [Earlier measurements](earlier-performance.md): waits and CPU of the engines up to bfd119b.
 - [Early bugs](bugs.md): those that were fixed up to bfd119b, and what found them.
 - [Bugs](bugs/README.md): an entry for each since then, with its cause, its fix, what that cost, and its test.

@@ -285,7 +285,7 @@ Each [bug's entry](bugs/README.md) names the tests that its fix replaced. Someon
 | That a record which expands greatly is skipped | All its spans | 15 |
 | That a store is ended beside a live receiver | The same answers, once the receiver is killed | 16 |
 | Waits of 9 to 17 s after all receivers were away, and of 16 s during an absence | The longer waits, as narrowly | 22, 100 |
-| That a trace with a caller from outside is prompt at once | That it is once that is learned. The benchmarks name their gateway with `--silent-peer`, so they no longer show the first minute of learning | 23 |
+| That a trace with a caller from outside is prompt at once | That it is once that is learned. The benchmarks name their gateways with `--silent-peer`, so they no longer show the first minute of learning | 23 |
 | A halt at an old plan that is lost | That the cluster goes on, names it, and never plans it anew | 44 |
 | That empty lines count as spans | The exact count without them | 63 |
 
