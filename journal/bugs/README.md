@@ -90,6 +90,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 88 | [A leaked ID at the full rate delays other traces](88-leaked-id-delays-others.md) | open |
 | 90 | [Good traces that are output with a burst of refused ones reach the OTLP backend late](90-good-traces-among-refused.md) | open |
 | 91 | [Without a lookback, `etg verify` calls traces misordered that were sent again](91-verify-misorders-copies.md) | fixed |
+| 92 | [The page calls itself ready just after a lost part is put back](92-ready-too-early.md) | fixed |
 | 95 | [One record with many spans under a huge resource stops all output](95-huge-resource-stops-output.md) | open |
 | 100 | [A quiet sender that backs off is not waited for when it runs into a lost receiver](100-backoff-after-a-lost-receiver.md) | fixed |
 | 101 | [While a receiver is absent, the log is trimmed a few seconds late](101-absence-keeps-the-log-longer.md) | open |

@@ -222,6 +222,10 @@ impl Follower<'_> {
                 let next = traces.next().await?;
                 if matches!(next, NextTrace::Pending) {
                     traces.output().check_if_due(check_interval).await?;
+                    // That also passes if a lost part has just been put back, and then there is more to read.
+                    if !self.app.has_caught_up() {
+                        return traces.next().await;
+                    }
                 }
                 Ok(next)
             });
