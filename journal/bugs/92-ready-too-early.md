@@ -11,4 +11,4 @@ the missing part for the end of the output. It read on 100 ms later. The code wa
 
 **Cost.** One more request at the start.
 
-**Tests.** `cargo test -p etg --test program an_index_that_cannot_catch_up`. It meets the race only by chance, so run it many times side by side.
+**Tests.** `cargo test -p etg --test program an_index_that_cannot_catch_up`. It meets the race only by chance. With hundreds of runs side by side, it failed 6 times in 1,380 without the fix, and never in 900 with it.
