@@ -56,6 +56,9 @@ impl Sender {
     }
 }
 
+/// The senders of two fleets may be more than this process can open.
+pub(super) static ONE_FLEET: Mutex<()> = Mutex::new(());
+
 pub(super) fn can_open(connections: usize) -> bool {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
@@ -105,8 +108,6 @@ fn assert_keeps_all(
     first_bytes: usize,
     connect: impl AsyncFn(usize) -> Sender,
 ) {
-    // The senders of two fleets may be more than this process can open.
-    static ONE_FLEET: Mutex<()> = Mutex::new(());
     let _only = ONE_FLEET.lock();
     if !can_open(CONNECTIONS) {
         return;

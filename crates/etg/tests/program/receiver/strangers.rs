@@ -7,7 +7,7 @@ use std::time::Duration;
 use etg_harness::Signal;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use super::connections::can_open;
+use super::connections::{ONE_FLEET, can_open};
 use super::{PROTOBUF, Receiver, TLS_FLAGS, failure, protobuf};
 use crate::harness::{SMALL_BUDGET_BYTES, World, linger, wait_for};
 
@@ -25,6 +25,7 @@ fn send(sockets: &mut [TcpStream], bytes: &[u8]) {
 /// Each is admitted while it is cheap, and then sends most of a ClientHello of 64 kB.
 #[test]
 fn handshakes_that_never_finish_do_not_break_the_budget() {
+    let _only = ONE_FLEET.lock();
     if !can_open(0) {
         return;
     }
@@ -73,6 +74,7 @@ fn tiny_frames_that_keep_their_buffers_do_not_break_the_budget() {
 
 #[test]
 fn idle_connections_leave_file_descriptors_for_the_log() {
+    let _only = ONE_FLEET.lock();
     if !can_open(0) {
         return;
     }
