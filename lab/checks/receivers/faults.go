@@ -341,7 +341,7 @@ func (w *World) borrowDisk(left int64, length float64) {
 	})
 }
 
-// operate stands for an operator. If requests are refused, and the status names the two ways on, the receivers get ten times the room, 10 s after any other fault.
+// operate stands for an operator. If requests are refused, and the status names the two ways on, the receivers or the disk get ten times the room, 10 s after any other fault.
 // They also get it, so that the run ends, if requests are still refused 70 s after a fault with no such word. That excuses no refusal.
 func (w *World) operate() {
 	for ; ; rest(0.5) {
@@ -374,6 +374,11 @@ func (w *World) operate() {
 			for since := now(); now() < since+10 || now() < faulty+10 && now() < since+60; w.note(look) {
 				rest(0.5)
 			}
+			if w.Cramped {
+				shell("mount -o remount,size=%d %s", 10*w.Disk, w.disk)
+				rest(1)
+				return
+			}
 			w.room.Store(10 * w.LogSize)
 			w.each(w.all("receiver"), func(n *Node) {
 				w.terminate(n)
@@ -387,6 +392,27 @@ func (w *World) operate() {
 		return
 	}
 }
+
+// replaceAuthority takes the three steps of the documents, each after a pause. None is a fault.
+func (w *World) replaceAuthority(pause float64) {
+	for step, files := range []string{"old/tls.* both.crt", "new/tls.* both.crt", "new/*"} {
+		rest(pause)
+		shell("cd /run; mkdir step-%[1]d; cp %[2]s step-%[1]d; test -e step-%[1]d/ca.crt || mv step-%[1]d/both.crt step-%[1]d/ca.crt; ln -s step-%[1]d next; mv -T next tls", step, files)
+		w.say("step %d of replacing the authority", step+1)
+	}
+}
+
+// mendSound runs `etg repair` or `etg accept-gap` on a sound store. The judge excuses nothing for it, so whatever it gives up is a loss.
+func (w *World) mendSound(command string) {
+	since := now()
+	output, err := w.etg(append([]string{command}, w.logFlags()...)...).CombinedOutput()
+	if w.say("%s: %s", command, lastLine(string(output))); err != nil && !w.commandsFailed(since, true) {
+		w.incident(map[string]string{"repair": "R45", "accept-gap": "R57"}[command], "`etg "+command+"` failed on a sound store", lastLine(string(output)))
+	}
+}
+
+// sendersReceiver is the one to which the only sender is connected.
+func (w *World) sendersReceiver() []*Node { return []*Node{w.connect(w.instances[0], nil).to} }
 
 // stopUp ends `etg up` with all its nodes, and runs the command again with these flags.
 func (w *World) stopUp(signal syscall.Signal, length float64, flags ...string) {

@@ -4,6 +4,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -163,7 +164,7 @@ func (v *verdict) findStandstills() {
 
 // shutOut says whether no receiver accepted in a standstill. A full log, or a bucket that spoils only some requests, must really have stopped all for 2 s.
 func (v *verdict) shutOut(f Fault) bool {
-	if f.How == "refusals" && v.Setup.LogSize > 0 || strings.Contains(f.How, "at the bucket") && !strings.Contains(f.How, "(100%)") {
+	if f.How == "refusals" && (v.Setup.LogSize > 0 || v.Setup.Cramped) || strings.Contains(f.How, "at the bucket") && !strings.Contains(f.How, "(100%)") {
 		acks := []float64{f.From, f.To}
 		for _, q := range v.Requests {
 			if q.Acked > f.From && q.Acked < f.To {
@@ -259,7 +260,7 @@ func (v *verdict) judgeRequests() {
 		if f.How == stopped && !slices.ContainsFunc(v.faults(f.From-afterFault-caughtUp-10, f.From, OneReceiver), func(it Fault) bool { return it.How != stopped }) {
 			v.broken("R22", "the intake stopped at --log-size with no fault", "%v", f)
 		}
-		if f.How == stopped && !slices.ContainsFunc(v.LogSizes, func(it LogSize) bool {
+		if f.How == stopped && v.Setup.LogSize > 0 && !slices.ContainsFunc(v.LogSizes, func(it LogSize) bool {
 			return it.At > f.From-10 && it.At < f.From+10 && it.Bytes >= v.Setup.LogSize*4/5
 		}) {
 			v.broken("R22", "the intake stopped though a fifth of --log-size was free", "%v", f)
@@ -273,7 +274,7 @@ func (v *verdict) judgeRequests() {
 		for _, try := range q.Tries {
 			if try.Status == 503 {
 				refused = append(refused, try)
-			} else if took := try.To - try.From - v.stalled(try.From, try.To); (try.Status == 0 || took > 2) && !v.excused(try) {
+			} else if took := try.To - try.From - v.stalled(try.From, try.To); (try.isDropped() || took > 2) && !v.excused(try) {
 				v.broken("R22", "a receiver without a fault dropped a request, or held it for over 2 s", "at %.1f, receiver %d, %.1f s: %d %s", try.From, try.Receiver, took, try.Status, try.Text)
 			}
 		}
@@ -291,6 +292,9 @@ func (v *verdict) judgeRequests() {
 		}
 	}
 }
+
+// isDropped leaves out a try that its own sender has ended, because another on that link had failed. That other one is judged.
+func (try Try) isDropped() bool { return try.Status == 0 && try.Text != context.Canceled.Error() }
 
 // excused says whether a receiver had a cause to fail a request: a fault of its own (but not the start of a drain) or of the store in the last 20 s,
 // a small log that was not read in the last 35 s, or over 8 MiB in flight.
@@ -408,7 +412,7 @@ func openEnd(t *Trace, has []bool) bool {
 		}
 	}
 	for i, s := range t.Spans {
-		if has[i] && (s.Awaits && answers[i] < max(1, s.Groups) || s.Parent >= 0 && !has[s.Parent]) {
+		if has[i] && (s.Awaits && answers[i] < max(1, s.Groups) || s.Parent >= 0 && !has[s.Parent] || s.Orphan) {
 			return true
 		}
 	}
@@ -417,8 +421,8 @@ func openEnd(t *Trace, has []bool) bool {
 
 // longest is for how long after its first error a trace that keeps growing is held.
 func (s Settings) longest() float64 {
-	if s.Hold < s.Reach {
-		return s.Hold
+	if s.Hold == 0 {
+		return 0
 	}
 	return max(s.Hold, s.Lookback)
 }
@@ -468,6 +472,30 @@ type life struct {
 	lastAcked, out    float64 // of the spans that it was output with; and when it was printed
 	copied            bool    // one of its requests was sent again
 	delayed           bool    // a fault held up one of its requests
+}
+
+// lacksCallee says whether the trace has a call that got its reply, but has lost its server span, which came before the error. That span is awaited in vain.
+func (l *life) lacksCallee() bool {
+	for i, s := range l.Spans {
+		if !l.has[i] && l.acked[i] < l.firstError && s.Parent >= 0 && l.has[s.Parent] && l.Spans[s.Parent].Replied {
+			return true
+		}
+	}
+	return false
+}
+
+// age is for how long before its first error was due the spans that it has began. No outage adds to that.
+func (l *life) age() float64 {
+	began, due := math.Inf(1), math.Inf(1)
+	for i, s := range l.Spans {
+		if l.has[i] {
+			began = min(began, s.Start)
+		}
+		if s.Error || s.ByRule {
+			due = min(due, l.due[i])
+		}
+	}
+	return due - began
 }
 
 func (l *life) marked(reason string) bool { return slices.Contains(l.marks, reason) }
@@ -711,7 +739,7 @@ func (v *verdict) judgeMarks(l *life, least, most Settings) {
 		caused := false
 		switch reason {
 		case "hold_expired":
-			caused = openEnd(l.Trace, l.has) || v.mayAwaitCaller(l) || l.lastAcked+most.Reach+overReach > l.firstError+least.longest() || l.delayed && l.lastAcked+most.Reach+overReach > l.began+least.longest()
+			caused = openEnd(l.Trace, l.has) || l.lacksCallee() || v.mayAwaitCaller(l) || l.lastAcked+most.Reach+overReach > l.firstError+least.longest() || l.delayed && l.lastAcked+most.Reach+overReach > l.began+least.longest()
 		case "receiver_outage":
 			caused = outage || v.stalled(l.began-afterFault, l.out) > 4
 		case "lookback_shortened":
@@ -719,7 +747,7 @@ func (v *verdict) judgeMarks(l *life, least, most Settings) {
 		case "reach_shortened":
 			caused = v.shortened(l.began, l.out, func(s Settings) float64 { return s.Reach })
 		case "began_before_lookback":
-			caused = max(longest, absentFor) > v.lookbackAt(l.firstError, l.out)-margin
+			caused = max(longest, absentFor) > v.lookbackAt(l.firstError, l.out)-margin || l.age() > most.Lookback-margin
 		case "delivered_late":
 			caused = behind > v.lookbackAt(l.firstError, l.out)-most.Reach
 		}
@@ -753,7 +781,7 @@ func (v *verdict) judgeMarks(l *life, least, most Settings) {
 		long := slices.ContainsFunc(v.faults(q.Sent, q.Sent, OneReceiver), func(f Fault) bool {
 			return f.hitsReceivers() && f.From < over && min(f.To, l.acked[i]) > q.Sent+7
 		})
-		if long && q.Sent < l.out && !l.marked("receiver_outage") {
+		if long && q.Sent < min(l.out, over) && !l.marked("receiver_outage") {
 			v.broken("R20", "no mark receiver_outage, though a receiver's fault held up one of its requests for 7 s", "%s", v.story(l))
 			break
 		}
@@ -923,7 +951,9 @@ func (v *verdict) judgeNodes() {
 			if at := max(f.From, f.Full) + unready + v.stalled(f.From, f.From+4); f.NoLog && at < f.To && ready(node, at) && ready(node, at+0.3) {
 				v.broken("R23", "ready over 2 s after it lost the log", "%s during %v", node, f)
 			}
-			again := func(it Fault) bool { return slices.Contains(it.Nodes, node) || !it.ofNodes() || v.Setup.LogSize > 0 }
+			again := func(it Fault) bool {
+				return slices.Contains(it.Nodes, node) || !it.ofNodes() || v.Setup.LogSize > 0 || v.Setup.Cramped
+			}
 			if at := f.To + afterFault; at < v.End && !slices.ContainsFunc(v.faults(f.To+0.1, at, Drain), again) && !ready(node, at) && !ready(node, at+1) {
 				v.broken("R23", "not ready 35 s after a fault", "%s after %v", node, f)
 			}

@@ -14,8 +14,21 @@ type plant struct {
 	spoil         func(r *Record, o *Output)
 }
 
+func traceOf(r *Record, o *Output) *Trace {
+	return r.Traces[slices.IndexFunc(r.Traces, func(t *Trace) bool { return t.ID == o.ID })]
+}
+
+// cutGrowing takes the root from a trace that grows for 45 s after its error.
+func cutGrowing(r *Record, hold float64) {
+	t := r.Traces[slices.IndexFunc(r.Traces, func(t *Trace) bool { return t.Shape == "long, early error" })]
+	o := &r.Followed[slices.IndexFunc(r.Followed, func(o Output) bool { return o.ID == t.ID })]
+	at := slices.Index(o.Sums, t.Spans[0].Sum)
+	o.Sums, o.Starts = slices.Delete(o.Sums, at, at+1), slices.Delete(o.Starts, at, at+1)
+	r.Settings[0].Hold = hold
+}
+
 func dropSpan(r *Record, o *Output, late bool) {
-	t := r.Traces[slices.IndexFunc(r.Traces, func(t *Trace) bool { return t.ID == o.ID })]
+	t := traceOf(r, o)
 	leaf := t.Spans[len(t.Spans)-1].Sum
 	at := slices.Index(o.Sums, leaf)
 	if late {
@@ -88,15 +101,36 @@ var plants = []plant{
 	{"R17", "a node is a byte over", func(r *Record, o *Output) { r.Peaks[0].Bytes = r.Peaks[0].Budget + 1 }},
 	{"R19", "a mark has no cause", func(r *Record, o *Output) { r.FollowedMarks[o.ID] = []string{"hold_expired"} }},
 	{"R19", "a whole trace began before the lookback", func(r *Record, o *Output) { r.FollowedMarks[o.ID] = []string{"began_before_lookback"} }},
+	{"R19", "a trace that has lost a first span, but no callee, has hold_expired", func(r *Record, o *Output) {
+		spans := traceOf(r, o).Spans
+		leaf := spans[len(spans)-1]
+		dropSpan(r, o, false)
+		r.Requests[leaf.Request].Acked -= 10
+		spans[leaf.Parent].Replied, r.FollowedMarks[o.ID] = false, []string{"hold_expired"}
+	}},
+	{"R19", "a trace whose callee came after its output has hold_expired", func(r *Record, o *Output) {
+		dropSpan(r, o, true)
+		r.FollowedMarks[o.ID] = []string{"hold_expired"}
+	}},
+	{"R19", "a whole trace whose error an outage held up began before the lookback", func(r *Record, o *Output) {
+		for _, s := range traceOf(r, o).Spans {
+			r.Requests[s.Request].Acked += 400
+		}
+		r.FollowedMarks[o.ID], o.At = []string{"began_before_lookback"}, o.At+400
+	}},
+	{"R20", "a request hangs within the reach, and its trace has no mark", func(r *Record, o *Output) {
+		spans := traceOf(r, o).Spans
+		q := r.Requests[spans[len(spans)-1].Request]
+		dropSpan(r, o, true)
+		r.Faults = append(r.Faults, Fault{From: q.Sent - 0.01, To: q.Sent + 9, How: "no replies at the bucket (5%)", Effect: Outage, Nodes: []string{"receiver-0"}})
+		q.Acked = q.Sent + 9
+		r.FollowedMarks[o.ID] = nil
+	}},
+	{"R20", "a killed caller is excused", func(r *Record, o *Output) { traceOf(r, o).Spans[0].Orphan = true }},
 	{"R20", "the marks are left out", func(r *Record, o *Output) { clear(r.FollowedMarks) }},
 	{"R21", "the hold is 20 s too long", func(r *Record, o *Output) { r.Settings[0].Hold -= 20 }},
-	{"R3", "a growing trace is cut a hold after its error", func(r *Record, o *Output) {
-		t := r.Traces[slices.IndexFunc(r.Traces, func(t *Trace) bool { return t.Shape == "long, early error" })]
-		o = &r.Followed[slices.IndexFunc(r.Followed, func(o Output) bool { return o.ID == t.ID })]
-		at := slices.Index(o.Sums, t.Spans[0].Sum) // the root, which comes 45 s after the error
-		o.Sums, o.Starts = slices.Delete(o.Sums, at, at+1), slices.Delete(o.Starts, at, at+1)
-		r.Settings[0].Hold = 20
-	}},
+	{"R3", "a growing trace is cut a hold after its error", func(r *Record, o *Output) { cutGrowing(r, 20) }},
+	{"R3", "a growing trace is cut by a hold that is shorter than the reach", func(r *Record, o *Output) { cutGrowing(r, 3) }},
 	{"R10", "an outside caller is awaited after ten others", func(r *Record, o *Output) {
 		for _, t := range r.Traces {
 			t.Spans[0].Outside = true
@@ -147,6 +181,9 @@ var plants = []plant{
 	{"R22", "a request is refused while collectors are away", func(r *Record, o *Output) {
 		addFault(r, "kill", Stop, "collector-0", 0, 60)
 		r.Requests[50].Tries[0].Status, r.Stalls = 503, nil
+	}},
+	{"R22", "a connection is reset", func(r *Record, o *Output) {
+		r.Requests[50].Tries[0].Status, r.Requests[50].Tries[0].Text, r.Stalls = 0, "connection reset by peer", nil
 	}},
 	{"R22", "an acknowledgement is held back", func(r *Record, o *Output) { r.Requests[50].Tries[0].From -= 5; r.Stalls = nil }},
 	{"R25", "the status always warns", func(r *Record, o *Output) {

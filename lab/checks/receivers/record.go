@@ -95,7 +95,9 @@ type Span struct {
 	ByRule     bool // an error only while the rule is in force
 	Groups     int  // for a message, how many consumers earlier traces have shown
 	Awaits     bool // a call that was given up, or a message
+	Replied    bool // a call that got its reply, from a peer that sends its server spans
 	Outside    bool // its parent belongs to a caller that sends no spans
+	Orphan     bool // its caller usually sends its span, but has been killed
 	Surprise   bool // nothing announces it, and it comes long after the others
 }
 

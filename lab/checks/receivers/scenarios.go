@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -19,6 +20,11 @@ type Setup struct {
 	OldLimit                          bool    // a receiver with a tiny --log-size has run before
 	Lag                               float64 // how late the balancer learns what /readyz says
 	Overdraws                         bool    // the disk is small, but has room for the backlog, so no refusal is excused
+	Cramped                           bool    // the disk has room for under a minute of traffic, and the operator can add to it
+	OneSender                         bool    // all requests share one connection, as behind an agent
+	TLS                               bool    // between nodes, and with a token from the senders
+	Familiar                          bool    // healthy traces have the spans of the peer that times out, and of the edge service's caller
+	Crash                             float64 // until when that peer or that caller is dead. Afterwards it is slow
 	Calm                              bool    // its script causes no fault
 	Memory, Disk, LogSize, RetainSize int64
 	LogHolds                          float64 // seconds of this traffic that a small log surely keeps without a fault
@@ -361,5 +367,41 @@ func scenarios() (all []Scenario) {
 			kill("receivers", 0)(w)
 		}
 	})), lateErrors, lookback(40), func(s *Setup) { s.Disk = 300e6 })
+
+	// The kinds of request and fault behind the bugs that were found in the fixes.
+	crash := func(s *Setup) { s.Familiar, s.Crash, s.Hold, s.OneIn = true, 45, 20, 40 }
+	add("peer-crashes", "a peer that answers in healthy traces is dead for 45 s, and then 11 s late", 130, nothing, crash, only(Mix{"ordinary": 3, "no callee": 1}))
+	add("caller-crashes", "the same with the caller of an endpoint", 130, nothing, crash, only(Mix{"ordinary": 3, "killed caller": 1}))
+	add("crashes-chaos", "both, while collectors and assemblers fail and their number changes", 160, again(8, func(w *World) { w.randomFault(workers); w.resize("assembler", 1+w.dice(4)) }),
+		crash, only(Mix{"ordinary": 3, "no callee": 1, "killed caller": 1}))
+	add("peer-slower-than-hold", "a peer that answers in healthy traces is 15 s late in all failing ones, with a hold of 10 s", 80, nothing, patient, func(s *Setup) { s.Familiar, s.Hold = true, 10 })
+	for _, hold := range []float64{3, 6} {
+		add(fmt.Sprint("hold-of-", hold), "jobs fail early and run on, with a hold that is no longer than the reach", 70, nothing, only(Mix{"ordinary": 8, "long, early error": 1}), func(s *Setup) { s.Hold = hold })
+	}
+	for _, length := range []float64{20, 35} {
+		add(fmt.Sprint("calm-log-of-", length), "no fault, and a log that holds well under a minute", 150, nothing, logOf(length), only(Mix{"ordinary": 8, "timeout": 1, "slow leaf": 1}))
+	}
+	add("retries-in-turn", "three receivers are paused one after the other, and senders back off behind a balancer that learns late", 170, again(45, func(w *World) {
+		for _, n := range w.all("receiver") {
+			w.meanwhile(func() { w.pause([]*Node{n}, 18) })
+			rest(w.between(11, 16))
+		}
+	}), nodes(3, 2, 2), balancer, unannounced)
+	add("tiny-disk", "a disk with room for 45 s of traffic fills while the assemblers are away", 150, inTurn(0, func(w *World) { w.at(50); kill("assemblers", 50)(w) }),
+		only(Mix{"ordinary": 8, "timeout": 1, "slow leaf": 1}), func(s *Setup) { s.Disk, s.Cramped, s.LogHolds, s.OneIn = 27e6, true, 8, 200 })
+	add("only-sender-cut", "a receiver is cut off from its only sender, in both directions", 130, inTurn(60, slices.Repeat([]func(*World){func(w *World) {
+		w.cut(w.sendersReceiver(), "senders", "both", 25)
+	}}, 2)...), unannounced, rate(200), func(s *Setup) { s.OneSender, s.OneIn = true, 3 })
+
+	// What an operator does beside the load.
+	secure := func(s *Setup) { s.TLS = true }
+	add("tls-chaos", "TLS and a token, with random overlapping faults of every role", 200, chaos(3, everyRole...), secure, nodes(3, 3, 3), small)
+	add("tls-new-authority", "the authority is replaced in three steps, and nodes are lost after each", 130, together(func(w *World) { w.replaceAuthority(30) },
+		inTurn(30, nothing, kill("leader", 3), kill("collector", 3), kill("leader", 3))), secure)
+	for _, command := range []string{"repair", "accept-gap"} {
+		mend := again(2, func(w *World) { w.mendSound(command) })
+		add(command+"-folder", "`etg "+command+"` runs again and again on a sound store, while nodes fail", 180, together(mend, chaos(2, everyRole...)), lookback(45))
+		add(command+"-bucket", "the same on a bucket that fails too, with retention", 180, together(mend, chaos(2, withBucket...)), lookback(45), bucket, func(s *Setup) { s.Retain = 60 })
+	}
 	return all
 }

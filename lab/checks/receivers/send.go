@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/binary"
@@ -12,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strconv"
@@ -35,8 +37,8 @@ type instance struct {
 // A link is an instance's connection. It is kept until a try on it fails, which ends the other tries on it too.
 type link struct {
 	to        *Node
-	dialed    atomic.Pointer[Node]
 	since     float64
+	secure    bool
 	transport *http.Transport
 	context   context.Context
 	cancel    func()
@@ -78,21 +80,23 @@ func (w *World) connect(at *instance, failed *Node) *link {
 	old := at.link
 	if old != nil && old.context.Err() == nil {
 		// Connections are renewed now and then, so that a receiver that is back gets its share again.
-		if now() < old.since+10+float64(at.place%10) || !old.to.ready.Load() {
+		if w.OneSender || now() < old.since+10+float64(at.place%10) || !old.to.ready.Load() {
 			return old
 		}
 		time.AfterFunc(11*time.Second, old.transport.CloseIdleConnections)
 	}
-	l := &link{to: w.pick(at.place, failed), since: now(), transport: &http.Transport{Protocols: &http.Protocols{}, MaxIdleConnsPerHost: 1}}
-	if l.dialed.Store(l.to); w.Lag > 0 { // the balancer chooses anew for each connection
+	l := &link{to: w.pick(at.place, failed), since: now(), secure: w.TLS, transport: &http.Transport{Protocols: &http.Protocols{}, MaxIdleConnsPerHost: 1}}
+	if w.Lag > 0 { // the balancer chooses anew for each connection
 		l.transport.DialContext = func(limited context.Context, network, _ string) (net.Conn, error) {
-			to := w.pick(at.place, nil)
-			l.dialed.Store(to)
-			return new(net.Dialer).DialContext(limited, network, to.address)
+			return new(net.Dialer).DialContext(limited, network, w.pick(at.place, nil).address)
 		}
 	}
 	l.transport.Protocols.SetHTTP1(!at.grpc)
-	l.transport.Protocols.SetUnencryptedHTTP2(at.grpc)
+	if l.transport.TLSClientConfig = w.trust.Clone(); w.TLS {
+		l.transport.Protocols.SetHTTP2(at.grpc)
+	} else {
+		l.transport.Protocols.SetUnencryptedHTTP2(at.grpc)
+	}
 	l.context, l.cancel = context.WithCancel(background)
 	at.link = l
 	return l
@@ -111,7 +115,9 @@ func pack(body []byte) []byte {
 }
 
 func (w *World) send(at *instance, request *Request, body []byte, after float64) {
-	w.unanswered.Add(1)
+	if w.unanswered.Add(1); w.OneSender {
+		at = w.instances[0]
+	}
 	go func() {
 		defer w.unanswered.Add(-1)
 		time.Sleep(seconds(after))
@@ -125,8 +131,9 @@ func (w *World) send(at *instance, request *Request, body []byte, after float64)
 			l := w.connect(at, failed)
 			try := Try{From: now()}
 			var rest float64
-			try.Status, try.Text, rest = post(l, at, zipped, body)
-			try.To, try.Receiver = now(), l.dialed.Load().ID
+			watched, receiver := w.watchConnection(l)
+			try.Status, try.Text, rest = post(watched, l, at, zipped, body)
+			try.To, try.Receiver = now(), receiver().ID
 			w.note(func(*Record) {
 				if request.Tries = append(request.Tries, try); try.Status == 200 {
 					request.Acked = try.To
@@ -153,8 +160,23 @@ func (w *World) send(at *instance, request *Request, body []byte, after float64)
 	}()
 }
 
+// watchConnection tells which receiver a try has reached: that of the connection that carried it, or else the one that it dialled.
+func (w *World) watchConnection(l *link) (context.Context, func() *Node) {
+	var dialed, connected atomic.Pointer[Node]
+	find := func(address string) *Node {
+		w.layout.Lock()
+		defer w.layout.Unlock()
+		return w.nodes[slices.IndexFunc(w.nodes, func(n *Node) bool { return n.address == address })]
+	}
+	watched := httptrace.WithClientTrace(l.context, &httptrace.ClientTrace{
+		ConnectStart: func(_, address string) { dialed.Store(find(address)) },
+		GotConn:      func(it httptrace.GotConnInfo) { connected.Store(find(it.Conn.RemoteAddr().String())) },
+	})
+	return watched, func() *Node { return cmp.Or(connected.Load(), dialed.Load(), l.to) }
+}
+
 // post returns the status as HTTP would give it, the reply's text, and the time to rest before the next try.
-func post(l *link, at *instance, zipped bool, body []byte) (int, string, float64) {
+func post(watched context.Context, l *link, at *instance, zipped bool, body []byte) (int, string, float64) {
 	path, header := "/v1/traces", http.Header{"Content-Type": {"application/x-protobuf"}}
 	encoding, flag := "Content-Encoding", byte(0)
 	if zipped {
@@ -167,9 +189,14 @@ func post(l *link, at *instance, zipped bool, body []byte) (int, string, float64
 	if zipped {
 		header.Set(encoding, "gzip")
 	}
-	limited, cancel := context.WithTimeout(l.context, 10*time.Second)
+	limited, cancel := context.WithTimeout(watched, 10*time.Second)
 	defer cancel()
-	request := must(http.NewRequestWithContext(limited, "POST", "http://"+l.to.address+path, bytes.NewReader(body)))
+	scheme := "http://"
+	if l.secure {
+		scheme = "https://"
+		header.Set("Authorization", "Bearer "+token)
+	}
+	request := must(http.NewRequestWithContext(limited, "POST", scheme+l.to.address+path, bytes.NewReader(body)))
 	request.Header = header
 	reply, err := l.transport.RoundTrip(request)
 	if err != nil {

@@ -32,6 +32,9 @@ var usualMix = Mix{"ordinary": 60, "slow leaf": 4, "timeout": 10, "late root": 4
 // lasts says for how long a shape goes on. None is begun that would keep the run waiting long after its end.
 var lasts = map[string]float64{"late error": 30, "long, early error": 45, "long, late error": 80, "surprise": 25, "second error": 25, "no callee": 60, "delivered late": 60, "end of hold": 40, "end of lookback": 40, "end of lookback, after": 40, "very late error": 200, "older than lookback": 50}
 
+// afterCrash says what a shape becomes once a peer or a caller that had crashed is back.
+var afterCrash = map[string]string{"no callee": "slow callee", "killed caller": "slow caller"}
+
 var jobs = map[string]struct {
 	seconds float64
 	spans   int
@@ -70,6 +73,7 @@ var (
 			"user_agent.original", "Mozilla/5.0 (X11; Linux x86_64) Firefox/133.0", "network.protocol.version", "1.1"),
 		"call":     attributes(9, "http.request.method", "GET", "server.address", "orders.shop.svc.cluster.local", "server.port", 8443, "http.response.status_code", 200),
 		"timeout":  attributes(9, "rpc.system", "grpc", "rpc.service", "shop.Stock", "server.address", "stock.shop.svc", "rpc.grpc.status_code", 4),
+		"stock":    attributes(9, "rpc.system", "grpc", "rpc.service", "shop.Stock", "server.address", "stock.shop.svc", "rpc.grpc.status_code", 0),
 		"short":    attributes(9, "http.request.method", "GET", "server.address", "stock.shop.svc", "error.type", "java.net.SocketTimeoutException"),
 		"silent":   attributes(9, "http.request.method", "POST", "server.address", silentPeer, "error.type", "timeout"),
 		"query":    attributes(9, "db.system", "postgresql", "db.statement", "SELECT id, seat, price FROM tickets WHERE event = $1 AND state = 'free'"),
@@ -126,6 +130,7 @@ func newGenerator(w *World) *generator {
 		for n := range 1 + 2/(1+service/3) {
 			resource := attributes(1, "service.name", fmt.Sprint("service-", service), "host.name", fmt.Sprintf("pod-%d-%d", service, n), "telemetry.sdk.language", "java", "process.pid", 1+n)
 			it := &instance{resource: resource, skew: g.random.Float64()*0.1 - 0.05, timer: g.random.Float64() * 5, grpc: g.random.IntN(3) > 0, gzip: g.random.IntN(4) > 0, place: g.random.IntN(1000)}
+			it.grpc = it.grpc || w.OneSender
 			instances, w.instances = append(instances, it), append(w.instances, it)
 		}
 		g.services = append(g.services, instances)
@@ -143,7 +148,7 @@ func (g *generator) anyInstance() *instance {
 }
 
 func (d *draft) add(parent int, at *instance, kind int, tags string, start, end float64) int {
-	d.Spans = append(d.Spans, Span{Start: start, End: end, Parent: parent, Request: -1})
+	d.Spans = append(d.Spans, Span{Start: start, End: end, Parent: parent, Request: -1, Replied: tags == "call"})
 	d.made = append(d.made, made{d.random.Uint64() | 1, kind, tags, at, d.alone, 0})
 	return len(d.Spans) - 1
 }
@@ -180,6 +185,16 @@ func (d *draft) giveUp(root int, start, end float64) int {
 	return call
 }
 
+// calledEndpoint makes a failing request to the edge service. Its caller is killed before it sends its spans, or else sends them 11 s late.
+func (d *draft) calledEndpoint(t, end float64) {
+	call := -1
+	if d.Shape == "slow caller" {
+		root := d.add(-1, d.services[0][0], server, "server", t, end+11)
+		call = d.add(root, d.services[0][0], client, "call", t, end+11)
+	}
+	d.Spans[d.fail(d.add(call, d.services[edge][0], server, "public", t, end))].Orphan = call < 0
+}
+
 func (d *draft) shape(t float64) {
 	end := t + 0.02 + 0.3*d.random.Float64()*d.random.Float64()
 	d.alone = d.Shape == "slow leaf" || strings.HasPrefix(d.Shape, "end of") || d.Shape == "canary" || d.Shape == "bulky"
@@ -190,6 +205,10 @@ func (d *draft) shape(t float64) {
 	if d.Shape == "late producer" {
 		root := d.add(-1, d.anyInstance(), server, "server", t, end+15)
 		d.fail(d.add(d.add(root, d.made[root].instance, producer, "message", t, end+15), d.anyInstance(), consumer, "message", t, end))
+		return
+	}
+	if strings.HasSuffix(d.Shape, " caller") && d.Shape != "outside caller" {
+		d.calledEndpoint(t, end)
 		return
 	}
 	if d.Shape == "late server parent" { // a caller whose exporter is behind, or that streams for longer than its callee
@@ -205,6 +224,10 @@ func (d *draft) shape(t float64) {
 	at := d.made[root].instance
 	switch d.Shape {
 	case "healthy":
+		if d.Familiar && d.random.IntN(4) == 0 {
+			d.add(d.add(root, at, client, "stock", t, end), d.anyInstance(), server, "server", t, end)
+			d.add(d.add(root, at, client, "call", t, end), d.services[edge][0], server, "public", t, end)
+		}
 	case "ordinary":
 		for i := d.random.IntN(len(d.Spans)); i >= 0; i = d.Spans[i].Parent {
 			if d.fail(i); d.random.IntN(2) == 0 {
@@ -221,6 +244,8 @@ func (d *draft) shape(t float64) {
 		for i := len(d.Spans) - 1; d.made[i].kind != server; i-- {
 			d.Spans[i].End = end + 14.9
 		}
+	case "slow callee":
+		d.add(d.giveUp(root, t, end), d.anyInstance(), server, "server", t, end+11)
 	case "short timeout":
 		call := d.giveUp(root, end-0.02, end)
 		d.made[call].tags = "short"
@@ -432,6 +457,8 @@ func (g *generator) run() {
 			if g.random.IntN(oneIn) == 0 {
 				if shape = g.shapes[g.random.IntN(len(g.shapes))]; t+lasts[shape] > g.Seconds+20 {
 					shape = "ordinary"
+				} else if later := afterCrash[shape]; g.Crash > 0 && t > g.Crash && later != "" {
+					shape = later
 				}
 			}
 			spans, ticks := g.begin(shape, t)

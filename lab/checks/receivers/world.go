@@ -4,6 +4,8 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -19,7 +21,7 @@ import (
 	"time"
 )
 
-const senderIP, bucketIP = "10.9.1.2", "10.9.1.3"
+const senderIP, bucketIP, token = "10.9.1.2", "10.9.1.3", "a-token-of-the-check"
 
 var (
 	began      = time.Now()
@@ -65,6 +67,7 @@ type World struct {
 	resuming   sync.Mutex
 	operating  sync.Mutex
 	up         *exec.Cmd
+	trust      *tls.Config // nil without TLS
 
 	layout sync.Mutex // guards what follows
 	nodes  []*Node
@@ -128,7 +131,9 @@ func (w *World) build() {
 		"AWS_ENDPOINT": "http://" + bucketIP + ":7070", "AWS_ALLOW_HTTP": "true", "TMPDIR": "/run", "HOME": "/run", "NO_PROXY": "*", "no_proxy": "*"} {
 		os.Setenv(key, value)
 	}
-	os.Unsetenv("ETG_CONFIG")
+	if os.Unsetenv("ETG_CONFIG"); w.TLS {
+		w.makeCertificates()
+	}
 	if w.store = w.disk + "/etg-data/store"; w.Bucket {
 		w.store = "s3://bkt/etg"
 		w.startBucket()
@@ -170,6 +175,23 @@ func (w *World) build() {
 			check(fmt.Errorf("the cluster did not come up: %+v", w.status()))
 		}
 	}
+}
+
+// makeCertificates makes two authorities. Nodes and commands use /run/tls, which begins as the old one. Senders trust both.
+func (w *World) makeCertificates() {
+	shell(`cd /run; %[1]s certs old; %[1]s certs new; ln -s old tls; cat old/ca.crt new/ca.crt > both.crt; echo %[2]s > token; echo 'tls = "/run/tls"' > tls.toml`, w.program, token)
+	os.Setenv("ETG_CONFIG", "/run/tls.toml")
+	w.trust = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "etg-node"}
+	w.trust.RootCAs.AppendCertsFromPEM(must(os.ReadFile("/run/both.crt")))
+}
+
+func (w *World) securityFlags(role string) []string {
+	if !w.TLS {
+		return []string{"--no-tls"}
+	} else if role == "receiver" {
+		return []string{"--otlp-cert", "/run/tls/tls.crt", "--otlp-key", "/run/tls/tls.key", "--otlp-token-file", "/run/token"}
+	}
+	return []string{"--tls", "/run/tls"}
 }
 
 // settingFlags leaves out what is the default, so that the program's own defaults are what runs.
@@ -222,7 +244,7 @@ func (w *World) newNode(role string) *Node {
 	shell(`ip netns add %[1]s; ip -n %[1]s link add name out type veth peer name to%[2]d netns router
 		ip -n %[1]s link set lo up; ip -n %[1]s addr add %[1]s/24 dev out; ip -n %[1]s link set out up; ip -n %[1]s route add default via 10.9.%[2]d.1
 		ip -n router addr add 10.9.%[2]d.1/24 dev to%[2]d; ip -n router link set to%[2]d up`, n.ip, net)
-	n.flags = append([]string{role, "--store", w.store, "--no-tls", "--metrics", metrics, "--memory", fmt.Sprint(w.Memory)}, w.logFlags()...)
+	n.flags = slices.Concat([]string{role, "--store", w.store, "--metrics", metrics, "--memory", fmt.Sprint(w.Memory)}, w.securityFlags(role), w.logFlags())
 	switch role {
 	case "receiver":
 		id := n.ID
@@ -465,7 +487,7 @@ func play(program string, s Scenario, seed uint64, folder string) int {
 	w.traffic = newGenerator(w)
 	go w.watchStalls()
 	go w.watchStatus()
-	if w.LogSize > 0 {
+	if w.LogSize > 0 || w.Cramped {
 		go w.operate()
 	}
 	go w.follow("follower", &r.Followed)
@@ -513,8 +535,5 @@ func play(program string, s Scenario, seed uint64, folder string) int {
 		}
 	}
 	r.save(folder + "/record.gz")
-	if s.Name == "plants" {
-		return plantAll(r)
-	}
-	return judge(r).print()
+	return conclude(r)
 }

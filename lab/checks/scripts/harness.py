@@ -8,6 +8,7 @@ from pathlib import Path
 
 ETG = str(Path(sys.argv[1]).resolve())
 SCRATCH = Path(sys.argv[2]).resolve()
+CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "etg-telemetry"
 BEGAN = time.monotonic()
 INTERNAL, SERVER, CLIENT, PRODUCER, CONSUMER = 1, 2, 3, 4, 5
 

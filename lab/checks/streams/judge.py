@@ -136,7 +136,7 @@ class Judge:
                 continue
             if entered - first <= reach:
                 out[n] = "S3" if last - sent(span) <= reach else "S18", True
-            elif is_held and entered - first <= max(hold, lookback * (hold >= reach)) and entered - newest <= hold and (entered - newest <= reach or span.awaited and self.kind(id) != "stale" and self.is_announced(spans, span, newest + reach)):
+            elif is_held and entered - first <= max(hold, lookback) and entered - newest <= max(hold, reach) and (entered - newest <= reach or span.awaited and self.kind(id) != "stale" and self.is_announced(spans, span, newest + reach)):
                 out[n] = "S20", True
             elif any(it <= sent(span) and entered - it <= lookback for it in errors) or lookback and not c.retain and (span.error is True or self.kind(id) == "stale" and span.awaited):
                 out[n] = "S19", False
@@ -218,11 +218,18 @@ class Judge:
             return
         if self.kind(id) == "stale_error" and not is_whole and not is_marked and c.lookback:
             self.broken("S21", "its error was delivered after its other spans had left the lookback, and it has no mark", id)
-        if self.kind(id) == "never" and not is_marked and c.hold:
+        if self.kind(id) == "never" and not is_marked and c.hold and not (is_whole and self.is_known_silent(id)):
             self.broken("S21", "its awaited span never came, and it has no mark", id)
         ordinary = self.kind(id) not in ("never", "huge", "many", "wide", "long", "stale_error") and max(map(acked, spans)) - min(map(sent, spans)) < min(c.hold, c.lookback) - c.reach_time
         if is_marked and is_whole and ordinary:
             self.broken("S21", f"whole, but marked{self.marks[id][:140]}; first error at {self.when(min(map(sent, maybe)))}", id)
+
+    def is_known_silent(self, id):
+        """Whether the peer has sent a span in no trace at all, and ten traces that awaited it in vain were out with their marks by the time of this one."""
+        printed = lambda it: self.record["printed"].get(it, FOREVER)
+        if any(self.kind(it) in ("timeout", "last_moment") for it in self.written):
+            return False
+        return sum(self.kind(it) == "never" and printed(it) <= printed(id) for it in self.marks.keys() & self.written.keys()) >= 10
 
     def has_cause(self, id, spans, bodies, maybe):
         """Whether each reason of a mark can be true. A reason that is not known here is not."""
@@ -234,7 +241,7 @@ class Judge:
         shortened = lambda values: any(b < a for a, b in zip(values, values[1:]))
         is_near_gap = record.get("deleted") and error < record["gap_until"] + away + c.lookback + c.hold + c.reach_time
         delivered = max(at[4] for it in maybe for at in it.at) if record.get("deleted") else max(map(acked, maybe))  # after a gap, a copy may be the first that is read
-        causes = {"hold ran out": is_open or is_near_gap or max(map(acked, kept or spans)) + max(reach) + 2 > error + max(min(hold), min(lookback) * (min(hold) >= max(reach))),
+        causes = {"hold ran out": is_open or is_near_gap or max(map(acked, kept or spans)) + max(reach) + 2 > error + max(min(hold), min(lookback) * (min(hold) > 0)),
                   "near a gap": is_near_gap,
                   "too large": sum(len(it.body) for it in spans) > 3_000_000,
                   "delivered late": delivered - begun > min(lookback) - max(reach),

@@ -238,6 +238,9 @@ SCENARIOS = {
     "reach-shortened": dict(program=("S29", "reach_shortened.py"), cores=1),
     "hold-shortened": dict(program=("S29", "reach_shortened.py", "change=hold"), cores=1),
     "leaked-id": dict(program=("S18", "admitted.py", "case=leaked_id"), cores=1),
+    "producer-rests-file": dict(program=("S22", "producer_rests.py", "stream=file"), cores=1),
+    "producer-rests-kafka": dict(program=("S22", "producer_rests.py", "stream=kafka")),
+    "short-hold": dict(OTLP, rate=4000, one_in=40, bursts=[], hold=2, lookback=20, kinds={"plain": 5, "job": 2}, rare={}, faults=NODES, overlap=1, seconds=40, cores=1),
     "hold-ends-kafka": dict(OTLP, **KAFKA, rate=2000, one_in=10, kinds={"last_moment": 1, "edge": 1}, rare={}, bursts=[], script=blinks("broker", (1.5, 4)), seconds=40),
 }
 
