@@ -300,5 +300,4 @@ the cluster, and it did not wait for a late record. It now pauses the collectors
 
 `the_message_that_grows_most_when_it_is_decoded` checks that its message is as large as a request may be. A slice gained a byte, so the test now works out how many fit, and its message has the same size as before.
 
-`a_million_held_traces_fit_the_smallest_assemblers` is unchanged, but is listed as an intermittent known failure for its limit of memory ([bug 89](bugs/89-held-traces-pass-the-budget.md)).
-That excuse is new, has not had a second reading, and must go with the bug.
+`a_million_held_traces_fit_the_smallest_assemblers` was for a while excused as an intermittent known failure. [Bug 89](bugs/89-held-traces-pass-the-budget.md) is fixed, and that kind of excuse is gone.

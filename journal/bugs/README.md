@@ -88,7 +88,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | 86 | [A whole trace of over 32,768 spans is marked `too_large_to_hold`](86-whole-giant-is-marked.md) | open |
 | 87 | [A hold that is no longer than the reach cuts a growing trace](87-hold-within-the-reach.md) | open |
 | 88 | [A leaked ID at the full rate delays other traces](88-leaked-id-delays-others.md) | open |
-| 89 | [With a million held traces, an assembler of 64MiB can pass its budget](89-held-traces-pass-the-budget.md) | open |
+| 89 | [With a million held traces, an assembler of 64MiB can pass its budget](89-held-traces-pass-the-budget.md) | fixed |
 | 90 | [Good traces that are output with a burst of refused ones reach the OTLP backend late](90-good-traces-among-refused.md) | open |
 | 91 | [Without a lookback, `etg verify` calls traces misordered that were sent again](91-verify-misorders-copies.md) | fixed |
 | 92 | [The page calls itself ready just after a lost part is put back](92-ready-too-early.md) | fixed |

@@ -15,8 +15,6 @@ pub struct KnownFailure {
     /// A part of what the test prints when it fails for the known cause.
     pub message: String,
     pub journal_entry: String,
-    /// The bug shows only with some timings, so a pass does not prove that it is fixed.
-    pub is_intermittent: bool,
 }
 
 pub fn read() -> Result<Vec<KnownFailure>> {
@@ -28,13 +26,12 @@ pub fn parse(text: &str) -> Result<Vec<KnownFailure>> {
     let mut list = Vec::<KnownFailure>::new();
     for line in text.lines().filter(|line| !line.trim().is_empty() && !line.starts_with('#')) {
         let fields = Vec::from_iter(line.split('|').map(str::trim).filter(|it| !it.is_empty()));
-        let [test, message, cause, journal_entry] = fields[..] else {
+        let [test, message, _cause, journal_entry] = fields[..] else {
             bail!("this line of {FILE} does not have four fields: {line}");
         };
         ensure!(list.iter().all(|it| it.test != test), "{FILE} lists {test} twice");
         let (test, message, journal_entry) = (test.into(), message.into(), journal_entry.into());
-        let is_intermittent = cause.starts_with("Intermittent:");
-        list.push(KnownFailure { test, message, journal_entry, is_intermittent });
+        list.push(KnownFailure { test, message, journal_entry });
     }
     Ok(list)
 }

@@ -126,7 +126,6 @@ impl Totals {
                 Some(Outcome::Failed) if !self.has_failed_as_listed(known) => {
                     Some(format!("FAILED {test}, but not with \"{message}\" as {FILE} says"))
                 }
-                Some(Outcome::Passed) if known.is_intermittent => None,
                 Some(Outcome::Passed) => Some(format!("FIXED {test}: remove it from {FILE}")),
                 Some(Outcome::Ignored) => Some(format!("IGNORED {test}, although it is in {FILE}")),
                 None if self.scope == Scope::Everything => {
@@ -203,18 +202,6 @@ mod tests {
         assert_surprise(&KNOWN_FAILURE.replace("breaks", "breaks no_panic,"), "but not with");
         assert_surprise("test a ... ok", "FIXED a");
         assert_surprise("test a ... ignored", "IGNORED a");
-    }
-
-    #[test]
-    fn an_intermittent_failure_may_pass_but_not_fail_in_another_way() {
-        let is_as_expected = |output: &str| {
-            let list = parse("a | breaks reading_is_bounded: | Intermittent: a race | 01.md");
-            let mut totals = Totals::new(list.unwrap(), Scope::Everything);
-            output.lines().for_each(|line| totals.record(line));
-            totals.is_as_expected()
-        };
-        assert!(is_as_expected(KNOWN_FAILURE) && is_as_expected("test a ... ok"));
-        assert!(!is_as_expected(&KNOWN_FAILURE.replace("breaks", "breaks no_panic,")));
     }
 
     #[test]

@@ -264,7 +264,8 @@ fn a_million_held_traces_fit_the_smallest_assemblers() {
     send(&world, 1, &[exception(902)]);
     world.await_status("all traces", |status| status["counts"]["traces"] == TRACES as u64 + 2);
     for assembler in world.assemblers() {
-        assert!(assembler.peak_memory_bytes().unwrap() <= SMALL_BUDGET_BYTES);
+        let peak = assembler.peak_memory_bytes().unwrap();
+        assert!(peak <= SMALL_BUDGET_BYTES, "its peak is {peak} bytes");
     }
     let (traces, warnings) = cat(&world, "");
     let whole = traces.iter().filter(|trace| trace.ends_with(":1,2,3"));

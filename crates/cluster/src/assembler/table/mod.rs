@@ -22,6 +22,7 @@ mod holds;
 mod indexes;
 mod intake;
 mod listing;
+mod pasts;
 mod pulling;
 mod reader;
 mod recovery;
