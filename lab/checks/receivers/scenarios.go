@@ -387,6 +387,9 @@ func scenarios() (all []Scenario) {
 			rest(w.between(11, 16))
 		}
 	}), nodes(3, 2, 2), balancer, unannounced)
+	add("retries-chaos", "random overlapping faults of receivers, and senders back off behind a balancer that learns late", 240, chaos(3, "receiver"), nodes(3, 2, 2), balancer, unannounced)
+	add("retries-chaos-bucket", "the same with every role and the bucket", 240, chaos(3, withBucket...), nodes(3, 2, 2), balancer, unannounced, bucket)
+	add("retries-small-log", "the same with every role, on a log that holds less than the lookback", 240, chaos(2, everyRole...), nodes(3, 2, 2), backoff, unannounced, logOf(200))
 	add("tiny-disk", "a disk with room for 45 s of traffic fills while the assemblers are away", 150, inTurn(0, func(w *World) { w.at(50); kill("assemblers", 50)(w) }),
 		only(Mix{"ordinary": 8, "timeout": 1, "slow leaf": 1}), func(s *Setup) { s.Disk, s.Cramped, s.LogHolds, s.OneIn = 27e6, true, 8, 200 })
 	add("only-sender-cut", "a receiver is cut off from its only sender, in both directions", 130, inTurn(60, slices.Repeat([]func(*World){func(w *World) {

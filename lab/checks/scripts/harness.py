@@ -3,7 +3,7 @@
 Every script is run as `SCRIPT.py ETG SCRATCH [options]`, and exits with 1 while its defect exists.
 It listens on two loopback ports, which the variable PORT moves, and deletes its data unless KEEP is set.
 """
-import atexit, gzip, http.client, json, os, random, shutil, signal, struct, subprocess, sys, threading, time
+import atexit, gzip, http.client, json, os, random, shutil, signal, socket, struct, subprocess, sys, threading, time, traceback
 from pathlib import Path
 
 ETG = str(Path(sys.argv[1]).resolve())
@@ -35,6 +35,38 @@ def verdict(is_defect, text):
     say(("DEFECT: " if is_defect else "ok: ") + text)
     threading.excepthook = lambda _: None  # background threads now lose their connections
     sys.exit(1 if is_defect else 0)
+
+
+def give_up(*why):
+    """Ends the script from any thread, with no verdict."""
+    say("could not run:", *why)
+    atexit._run_exitfuncs()
+    os._exit(2)
+
+
+sys.excepthook = lambda *error: (traceback.print_exception(*error), give_up(error[1]))
+SCRATCH.mkdir(parents=True, exist_ok=True)
+
+
+def until(condition, seconds):
+    deadline = now() + seconds
+    while not (result := condition()) and now() < deadline:
+        time.sleep(0.05)
+    return result
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as it:
+        return it.getsockname()[1]
+
+
+def listens(port):
+    with socket.socket() as it:
+        return it.connect_ex(("127.0.0.1", port)) == 0
+
+
+def peak_bytes(pid):
+    return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
 
 
 def background(work, *args):
@@ -79,28 +111,6 @@ def span(trace, id=None, parent=None, name="work", kind=INTERNAL, error=False, t
 def request(spans, service="shop", resource={}):
     resource = field(1, attributes(1, {"service.name": service, **resource}))
     return field(1, resource + field(2, b"".join(field(2, it) for it in spans)))
-
-
-USUAL_TAGS = {
-    "http.request.method": "GET", "http.route": "/api/v2/orders/{id}/items", "http.response.status_code": 200,
-    "url.path": "/api/v2/orders/81723/items", "url.scheme": "https", "url.query": "expand=prices,stock&locale=en-GB",
-    "server.address": "orders.shop.svc.cluster.local", "server.port": 8443, "client.address": "10.42.17.203",
-    "network.protocol.version": "1.1", "network.peer.address": "10.42.17.203", "network.peer.port": 51872,
-    "user_agent.original": "Mozilla/5.0 (X11; Linux x86_64) Firefox/133.0", "thread.name": "http-nio-8443-exec-17",
-}
-
-
-class Batches:
-    """Makes requests of 512 spans of about 600 bytes quickly, with fresh trace IDs in each."""
-    MARK = b"\xfe\xed\xfa\xce\xfe\xed\xfa\xce"
-
-    def __init__(self, service="filler", per_trace=8, make=None, resource={}):
-        make = make or (lambda trace, n: span(trace, n + 1, 1 if n else None, "GET /orders", SERVER, tags=USUAL_TAGS))
-        traces = [self.MARK + random.randbytes(8) for _ in range(512 // per_trace)]
-        self.pieces = request([make(it, n) for it in traces for n in range(per_trace)], service, resource).split(self.MARK)
-
-    def next(self):
-        return random.randbytes(8).join(self.pieces)
 
 
 class Sender:
@@ -213,39 +223,12 @@ class Up:
         usage = {}
         for role, node in self.nodes().items():
             stat = Path(f"/proc/{node['pid']}/stat").read_text().rsplit(")")[-1].split()
-            peak = Path(f"/proc/{node['pid']}/status").read_text().split("VmHWM:")[1].split()[0]
-            usage[role] = (round((int(stat[11]) + int(stat[12])) / 100, 1), round(int(peak) * 1024 / 1e6))
+            usage[role] = (round((int(stat[11]) + int(stat[12])) / 100, 1), round(peak_bytes(node["pid"]) / 1e6))
         return usage
 
     def problems(self, count=8):
         lines = [it[:260] for it in self.log.read_text(errors="replace").split("\n") if any(w in it.lower() for w in ("warn", "error:", " error ", "panic"))]
         return "\n".join(["", *(lines if len(lines) <= count else lines[:count // 2] + [f"... {len(lines)} in all"] + lines[-count // 2:])])
-
-
-def names_stop(up):
-    """Whether the status says that the intake has stopped, with the two ways on."""
-    status = json.loads(up.etg("status", "--json")[1])
-    said = [status["verdict"]["sentence"], *map(str, status["warnings"])]
-    return status["verdict"]["condition"] != "flowing" and any("accept-gap" in it and ("--log-size" in it or "room" in it) for it in said)
-
-
-def give_room(up, size):
-    say("the status names a stop, so the log gets more room:", up.status())
-    up.stop()
-    up.flags = ("--log-size", str(size))
-    assert up.start(), up.problems()
-
-
-def disk(folder):
-    """The number of files, their bytes, and the bytes that they take on disk."""
-    sizes = []
-    for root, _, names in os.walk(folder):
-        for name in names:
-            try:
-                sizes.append(os.stat(os.path.join(root, name)))
-            except FileNotFoundError:
-                pass
-    return len(sizes), sum(it.st_size for it in sizes), sum(it.st_blocks * 512 for it in sizes)
 
 
 class Canary:

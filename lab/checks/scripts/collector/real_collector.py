@@ -11,7 +11,7 @@ Half of the Collectors use gRPC, and half HTTP. They send through a balancer of 
 takes a receiver out after two failures, and needs another second to act. The spans of a trace go through different Collectors within 5 s, and none announces another.
 OTELCOL names the Collector. Otherwise ../run builds the one in otelcol/ into ~/.cache/etg-telemetry.
 """
-import re, socket, sys, traceback
+import re, socket, sys
 from datetime import datetime
 from pathlib import Path
 
@@ -24,13 +24,6 @@ USES_GRPC = lambda number: option("grpc", 1) and number % 2 == 0
 HOME, ports, processes = SCRATCH / f"collector-{os.getpid()}", iter(range(option("port", 21000), 32000)), []
 
 
-def give_up(*why):
-    say("could not run:", *why)
-    atexit._run_exitfuncs()
-    os._exit(2)
-
-
-sys.excepthook = lambda *error: (traceback.print_exception(*error), give_up(error[1]))
 threading.excepthook = lambda it: sys.excepthook(*it[:3])
 HOME.mkdir(parents=True)
 os.environ.get("KEEP") or atexit.register(shutil.rmtree, HOME, ignore_errors=True)
@@ -38,7 +31,7 @@ atexit.register(lambda: [(it.kill(), it.wait()) for it in processes])
 
 
 def find_collector():
-    built = Path(os.environ.get("OTELCOL") or Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "etg-telemetry/check-otelcol")
+    built = Path(os.environ.get("OTELCOL") or CACHE / "check-otelcol")
     return built if built.exists() else give_up("there is no Collector. ../run builds it")
 
 
@@ -46,13 +39,6 @@ def spawn(name, *command, **more):
     with open(HOME / f"{name}.log", "ab") as log:
         processes.append(subprocess.Popen(list(map(str, command)), **{"stdout": log, "stderr": log, "cwd": HOME, "env": {**os.environ, "NO_PROXY": "*"}, **more}))
     return processes[-1]
-
-
-def until(condition, seconds):
-    deadline = now() + seconds
-    while not (result := condition()) and now() < deadline:
-        time.sleep(0.1)
-    return result
 
 
 class Node:
