@@ -102,6 +102,11 @@ func (f Fault) silences() bool {
 	return f.How == "kill" || f.How == "pause" || f.How == "cut from all (both)"
 }
 
+// spoilsSome says whether it is a bucket's that lets most requests through.
+func (f Fault) spoilsSome() bool {
+	return strings.Contains(f.How, "at the bucket") && !strings.Contains(f.How, "(100%)")
+}
+
 // ofNodes says whether it harms only the nodes that it names.
 func (f Fault) ofNodes() bool {
 	return f.How == "kill" || f.How == "pause" || f.How == "stutter" || strings.HasPrefix(f.How, "cut")
@@ -164,7 +169,7 @@ func (v *verdict) findStandstills() {
 
 // shutOut says whether no receiver accepted in a standstill. A full log, or a bucket that spoils only some requests, must really have stopped all for 2 s.
 func (v *verdict) shutOut(f Fault) bool {
-	if f.How == "refusals" && (v.Setup.LogSize > 0 || v.Setup.Cramped) || strings.Contains(f.How, "at the bucket") && !strings.Contains(f.How, "(100%)") {
+	if f.How == "refusals" && (v.Setup.LogSize > 0 || v.Setup.Cramped) || f.spoilsSome() {
 		acks := []float64{f.From, f.To}
 		for _, q := range v.Requests {
 			if q.Acked > f.From && q.Acked < f.To {
@@ -781,7 +786,11 @@ func (v *verdict) judgeMarks(l *life, least, most Settings) {
 	for i, s := range l.Spans {
 		q := v.Requests[s.Request]
 		long := slices.ContainsFunc(v.faults(q.Sent, q.Sent, OneReceiver), func(f Fault) bool {
-			return f.hitsReceivers() && f.From < over && min(f.To, l.acked[i]) > q.Sent+7
+			until := l.acked[i]
+			if last := len(q.Tries) - 1; v.Setup.Backoff && f.spoilsSome() && last > 0 && q.Tries[last].To < q.Tries[last].From+2 {
+				until = q.Tries[last-1].To // the sender's own rest before a try that went through at once
+			}
+			return f.hitsReceivers() && f.From < over && min(f.To, until) > q.Sent+7
 		})
 		if long && q.Sent < min(l.out, over) && !l.marked("receiver_outage") {
 			v.broken("R20", "no mark receiver_outage, though a receiver's fault held up one of its requests for 7 s", "%s", v.story(l))

@@ -161,8 +161,10 @@ func (w *World) send(at *instance, request *Request, body []byte, after float64)
 }
 
 // watchConnection tells which receiver a try has reached: that of the connection that carried it, or else the one that it dialled.
+// A try whose dial has hung for a second stays with that receiver, even if it then takes another's idle connection.
 func (w *World) watchConnection(l *link) (context.Context, func() *Node) {
 	var dialed, connected atomic.Pointer[Node]
+	since := now()
 	find := func(address string) *Node {
 		w.layout.Lock()
 		defer w.layout.Unlock()
@@ -170,7 +172,11 @@ func (w *World) watchConnection(l *link) (context.Context, func() *Node) {
 	}
 	watched := httptrace.WithClientTrace(l.context, &httptrace.ClientTrace{
 		ConnectStart: func(_, address string) { dialed.Store(find(address)) },
-		GotConn:      func(it httptrace.GotConnInfo) { connected.Store(find(it.Conn.RemoteAddr().String())) },
+		GotConn: func(it httptrace.GotConnInfo) {
+			if dialed.Load() == nil || now() < since+1 {
+				connected.Store(find(it.Conn.RemoteAddr().String()))
+			}
+		},
 	})
 	return watched, func() *Node { return cmp.Or(connected.Load(), dialed.Load(), l.to) }
 }
