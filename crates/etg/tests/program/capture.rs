@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -24,12 +23,30 @@ const RECORD_BYTES_MAX: &str = "16777216";
 /// The default reach at that speed. The lookback is longer than the capture on the slowest machine.
 const BOUNDS: &str = "--reach-time 500ms --lookback 10m";
 
-/// `astronomy-oteltraces.zst` of the project `splunk/stef`: a capture of the OpenTelemetry demo.
-pub fn capture() -> Option<PathBuf> {
-    let beside =
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/data/astronomy-oteltraces.zst");
-    let named = std::env::var_os("ETG_OTLP_CAPTURE").map(PathBuf::from);
-    named.or_else(|| Some(PathBuf::from(beside)).filter(|path| path.exists()))
+/// OTLP records from real SDKs, each after its length, and what must be output of them.
+pub struct Capture {
+    pub records: Vec<u8>,
+    pub failing_traces: usize,
+    /// How many spans the failing traces have in all.
+    pub spans: usize,
+}
+
+impl Capture {
+    /// `capture.zst`, which lies beside this file. It has 200 s of a shop in Java and Go, and in the second half also one in
+    /// Node.js and Python, whose times were shifted for that. A run of requests is joined into one record of 5 MB.
+    /// Many failing traces have no root or have spans that start together, and some go on for minutes.
+    ///
+    /// To try the OpenTelemetry demo instead, set `ETG_OTLP_CAPTURE` to the path of `astronomy-oteltraces.zst` from the
+    /// project `splunk/stef`.
+    pub fn read() -> Self {
+        let own = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/program/capture.zst");
+        let (path, failing_traces, spans) = match std::env::var_os("ETG_OTLP_CAPTURE") {
+            Some(demo) => (demo, 1_258, 8_072),
+            None => (own.into(), 2_691, 28_807),
+        };
+        let records = zstd::decode_all(File::open(path).unwrap()).unwrap();
+        Self { records, failing_traces, spans }
+    }
 }
 
 /// The capture has no times of arrival. A record came no earlier than its last span ended.
@@ -57,10 +74,7 @@ fn play(records: &[u8], kafka: &Kafka) {
 
 #[test]
 fn each_error_trace_comes_out_once_and_late_records_hold_the_rest() {
-    let Some(path) = capture() else {
-        return etg_harness::skip("set ETG_OTLP_CAPTURE to the path of astronomy-oteltraces.zst");
-    };
-    let records = zstd::decode_all(File::open(path).unwrap()).unwrap();
+    let Capture { records, failing_traces, spans } = Capture::read();
     let (world, kafka) = (World::new(0), Kafka::start().unwrap());
     kafka.create_topic(TOPIC, 6, &[&format!("max.message.bytes={RECORD_BYTES_MAX}")]).unwrap();
     let place = format!("--streams kafka://{}/{TOPIC} --store store", kafka.bootstrap());
@@ -69,7 +83,7 @@ fn each_error_trace_comes_out_once_and_late_records_hold_the_rest() {
     up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
     play(&records, &kafka);
     // The end of the streams would prove every trace whole, so they must all come out before it.
-    world.await_traces(&mut up, 1_258);
+    world.await_traces(&mut up, failing_traces as u64);
     fs::write(world.path("stop"), "").unwrap();
     up.succeeds();
 
@@ -77,9 +91,9 @@ fn each_error_trace_comes_out_once_and_late_records_hold_the_rest() {
         |flag| world.etg(&format!("cat --store store --format items {flag}")).succeeds().stdout();
     let (traces, late) = (cat(""), cat("--late"));
     let ids = |items| OtlpProto.items(items).filter_map(|it| Some(OtlpProto.sort_key(it)?.0));
-    assert_eq!(OtlpProto.items(&traces).filter(|item| item.is_empty()).count(), 1_258);
-    assert_eq!(ids(&traces).collect::<BTreeSet<_>>().len(), 1_258);
-    assert_eq!(ids(&traces).count() + ids(&late).count(), 8_072);
+    assert_eq!(OtlpProto.items(&traces).filter(|item| item.is_empty()).count(), failing_traces);
+    assert_eq!(ids(&traces).collect::<BTreeSet<_>>().len(), failing_traces);
+    assert_eq!(ids(&traces).count() + ids(&late).count(), spans);
     let verdict = world.etg(&format!("verify {place}")).succeeds().stdout();
     eprintln!("{}{}", String::from_utf8_lossy(&verdict), up.stderr());
 }

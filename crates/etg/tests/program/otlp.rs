@@ -7,7 +7,7 @@ use etg_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Span, Status};
 use prost::Message;
 use serde_json::{Value, json};
 
-use crate::capture::capture;
+use crate::capture::Capture;
 use crate::harness::{Process, SMALL_BUDGET_BYTES, World, noise, wait_for};
 
 const BOTH: [Format; 2] = [Format::OtlpProto, Format::OtlpJson];
@@ -340,17 +340,14 @@ fn generated_traffic_with_a_killed_collector_a_rule_and_a_repair() {
 
 #[test]
 fn a_capture_of_real_services() {
-    let Some(path) = capture() else {
-        return etg_harness::skip("set ETG_OTLP_CAPTURE to the path of astronomy-oteltraces.zst");
-    };
-    let capture = zstd::decode_all(std::fs::File::open(path).unwrap()).unwrap();
+    let Capture { records, failing_traces, spans } = Capture::read();
     let world = World::new(4);
-    for (number, record) in (0..).zip(Format::OtlpProto.items(&capture)) {
+    for (number, record) in (0..).zip(Format::OtlpProto.items(&records)) {
         world.append(number % 4, framed(Format::OtlpProto, record));
     }
     world.up("--input otlp-proto --collectors 6 --reach 100").succeeds();
     let traces = verified(&world);
-    assert_eq!((traces.len(), traces.iter().flat_map(spans_of).count()), (1_258, 8_072));
+    assert_eq!((traces.len(), traces.iter().flat_map(spans_of).count()), (failing_traces, spans));
 
     // That output is a stream of JSON in its turn, and holds nothing but error traces.
     let again = World::new(1);
