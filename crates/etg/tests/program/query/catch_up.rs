@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use etg_harness::Fate;
 
 use super::{Query, agent, generated, get, get_bytes, list, text};
-use crate::harness::{World, count_traces, span, wait_for};
+use crate::harness::{World, count_traces, linger, span, wait_for};
 
 /// A store whose index cannot get past the middle.
 pub struct Holed {
@@ -118,6 +118,41 @@ fn an_index_that_cannot_catch_up_says_why_and_gives_only_what_it_has_found() {
     refused.iter().for_each(|path| assert_eq!(get_bytes(&query.url, path).0, 200, "{path}"));
     assert!(list(&query.get(&by_id(first_id)[0])["data"][0]["warnings"]).is_empty());
     assert_eq!(get(&query.url, "/api/traces/1").0, 404);
+}
+
+/// The part is missing when it is first fetched, and back when the index looks whether it is lost. Fetching it then takes
+/// as long as this test says.
+#[test]
+fn an_index_is_not_ready_before_it_has_read_a_part_that_was_put_back() {
+    let mut world = World::new(1);
+    let [is_missing, is_slow, is_fetched] = [(); 3].map(|()| Arc::new(AtomicBool::new(false)));
+    let flags = [&is_missing, &is_slow, &is_fetched].map(Arc::clone);
+    let _bucket = crate::bucket::serve(&mut world, move |method, path| {
+        let [is_missing, is_slow, is_fetched] = &flags;
+        match method {
+            _ if !path.ends_with(".part") => {}
+            "HEAD" => is_missing.store(false, Relaxed),
+            _ if is_missing.load(Relaxed) => return Fate::Refuse(404),
+            _ if is_slow.load(Relaxed) => {
+                is_fetched.store(true, Relaxed);
+                wait_for("the test", || (!is_slow.load(Relaxed)).then_some(()));
+            }
+            _ => {}
+        }
+        Fate::Pass
+    });
+    world.append(0, span("a", 1, "pay", "error=1"));
+    world.up("--collectors 1").succeeds();
+    is_missing.store(true, Relaxed);
+    is_slow.store(true, Relaxed);
+
+    let query = Query::start(&world, "");
+    wait_for("the second fetch", || is_fetched.load(Relaxed).then_some(()));
+    linger(1);
+    assert_eq!(get_bytes(&query.url, "/readyz").0, 503, "it is ready without the part");
+    is_slow.store(false, Relaxed);
+    wait_for("readiness", || (get_bytes(&query.url, "/readyz").0 == 200).then_some(()));
+    query.get("/api/traces/a");
 }
 
 #[test]

@@ -138,6 +138,7 @@ fn assert_keeps_all(
 /// Each is admitted while it is cheap, and then sends as much of a request's head as is buffered.
 #[test]
 fn idle_connections_that_all_swell_at_once_do_not_break_the_budget() {
+    let _only = ONE_FLEET.lock();
     if !can_open(0) {
         return;
     }
