@@ -301,3 +301,32 @@ the cluster, and it did not wait for a late record. It now pauses the collectors
 `the_message_that_grows_most_when_it_is_decoded` checks that its message is as large as a request may be. A slice gained a byte, so the test now works out how many fit, and its message has the same size as before.
 
 `a_million_held_traces_fit_the_smallest_assemblers` was for a while excused as an intermittent known failure. [Bug 89](bugs/89-held-traces-pass-the-budget.md) is fixed, and that kind of excuse is gone.
+
+## A reading of all changes to tests from bfd119b to 41f1fe3
+
+The readings above went by batch. Someone who had written none of it then read the whole: every changed line of the checkers, the generators, the simulator's
+runtime and the guarantees, every removed line of a test, and the successors of the 14 tests whose names are gone. All of it is covered above, or is stricter, except for these.
+
+| Change | Finding | What was done |
+|---|---|---|
+| The scripts' helper for a log of a given size gained an operator, who gives a stopped log a hundred times the room | `a_full_log_is_trimmed_and_takes_requests_again` was not touched, but now passed only with that help. Its old demand is one that the fix of bug 1 gives up | It allows one stop and no more. The same fault without a given size must cause no refusal and no stop |
+| The checkers of runs with receivers pass over every trace that began before an accepted gap | No older run has such a gap. But the checker that takes their place was never switched on for lost segments | A new twist switches it on |
+| The generators give tables no limit on rows | That limit was new, so no seed had tried it | A new twist draws limits of 1 to 20 rows |
+| The tests with thousands of connections take turns | Sound: no number, limit or wait has changed. One test with 2,400 connections was left out | It takes its turn too |
+| The hostile message has 51,300 slices, and had 54,000 | Sound. It is as large as before, and the assertion of that is unchanged. With 54,000 it would be refused unread | Nothing |
+| The fix of bug 92 | It changed no test. Its test met the race only by chance | A new test stages the race |
+| `a_shortened_reach_is_marked_truthfully` counts the old reach from a trace's last span | Sound, as the mark is true of such a trace (bug 31) | Nothing |
+| `a_zstd_window_is_filled_only_as_far_as_the_budget_allows` no longer restarts with more memory | Stricter: all traces must come within the small budget (bug 42) | Nothing |
+| The checkers accept any trace that lacks a span which earlier traces can have excused | That is the behaviour of bug 85, so no seed can show that bug. Its scripts do | Nothing |
+| Two limits on waits with receivers allow 20 round trips to a slow bucket | They are stricter than bfd119b, which had no such limits. But the allowance was added after they had failed, and belongs to bug 70 | Nothing |
+
+## Changes that fresh seeds led to
+
+- **`whole_despite_an_outage` was wrong about spans from before the lookback** (seed 88000009035, frozen as `old_parent_closes_a_trace_after_an_outage`). It took a trace's
+  parent for missing, and so demanded a span that came 16 s later. But the outage had let the lookback reach that parent, so the trace had no open end, and nothing announced that span.
+  The checker now counts the older spans that a trace has. They can also announce a span, which it then demands.
+- **After a stall of under 2 s, producers of the twist with short outages rest for no longer than it has lasted** (seed 95000003211). A request that only hangs is answered when
+  replication goes on, so a producer that then rests for 4 s breaks its reach by itself. Where requests fail, they still rest for up to a reach.
+- **The two tests on a capture of real services always run.** They needed a file of another project, and were skipped without it. They now use a capture of our own, with 61,597
+  spans (64,151 before), 2,691 failing traces (1,258), a record of 5 MB, traces without a root, tied start times, and traces that go on for minutes. Their steps and demands are
+  unchanged. The old capture also marked errors by the attribute `error`, which this one does not. `ETG_OTLP_CAPTURE` still runs both tests on the old one.

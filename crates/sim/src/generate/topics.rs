@@ -6,7 +6,7 @@ use etg_core::Format;
 use fastrand::Rng;
 
 use crate::random::{chance, millis, pick};
-use crate::world::{Batching, Transaction, World};
+use crate::world::{Batching, Timing, Transaction, World};
 
 pub fn make_topic(rng: &mut Rng, world: &mut World, has_transactions: bool) {
     let starts_midway = chance(rng, 15);
@@ -31,8 +31,7 @@ pub fn make_topic(rng: &mut Rng, world: &mut World, has_transactions: bool) {
         transactions.retain(|it| !is_down(it.during.start) && !is_down(it.during.end));
         stream.make_partition(rng, batching, transactions);
         // Decided without a draw, so that the rest of each seed's scenario does not depend on it.
-        let mut outages = world.timing.iter().flat_map(|it| &it.outages);
-        let stalls = outages.any(|it| it.stream == number && it.during.end.as_millis() % 2 == 1);
+        let stalls = world.timing.as_ref().is_some_and(|it| has_stalls(it, number));
         stream.partition.iter_mut().for_each(|partition| partition.stalls = stalls);
     }
 }
@@ -52,4 +51,9 @@ fn draw_transactions(rng: &mut Rng, from: Duration, until: Duration) -> Vec<Tran
         }
     }
     transactions
+}
+
+/// Whether the outages of a topic's partition are stalls of its replication. That is so for about half of them.
+pub fn has_stalls(timing: &Timing, partition: usize) -> bool {
+    timing.outages.iter().any(|it| it.stream == partition && it.during.end.as_millis() % 2 == 1)
 }
