@@ -442,13 +442,23 @@ file=core/src/planner/learning.rs
 plant nothing-is-learned 'a_caller_from_outside a_peer_that_sends_no awaits_a_peer_whose second_consumer_group' \
     'history.judge(signature.awaited())' 'None'
 plant new-excuse-releases-nothing as_soon_as_its_open_end \
-    'has_changed && verdict == Some(Verdict::Excused)' 'false'
+    'has_changed && verdict.is_some_and(Verdict::excuses)' 'false'
 plant any-lack-excuses 'inside_and_outside' \
-    '8 * traces >= eighths * self.traces' 'traces >= ENOUGH'
+    'self.are_most(self.traces - self.answered, was_so)' 'was_so || self.traces - self.answered >= ENOUGH'
+plant timeouts-show-silence only_ever_timed_out \
+    '(Awaited::Callee, 0) if !self.has_reply' '(Awaited::Callee, 0) if false'
+plant sample-does-not-keep-a-parent that_most_healthy_traces_have \
+    'is_lacking && sampled.mostly_lack(was_excused)' 'is_lacking'
+
+file=cluster/src/assembler/table/sampling.rs
+plant nothing-is-sampled 'only_in_healthy_traces that_most_healthy_traces_have' \
+    '(plan.settings.hold.is_some(), Wanted::default())' '(false, Wanted::default())'
 
 file=hold/src/open_ends.rs
 plant late-answers-teach-nothing 'a_late_callee_revokes late_parents_revoke' \
-    'count == 0 && verdict == Some(Verdict::Excused)' 'false'
+    'count == 0 && verdict.is_some_and(Verdict::excuses)' 'false'
+plant rare-parent-is-not-marked that_seldom_comes \
+    'verdict == Some(Verdict::Rare)' 'false'
 plant entry-awaits-no-parent whose_parent_usually_comes \
     'entry.is_some() && span.service.is_silent' 'entry.is_some()'
 

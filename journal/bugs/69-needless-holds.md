@@ -8,6 +8,6 @@
 
 **Fix.** A peer or destination is excused after ten traces without an answer, unless it has answered within a day. A server span that begins during a call to an excused peer is behind a proxy, and awaits no parent. A server span also settles the call whose ID it shares. See [23](23-late-parent.md) for the learning.
 
-**Cost.** The first ten failing traces of each such peer still wait, unless calls that got a reply have taught it first. Only failing traces teach, so a peer that crashes in ten of them is excused too. If it is then merely slow, some traces are partial and unmarked that were whole before this fix. That is bug [85](85-excused-after-a-crash.md), which is open.
+**Cost.** The first ten failing traces of each such peer still wait, unless calls that got a reply have taught it first. At first a peer that crashed in ten of them was excused too, which was bug [85](85-excused-after-a-crash.md).
 
 **Tests.** `cargo test -p etg-hold --lib`, and `cargo test -p etg-sim --test scripted learning::`

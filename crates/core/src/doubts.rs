@@ -26,11 +26,13 @@ pub enum Doubt {
     DeliveredLate,
     /// The reach was shortened while it was under way.
     ReachShortened,
+    /// It lacks a parent span that some traces of its endpoint have, but too few for it to be awaited.
+    ParentNotAwaited,
 }
 
 impl Doubt {
     /// All reasons, each at the index of its discriminant.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::HoldExpired,
         Self::BeganBeforeLookback,
         Self::NearGap,
@@ -40,6 +42,7 @@ impl Doubt {
         Self::LookbackShortened,
         Self::DeliveredLate,
         Self::ReachShortened,
+        Self::ParentNotAwaited,
     ];
 
     /// A stable name, for metrics, headers and JSON.
@@ -54,6 +57,7 @@ impl Doubt {
             Self::LookbackShortened => "lookback_shortened",
             Self::DeliveredLate => "delivered_late",
             Self::ReachShortened => "reach_shortened",
+            Self::ParentNotAwaited => "parent_not_awaited",
         }
     }
 }
@@ -75,6 +79,9 @@ impl fmt::Display for Doubt {
                 "its error was delivered late, when spans of that time had left the lookback"
             }
             Self::ReachShortened => "the reach was shortened while it was under way",
+            Self::ParentNotAwaited => {
+                "a parent span is missing, and was not awaited as it seldom comes for that endpoint"
+            }
         })
     }
 }

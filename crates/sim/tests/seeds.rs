@@ -64,12 +64,13 @@ fn promises_hold_for_held_traces() {
     let has_mark = |doubt: Doubt| records.iter().any(|it| it.counts.by_doubt[doubt as usize] > 0);
     let missing = Vec::from_iter(Doubt::ALL.into_iter().filter(|&doubt| !has_mark(doubt)));
     // Only scripts have traces that large, and these scenarios have neither receivers nor clocks. Few traces
-    // lose by a shorter lookback, so that too is left to scripts.
+    // lose by a shorter lookback or have a rare parent, so that too is left to scripts.
     let rare = [
         Doubt::TooLargeToHold,
         Doubt::ReceiverOutage,
         Doubt::LookbackShortened,
         Doubt::DeliveredLate,
+        Doubt::ParentNotAwaited,
     ];
     assert!(missing.iter().all(|doubt| rare.contains(doubt)), "{missing:?}");
 }

@@ -1,9 +1,11 @@
 //! Adds up how open ends were answered, and decides which to await. [`crate::table::Verdicts`] has the invariants.
 //!
-//! - A **parent** is excused once three quarters of at least ten recent traces have lacked it. So an endpoint that is
-//!   mostly called from outside does not wait for ever because of its few callers inside.
-//! - A **callee** or a **consumer** is excused after ten traces, and only if none has come for a day. A peer that has
-//!   crashed lacks its spans too, and that must not excuse it. One answer revokes the excuse, even a late one.
+//! - A **parent** is excused once three quarters of at least ten recent traces have lacked it, and as many of the
+//!   sample. So an endpoint that is mostly called from outside does not wait for ever because of its few callers inside.
+//!   But if a parent has come within a day, the next may be such a caller's, so the traces that lack it are marked.
+//! - A **callee** or a **consumer** is excused after ten traces, and only if none has come for a day, in the sample
+//!   either. One answer revokes the excuse, even a late one. A peer must also have replied to some call: one that only
+//!   ever times out may be down, which says nothing about whether it sends spans.
 //! - A message awaits as many consumers as its destination has had within a day.
 //! - A call that got its reply awaits its server span if three quarters of at least ten recent traces had one.
 //!
@@ -12,12 +14,14 @@
 
 use std::collections::BTreeMap;
 
-use crate::table::{Awaited, Signature, TablePlan, Tallies, Tally, Verdict, Verdicts};
+use crate::table::{Awaited, Share, Signature, TablePlan, Tallies, Tally, Verdict, Verdicts};
 use crate::{LogicalTime, Plan, WindowId};
 
 /// Counts are kept in fractions of a trace, as older traces fade.
 const ONE_TRACE: u64 = 256;
 const ENOUGH: u64 = 10 * ONE_TRACE;
+/// Many endpoints have an ID in their name, and are seen once. No plan is burdened with those.
+const RECURRING: u64 = 3 * ONE_TRACE;
 /// Earlier traces fade so that all of them together count as no more than this.
 const RECENT: u64 = 32 * ONE_TRACE;
 const ANSWERS_COUNT_MILLIS: u64 = 24 * 3_600_000;
@@ -43,13 +47,39 @@ pub(super) struct Learner {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct History {
-    /// The recent traces, and those of them that had an answer.
-    traces: u64,
-    answered: u64,
+    released: Recent,
+    sampled: Recent,
     /// The most answers in one trace, and when that was last so.
     most: (u8, LogicalTime),
+    has_reply: bool,
     seen_at: LogicalTime,
     verdict: Option<Verdict>,
+}
+
+/// The recent traces, and those of them that had an answer.
+#[derive(Clone, Copy, Debug, Default)]
+struct Recent {
+    traces: u64,
+    answered: u64,
+}
+
+impl Recent {
+    fn add(&mut self, share: Share) {
+        self.traces += u64::from(share.traces) * ONE_TRACE;
+        self.answered = self.traces.min(self.answered + u64::from(share.answered) * ONE_TRACE);
+        if self.traces > RECENT {
+            (self.traces, self.answered) = (RECENT, self.answered * RECENT / self.traces);
+        }
+    }
+
+    /// Whether `some` of them are most. That takes fewer if it `was_so` before.
+    fn are_most(self, some: u64, was_so: bool) -> bool {
+        8 * some >= if was_so { 5 } else { 6 } * self.traces
+    }
+
+    fn mostly_lack(self, was_so: bool) -> bool {
+        self.are_most(self.traces - self.answered, was_so)
+    }
 }
 
 impl History {
@@ -57,38 +87,48 @@ impl History {
     fn of(verdict: Verdict, now: LogicalTime) -> Self {
         let (traces, answered, most) = match verdict {
             Verdict::Excused => (ENOUGH, 0, 0),
+            Verdict::Rare => (ENOUGH, 0, 1),
             Verdict::Answered(most) => (0, 0, most),
             Verdict::Usual => (ENOUGH, ENOUGH, 1),
         };
-        Self { traces, answered, most: (most, now), seen_at: now, verdict: Some(verdict) }
+        Self {
+            released: Recent { traces, answered },
+            sampled: Recent::default(),
+            most: (most, now),
+            has_reply: verdict == Verdict::Excused,
+            seen_at: now,
+            verdict: Some(verdict),
+        }
     }
 
     fn add(&mut self, tally: Tally, now: LogicalTime) {
-        self.traces += u64::from(tally.traces) * ONE_TRACE;
-        self.answered = self.traces.min(self.answered + u64::from(tally.answered) * ONE_TRACE);
-        if self.traces > RECENT {
-            (self.traces, self.answered) = (RECENT, self.answered * RECENT / self.traces);
-        }
+        self.released.add(tally.released);
+        self.sampled.add(tally.sampled);
         if tally.most >= self.most.0 || now.since(self.most.1) > ANSWERS_COUNT_MILLIS {
             self.most = (tally.most, now);
         }
+        self.has_reply |= tally.has_reply;
         self.seen_at = now;
     }
 
     fn judge(&self, awaited: Awaited) -> Option<Verdict> {
-        let is_enough = self.traces >= ENOUGH;
-        let is_mostly = |traces: u64, verdict| {
-            let eighths = if self.verdict == Some(verdict) { 5 } else { 6 };
-            is_enough && 8 * traces >= eighths * self.traces
-        };
-        match (awaited, self.most.0) {
-            (Awaited::Parent, _) | (_, 0) => {
-                is_mostly(self.traces - self.answered, Verdict::Excused).then_some(Verdict::Excused)
+        let Self { released, sampled, most: (most, _), verdict, .. } = *self;
+        let (is_enough, was_excused) =
+            (released.traces >= ENOUGH, verdict.is_some_and(Verdict::excuses));
+        let is_lacking = is_enough && released.mostly_lack(was_excused);
+        let is_usual =
+            is_enough && released.are_most(released.answered, verdict == Some(Verdict::Usual));
+        let is_worth_storing = verdict.is_some()
+            || released.traces + sampled.traces >= RECURRING
+            || awaited != Awaited::Parent && released.traces > 0;
+        match (awaited, most) {
+            (Awaited::Callee, 0) if !self.has_reply => None,
+            (_, 0) => is_lacking.then_some(Verdict::Excused),
+            (Awaited::Parent, _) if is_lacking && sampled.mostly_lack(was_excused) => {
+                Some(Verdict::Rare)
             }
-            (Awaited::Callee, _) if is_mostly(self.answered, Verdict::Usual) => {
-                Some(Verdict::Usual)
-            }
-            (_, most) => Some(Verdict::Answered(most)),
+            (Awaited::Callee, _) if is_usual => Some(Verdict::Usual),
+            _ => is_worth_storing.then_some(Verdict::Answered(most)),
         }
     }
 }
@@ -108,7 +148,7 @@ impl Learner {
             let verdict = history.judge(signature.awaited());
             let has_changed = std::mem::replace(&mut history.verdict, verdict) != verdict;
             self.has_changed |= has_changed;
-            self.has_excused |= has_changed && verdict == Some(Verdict::Excused);
+            self.has_excused |= has_changed && verdict.is_some_and(Verdict::excuses);
         }
         if self.signatures.len() > SIGNATURES_MAX {
             let kept = self.most_valuable(SIGNATURES_MAX / 8 * 7);
@@ -116,10 +156,11 @@ impl Learner {
         }
     }
 
-    /// So many signatures: first those with a verdict, and then the most recently seen.
+    /// So many signatures: first those with a verdict, then those of released traces, and then the most recently seen.
     fn most_valuable(&self, count: usize) -> Vec<(Signature, History)> {
         let mut all = Vec::from_iter(self.signatures.iter().map(|(&it, &history)| (it, history)));
-        all.sort_by_key(|(_, it)| std::cmp::Reverse((it.verdict.is_some(), it.seen_at)));
+        let value = |it: &History| (it.verdict.is_some(), it.released.traces > 0, it.seen_at);
+        all.sort_by_key(|(_, it)| std::cmp::Reverse(value(it)));
         all.truncate(count);
         all
     }
@@ -165,6 +206,7 @@ mod tests {
         for (number, answers) in (0..).zip(answers.concat()) {
             let mut tallies = Tallies::default();
             tallies.add(signature, answers, &Verdicts::NONE);
+            tallies.add_reply(signature);
             learner.add(tallies, LogicalTime(number * seconds * 1_000));
         }
         learner.verdicts().of(signature)
@@ -174,10 +216,11 @@ mod tests {
     fn a_parent_is_excused_while_most_recent_traces_lack_it() {
         let verdict = |answers: &[&[u8]]| after(Awaited::Parent, 1, answers);
         assert_eq!([verdict(&[&[0; 9]]), verdict(&[&[0; 10]])], [None, Some(Verdict::Excused)]);
-        assert_eq!(verdict(&[&[1; 3], &[0; 9]]), Some(Verdict::Excused));
-        assert_eq!(verdict(&[&[1; 100], &[0; 30]]), None);
-        assert_eq!(verdict(&[&[1; 100], &[0; 50]]), Some(Verdict::Excused));
-        assert_eq!(verdict(&[&[0; 100], &[1; 20]]), None);
+        assert_eq!(verdict(&[&[1; 3], &[0; 9]]), Some(Verdict::Rare));
+        assert_eq!(verdict(&[&[1; 100], &[0; 30]]), Some(Verdict::Answered(1)));
+        assert_eq!(verdict(&[&[1; 100], &[0; 50]]), Some(Verdict::Rare));
+        assert_eq!(verdict(&[&[0; 100], &[1; 20]]), Some(Verdict::Answered(1)));
+        assert_eq!(after(Awaited::Parent, 100, &[&[1], &[0; 1_000]]), Some(Verdict::Excused));
     }
 
     #[test]
@@ -199,8 +242,10 @@ mod tests {
     #[test]
     fn a_flood_of_signatures_is_forgotten_and_takes_no_verdict_with_it() {
         let signature = |n: u32| Signature::new(Awaited::Parent, [&n.to_le_bytes(), b""]);
-        let (mut learner, tally) =
-            (Learner::default(), |traces| Tally { traces, ..Tally::default() });
+        let (mut learner, tally) = (Learner::default(), |traces| Tally {
+            released: Share { traces, answered: 0 },
+            ..Tally::default()
+        });
         for n in 0..3 * SIGNATURES_MAX as u32 {
             let tallies = Tallies([(signature(n), tally(if n == 0 { 10 } else { 1 }))].into());
             learner.add(tallies, LogicalTime(n.into()));

@@ -9,6 +9,9 @@
 //! count as missing again. So the record of its release keeps its [`Excuse`]s, and a late span that answers one is
 //! tallied too.
 //!
+//! Nor must a crash pass for silence. Failing traces cannot tell the two apart, so a sample of the others is tallied
+//! as well. It can prevent an excuse, but never gives one by itself.
+//!
 //! # Invariants
 //!
 //! - A window decides by the verdicts that its plan names, and by nothing else that was learned. So tallies may be lost
@@ -67,6 +70,15 @@ pub enum Verdict {
     Answered(u8),
     /// Its peer usually sends a server span, so that is awaited even for a call that got its reply.
     Usual,
+    /// It is a parent that has come, but that most traces lack. It is not awaited, and a trace without it is marked.
+    Rare,
+}
+
+impl Verdict {
+    /// Whether its span is not awaited.
+    pub fn excuses(self) -> bool {
+        matches!(self, Self::Excused | Self::Rare)
+    }
 }
 
 /// The verdicts, in the order of their signatures.
@@ -109,18 +121,36 @@ pub struct Excuse {
     pub span_id: [u8; 8],
 }
 
-/// How one signature was answered in some traces.
+/// So many traces that had one signature.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
-    /// How many traces had it.
+pub struct Share {
+    /// How many they are.
     pub traces: u32,
     /// In how many of them it had an answer.
     pub answered: u32,
-    /// The most answers that it had in one.
-    pub most: u8,
 }
 
-/// The tallies of the traces that one part has released.
+impl Share {
+    fn add(&mut self, answers: u8) {
+        self.traces += 1;
+        self.answered += u32::from(answers > 0);
+    }
+}
+
+/// How one signature was answered in some traces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// In those that were released.
+    pub released: Share,
+    /// In a sample of the others.
+    pub sampled: Share,
+    /// The most answers that it had in one.
+    pub most: u8,
+    /// It is that of a peer, and a call to that got its reply.
+    pub has_reply: bool,
+}
+
+/// The tallies of the traces that were released or sampled for one part.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tallies(pub BTreeMap<Signature, Tally>);
 
@@ -128,20 +158,45 @@ impl Tallies {
     /// Counts a late answer to an [`Excuse`]. For a parent, it takes back the lack that was counted at the release.
     pub fn add_late_answer(&mut self, signature: Signature) {
         let tally = self.0.entry(signature).or_default();
-        tally.answered += u32::from(signature.awaited() == Awaited::Parent);
+        tally.released.answered += u32::from(signature.awaited() == Awaited::Parent);
         tally.most = tally.most.max(1);
     }
 
     /// Counts a trace in which `signature` had so many `answers`, in a window that has these `verdicts`.
     pub fn add(&mut self, signature: Signature, answers: u8, verdicts: &Verdicts) {
-        if self.0.len() < TALLIES_MAX
-            || self.0.contains_key(&signature)
-            || verdicts.of(signature).is_some()
-        {
+        if self.has_room_for(signature) || verdicts.of(signature).is_some() {
             let tally = self.0.entry(signature).or_default();
-            tally.traces += 1;
-            tally.answered += u32::from(answers > 0);
+            tally.released.add(answers);
             tally.most = tally.most.max(answers);
         }
+    }
+
+    /// The same for a trace of the sample, of which it only counts whether it had any.
+    pub fn add_sampled(&mut self, signature: Signature, answers: u8) {
+        if self.has_room_for(signature) {
+            let tally = self.0.entry(signature).or_default();
+            tally.sampled.add(answers);
+            tally.most = tally.most.max(answers.min(1));
+        }
+    }
+
+    /// Notes that a call with `signature` got its reply, in a trace that was just counted.
+    pub fn add_reply(&mut self, signature: Signature) {
+        self.0.entry(signature).and_modify(|tally| tally.has_reply = true);
+    }
+
+    /// These tallies of released traces, together with those of a `sample`.
+    #[must_use]
+    pub fn and(mut self, sample: Self) -> Self {
+        for (signature, Tally { sampled, most, has_reply, .. }) in sample.0 {
+            let tally = self.0.entry(signature).or_default();
+            (tally.sampled, tally.most) = (sampled, tally.most.max(most));
+            tally.has_reply |= has_reply;
+        }
+        self
+    }
+
+    fn has_room_for(&self, signature: Signature) -> bool {
+        self.0.len() < TALLIES_MAX || self.0.contains_key(&signature)
     }
 }

@@ -1,6 +1,6 @@
 //! What a store learns about the spans that never come, and about those that always do.
 
-use etg_core::Doubt::{self, HoldExpired};
+use etg_core::Doubt::{self, HoldExpired, ParentNotAwaited};
 use etg_sim::Fault::Crash;
 use etg_sim::Host::Assembler;
 use etg_sim::Role::{Call, Consumer, Message, Server};
@@ -26,6 +26,21 @@ fn called(at: f64, caller_at: Option<f64>) -> Vec<SdkSpan> {
     vec![caller, failed_root(at).child_of(0).of_shared_endpoint()]
 }
 
+/// A trace that fails, and whose call gets its reply.
+fn replied(at: f64) -> Vec<SdkSpan> {
+    vec![failed_root(at), SdkSpan::new(Call).child_of(0).enters(0, at)]
+}
+
+/// A call that times out, and whose server span comes long after the reach.
+fn overrun(at: f64) -> Vec<SdkSpan> {
+    [timeout(at), vec![SdkSpan::new(Server).child_of(1).enters(1, at + 8.0)]].concat()
+}
+
+/// Adds ten traces a second that are `healthy`, for a minute.
+fn beside(script: Script, healthy: impl Fn(f64) -> Vec<SdkSpan>) -> Script {
+    (1..600).fold(script, |it, n| it.sdk_trace(&healthy(f64::from(n) / 10.0)))
+}
+
 #[test]
 fn a_caller_from_outside_is_awaited_until_ten_traces_have_lacked_it() {
     let script = taught_by(|at| called(at, None)).sdk_trace(&called(80.0, None));
@@ -45,7 +60,6 @@ fn an_endpoint_with_callers_inside_and_outside_goes_on_awaiting_them() {
 
 #[test]
 fn a_peer_that_sends_no_spans_is_excused_until_it_sends_one() {
-    let replied = |at| vec![failed_root(at), SdkSpan::new(Call).child_of(0).enters(0, at)];
     let callee = |at| vec![SdkSpan::new(Server).child_of(1).enters(1, at)];
     let script = taught_by(replied).sdk_trace(&timeout(20.0));
     let script = script.sdk_trace(&[replied(30.0), callee(30.0)].concat());
@@ -93,12 +107,10 @@ fn a_held_trace_is_released_as_soon_as_its_open_end_is_excused() {
     assert!(all_read.is_some_and(|&(at, _)| at < seconds(44.0)), "{:?}", record.progress);
 }
 
-/// The peer crashes in the first traces. Afterwards it is only slow, and so is never seen within the reach.
+/// The peer sends no spans at first. Afterwards it is only slow, and so is never seen within the reach.
 #[test]
 fn a_late_callee_revokes_the_excuse_of_its_peer() {
-    let slow =
-        |at| [timeout(at), vec![SdkSpan::new(Server).child_of(1).enters(1, at + 8.0)]].concat();
-    let script = taught_by(timeout).sdk_trace(&slow(45.0)).sdk_trace(&slow(75.0));
+    let script = taught_by(replied).sdk_trace(&overrun(45.0)).sdk_trace(&overrun(75.0));
     for script in with_and_without_takeover(script) {
         assert_eq!(script.check().counts.late_spans, 1);
     }
@@ -120,9 +132,7 @@ fn assert_whole_or_marked_after_a_crash(
     slow: &[SdkSpan],
     healthy: impl Fn(f64) -> Vec<SdkSpan>,
 ) {
-    let script = taught_by(crashed).sdk_trace(slow);
-    let script = (1..600).fold(script, |it, n| it.sdk_trace(&healthy(f64::from(n) / 10.0)));
-    let record = script.true_clocks().check();
+    let record = beside(taught_by(crashed).sdk_trace(slow), healthy).true_clocks().check();
     let is_marked = Doubt::ALL.into_iter().any(|doubt| marked(&record, doubt).contains(&12));
     assert!(record.counts.late_spans == 0 || is_marked, "the trace is partial and has no mark");
 }
@@ -145,4 +155,51 @@ fn a_slow_parent_is_awaited_or_marked_after_its_caller_has_crashed() {
         vec![SdkSpan::new(Server).enters(1, at), served]
     };
     assert_whole_or_marked_after_a_crash(|at| called(at, None), &called(45.0, Some(53.0)), healthy);
+}
+
+#[test]
+fn a_peer_that_has_only_ever_timed_out_is_awaited() {
+    let script = taught_by(timeout).sdk_trace(&overrun(45.0)).true_clocks();
+    assert_eq!(script.check().counts.late_spans, 0);
+}
+
+fn healthy_call(at: f64) -> Vec<SdkSpan> {
+    vec![SdkSpan::new(Server).enters(0, at), SdkSpan::new(Call).child_of(0).enters(0, at)]
+}
+
+#[test]
+fn a_peer_that_replies_only_in_healthy_traces_and_sends_no_spans_is_excused() {
+    let script = beside(taught_by(timeout).sdk_trace(&timeout(50.0)), healthy_call);
+    assert!(!marked(&script.true_clocks().check(), HoldExpired).contains(&12));
+}
+
+/// The peer replies, and is killed before it has exported the spans of the failing traces.
+#[test]
+fn a_peer_that_has_sent_spans_only_in_healthy_traces_is_awaited_through_a_takeover() {
+    let served =
+        |at| [healthy_call(at), vec![SdkSpan::new(Server).child_of(1).enters(1, at)]].concat();
+    let script = (1..4).fold(taught_by(replied), |it, at| it.sdk_trace(&served(at.into())));
+    for script in with_and_without_takeover(script.sdk_trace(&overrun(75.0))) {
+        assert_eq!(script.check().counts.late_spans, 0);
+    }
+}
+
+#[test]
+fn a_parent_that_most_healthy_traces_have_is_awaited_however_many_failing_ones_lack_it() {
+    let healthy = |at| {
+        let served = SdkSpan::new(Server).child_of(0).of_shared_endpoint().enters(0, at);
+        vec![SdkSpan::new(Server).enters(1, at), served]
+    };
+    let script = taught_by(|at| called(at, None)).sdk_trace(&called(45.0, Some(53.0)));
+    assert_eq!(beside(script, healthy).true_clocks().check().counts.late_spans, 0);
+}
+
+#[test]
+fn a_trace_without_a_parent_that_seldom_comes_is_prompt_and_marked() {
+    let script = taught_by(|at| called(at, (at == 1.0).then_some(at)));
+    for script in with_and_without_takeover(script.sdk_trace(&called(75.0, Some(83.0)))) {
+        let record = script.check();
+        assert!(marked(&record, ParentNotAwaited).contains(&12));
+        assert_eq!(record.counts.late_spans, 1);
+    }
 }

@@ -8,7 +8,7 @@
 //!
 //! A [`Table`] takes one step for each window, in the three phases above. `search` finds the older spans of new
 //! rows on the way, and `held` saves the rows that stay for long. The `worker` of a shard takes calls from its queue, and overlaps each step with the publishing of the part before it, and
-//! with the `saving` of checkpoints. `recovery` rebuilds a table, for a takeover or after any failure.
+//! with the `saving` of checkpoints and the `sampling` of healthy traces. `recovery` rebuilds a table, for a takeover or after any failure.
 //!
 //! All that a table holds is bounded. `rows` overflow into a temporary database, `spans` into the temporary
 //! files of an `arena`, and the `indexes` are in the store but for the last few seconds.
@@ -27,6 +27,7 @@ mod pulling;
 mod reader;
 mod recovery;
 mod rows;
+mod sampling;
 mod saving;
 mod search;
 mod spans;
@@ -51,6 +52,7 @@ use self::arena::Extent;
 use self::holds::Holds;
 use self::indexes::{Indexes, RowsSaved};
 use self::rows::Rows;
+use self::sampling::Picker;
 use self::spans::Spans;
 use self::wanted::Wanted;
 use super::Assembler;
@@ -101,6 +103,7 @@ pub struct Table<'a> {
     verdicts_in: Option<Arc<Plan>>,
     /// Of the traces that it has released since the last were handed on.
     tallies: Tallies,
+    picker: Picker,
     /// See [`TableSummary::is_degraded`].
     is_degraded: bool,
     /// The rows that the current window has touched, on their way into `sorter`.
@@ -151,6 +154,7 @@ impl<'a> Table<'a> {
         self.read_verdicts(plan).await?;
         self.divide_memory();
         self.spans.begin_window(plan.window);
+        self.picker.begin_window(plan);
 
         self.add_blocks(&listing);
         let owned = self.pass_owned(plan);

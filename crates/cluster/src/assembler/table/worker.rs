@@ -25,12 +25,23 @@ use tokio::time::Instant;
 use tracing::{info, warn};
 
 use super::indexes::{Indexes, RowsSaved};
+use super::sampling::Sampler;
 use super::saving::Saver;
+use super::wanted::Wanted;
 use super::{Table, table_of};
 use crate::assembler::Assembler;
 use crate::assembler::queues::{Reply, Request, Worker};
 use crate::protocol::CallError;
 use crate::throttle::Throttle;
+
+/// The sampler may fall behind by so many windows. Further ones go without a sample.
+const SAMPLED_WINDOWS_MAX: usize = 4;
+
+/// The way to a shard's sampler, and what that has tallied since the last part.
+struct Sampling {
+    picked: mpsc::Sender<(Arc<Plan>, Wanted)>,
+    tallies: Mutex<Tallies>,
+}
 
 /// What the publisher is to do next, and who waits for it.
 enum Publish<'a> {
@@ -46,6 +57,18 @@ enum Publish<'a> {
 /// A table's indexes, the newest plan whose part it has published, and the last saving of rows by then.
 #[derive(Clone)]
 struct Published(Arc<Indexes>, Arc<Plan>, RowsSaved);
+
+impl Sampling {
+    /// Hands on what `table` has picked in the window of `plan`.
+    fn offer(&self, table: &mut Table, plan: &Arc<Plan>) {
+        _ = self.picked.try_send((plan.clone(), std::mem::take(&mut table.picker.picked)));
+    }
+
+    /// Takes the sample's tallies together with those of `table`.
+    fn with_tallies_of(&self, table: &mut Table) -> Tallies {
+        std::mem::take(&mut table.tallies).and(std::mem::take(&mut self.tallies.lock().unwrap()))
+    }
+}
 
 impl Assembler {
     /// Does the work on the tables of traces. It must be running for as long as this assembler takes calls.
@@ -65,13 +88,30 @@ impl Assembler {
 }
 
 impl Worker {
-    async fn run(self, assembler: &Assembler, mut requests: mpsc::UnboundedReceiver<Request>) {
+    async fn run(self, assembler: &Assembler, requests: mpsc::UnboundedReceiver<Request>) {
+        let (picked, to_sample) = mpsc::channel(SAMPLED_WINDOWS_MAX);
+        let sampling = Sampling { picked, tallies: Mutex::default() };
+        tokio::select! {
+            biased;
+            () = self.keep_table(assembler, requests, &sampling) => {}
+            never = Sampler::run(assembler, to_sample, &sampling.tallies) => match never {},
+        }
+    }
+
+    /// Works through the `requests`, and starts again with a new table after each failure.
+    async fn keep_table(
+        &self,
+        assembler: &Assembler,
+        mut requests: mpsc::UnboundedReceiver<Request>,
+        sampling: &Sampling,
+    ) {
         let damaged_in = Mutex::default();
         loop {
             let ((to_publish, queued), published) =
                 (mpsc::channel(1), (Mutex::default(), Notify::new()));
             let work = async {
-                let steps = self.step_all(assembler, &mut requests, to_publish, &damaged_in);
+                let steps =
+                    self.step_all(assembler, &mut requests, to_publish, &damaged_in, sampling);
                 futures::try_join!(steps, self.publish_all(assembler, queued, &published)).map(drop)
             };
             let failure = tokio::select! {
@@ -92,6 +132,7 @@ impl Worker {
         requests: &mut mpsc::UnboundedReceiver<Request>,
         to_publish: mpsc::Sender<Publish<'a>>,
         damaged_in: &Mutex<Option<u64>>,
+        sampling: &Sampling,
     ) -> Result<(), CallError> {
         let mut table = None::<Table>;
         while let Some(Request { plan, gaps, reply }) = requests.recv().await {
@@ -130,7 +171,8 @@ impl Worker {
                     );
                 }
                 let reply = reply.take_if(|_| newest.window == window);
-                let reply = reply.map(|reply| (reply, std::mem::take(&mut table.tallies)));
+                let reply = reply.map(|reply| (reply, sampling.with_tallies_of(table)));
+                sampling.offer(table, &newest);
                 _ = to_publish
                     .send(Publish::Part {
                         part: Box::new(part),

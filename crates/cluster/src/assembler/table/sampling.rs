@@ -1,0 +1,199 @@
+//! Looks at a few of the traces that have not failed, to [learn](etg_core::table::Verdicts) which spans usually come.
+//!
+//! Failing traces are a poor witness to that. While a peer crashes they all lack its spans, just as if it sent none.
+//!
+//! A trace is sampled if its key has enough trailing zeros, so it is followed through all its blocks without being
+//! remembered. The [`Picker`] chooses that number by the traffic. The [`Sampler`] pulls the spans as they are listed,
+//! while collectors still have them, and tallies each trace once it has been quiet for a few reaches.
+//!
+//! # Invariants
+//!
+//! - No step waits for the sample, and no part depends on it. What cannot be pulled promptly is left out.
+//! - So a sampled trace may lack spans that it has. Such a lack never excuses anything: it only fails to prevent that.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use etg_core::table::{Tallies, Verdicts};
+use etg_core::{EntryHash, EntryKind, Filter, Format, LogicalTime, Plan, TraceKey};
+use etg_hold::{Outline, Service, SpanFacts, SpanId, examine};
+use tokio::sync::{Mutex, mpsc};
+
+use super::wanted::{Want, Wanted};
+use crate::assembler::Assembler;
+use crate::assembler::fetch::{Fetcher, Reply, Sink, call_length};
+use crate::protocol::CallError;
+use crate::watchdog::Watchdog;
+
+/// All shards together pick a trace from a block about once for so many records, within these bounds for a period.
+/// Each pick has a collector open a record or two.
+const RECORDS_PER_PICK: u64 = 64;
+const PICKS: RangeInclusive<u64> = 32..=512;
+const PERIOD_MILLIS: u64 = 8_000;
+/// A trace with more entries in one block, or in all, is not sampled.
+const BLOCK_ENTRIES_MAX: usize = 128;
+const TRACE_ENTRIES_MAX: usize = 512;
+/// The samplers of all shards together keep no more entries than this, which take about 100 bytes each.
+const ENTRIES_MAX: usize = 4 << 10;
+const REPLY_BYTES: usize = 64 << 10;
+/// A sampled trace is over once no span of it was listed for so many reaches.
+const QUIET_REACHES: u64 = 3;
+
+/// Chooses the sample from the entries that a shard is told of.
+#[derive(Default)]
+pub struct Picker {
+    /// The trailing zeros that a key needs.
+    level: u32,
+    /// The current period, and how many records the streams had when it began.
+    period: Option<(u64, u64)>,
+    /// How many picks that period allows, and how many it has had.
+    picks_max: u64,
+    picks: u64,
+    is_on: bool,
+    pub picked: Wanted,
+}
+
+impl Picker {
+    /// Gets ready for the blocks that `plan` lists. Until then it picks nothing.
+    pub fn begin_window(&mut self, plan: &Plan) {
+        (self.is_on, self.picked) = (plan.settings.hold.is_some(), Wanted::default());
+        let period = plan.indexed_until.0 / PERIOD_MILLIS;
+        if self.period.is_some_and(|it| it.0 == period) {
+            return;
+        }
+        let records: u64 = plan.streams.iter().map(|it| it.totals.positions).sum();
+        let before = self.period.replace((period, records)).map_or(records, |it| it.1);
+        let picks =
+            (records.saturating_sub(before) / RECORDS_PER_PICK).clamp(*PICKS.start(), *PICKS.end());
+        self.picks_max = picks.div_ceil(plan.shards.max(1).into()).max(4);
+        let is_idle = std::mem::take(&mut self.picks) < self.picks_max / 4;
+        self.level = self.level.saturating_sub(is_idle.into());
+    }
+
+    /// Whether to pull the trace with `key` from a block in which it has so many `entries`.
+    #[inline]
+    pub fn picks(&mut self, key: TraceKey, entries: usize) -> bool {
+        if key.0.trailing_zeros() < self.level || entries > BLOCK_ENTRIES_MAX || !self.is_on {
+            return false;
+        }
+        self.picks += 1;
+        if self.picks > self.picks_max {
+            (self.level, self.picks) = (self.level + 1, self.picks / 2);
+        }
+        true
+    }
+}
+
+/// The sampled traces of one shard that are not over yet.
+pub struct Sampler {
+    format: Format,
+    traces: BTreeMap<TraceKey, Sampled>,
+    entries: usize,
+    /// The plan whose blocks are being pulled.
+    plan: Arc<Plan>,
+}
+
+#[derive(Default)]
+struct Sampled {
+    outlines: Vec<Outline>,
+    links: Vec<EntryHash>,
+    listed_at: LogicalTime,
+}
+
+impl Sampled {
+    fn entries(&self) -> usize {
+        self.outlines.len() + self.links.len()
+    }
+}
+
+impl Sampler {
+    /// Pulls what was `picked` in each window, and adds what it shows to `tallies`.
+    pub async fn run(
+        assembler: &Assembler,
+        mut picked: mpsc::Receiver<(Arc<Plan>, Wanted)>,
+        tallies: &std::sync::Mutex<Tallies>,
+    ) -> Infallible {
+        let (format, mut sampler) = (assembler.manifest.input, None);
+        while let Some((plan, wanted)) = picked.recv().await {
+            let sampler = sampler.get_or_insert_with(|| Self {
+                format,
+                traces: BTreeMap::new(),
+                entries: 0,
+                plan: plan.clone(),
+            });
+            sampler.plan = plan;
+            sampler.pull(assembler, wanted).await;
+            sampler.tally_those_over(&mut tallies.lock().unwrap());
+        }
+        std::future::pending().await
+    }
+
+    async fn pull(&mut self, assembler: &Assembler, wanted: Wanted) {
+        // It has a watchdog of its own, so that the assembler never counts as stuck for it.
+        let (collectors, watchdog) = (assembler.collectors(), Watchdog::default());
+        let fetcher = Fetcher::new(&collectors, &watchdog, self.format, REPLY_BYTES);
+        let (jobs, sink) = (fetcher.jobs(wanted.into_targets()), Mutex::new(self));
+        for mut job in jobs {
+            let keys = job.targets.iter().flat_map(|target| &target.about.keys);
+            let filter = Filter::encode(u32::BITS, keys.map(|key| key.fingerprint()));
+            let count = call_length(&job.targets);
+            _ = fetcher.pull(&mut job, count, filter.into(), &sink).await;
+        }
+    }
+
+    /// Takes out the traces that have been quiet for long enough. Room is made by doing so with others too.
+    fn tally_those_over(&mut self, tallies: &mut Tallies) {
+        let reach = self.plan.settings.bounds.reach.millis.unwrap_or(0);
+        let quiet_from = self.plan.indexed_until.minus(QUIET_REACHES * reach);
+        let mut by_age = Vec::from_iter(self.traces.iter().map(|(&key, it)| (it.listed_at, key)));
+        by_age.sort_unstable();
+        for (listed_at, key) in by_age {
+            if listed_at >= quiet_from && self.entries <= self.entries_max() / 4 * 3 {
+                break;
+            }
+            let trace = self.traces.remove(&key).expect("it was listed");
+            self.entries -= trace.entries();
+            let is_linked = |id: SpanId| trace.links.contains(&EntryHash::of_link(id.0));
+            let examined = examine(trace.outlines, is_linked, &Verdicts::NONE);
+            examined.answers.into_iter().for_each(|(it, answers)| tallies.add_sampled(it, answers));
+            examined.replied.into_iter().for_each(|it| tallies.add_reply(it));
+        }
+    }
+
+    fn entries_max(&self) -> usize {
+        (ENTRIES_MAX / self.plan.shards.max(1) as usize).max(TRACE_ENTRIES_MAX)
+    }
+}
+
+impl Sink<Want> for Sampler {
+    async fn make_room_for(&mut self, _: usize) -> Result<(), CallError> {
+        Err(CallError::Declined("the span is too large for a sample".into()))
+    }
+
+    async fn take(&mut self, mut reply: Reply<'_, Want>) -> Result<(), CallError> {
+        let (plan, entries_max, mut service) = (self.plan.clone(), self.entries_max(), None);
+        let silent_peers = plan.settings.hold.as_ref().map_or(&[][..], |it| &it.silent_peers);
+        while let Some(pulled) = reply.next()? {
+            service.take_if(|_| pulled.has_new_context);
+            let Some(entry) = pulled.entry.filter(|_| self.entries < entries_max) else { continue };
+            let trace = self.traces.entry(entry.key).or_default();
+            if trace.entries() >= TRACE_ENTRIES_MAX {
+                continue;
+            }
+            trace.listed_at = plan.indexed_until;
+            if entry.hash.kind() == EntryKind::Link {
+                trace.links.push(entry.hash);
+                self.entries += 1;
+            } else if let Some((_, Some(span))) = SpanFacts::of_span(self.format, pulled.span) {
+                let of_resource =
+                    || Service::of_resource(self.format, pulled.context[1], silent_peers);
+                let service = *service.get_or_insert_with(of_resource);
+                trace.outlines.push(span.outline(service, silent_peers));
+                self.entries += 1;
+            }
+        }
+        Ok(())
+    }
+}
