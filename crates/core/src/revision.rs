@@ -44,7 +44,7 @@ pub struct Revision {
     /// When the reach in time was last shortened, and from how many milliseconds.
     #[serde(default)]
     pub shortened_reach: Option<(LogicalTime, u64)>,
-    /// When a hold that was longer than the reach was last replaced by one that is not.
+    /// When settings that [can hold](Settings::can_hold) were last replaced by ones that cannot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hold_ended_at: Option<LogicalTime>,
     /// When the lookback was last shortened, and how many milliseconds it really covered then.
@@ -76,9 +76,11 @@ pub enum UnsafeChange {
 }
 
 impl Settings {
-    /// Whether any trace can be held for longer than the reach.
+    /// Whether any trace can be held for longer than the reach. However short the hold, one that keeps growing is held
+    /// for up to a lookback.
     pub fn can_hold(&self) -> bool {
-        self.hold.as_ref().is_some_and(|hold| Some(hold.millis) > self.bounds.reach.millis)
+        let hold = self.hold.as_ref().map(|it| it.millis).filter(|&it| it > 0);
+        hold.is_some() && hold.max(self.bounds.behind().millis) > self.bounds.reach.millis
     }
 
     /// Checks that these settings can be used in a store that has had the `earlier` ones.

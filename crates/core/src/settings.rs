@@ -82,7 +82,7 @@ impl Bounds {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
     /// A trace is held for no longer than this after its last new span entered, and within a lookback of its first
-    /// error. Anything up to the reach means that none is held.
+    /// error. Zero means that none is held, and anything else counts as at least the reach.
     pub millis: u64,
     /// Peers that never send a span into their caller's trace, and services whose callers send none. Neither is
     /// awaited. Sorted.
