@@ -1,17 +1,16 @@
 # 86. A whole trace of over 32,768 spans is marked `too_large_to_hold`
 
-**Status:** open
-**Known issue:** An OTLP trace of over 32,768 spans is marked `too_large_to_hold` even if nothing is missing. It is held for a missing root, but not for a late callee, consumer or other parent. Spans that come after its output are in `etg cat --late`.
+**Status:** fixed
 
-**How it showed.** An independent check sent a job of 280,000 spans that failed at its end. It was whole and under the cap of 500,000, and had the mark.
+**How it showed.** An independent check sent a job of 280,000 spans that failed at its end. It was whole and under the cap of 500,000, and had the mark. Nor was such a trace held for a late callee or consumer.
 
-**Cause.** The search for open ends keeps an outline of each span in memory, and so gives up beyond 32,768 (`Findings::is_unsearched`).
-Such a trace is not known to be over, so `Row::decide` marks it.
+**Cause.** The search for open ends kept an outline of each span in memory, and so gave up beyond 32,768. Such a trace was not known to be over.
 
-**Fix.** Not tried. Search up to the cap, with the outlines sorted by span ID in a temporary file, as the spans of a large trace are. The links to such a trace are
-needed too, and its row no longer knows them exactly. It will not do just to drop the mark, which would leave partial traces unmarked.
+**Fix.** Beyond that, each span gives a few clues about itself and its parent, which are sorted by span ID, in temporary files if need be (`hold/src/clues.rs`). Only a trace that is released at the cap while it grows fast
+is not searched, and that has the mark by right.
 
-**Cost.** None yet.
+**Cost.** One more sort for such a trace. It teaches nothing. It awaits two spans in vain that a smaller trace does not, and is then marked `hold_expired`: the parent of a server span behind a proxy, unless that endpoint is excused, and a
+consumer whose parent is the request to the broker. The links to its messages are known by a Bloom filter, so one message in 300 that is still unread passes for consumed among 280,000 spans.
+`a_leaked_id_in_a_backlog_…` demanded the false mark of its 480,001 spans, and now demands that they are whole and unmarked.
 
-**Tests.** `cargo test -p etg-sim --test scripted marks::a_whole_trace_of_forty_thousand` is a known failure. It also demands that such a trace with a late
-callee is whole or marked, which holds today.
+**Tests.** `cargo test -p etg-sim --test scripted marks::a_whole_trace_of_forty_thousand`, and `cargo test -p etg-hold --lib sorted_clues`.

@@ -15,7 +15,7 @@ pub enum Doubt {
     NearGap,
     /// A span with its trace ID could not be decoded, and was left out.
     UndecodableSpan,
-    /// It was output before it was over because of its size, or has too many spans to be searched for open ends.
+    /// It was output before it was over because of its size.
     TooLargeToHold,
     /// While it was under way, a receiver failed for so long that senders may have dropped spans.
     ReceiverOutage,

@@ -45,10 +45,12 @@
 //! - [`consumer_links`] lists the messages that a span has consumed, often for other traces.
 //! - [`open_ends()`] takes both, and lists what a trace is still waiting for.
 //! - [`examine`] does the same for the spans' small [`Outline`]s, and by what was learned.
+//! - A [`Reckoning`] does it for a trace whose outlines do not fit the memory.
 //!
 //! The crate does no I/O and reads no clock. `journal/when-a-real-trace-is-over.md` has the
 //! measurements behind each choice.
 
+mod clues;
 mod conventions;
 mod decode;
 mod open_ends;
@@ -57,6 +59,7 @@ mod span;
 #[cfg(test)]
 mod tests;
 
+pub use clues::{Clue, Reckoning};
 pub use decode::consumer_links;
 pub use open_ends::{Examined, OpenEnd, examine, open_ends, open_ends_with_threshold};
 pub use outline::{ABANDONED_CALL_DURATION_MIN, Outline, Service};

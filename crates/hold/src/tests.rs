@@ -1,7 +1,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use etg_core::table::{Verdict, Verdicts};
+use etg_core::table::{Awaited, Signature, Verdict, Verdicts};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
 
 use super::SpanKind::{Client, Consumer, Internal, Producer, Server};
 use super::conventions::Value::Integer;
@@ -314,4 +317,53 @@ fn order_and_copies_of_spans_make_no_difference() {
 #[test]
 fn a_cycle_of_parents_ends() {
     assert_eq!(awaited(&[span(1, 2, Producer), span(2, 1, Internal), span(3, 1, Consumer)]), []);
+}
+
+/// A few spans of any kinds, each with an earlier one or a missing one as its parent.
+fn any_trace() -> impl Strategy<Value = Vec<SpanFacts<'static>>> {
+    let kind = select(vec![Internal, Server, Client, Producer, Consumer]);
+    const ATTRIBUTES: &[Attributes] = &[
+        &[],
+        &[NEW_GET, ("server.address", text("stock"))],
+        &[NEW_GET, ("server.address", text("stock")), ("http.status_code", Integer(200))],
+        &[("messaging.destination.name", text("orders"))],
+        &[("messaging.consumer.group.name", text("mail"))],
+    ];
+    let spans = vec((0..5u64, kind, select(ATTRIBUTES), any::<bool>()), 1..5);
+    spans.prop_map(|spans| {
+        let numbered = (1..).zip(spans).map(|(number, (parent, kind, attributes, has_links))| {
+            let parent = if parent == 4 { 99 } else { parent % number };
+            SpanFacts { has_links, ..with(attributes, span(number, parent, kind)) }
+        });
+        numbered.collect()
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5_000))]
+
+    /// All are of one service, so none is behind a proxy.
+    #[test]
+    fn sorted_clues_show_the_open_ends_that_outlines_do(
+        spans in any_trace(),
+        linked in 0..5u64,
+        verdicts in vec(select(vec![Verdict::Excused, Verdict::Rare, Verdict::Usual, Verdict::Answered(1), Verdict::Answered(2)]), 0..4),
+    ) {
+        let is_below_message = |span: &SpanFacts| {
+            !span.is_entry() && spans.iter().any(|it| Some(it.id) == span.parent && it.kind == Producer)
+        };
+        let spans = Vec::from_iter(spans.iter().filter(|it| !is_below_message(it)).cloned());
+        let signatures = examined(&spans, &Verdicts::NONE).answers.into_iter().map(|it| it.0);
+        let is_possible = |it: &(Signature, _)| it.1 != Verdict::Rare || it.0.awaited() == Awaited::Parent;
+        let verdicts = Verdicts::from_iter(signatures.zip(verdicts).filter(is_possible));
+        let outlines = Vec::from_iter(spans.iter().map(|it| it.outline(Service::default(), &[])));
+        let is_linked = |it| it == id(linked);
+        let (mut clues, mut reckoning) = (Vec::new(), Reckoning::default());
+        outlines.iter().chain(&outlines).for_each(|it| clues.extend(it.clues(is_linked, &verdicts)));
+        clues.sort();
+        clues.into_iter().for_each(|it| reckoning.add(it));
+        let examined = examine(outlines, is_linked, &verdicts);
+        prop_assert_eq!(reckoning.has_open_ends, !examined.open_ends.is_empty());
+        prop_assert_eq!(reckoning.lacks_rare_parent, examined.lacks_rare_parent);
+    }
 }

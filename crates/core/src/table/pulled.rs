@@ -14,8 +14,7 @@ use crate::{Doubt, Doubts, EntryHash, EntryKind, LogicalTime};
 /// A trace with more [`held_bytes`] than this, about 5,000 usual spans, is *large*. It is never in memory as a
 /// whole, so it gets no snapshots and is not saved in checkpoints.
 pub const TRACE_BYTES_MAX: u64 = 4 << 20;
-/// A row remembers no more hashes than this, and no more entries that are ahead. Nor is a trace with more spans
-/// searched for any open end but a missing root.
+/// A row remembers no more hashes than this, and no more entries that are ahead.
 pub const HASHES_MAX: usize = 32 << 10;
 /// A large trace is held no longer once it has had so many entries or so many [`held_bytes`], copies included.
 /// Its ID may have leaked into unrelated requests, and other traces wait while it is written.
@@ -163,6 +162,11 @@ impl Pulled {
         let spans = self.hashes.iter().filter(|it| it.0.kind() == EntryKind::Span);
         let overflowed_until = self.has_overflowed.then_some(self.newest);
         spans.map(|it| it.1).max().or(overflowed_until).unwrap_or_default()
+    }
+
+    /// How many entries it has had, copies included.
+    pub(super) fn entries(&self) -> u64 {
+        self.totals.0
     }
 
     /// The [`held_bytes`] of its spans without their copies, unless it has overflowed.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use etg_core::Doubt::{self, *};
+use etg_core::table::HELD_ENTRIES_MAX;
 use etg_sim::Fault::{Assemblers, Crash, Pause, StoreRepliesLost, Tables};
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::Role::{Call, Internal, Server, Timeout};
@@ -257,7 +258,9 @@ fn leak(seconds: u32, error_at: f64, away: f64) -> Record {
     let record = run(&script.fault(38.0..38.5, Crash(Assembler(0))).scenario());
     assert!(record.saw_end && record.panics == 0, "the work did not get done");
     assert_eq!(record.irreproducible, [""; 0]);
-    assert_eq!((record.counts.traces, marked(&record, TooLargeToHold)), (45, vec![0]));
+    let is_over_the_cap = u64::from(seconds * RATE) > HELD_ENTRIES_MAX;
+    let too_large = Vec::from_iter(is_over_the_cap.then_some(0));
+    assert_eq!((record.counts.traces, marked(&record, TooLargeToHold)), (45, too_large));
     let text = String::from_utf8([&record.output[..], &record.late].concat()).unwrap();
     let lines = text.lines().filter(|line| !line.is_empty() && trace_of(line) == 0);
     let number = |line: &str| u32::from_str_radix(line.split('|').nth(2).unwrap(), 16).unwrap();
@@ -288,7 +291,7 @@ fn a_leaked_id_that_fails_late_has_each_span_output_once_and_holds_no_other_trac
 /// All that has entered in 30 s is listed at once, and is owned a reach later.
 #[test]
 fn a_leaked_id_in_a_backlog_has_each_span_output_once() {
-    leak(40, 2.0, 30.0);
+    assert_eq!(leak(40, 2.0, 30.0).counts.late_spans, 0, "it is under the cap, and was cut");
 }
 
 /// A job of 14 s queues a message, whose consumer fails 14 s later. The job's first step has left the lookback.
@@ -336,4 +339,5 @@ fn a_whole_trace_of_forty_thousand_spans_has_no_mark() {
     assert_eq!(spans(0), 40_001);
     assert!(spans(1) == 40_003 || is_marked(1), "a partial trace has no mark");
     assert!(!is_marked(0), "a whole trace is marked");
+    assert_eq!((spans(1), is_marked(1)), (40_003, false), "its callee is not awaited");
 }
