@@ -1,7 +1,7 @@
 # 62. Whole traces get marks by clocks, or after a change of settings
 
 **Status:** partly fixed
-**Known issue:** The failing traces of a host whose clock is more than the lookback (5 minutes) behind are marked `delivered_late`, although they are whole. Set that clock. A few whole traces also get `reach_shortened` or `began_before_lookback` around `etg reconfigure`, or after a long stop of the intake.
+**Known issue:** The failing traces of a host whose clock is more than the lookback (5 minutes) behind are marked `delivered_late`, although they are whole. Set that clock. A whole trace that was under way in a long stop of the intake may get `began_before_lookback` beside `receiver_outage`.
 
 **How it showed.** A whole trace was marked `began_before_lookback` after the lookback had grown twice. A root that ran for longer than the lookback was marked `delivered_late` although it was delivered at once. The errors of a host whose clock is more than a lookback behind are all marked `delivered_late`.
 
@@ -9,9 +9,15 @@
 
 **Fix.** A trace is judged by the lookback that it has really had, and a long span by its end. The third is not fixed. An error that was held up for longer than the lookback, and whose other spans are forgotten, gives `etg` exactly the same input as a prompt error from a slow clock. So the mark can only go if that trace is called complete too. Keeping postings for longer would decide it only for clocks that are behind by less than that time.
 
-**Cost.** None.
+Two more causes were found later. For one lookback after that was lengthened, an error was measured against the new lookback, though the trace had only had the old one, and so was called late.
+It now goes by the trace's own. And a span is known only to have entered after the cut before it, so a trace that began just after `etg reconfigure` had shortened the reach was marked `reach_shortened`. The command now
+returns only once a plan has a later cut.
 
-**Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `slow_clock_marks_a_prompt_error` and `clocks_mark_a_whole_trace` are known failures.
+The mark after a stop of the intake is not fixed. A span's length is real time, and is taken from a logical time that has stood still. To go by the span's own start would drop true marks where its host's clock is ahead.
+
+**Cost.** `etg reconfigure` takes about a second longer to shorten the reach, and up to 15 s in an outage.
+
+**Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `clocks_mark_a_whole_trace`, and `cargo test -p etg --test program once_the_reach_is_shortened`. The frozen `slow_clock_marks_a_prompt_error` is a known failure.
 
 **The page.** A clock that was ahead on a third of the failing traces hid all others from the page's first view, because the outliers widened their own tolerance. That is fixed:
 if the newest traces lie in our future while others are from just now, the period covers both, or ends at the present if they are over two hours apart.

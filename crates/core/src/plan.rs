@@ -129,6 +129,11 @@ impl Plan {
         self.settings.bounds.behind().millis.map(|millis| millis.min(kept))
     }
 
+    /// Whether no span that enters from now on can be taken for one from before the reach was last shortened.
+    pub fn is_past_shortened_reach(&self) -> bool {
+        self.revision.shortened_reach.is_none_or(|(at, _)| at < self.indexed_until)
+    }
+
     /// The window's shards, one for each part.
     pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
         let count = self.shards;

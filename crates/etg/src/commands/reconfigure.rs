@@ -19,6 +19,7 @@ use crate::{log, terminal};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader that is well records a change within this time. Only then do we ask whether there is one.
 const PATIENCE: Duration = Duration::from_secs(3);
+const CUT_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 #[command(
@@ -70,7 +71,10 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         return Ok(());
     }
     terminal::print(&match await_plan(&store, &observer, revision).await? {
-        Some(plan) => describe_adoption(&plan, revision, &settings),
+        Some(plan) => {
+            await_cut(&store).await?;
+            describe_adoption(&plan, revision, &settings)
+        }
         None => {
             format!("no cluster is running, so revision {revision} applies at the next start\n")
         }
@@ -141,6 +145,19 @@ async fn await_plan(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Waits for a cut after the reach was shortened. A trace that begins before that cut may have begun before the
+/// change, for all that a table knows, and is marked. In an outage there is no such cut, and the change holds anyway.
+async fn await_cut(store: &Store) -> Result<()> {
+    let started = Instant::now();
+    while started.elapsed() < CUT_PATIENCE
+        && store.latest_plan().await?.is_some_and(|plan| !plan.is_past_shortened_reach())
+        && !store.has_ended().await?
+    {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 fn describe_adoption(plan: &Plan, revision: u64, requested: &Settings) -> String {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Process, Traffic, World, count_traces, linger, span, wait_for};
+use crate::harness::{Process, Sender, Traffic, World, count_traces, linger, span, wait_for};
+use crate::hold::exception;
 
 #[track_caller]
 fn reconfigure(world: &World, flags: &str) -> String {
@@ -197,6 +198,20 @@ fn a_held_trace_outlives_its_rule_and_its_lookback_and_a_shorter_hold_releases_i
     world.end_streams();
     up.succeeds();
     assert_eq!(world.cat(), output);
+}
+
+#[test]
+fn a_trace_that_begins_once_the_reach_is_shortened_is_not_marked_for_that() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, "--run-dir run --reach-time 50s");
+    up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
+    for (traces, seconds) in [(1, 3), (2, 1)] {
+        reconfigure(&world, "--reach-time 50s");
+        reconfigure(&world, &format!("--reach-time {seconds}s"));
+        assert!(sender.send_unless_too_large(&[exception(traces)]));
+        let status = world.await_status("the trace", |it| it["counts"]["traces"] == traces as u64);
+        assert_eq!(status["counts"]["reasons"]["reach_shortened"], 0, "{status}");
+    }
 }
 
 #[test]

@@ -310,6 +310,15 @@ fn a_trace_whose_start_has_left_the_lookback_is_marked_although_no_span_is_that_
     );
 }
 
+/// Its call was sent again, long after it had ended. Little more has been forgotten than before the change.
+#[test]
+fn a_prompt_error_is_not_called_late_after_the_lookback_was_lengthened() {
+    let call = SdkSpan::new(Internal).child_of(0).ended_at(10.0).enters(1, 34.0);
+    let script = store().lookback_seconds(4.0).sdk_trace(&[failed_root(34.0), call]);
+    let record = busy(script, 40).reconfigured_at(30.0, 2.0, 40.0, 30.0).true_clocks().check();
+    assert_eq!(marked(&record, DeliveredLate), [0; 0]);
+}
+
 #[test]
 fn a_prompt_error_that_lasted_longer_than_the_lookback_is_not_called_late() {
     let script = store().lookback_seconds(20.0).sdk_trace(&[failed_root(50.0).lasts(35.0)]);
