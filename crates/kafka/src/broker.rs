@@ -9,13 +9,14 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use kafka_protocol::messages::{FetchRequest, FetchResponse};
+use kafka_protocol::messages::{ApiVersionsRequest, FetchRequest, FetchResponse};
 use kafka_protocol::protocol::Request;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::connection::{Connection, SILENCE_TIMEOUT};
 use crate::failure;
+use crate::in_touch::Progress;
 use crate::security::Security;
 
 /// After a failure, requests fail at once for as long as the failed one took, and at least this long.
@@ -41,6 +42,7 @@ pub struct Broker {
     fetch_pool: Arc<Pool>,
     other_pool: Arc<Pool>,
     health: Mutex<Health>,
+    progress: Mutex<Progress>,
 }
 
 struct Pool {
@@ -62,7 +64,21 @@ impl Broker {
             let permits = Semaphore::new(CONNECTIONS_PER_POOL_MAX).into();
             Arc::new(Pool { permits, idle: Mutex::default() })
         });
-        Self { address, security, fetch_pool, other_pool, health: Mutex::default() }
+        let (health, progress) = Default::default();
+        Self { address, security, fetch_pool, other_pool, health, progress }
+    }
+
+    /// Whether it is known to hear from the controller. [`crate::in_touch`] explains how.
+    pub async fn is_in_touch(self: Arc<Self>, wait: Wait) -> bool {
+        let asked_at = Instant::now().into_std();
+        let request = ApiVersionsRequest::default()
+            .with_client_software_name("etg".into())
+            .with_client_software_version(env!("CARGO_PKG_VERSION").into());
+        let is_due = self.progress.lock().unwrap().is_due(asked_at);
+        if is_due && let Ok(reply) = self.clone().ask(request, 3, wait).await {
+            self.progress.lock().unwrap().note(reply.finalized_features_epoch, asked_at);
+        }
+        self.progress.lock().unwrap().is_in_touch(Instant::now().into_std())
     }
 
     pub async fn ask<R>(

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use futures::future::select_ok;
+use futures::future::{join, select_ok};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kafka_protocol::ResponseError;
@@ -26,7 +26,7 @@ use crate::connection::check;
 use crate::metadata::{BrokerAddress, Metadata, host_and_port};
 use crate::offsets::{Answer, Answers};
 use crate::security::Security;
-use crate::{Address, ELECTION, Properties, failure};
+use crate::{Address, ELECTION, Properties, failure, in_touch};
 
 /// Longer than Kafka takes by default to replace a leader that has died.
 const ELECTION_MAX: Duration = Duration::from_secs(30);
@@ -78,7 +78,7 @@ impl Client {
 
     /// The topic as it is now.
     pub async fn describe(&self) -> io::Result<TopicInfo> {
-        let metadata = self.metadata(Duration::ZERO, Wait::Fully).await?;
+        let metadata = self.metadata(Duration::ZERO).await?;
         let id = metadata.topic_id.simple().to_string();
         Ok(TopicInfo { id, partitions: metadata.partitions.len() as u32 })
     }
@@ -118,7 +118,7 @@ impl Client {
         let started = Instant::now();
         loop {
             let attempt = async {
-                let metadata = self.metadata(Duration::ZERO, Wait::Fully).await?;
+                let metadata = self.metadata(Duration::ZERO).await?;
                 let all = Vec::from_iter(0..metadata.partitions.len() as u32);
                 self.list_offsets(&metadata, &all, edge, Wait::Fully).await.into_iter().collect()
             };
@@ -185,44 +185,78 @@ impl Client {
 
     /// Metadata that is younger than `age_max`. To renew it, brokers are asked concurrently until a
     /// quorum has answered. If none does, the answers that there are make do, and are marked so.
-    pub(crate) async fn metadata(
-        &self,
-        age_max: Duration,
-        wait: Wait,
-    ) -> io::Result<Arc<Metadata>> {
+    pub(crate) async fn metadata(&self, age_max: Duration) -> io::Result<Arc<Metadata>> {
         let cached = self.metadata.lock().unwrap().clone();
         if let Some(cached) = cached.filter(|it| it.received_at.elapsed() < age_max) {
             return Ok(cached);
         }
-        let ask = |broker: BrokerAddress| async { (self.metadata_by(&broker, wait).await, broker) };
+        let (answers, _) = self.survey(Wait::Fully, false).await?;
+        Ok(self.adopt(&answers))
+    }
+
+    /// New metadata, and whether it is [current](crate::in_touch).
+    pub(crate) async fn current_metadata(&self) -> io::Result<(Arc<Metadata>, bool)> {
+        let (mut answers, mut is_current) = self.survey(Wait::Briefly, true).await?;
+        // An advance takes two recent answers, and the last call may have been long ago.
+        if !is_current && Metadata::agreed_in(&answers).is_some() {
+            tokio::time::sleep(in_touch::INTERVAL).await;
+            (answers, is_current) = self.survey(Wait::Briefly, true).await?;
+        }
+        Ok((self.adopt(&answers), is_current))
+    }
+
+    /// Asks brokers until a quorum has answered, and one that is in touch too if it `needs_current`. Returns at least
+    /// one answer, and whether they are current.
+    async fn survey(
+        &self,
+        wait: Wait,
+        needs_current: bool,
+    ) -> io::Result<(Vec<(BrokerAddress, Metadata)>, bool)> {
+        let ask = |broker: BrokerAddress| async move {
+            let is_in_touch =
+                async { needs_current && self.broker(&broker).is_in_touch(wait).await };
+            (join(self.metadata_by(&broker, wait), is_in_touch).await, broker)
+        };
         let (mut brokers, mut asked_count) = (self.known_brokers(), 0);
         let (mut pending, mut answers) = (FuturesUnordered::new(), Vec::new());
-        let mut error = failure("no broker is known");
-        let agreed = loop {
+        let (mut error, mut ids_in_touch) = (failure("no broker is known"), Vec::new());
+        loop {
             while pending.len() < BROKERS_AT_ONCE && asked_count < brokers.len() {
                 pending.push(ask(brokers[asked_count].clone()));
                 asked_count += 1;
             }
             match pending.next().await {
-                Some((Ok(answer), broker)) => {
+                Some(((Ok(answer), is_in_touch), broker)) => {
                     let new = answer.brokers.iter().filter(|it| !brokers.contains(it));
                     brokers.extend(Vec::from_iter(new.cloned()));
+                    ids_in_touch.extend(is_in_touch.then_some(answer.topic_id));
                     answers.push((broker, answer));
                 }
-                Some((Err(reason), _)) => error = reason,
-                None => break None,
+                Some(((Err(reason), _), _)) => error = reason,
+                None => {
+                    let is_unanimous = answers.first().ok_or(error)?.1.is_unanimous_in(&answers);
+                    return Ok((answers, is_unanimous));
+                }
             }
-            if let Some(agreed) = answers.iter().find(|(_, it)| it.finds_quorum_in(&answers)) {
-                break Some(agreed);
+            if let Some(agreed) = Metadata::agreed_in(&answers) {
+                let is_current = ids_in_touch.contains(&agreed.topic_id);
+                if is_current || !needs_current {
+                    return Ok((answers, is_current));
+                }
             }
-        };
-        let (_, base) = agreed.or(answers.first()).ok_or(error)?;
+        }
+    }
+
+    /// Merges `answers` with what was known, and keeps the result.
+    fn adopt(&self, answers: &[(BrokerAddress, Metadata)]) -> Arc<Metadata> {
+        let agreed = Metadata::agreed_in(answers);
+        let base = agreed.unwrap_or(&answers[0].1).clone();
         let mut merged =
-            Metadata { has_quorum: agreed.is_some(), received_at: Instant::now(), ..base.clone() };
+            Metadata { has_quorum: agreed.is_some(), received_at: Instant::now(), ..base };
         answers.iter().for_each(|(broker, answer)| merged.merge(answer, Some(broker)));
         let mut cached = self.metadata.lock().unwrap();
         cached.iter().for_each(|cached| merged.merge(cached, None));
-        Ok(cached.insert(Arc::new(merged)).clone())
+        cached.insert(Arc::new(merged)).clone()
     }
 
     async fn metadata_by(&self, broker: &BrokerAddress, wait: Wait) -> io::Result<Metadata> {

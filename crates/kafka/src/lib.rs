@@ -12,7 +12,8 @@
 //! - `records` turns fetched batches into the bytes that a file would hold, leaving out aborted
 //!   transactions. `batch` and `unzstd` decode one batch.
 //! - [`Client`] keeps the topic's `metadata`, and lists offsets that the replicas have confirmed.
-//!   `writable` tells an idle partition from one that takes no writes.
+//!   `writable` tells an idle partition from one that takes no writes, and `in_touch` a broker that hears from the
+//!   controller from one that is cut off.
 //! - `broker` pools the connections to one broker and backs off from it. Each `connection` logs in as
 //!   `security` and `oauth` say.
 //! - [`Address`] and [`Properties`] are what the user gives.
@@ -22,6 +23,7 @@ mod broker;
 mod client;
 mod connection;
 mod fetch_size;
+mod in_touch;
 mod metadata;
 mod oauth;
 mod offsets;

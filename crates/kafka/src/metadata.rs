@@ -1,7 +1,7 @@
 //! What brokers believe about a topic. A broker that is cut off from the controller goes on believing
 //! what it heard last, so the beliefs of several are merged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
@@ -76,13 +76,25 @@ impl Metadata {
         })
     }
 
+    /// The first of `answers` that a quorum agrees with.
+    pub fn agreed_in(answers: &[(BrokerAddress, Self)]) -> Option<&Self> {
+        answers.iter().map(|(_, it)| it).find(|it| it.finds_quorum_in(answers))
+    }
+
     /// Whether this answer and those of `answers` that agree with it come from a quorum. Only listed
     /// addresses count, or one broker could count twice under two names.
-    pub fn finds_quorum_in(&self, answers: &[(BrokerAddress, Self)]) -> bool {
+    fn finds_quorum_in(&self, answers: &[(BrokerAddress, Self)]) -> bool {
         let quorum = QUORUM_MAX.min(self.brokers.len() / 2 + 1);
         let agreeing = answers.iter().filter(|(_, other)| other.topic_id == self.topic_id);
         quorum == 1
             || agreeing.filter(|(broker, _)| self.brokers.contains(broker)).count() >= quorum
+    }
+
+    /// Whether every broker that any of `answers` lists has given one, and all agree with this on the topic's ID.
+    pub fn is_unanimous_in(&self, answers: &[(BrokerAddress, Self)]) -> bool {
+        let agreeing = answers.iter().filter(|(_, other)| other.topic_id == self.topic_id);
+        let agreeing = HashSet::<_>::from_iter(agreeing.map(|(broker, _)| broker));
+        answers.iter().flat_map(|(_, it)| &it.brokers).all(|it| agreeing.contains(it))
     }
 
     /// Takes over the partitions that only `other` has, or has with a later leader epoch. Followers

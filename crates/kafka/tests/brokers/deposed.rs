@@ -110,3 +110,52 @@ async fn a_reader_that_knew_the_old_leader_sees_no_shrunken_log_and_no_old_end()
         assert_eq!(answer(async || end(&reader, stream).await).await.offset, 3);
     }
 }
+
+/// The two confirm each other, and are a majority of the brokers. A producer that asks the third finds no leader and
+/// is stuck, so the partition must not pass for idle.
+#[tokio::test]
+async fn a_partition_has_no_end_while_all_its_replicas_are_cut_off_together() {
+    let mut site = Site::separable(1);
+    site.move_partition(&[0, 1]).await;
+    send(&site.producer(&[]), 0..1, 0..1);
+    let id = answer(async || Ok(site.client().describe().await?)).await.id;
+    let bootstrap = site.kafka.bootstrap();
+    let (replicas, _) = bootstrap.rsplit_once(',').unwrap();
+    let new_reader =
+        || reader_of(client_of(replicas, &Properties::default()), id.clone(), Ending::Never);
+    let old_reader = new_reader();
+    assert_eq!(answer(async || end(&old_reader, 0).await).await.offset, 1);
+
+    (0..2).for_each(|broker| site.kafka.cut_off(broker));
+    site.await_partitions(|it| it.leader() < 0).await;
+    for _ in 0..20 {
+        end(&new_reader(), 0).await.expect_err("a partition without a leader seems idle");
+    }
+    // Nor may they be believed when the only broker that knows better is out of reach.
+    site.kafka.kill(2);
+    for reader in [&old_reader, &new_reader()] {
+        end(reader, 0).await.expect_err("a partition without a leader seems idle");
+    }
+}
+
+/// As with ZooKeeper, or while the controller is down.
+#[tokio::test]
+async fn brokers_that_show_no_news_from_the_controller_are_believed_if_all_of_them_answer() {
+    let properties = "metadata.max.idle.interval.ms=0".into();
+    let site = Site::with(1, &KafkaOptions { brokers: 3, properties, ..KafkaOptions::default() });
+    send(&site.producer(&[]), 0..1, 0..1);
+    let reader = site.open(Ending::Never).await;
+    assert_eq!(answer(async || end(&reader, 0).await).await.offset, 1);
+}
+
+#[tokio::test]
+async fn a_broker_that_hears_from_the_controller_is_believed_without_all_others() {
+    let properties = "broker.session.timeout.ms=600000".into();
+    let default = KafkaOptions::default();
+    let options = KafkaOptions { brokers: 3, is_separable: true, properties, ..default };
+    let mut site = Site::with(1, &options);
+    site.move_partition(&[1, 2]).await;
+    site.kafka.kill(0);
+    let reader = site.open(Ending::Never).await;
+    assert_eq!(answer(async || end(&reader, 0).await).await.offset, 0);
+}

@@ -13,8 +13,6 @@ use crate::relay::Relay;
 use crate::{Daemon, cached, free_port, run};
 
 const CLUSTER_ID: &str = "ZXRnLXRlc3RzLWNsdXN0ZQ";
-/// Where the first broker takes the controller to be, if it is separable.
-const RELAY_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
 /// What kind of cluster to start.
 #[derive(Clone, Debug)]
@@ -50,8 +48,6 @@ impl Default for KafkaOptions {
 #[derive(Debug)]
 pub struct Kafka {
     brokers: Vec<Broker>,
-    /// From the first broker to the controller.
-    relay: Option<Relay>,
     libraries: PathBuf,
     java_options: Vec<String>,
     folder: TempDir,
@@ -62,6 +58,8 @@ struct Broker {
     port: u16,
     secure_port: u16,
     controller_port: u16,
+    /// Its way to the controller, if it is separable.
+    relay: Option<Relay>,
     is_cut_off: bool,
     daemon: Option<Daemon>,
 }
@@ -81,25 +79,18 @@ impl Kafka {
         })?;
         let brokers = (0..options.brokers).map(|_| {
             let (port, secure_port, controller_port) = (free_port()?, free_port()?, free_port()?);
-            Ok(Broker { port, secure_port, controller_port, is_cut_off: false, daemon: None })
+            let (relay, is_cut_off, daemon) = Default::default();
+            Ok(Broker { port, secure_port, controller_port, relay, is_cut_off, daemon })
         });
         let mut kafka = Self {
             brokers: brokers.collect::<Result<_>>()?,
-            relay: None,
             libraries: libraries.join("libs/*"),
             java_options: options.java_options.clone(),
             folder: TempDir::with_prefix_in("etg-kafka-", &options.scratch)?,
         };
-        if options.is_separable {
-            let port = kafka.brokers[options.brokers - 1].controller_port;
-            let relay = Relay::start((RELAY_HOST, port).into(), (Ipv4Addr::LOCALHOST, port).into());
-            kafka.relay = Some(relay?);
-        }
         for broker in 0..options.brokers {
             if options.is_separable {
-                // The controller tells all the same name, so they must differ in what it means.
-                let controller = if broker == 0 { RELAY_HOST } else { Ipv4Addr::LOCALHOST };
-                fs::write(kafka.file(broker, "hosts"), format!("{controller} controller\n"))?;
+                kafka.route_to_controller(broker)?;
             }
             let file = kafka.file(broker, "properties");
             fs::write(&file, kafka.properties(broker, options))?;
@@ -108,6 +99,19 @@ impl Kafka {
         }
         kafka.restart()?;
         Ok(kafka)
+    }
+
+    /// Gives `broker` a relay of its own to the controller, unless it is the controller.
+    fn route_to_controller(&mut self, broker: usize) -> Result<()> {
+        let last = self.brokers.len() - 1;
+        let (mut host, port) = (Ipv4Addr::LOCALHOST, self.brokers[last].controller_port);
+        if broker < last {
+            host = Ipv4Addr::new(127, 0, 0, 2 + broker as u8);
+            let relay = Relay::start((host, port).into(), (Ipv4Addr::LOCALHOST, port).into())?;
+            self.brokers[broker].relay = Some(relay);
+        }
+        // The controller tells all the same name, so they must differ in what it means.
+        Ok(fs::write(self.file(broker, "hosts"), format!("{host} controller\n"))?)
     }
 
     /// The brokers' addresses, with commas between them.
@@ -148,8 +152,13 @@ impl Kafka {
 
     /// The first broker loses the controller for good. Clients and other brokers still reach it.
     pub fn cut_off_first(&mut self) {
-        self.relay.take().expect("the cluster is separable");
-        self.brokers[0].is_cut_off = true;
+        self.cut_off(0);
+    }
+
+    /// The same for any broker but the last.
+    pub fn cut_off(&mut self, broker: usize) {
+        self.brokers[broker].relay.take().expect("the cluster is separable");
+        self.brokers[broker].is_cut_off = true;
     }
 
     /// Starts every broker that is down, on its old data and ports, and waits until it serves.
