@@ -1,20 +1,21 @@
 # 27. A receiver that is cut off from its connected senders cuts traces short
 
-**Status:** partly fixed
-**Known issue:** A receiver that is cut off in both directions while only one sender is connected to it takes that sender for gone. Spans that the sender retries at another receiver can then become late records of traces that have no mark.
+**Status:** fixed
 
 **How it showed.** A firewall dropped all packets between a receiver and its sender, which timed out and retried at another. The trace was output
 without that span, unmarked, under a green status.
 
 **Cause.** The receiver still reached the log, and saw no retransmissions, so it looked idle.
 
-**Fix.** Up to eight connections that have had a request accepted get a TCP keep-alive probe each second while they are idle. If there are at least
-two, and none has answered three in a row, replies count as lost (bug 12). A single silent connection cannot be told from a client that has vanished,
-and `a_client_that_vanishes_or_alone_hears_nothing_begins_no_outage` demands that this is no fault. So that case stays, like that of a sender without
-a connection.
+**Fix.** Up to eight connections that have had a request accepted get a TCP keep-alive probe each second while they are idle. Once none of them answers,
+time is held back, and after three probes replies count as lost (bug 12). At first this took two connections, so that one client that vanishes would cost nothing.
+But no packet comes in either case, so nothing tells them apart, and whole beats prompt. Nor did it keep anyone out, as a hostile client can open two. What bounds
+the harm is that any other client which is heard, if only by answering a probe, prevents the fault or ends it.
 
-**Cost.** Up to eight packets a second. The fault is noticed after 3 s, and a trace whose reach ends in those is still cut short. If all clients
-vanish together, as when their one host does, the receiver counts as failed as in bug 12.
+**Cost.** Up to eight packets a second. If a receiver's only client vanishes without closing its connection, the receiver counts as failed until another
+client is heard, or for five minutes. Traces are marked meanwhile, and wait if there is no other receiver. A cut shows only with the next probe, so a span that is sent in
+the last 1.5 s of its trace's reach can still become a late record.
 
-**Tests.** `cargo test -p etg --test program a_receiver_that_is_cut_off_from_its_idle_senders`, and `cargo test -p etg-receive lost_replies`.
-`a_receiver_that_is_cut_off_from_its_only_sender_notices` shows what is left.
+**Tests.** `cargo test -p etg --test program -- cut_off_from_its only_sender_of_a_receiver a_client_that_vanishes`, and `cargo test -p etg-receive lost_replies`.
+`a_client_that_vanishes_or_alone_hears_nothing_begins_no_outage` demanded that a lone silent client is no fault. Its replacement makes the same demands beside
+an idle client. The unit test of that threshold now demands a fault for one connection too.

@@ -9,8 +9,10 @@
 //! the receiver. Only connections count that have had a request accepted, so a stranger cannot delay traces.
 //!
 //! A cut in both directions brings no repeats. So the kernel sends keep-alive probes on a few connections, the
-//! *sentinels*, whenever they are idle. Replies also count as lost once none of at least two sentinels answers.
-//! A single one proves nothing, as its client may have vanished.
+//! *sentinels*, whenever they are idle. Replies are in doubt as soon as none of them answers, and lost once each has
+//! left [`UNANSWERED_MIN`] probes unanswered. That holds for a single one too. Its client may have vanished, but a
+//! sender that is cut off looks just the same, and its spans must be awaited. A sentinel that stays silent while any
+//! other client is heard is dismissed, so no client can make a fault of a receiver that serves others.
 //!
 //! A sender that has no connection cannot be seen, because its handshake never completes. That is the state of
 //! every sender once it has timed out. So replies stay lost until some client is heard to get one, or until
@@ -36,14 +38,15 @@ const RETRY_TIME_MAX: Duration = Duration::from_secs(300);
 const SENTINELS_MAX: usize = 8;
 /// While replies are lost, more are appointed, in case the clients of the first have all vanished.
 const SENTINELS_WHILE_LOST_MAX: usize = 64;
-const SILENT_SENTINELS_MIN: usize = 2;
 /// A sentinel is probed this often while it is idle, and closed once so many probes have had no answer.
-const PROBE_INTERVAL_SECONDS: i32 = 1;
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBES_MAX: i32 = 120;
 /// Bare acknowledgements that are this close together answer our probes. A client's own probes are further apart.
 const ANSWER_GAP_MAX: Duration = Duration::from_millis(2500);
 /// It is silent once so many probes or retransmissions in a row have had none.
 const UNANSWERED_MIN: u8 = 3;
+/// Retransmissions on a slow link can be far apart. So replies are also lost once they have been in doubt for this long.
+const DOUBT_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// What the kernel has counted for one connection.
 #[derive(Clone, Copy, Default)]
@@ -71,6 +74,8 @@ struct Detector {
     /// Each with the time of its last bare segment.
     sentinels: HashMap<u64, Option<Instant>>,
     newest_proven: Option<u64>,
+    /// Since when every sentinel has been waiting for an answer.
+    unanswered_since: Option<Instant>,
     /// While replies are lost: when that last showed.
     lost_at: Option<Instant>,
 }
@@ -113,25 +118,36 @@ impl Detector {
             }
             self.connections.insert(id, (counters, repeats));
         }
-        self.sentinels.retain(|id, _| self.connections.contains_key(id));
-        let is_silent = |id: &u64| self.connections[id].0.unanswered >= UNANSWERED_MIN;
-        if has_fallen_silent
-            && self.sentinels.len() >= SILENT_SENTINELS_MIN
-            && self.sentinels.keys().all(is_silent)
-        {
-            self.lost_at = Some(now);
-        }
+        let unanswered = |id: &u64| Some(self.connections.get(id)?.0.unanswered);
+        let was_waiting = |id: &u64| before.get(id).is_some_and(|it| it.0.unanswered > 0);
+        self.sentinels.retain(|id, _| {
+            let is_silent = |count| count >= UNANSWERED_MIN || count > 0 && was_waiting(id);
+            unanswered(id).is_some_and(|count| !(is_heard && is_silent(count)))
+        });
+        let fewest = self.sentinels.keys().filter_map(unanswered).min().unwrap_or(0);
+        let since = self.unanswered_since.filter(|_| !is_heard).unwrap_or(now);
+        self.unanswered_since = (fewest > 0).then_some(since);
+        let overdue_at =
+            self.unanswered_since.map(|it| it + DOUBT_TIME_MAX).filter(|&it| it <= now);
+        let has_all_silent = has_fallen_silent && fewest >= UNANSWERED_MIN;
+        self.lost_at = self.lost_at.max(overdue_at).max(has_all_silent.then_some(now));
         if is_heard {
-            self.sentinels.retain(|id, _| !is_silent(id));
             self.connections.values_mut().for_each(|(_, repeats)| *repeats = None);
         }
         self.lost_at = self.lost_at.filter(|&at| !is_heard && now - at < RETRY_TIME_MAX);
+        self.verdict(now)
+    }
+
+    fn verdict(&self, now: Instant) -> Replies {
         let runs = self.connections.values().filter_map(|(_, repeats)| *repeats);
-        match runs.map(|it| it.first).min() {
+        // The request was sent one retransmission earlier, and that may have come just after a look.
+        let repeated = runs.map(|it| it.first - 2 * INTERVAL);
+        // At its first look a probe may just be on its way. The cut can have come right after the probe before it.
+        let unanswered = self.unanswered_since.filter(|&it| it < now && now - it < DOUBT_TIME_MAX);
+        match repeated.chain(unanswered.map(|it| it - PROBE_INTERVAL - INTERVAL)).min() {
             _ if self.lost_at.is_some() => Replies::Lost,
             None => Replies::Arriving,
-            // The request was sent one retransmission earlier, and that may have come just after a look.
-            Some(first) => Replies::InDoubt { since: first - 2 * INTERVAL },
+            Some(since) => Replies::InDoubt { since },
         }
     }
 
@@ -190,8 +206,8 @@ fn counters(socket: RawFd) -> Option<Counters> {
 #[allow(unsafe_code, reason = "the socket belongs to its connection's task")]
 fn keep_alive(socket: RawFd) {
     for (level, name, value) in [
-        (libc::IPPROTO_TCP, libc::TCP_KEEPIDLE, PROBE_INTERVAL_SECONDS),
-        (libc::IPPROTO_TCP, libc::TCP_KEEPINTVL, PROBE_INTERVAL_SECONDS),
+        (libc::IPPROTO_TCP, libc::TCP_KEEPIDLE, PROBE_INTERVAL.as_secs() as i32),
+        (libc::IPPROTO_TCP, libc::TCP_KEEPINTVL, PROBE_INTERVAL.as_secs() as i32),
         (libc::IPPROTO_TCP, libc::TCP_KEEPCNT, PROBES_MAX),
         (libc::SOL_SOCKET, libc::SO_KEEPALIVE, 1),
     ] {
@@ -245,10 +261,39 @@ mod tests {
     }
 
     #[test]
-    fn several_clients_that_all_fall_silent_are_a_fault() {
+    fn clients_that_all_fall_silent_are_a_fault() {
         let replies = |count, unanswered| after_silence(count, unanswered, Instant::now()).1;
-        assert_eq!([replies(1, 9), replies(2, 1)], [Replies::Arriving; 2]);
-        assert_eq!([replies(2, 3), replies(100, 3)], [Replies::Lost; 2]);
+        assert_eq!([replies(0, 9), replies(1, 1), replies(2, 1)], [Replies::Arriving; 3]);
+        assert_eq!([replies(1, 3), replies(2, 3), replies(100, 3)], [Replies::Lost; 3]);
+    }
+
+    /// The verdicts on a lone sentinel whose probes have no answer from the fifth look on. Another client opens a
+    /// connection, delivers and closes it just before the look `heard_at`.
+    fn judge_lone_sentinel(heard_at: u32, start: Instant) -> Vec<Replies> {
+        let mut detector = Detector::default();
+        Vec::from_iter((0..30).map(|look| {
+            detector.appoint(0);
+            let counters = Counters { unanswered: (look / 5) as u8, ..Counters::default() };
+            let newest_proven = Some(u64::from(look >= heard_at));
+            detector.observe(start + INTERVAL * look, [(0, counters)].into_iter(), newest_proven)
+        }))
+    }
+
+    #[test]
+    fn time_is_held_back_from_the_first_probe_that_has_no_answer() {
+        let start = Instant::now() + INTERVAL;
+        let verdicts = judge_lone_sentinel(u32::MAX, start);
+        assert_eq!(verdicts[..6], [Replies::Arriving; 6]);
+        assert_eq!(verdicts[6..15], [Replies::InDoubt { since: start - INTERVAL }; 9]);
+        assert_eq!(verdicts[15..], [Replies::Lost; 15]);
+    }
+
+    #[test]
+    fn a_silent_client_is_no_fault_once_another_has_been_heard() {
+        for heard_at in 6..30 {
+            let verdicts = judge_lone_sentinel(heard_at, Instant::now() + INTERVAL);
+            assert!(verdicts[heard_at as usize..].iter().all(|&it| it == Replies::Arriving));
+        }
     }
 
     #[test]

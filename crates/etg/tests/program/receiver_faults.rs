@@ -137,9 +137,26 @@ fn a_receiver_that_is_cut_off_from_its_only_sender_notices() {
 }
 
 #[test]
-fn a_client_that_vanishes_or_alone_hears_nothing_begins_no_outage() {
+fn a_span_that_the_only_sender_of_a_receiver_retries_at_another_is_waited_for() {
+    let world = World::new(0);
+    let (mut up, [cut_off, other]) = start(&world, TWO_RECEIVERS);
+    let socket = working_connection(&cut_off);
+    drop_incoming(&socket);
+    send_error(&other);
+    world.await_status("a fault, or the trace", |status| {
+        status["verdict"]["condition"] == "receiver_failing" || status["counts"]["traces"] == 1
+    });
+    linger(7);
+    send_other_span(&other);
+    assert!(comes_out_whole(&world, &mut up), "an SDK would have dropped that span");
+}
+
+/// If it were the receiver's only client, it could not be told from a sender that is cut off.
+#[test]
+fn a_client_that_vanishes_or_hears_nothing_beside_an_idle_one_begins_no_outage() {
     let world = World::new(0);
     let (mut up, [receiver]) = start(&world, ONE_RECEIVER);
+    let _idle = working_connection(&receiver);
     // The kernel acknowledges this request, and the client is gone by the time of the reply.
     let mut vanishing = working_connection(&receiver);
     receiver.signal(Signal::STOP);
