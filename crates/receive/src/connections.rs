@@ -13,8 +13,14 @@
 //! The limit counts on most connections being idle. What they really take is up to their clients and to the
 //! libraries, so beyond an assured number it is measured, as the process's resident memory. [`Spare`] has two
 //! marks for that. Above the first, connections are closed in the same order as above, and halfway to the
-//! second no new one is admitted, and those that have sent much, without a token or an accepted request, are broken off.
-//! That keeps a flood from the second mark, above which none may read on.
+//! second no new one is admitted, and those that have sent much, without a token or an accepted request, may not read on.
+//! That keeps a flood from the second mark, above which none may.
+//!
+//! A connection that may not read on is broken off only if no other can be **displaced** for it. Displaced connections
+//! close at once, and none reads until they have. So the memory does not grow meanwhile, and a sender that keeps
+//! sending outlasts any number that stall. A new connection displaces others too, or a flood would keep it waiting in the
+//! backlog. Those that can be displaced are unproven ones beyond their grace, and, if over a quarter of all connections
+//! are in the middle of an upload, those of them that have stalled for longest.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -27,12 +33,16 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::allocator::{resident_bytes, return_freed_pages};
 use crate::limits::Spare;
+use crate::pool::STALL_MIN;
 
 /// Until its first request is accepted, a connection is safe for this long after it was last active.
 pub const GRACE: Duration = Duration::from_millis(250);
 const PROGRESS_BYTES: usize = 32 << 10;
 /// Room for a handshake and a small first request.
 const FIRST_REQUEST_BYTES: usize = 16 << 10;
+/// So many unfinished uploads are never too many. Beyond that, one is safe for only so long after it was last active.
+const UPLOADS_ASSURED: usize = 32;
+const UPLOAD_GRACE: Duration = Duration::from_millis(20);
 /// How often a full table is searched for connections whose grace has ended.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// The memory is measured again after so many reads or new connections, which cannot add more than 5 MiB.
@@ -58,6 +68,9 @@ struct Table {
     events: u32,
     /// The most that a request has needed and not got, since connections were last closed for memory.
     wanted_bytes: usize,
+    /// How many displaced connections have yet to close, and until when at most reading waits for them.
+    displaced: usize,
+    paused_until: Option<Instant>,
 }
 
 /// What is known about one open connection.
@@ -73,6 +86,8 @@ struct Activity {
     last_active: Instant,
     /// What it has uploaded since then.
     received_bytes: usize,
+    /// Whether some of a body has come since a request was last accepted.
+    is_uploading: bool,
     /// Whether one of its requests has been accepted.
     is_proven: bool,
     /// Whether one has had a valid token.
@@ -82,6 +97,16 @@ struct Activity {
     /// How many of its requests are waiting for the log.
     appends: usize,
     is_evicted: bool,
+    is_displaced: bool,
+}
+
+/// How a connection has to close.
+pub struct Eviction {
+    /// The time that it gets for that.
+    pub grace: Duration,
+    pub is_displaced: bool,
+    /// Whether that breaks off an upload whose sender may not have stalled, so that traces must wait for its retry.
+    pub is_refusal: bool,
 }
 
 /// A connection's place in the table, which is freed when this is dropped.
@@ -135,6 +160,10 @@ impl Connections {
                     table.next_id += 1;
                     table.open.insert(id, connection.clone());
                     return Place { connections: self.clone(), id, connection };
+                } else if !is_affordable {
+                    table.make_room(self.spare);
+                } else if table.displaced == 0 {
+                    table.displace(self.limit / 8);
                 }
             }
             _ = timeout(RECHECK_INTERVAL, closed).await;
@@ -147,12 +176,19 @@ impl Connections {
 
     /// Whether a `connection` that has just read something, and `read_bytes` in all, may stay open.
     pub fn may_go_on(&self, connection: &Connection, read_bytes: usize) -> bool {
-        let Activity { is_proven, has_token, .. } = connection.activity();
+        let Activity { is_uploading, is_proven, has_token, .. } = connection.activity();
         let is_suspect = read_bytes > FIRST_REQUEST_BYTES && !is_proven && !has_token;
         let bytes_max = if is_suspect { self.admitting_bytes() } else { self.spare.breaking_bytes };
-        let may_go_on = self.table.lock().unwrap().is_within(self.spare, bytes_max);
+        let mut table = self.table.lock().unwrap();
+        let may_go_on = table.is_within(self.spare, bytes_max)
+            || (is_uploading || !is_suspect) && table.make_room(self.spare);
         connection.activity.lock().unwrap().is_broken_off |= !may_go_on;
         may_go_on
+    }
+
+    /// Whether connections must not read just now, as room is being made.
+    pub fn is_paused(&self) -> bool {
+        self.table.lock().unwrap().is_paused()
     }
 
     /// Whether `bytes` more can be had for a moment. If not, connections are closed to make room for a retry.
@@ -213,6 +249,47 @@ impl Table {
         self.resident_bytes <= bytes_max
     }
 
+    fn is_paused(&self) -> bool {
+        self.paused_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    /// Displaces connections to get the memory down to the first mark, and pauses all reading for that. Returns false if
+    /// there is none to displace.
+    fn make_room(&mut self, spare: Spare) -> bool {
+        if self.is_paused() {
+            return true;
+        }
+        let excess = self.resident_bytes.saturating_sub(spare.closing_bytes).div_ceil(FREED_BYTES);
+        let kept = spare.assured_connections - spare.assured_connections / 8;
+        let has_candidates = self.displace(excess.min(self.open.len().saturating_sub(kept)));
+        self.paused_until = has_candidates.then(|| Instant::now() + RECHECK_INTERVAL);
+        has_candidates
+    }
+
+    /// Displaces up to `count` connections, the least active first. Returns whether any can be displaced, now or once
+    /// its [`UPLOAD_GRACE`] is over.
+    fn displace(&mut self, count: usize) -> bool {
+        let all = self.open.values().map(|connection| (connection, connection.activity()));
+        let mut candidates = Vec::from_iter(all.filter(|(_, it)| {
+            !it.is_evicted && it.appends == 0 && (it.is_uploading || !it.is_proven)
+        }));
+        candidates.sort_unstable_by_key(|(_, it)| std::cmp::Reverse(it.last_active));
+        let (now, uploads_max) = (Instant::now(), UPLOADS_ASSURED.max(self.open.len() / 4));
+        let mut uploads = 0;
+        candidates.retain(|(_, it)| {
+            uploads += usize::from(it.is_uploading);
+            it.is_uploading && uploads > uploads_max
+                || !it.is_proven && now - it.last_active >= GRACE
+        });
+        let stalled = candidates.iter().rev().filter(|it| now - it.1.last_active >= UPLOAD_GRACE);
+        for (connection, _) in stalled.take(count) {
+            connection.activity.lock().unwrap().is_displaced = true;
+            connection.evict();
+            self.displaced += 1;
+        }
+        !candidates.is_empty()
+    }
+
     /// Asks connections to close until `target` of `limit` remain, as far as their grace allows. Returns how
     /// many were asked.
     fn evict(&self, target: usize, limit: usize) -> usize {
@@ -242,11 +319,13 @@ impl Connection {
         let activity = Activity {
             last_active: Instant::now(),
             received_bytes: 0,
+            is_uploading: false,
             is_proven: false,
             has_token: false,
             is_broken_off: false,
             appends: 0,
             is_evicted: false,
+            is_displaced: false,
         };
         Self { activity: Mutex::new(activity), evicted: Notify::new(), socket: OnceLock::new() }
     }
@@ -258,15 +337,21 @@ impl Connection {
     }
 
     /// Returns when the connection has to close.
-    pub async fn evicted(&self) {
+    pub async fn evicted(&self) -> Eviction {
         self.evicted.notified().await;
+        let Activity { last_active, is_uploading, is_proven, is_displaced, .. } = self.activity();
+        Eviction {
+            grace: if is_proven && !is_displaced { GRACE } else { Duration::ZERO },
+            is_displaced,
+            is_refusal: is_displaced && is_uploading && last_active.elapsed() <= STALL_MIN,
+        }
     }
 
     /// Records that a request was accepted.
     pub fn record_accepted(&self) {
         let mut activity = self.activity.lock().unwrap();
         (activity.last_active, activity.received_bytes) = (Instant::now(), 0);
-        activity.is_proven = true;
+        (activity.is_uploading, activity.is_proven) = (false, true);
     }
 
     /// Records that a request has had a valid token.
@@ -282,8 +367,10 @@ impl Connection {
     /// Records that `bytes` of a body have arrived.
     pub fn record_received(&self, bytes: usize) {
         let mut activity = self.activity.lock().unwrap();
+        // The first bytes on a connection that was idle are progress too.
+        let is_first = !std::mem::replace(&mut activity.is_uploading, true) && activity.is_proven;
         activity.received_bytes += bytes;
-        if activity.received_bytes >= PROGRESS_BYTES {
+        if is_first || activity.received_bytes >= PROGRESS_BYTES {
             (activity.last_active, activity.received_bytes) = (Instant::now(), 0);
         }
     }
@@ -321,6 +408,13 @@ impl Drop for Place {
         table.open.remove(&self.id);
         let proven = self.connection.is_proven().then_some(self.id);
         table.newest_closed_proven = table.newest_closed_proven.max(proven);
+        if self.connection.activity().is_displaced {
+            table.displaced -= 1;
+            if table.displaced == 0 && table.paused_until.take().is_some() {
+                return_freed_pages();
+                table.events = 0;
+            }
+        }
         self.connections.closed.notify_waiters();
     }
 }
@@ -384,6 +478,28 @@ mod tests {
         let (connections, sender) = (short_of_memory().await, Connection::new());
         sender.record_received(300_000);
         assert!(connections.may_go_on(&sender, 300_000), "the sender is broken off");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nothing_is_read_or_admitted_until_the_uploads_that_have_stalled_longest_are_gone() {
+        let connections = Connections::new(64, Spare { assured_connections: 64, ..NO_SPARE });
+        let mut places = Vec::new();
+        for _ in 0..64 {
+            places.push(connections.admit(drop).await);
+            places[places.len() - 1].connection.record_received(PROGRESS_BYTES);
+            tokio::time::advance(Duration::from_millis(1)).await;
+        }
+        places[0].connection.record_received(PROGRESS_BYTES);
+        assert!(timeout(UPLOAD_GRACE, connections.admit(drop)).await.is_err());
+        assert_eq!(evicted(&places), Vec::from_iter(1..=8));
+        assert!(places[1].connection.evicted().await.is_refusal);
+
+        let spare = Spare { assured_connections: 8, ..NO_SPARE };
+        connections.table.lock().unwrap().resident_bytes = 4 * FREED_BYTES;
+        assert!(connections.table.lock().unwrap().make_room(spare));
+        assert!(connections.is_paused());
+        places.retain(|it| !it.connection.activity().is_evicted);
+        assert!(!connections.is_paused() && places[0].id == 0);
     }
 
     #[tokio::test(start_paused = true)]

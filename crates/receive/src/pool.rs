@@ -7,7 +7,9 @@
 //! Nothing ever waits for memory. Uploads that each held a part of the pool and waited for more
 //! could deadlock, and unread data would pile up in their connections. When an upload needs more
 //! than is free, other unfinished uploads are evicted to make room: those that have been going on
-//! for longer than [`GRACE`], and those that are many times larger than it. If that is not enough,
+//! for longer than [`GRACE`], those that are many times larger than it, and those that have made no progress while
+//! others took in a quarter of the pool. The one that has gone longest without progress is first. So a flood of stalled
+//! uploads, however fast, takes only its own memory. If that is not enough,
 //! the upload itself is refused. Either way the loser is told to retry. A slow sender can therefore
 //! use memory only while no other sender needs it. Complete bodies are never evicted.
 //!
@@ -28,7 +30,9 @@ use crate::refusal::Refusal;
 /// overloaded receiver could keep evicting each other, and none would finish.
 const GRACE: Duration = Duration::from_millis(250);
 /// An upload that has had no data for longer has stalled.
-const STALL_MIN: Duration = Duration::from_millis(500);
+pub const STALL_MIN: Duration = Duration::from_millis(500);
+/// Less than this is a trickle, and no progress.
+const PROGRESS_BYTES: usize = 16 << 10;
 /// An upload may evict another at any time if that already holds this many times its own full size.
 const SIZE_RATIO: usize = 4;
 /// What a complete body is charged besides its bytes, for its place in the log's queue.
@@ -42,7 +46,9 @@ struct State {
     free_bytes: usize,
     trimmer: Trimmer,
     next_id: u64,
-    /// The unfinished uploads by their IDs, and so the oldest first. Each is charged the capacity of
+    /// All that uploads have brought. It serves as a clock that runs as fast as they come.
+    received_bytes: u64,
+    /// The unfinished uploads by their IDs. Each is charged the capacity of
     /// its buffer. The buffers are kept here so that an eviction frees them at once.
     uploads: BTreeMap<u64, Unfinished>,
 }
@@ -50,6 +56,8 @@ struct State {
 struct Unfinished {
     buffer: Vec<u8>,
     started: Instant,
+    /// [`State::received_bytes`] at its last progress.
+    progressed_at: u64,
 }
 
 /// A body that is still arriving. Dropping it releases its memory.
@@ -74,6 +82,7 @@ impl Pool {
             free_bytes: bytes,
             trimmer: Trimmer::new(bytes),
             next_id: 0,
+            received_bytes: 0,
             uploads: BTreeMap::new(),
         })))
     }
@@ -87,7 +96,8 @@ impl Pool {
         let mut state = self.0.lock().unwrap();
         let id = state.next_id;
         state.next_id += 1;
-        state.uploads.insert(id, Unfinished { buffer: Vec::new(), started: Instant::now() });
+        let (started, progressed_at) = (Instant::now(), state.received_bytes);
+        state.uploads.insert(id, Unfinished { buffer: Vec::new(), started, progressed_at });
         Upload { pool: self.clone(), id, announced_bytes, extended_at: Instant::now() }
     }
 
@@ -104,8 +114,12 @@ impl State {
     fn charge(&mut self, bytes: usize, body_bytes: usize) -> Result<(), Refusal> {
         if self.free_bytes < bytes {
             let (now, mut victims, mut available) = (Instant::now(), Vec::new(), self.free_bytes);
-            for (&id, Unfinished { buffer, started }) in &self.uploads {
-                let is_evictable = now - *started > GRACE || buffer.len() / SIZE_RATIO > body_bytes;
+            let mut uploads = Vec::from_iter(&self.uploads);
+            uploads.sort_by_key(|(_, it)| it.progressed_at);
+            for (&id, Unfinished { buffer, started, progressed_at }) in uploads {
+                let is_evictable = now - *started > GRACE
+                    || buffer.len() / SIZE_RATIO > body_bytes
+                    || self.received_bytes - progressed_at > self.size_bytes as u64 / 4;
                 if available < bytes && is_evictable && !buffer.is_empty() {
                     available += buffer.capacity();
                     victims.push(id);
@@ -148,6 +162,12 @@ impl Upload {
         state.trimmer.before_allocating(capacity - upload.buffer.capacity(), used_bytes);
         upload.buffer.reserve_exact(capacity - upload.buffer.len());
         assert_eq!(upload.buffer.capacity(), capacity, "the charge must be what is released later");
+        state.received_bytes += data.len() as u64;
+        if upload.buffer.is_empty()
+            || upload.buffer.len() / PROGRESS_BYTES < length / PROGRESS_BYTES
+        {
+            upload.progressed_at = state.received_bytes;
+        }
         upload.buffer.extend_from_slice(data);
         state.uploads.insert(self.id, upload);
         Ok(())
@@ -214,6 +234,17 @@ mod tests {
         tokio::time::advance(2 * STALL_MIN).await;
         assert!(send(&pool, 60_000, 60_000).is_ok());
         assert_eq!(stalled.extend(&[1], POOL_BYTES), Err(Refusal::Incomplete));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_that_goes_on_outlasts_any_number_that_stall() {
+        let pool = Pool::new(1_000_000);
+        let (mut sender, mut stalled) = (pool.upload(Some(200_000)), Vec::new());
+        for _ in 0..10 {
+            stalled.extend([(); 5].map(|()| send(&pool, 40_000, 90_000).unwrap()));
+            sender.extend(&[1; 20_000], usize::MAX).unwrap();
+        }
+        assert!(sender.finish().is_ok());
     }
 
     #[tokio::test(start_paused = true)]

@@ -7,21 +7,27 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::time::{Sleep, sleep};
 
 use crate::connections::{Connection, Connections};
 
 /// Most requests come whole with the first read.
 const FIRST_READ_BYTES: usize = 8 << 10;
+/// While room is being made, reading is tried again after this long.
+const PAUSE: Duration = Duration::from_millis(1);
 
-/// A stream that can take back what was read from it, and that breaks when the receiver is out of memory.
+/// A stream that can take back what was read from it, and that waits or breaks when the receiver is out of memory.
 pub struct Wire<S> {
     stream: S,
     connections: Arc<Connections>,
     connection: Arc<Connection>,
     read_bytes: usize,
+    pause: Option<Pin<Box<Sleep>>>,
     /// What the next reads return first.
     pub unread: Bytes,
     /// Whether the last attempt to write has had to wait.
@@ -30,8 +36,8 @@ pub struct Wire<S> {
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
     pub fn new(stream: S, connections: Arc<Connections>, connection: Arc<Connection>) -> Self {
-        let (read_bytes, unread, is_blocked) = Default::default();
-        Self { stream, connections, connection, read_bytes, unread, is_blocked }
+        let (read_bytes, pause, unread, is_blocked) = Default::default();
+        Self { stream, connections, connection, read_bytes, pause, unread, is_blocked }
     }
 
     /// Waits, without a buffer, until so many bytes are unread. Returns false if the stream ends first.
@@ -57,6 +63,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
     }
 
     fn poll_stream(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        while self.connections.is_paused() {
+            ready!(self.pause.get_or_insert_with(|| Box::pin(sleep(PAUSE))).poll_unpin(context));
+            self.pause = None;
+        }
+        self.pause = None;
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         self.read_bytes = self.read_bytes.saturating_add(buffer.filled().len() - before);
