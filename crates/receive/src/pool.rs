@@ -91,6 +91,12 @@ impl Pool {
         self.0.lock().unwrap().free_bytes
     }
 
+    /// Whether over half of it is in use.
+    pub fn is_crowded(&self) -> bool {
+        let state = self.0.lock().unwrap();
+        state.free_bytes < state.size_bytes / 2
+    }
+
     /// Begins an upload. It takes no memory until data is added to it.
     pub fn upload(&self, announced_bytes: Option<usize>) -> Upload {
         let mut state = self.0.lock().unwrap();
