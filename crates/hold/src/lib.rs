@@ -60,7 +60,7 @@ mod span;
 mod tests;
 
 pub use clues::{Clue, Reckoning};
-pub use decode::consumer_links;
+pub use decode::{consumer_links, service_name};
 pub use open_ends::{Examined, OpenEnd, examine, open_ends, open_ends_with_threshold};
 pub use outline::{ABANDONED_CALL_DURATION_MIN, Outline, Service};
 pub use span::{SpanFacts, SpanId, SpanKind};

@@ -3,7 +3,11 @@
 //! A resource is often three times as large as a span, and a page has hundreds of spans with the same one. Left to
 //! zstd, those repeats cost more time than everything else that an assembler does. So a page is a sequence of
 //! [`Head`]s, each followed by its bytes. Readers get whole items all the same, a few at a time.
+//!
+//! A large context could fill a page by itself, and so be repeated for each span. It is *shared* instead: the part has it
+//! once, in a section of its own, and pages only say where.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -24,6 +28,19 @@ pub(crate) enum Head {
     Context(usize),
     /// A span with the contexts of these numbers.
     Span([u32; 3], usize),
+    /// A context that is numbered like the others. Its bytes do not follow, but start here among the shared ones.
+    Shared(u64, usize),
+}
+
+/// One of the three contexts of an [`Item`](etg_core::otlp::Item), as a part is given it.
+#[derive(Clone, Copy)]
+pub enum Context<'a> {
+    /// Its bytes.
+    Fields(&'a [u8]),
+    /// What [`PartWriter::share_context`](crate::PartWriter::share_context) has returned.
+    #[allow(missing_docs, reason = "only this crate reads or writes the fields")]
+    #[non_exhaustive]
+    Shared { hash: u64, start: u64, bytes: usize },
 }
 
 impl Head {
@@ -36,12 +53,25 @@ impl Head {
 #[derive(Default)]
 pub(crate) struct Contexts {
     known: BTreeMap<u64, (u32, Box<[u8]>)>,
+    /// The numbers of the shared ones, by their starts.
+    shared: BTreeMap<u64, u32>,
     count: u32,
 }
 
 impl Contexts {
     /// The number and the hash of `context`. If the page lacks it, it is passed to `write`.
-    pub fn number(&mut self, context: &[u8], mut write: impl FnMut(&[u8])) -> (u32, u64) {
+    pub fn number(&mut self, context: Context, mut write: impl FnMut(&[u8])) -> (u32, u64) {
+        let context = match context {
+            Context::Fields(fields) => fields,
+            Context::Shared { hash, start, bytes } => {
+                let number = self.shared.entry(start).or_insert_with(|| {
+                    Head::Shared(start, bytes).encode(write);
+                    self.count += 1;
+                    self.count - 1
+                });
+                return (*number, hash);
+            }
+        };
         let hash = xxh3_64(context);
         if let Some((number, _)) = self.known.get(&hash).filter(|it| *it.1 == *context) {
             return (*number, hash);
@@ -59,7 +89,14 @@ impl Contexts {
 pub(crate) struct Unread {
     content: Vec<u8>,
     at: usize,
-    contexts: Vec<Range<usize>>,
+    contexts: Vec<Place>,
+}
+
+/// Where a context of a page is.
+#[derive(Clone, Debug)]
+enum Place {
+    InPage(Range<usize>),
+    Shared(u64, usize),
 }
 
 impl Unread {
@@ -71,8 +108,13 @@ impl Unread {
         self.at == self.content.len()
     }
 
-    /// The next few items with their framing, or `None` if the page is malformed. Lines are stored as they are.
-    pub fn take(&mut self, format: Format) -> Option<Vec<u8>> {
+    /// The next few items with their framing, or `None` if the page is malformed or `read_shared` fails. That is given
+    /// the start and the size of a shared context. Lines are stored as they are.
+    pub fn take(
+        &mut self,
+        format: Format,
+        mut read_shared: impl FnMut(u64, usize) -> Option<Vec<u8>>,
+    ) -> Option<Vec<u8>> {
         if format == Format::Lines {
             return Some(std::mem::take(&mut self.content));
         }
@@ -80,15 +122,23 @@ impl Unread {
         framed.reserve(self.content.len().min(EXPANDED_BYTES) / 4 * 5);
         while at < self.content.len() && framed.len() < EXPANDED_BYTES {
             let (head, rest) = postcard::take_from_bytes(&self.content[at..]).ok()?;
-            let (Head::Item(length) | Head::Context(length) | Head::Span(_, length)) = head;
+            let length = match head {
+                Head::Item(length) | Head::Context(length) | Head::Span(_, length) => length,
+                Head::Shared(..) => 0,
+            };
             let bytes = rest.get(..length)?;
             at = self.content.len() - rest.len() + length;
             match head {
                 Head::Item(_) => format.frame(bytes, |it| framed.extend_from_slice(it)),
-                Head::Context(_) => self.contexts.push(at - length..at),
+                Head::Context(_) => self.contexts.push(Place::InPage(at - length..at)),
+                Head::Shared(start, bytes) => self.contexts.push(Place::Shared(start, bytes)),
                 Head::Span(numbers, _) => {
-                    let [a, b, c] = numbers.map(|it| self.contexts.get(it as usize).cloned());
-                    let context = [a?, b?, c?].map(|it| &self.content[it]);
+                    let [a, b, c] =
+                        numbers.map(|it| match self.contexts.get(it as usize)?.clone() {
+                            Place::InPage(range) => Some(Cow::from(&self.content[range])),
+                            Place::Shared(start, bytes) => read_shared(start, bytes).map(Cow::from),
+                        });
+                    let context = [a.as_deref()?, b.as_deref()?, c.as_deref()?];
                     let mut item_bytes = 0;
                     write_item(format, context, bytes, |it| item_bytes += it.len());
                     let (header, trailer) = format.framing(item_bytes);

@@ -14,7 +14,7 @@ use etg_core::{OutputCounts, PartSummary, Shard, WindowId};
 use object_store::ObjectStoreExt;
 
 use crate::envelope::{Content, Envelope};
-use crate::part::{HELD, Header, Loss, PageHeader, RECORDS, get_page, page_name};
+use crate::part::{HELD, Header, Loss, PageHeader, RECORDS, SHARED, get_page, page_name};
 use crate::store::part_name;
 use crate::{Manifest, Section, Store, StoreError, StoredPlan};
 
@@ -59,7 +59,8 @@ impl Store {
         let has_pages = |sections| self.has_pages((window, shard), &header, sections);
 
         let mut content = Envelope::open(bytes).filter(|_| has_header).and_then(|it| it.content());
-        if !has_pages(0..Section::Arriving as usize).await? {
+        let has_shared = has_pages(SHARED..RECORDS).await?;
+        if !has_shared || !has_pages(0..Section::Arriving as usize).await? {
             content = None;
         }
         let has_snapshots = has_pages(Section::Arriving as usize..RECORDS).await?;
@@ -69,6 +70,9 @@ impl Store {
             loss.traces = summary.is_none_or(|it| it.output != OutputCounts::default());
             header = Header { counts: OutputCounts::default(), doubts: Vec::new(), ..header };
             header.pages[..Section::Arriving as usize].fill(Vec::new());
+        }
+        if !has_shared {
+            header.pages[SHARED].clear();
         }
         let mut pages = Vec::new();
         if let Some(table) = plan.table.as_ref().filter(|_| !has_records) {

@@ -3,7 +3,7 @@
 //! A part has up to three sections of spans, in this order: late records, traces, and snapshots of
 //! traces that are still arriving. Each is a sequence of framed items with an empty item after each
 //! trace. For span lines, that is exactly what is stored, and what `etg cat --format lines` prints. OTLP items are
-//! stored in a [compact](crate::compact) form. Two further sections
+//! stored in a [compact](crate::compact) form, whose shared contexts are a fourth section. Two further sections
 //! are for the table of traces: its records, and a second copy of the held traces while the log of requests is short.
 //! Their pages have names of their own, since retention keeps them for longer than the part.
 //!
@@ -58,8 +58,8 @@ pub(crate) struct Header {
     pub shard: u32,
     #[serde(default, skip_serializing_if = "is_default")]
     pub format: Format,
-    /// For each [`Section`], and then for [`RECORDS`] and [`HELD`]: the checksums of its separate pages.
-    pub pages: [Vec<u64>; 5],
+    /// For each [`Section`], and then for [`SHARED`], [`RECORDS`] and [`HELD`]: the checksums of its separate pages.
+    pub pages: [Vec<u64>; 6],
     /// The doubts about every trace of the part.
     #[serde(default, skip_serializing_if = "Doubts::is_empty")]
     pub part_doubts: Doubts,
@@ -115,11 +115,12 @@ impl std::fmt::Display for Loss {
     }
 }
 
-/// The places in [`Header::pages`] of the records, and of the saved rows of held traces.
-pub(crate) const RECORDS: usize = 3;
-pub(crate) const HELD: usize = 4;
+/// The places in [`Header::pages`] of the shared contexts, of the records, and of the saved rows of held traces.
+pub(crate) const SHARED: usize = 3;
+pub(crate) const RECORDS: usize = 4;
+pub(crate) const HELD: usize = 5;
 /// What comes before the checksum in the names of each section's pages.
-const PREFIXES: [&str; 5] = ["", "", "", "r", "h"];
+const PREFIXES: [&str; 6] = ["", "", "", "", "r", "h"];
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PageHeader {
@@ -186,6 +187,8 @@ pub(crate) struct PartReader {
     /// All wanted pages in order: where each lies in `spool`, or `None` for `own_object`.
     pages: Vec<(Section, Option<(u64, u64)>)>,
     own_object: Envelope,
+    /// The shared contexts, decompressed.
+    shared: SpooledTempFile,
     /// The first pages, if a prefetch has decompressed them and they are unread.
     decompressed: VecDeque<(Page, PageHeader)>,
     pages_read: usize,
@@ -240,6 +243,7 @@ impl PartReader {
             }
             pages.extend((section == Section::Traces).then_some((section, None)));
         }
+        let shared = read_shared(store, (plan.window, shard), &header).await?;
         let Header { counts, part_doubts, loss, format, .. } = header;
         let (decompressed, pages_read, page_header) = Default::default();
         Ok(Some(Self {
@@ -247,6 +251,7 @@ impl PartReader {
             spool,
             pages,
             own_object,
+            shared,
             decompressed,
             pages_read,
             page_header,
@@ -278,7 +283,12 @@ impl PartReader {
             let Some(Page(content)) = self.next_stored_page()? else { return Ok(None) };
             self.unread = Unread::new(content);
         }
-        let items = self.unread.take(self.format);
+        let items = self.unread.take(self.format, |start, bytes| {
+            let mut context = Vec::with_capacity(bytes.min(self.format.record_bytes_max()));
+            self.shared.seek(SeekFrom::Start(start)).ok()?;
+            (&mut self.shared).take(bytes as u64).read_to_end(&mut context).ok()?;
+            (context.len() == bytes).then_some(context)
+        });
         Ok(Some(Page(items.ok_or_else(|| StoreError::damaged(&self.name, "damaged"))?)))
     }
 
@@ -345,6 +355,21 @@ impl Sections {
             Self::WithArriving => &[Section::Late, Section::Traces, Section::Arriving],
         }
     }
+}
+
+/// The shared contexts of the part that has this `header`.
+async fn read_shared(
+    store: &Store,
+    (window, shard): (WindowId, Shard),
+    header: &Header,
+) -> Result<SpooledTempFile, StoreError> {
+    let mut shared = SpooledTempFile::new(SPOOL_BYTES);
+    for &checksum in &header.pages[SHARED] {
+        let name = page_name(window, shard, SHARED, checksum);
+        let content = get_page(store, &name, checksum).await?.content();
+        shared.write_all(&content.ok_or_else(|| StoreError::damaged(&name, "damaged"))?)?;
+    }
+    Ok(shared)
 }
 
 pub(crate) async fn get_page(

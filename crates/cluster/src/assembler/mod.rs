@@ -3,9 +3,11 @@
 //! With a reach in time, that is a step of the `table` of traces. With a reach in lines, `window_rule` makes each
 //! part by itself, and `pull` tells the collectors what it wants. Both get their spans through `fetch`, and put what
 //! is too large for memory in order with the `sorter`. All of it works in bounded memory, so a part can be of any
-//! size, whatever IDs producers choose.
+//! size, whatever IDs producers choose. Both keep `large_contexts` once, in an `arena`.
 
+mod arena;
 mod fetch;
+mod large_contexts;
 mod node;
 mod pull;
 mod queues;

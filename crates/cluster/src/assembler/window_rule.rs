@@ -16,11 +16,14 @@ use etg_core::{
 use etg_store::PartWriter;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::arena::Arena;
 use super::fetch::{Reply, Sink};
+use super::large_contexts::{self, GIANT_SPAN_BYTES_MIN, Shortener};
 use super::pull::Puller;
-use super::sorter::{Record, SortKey, Sorter};
+use super::sorter::{Record, SortKey, Sorter, SpillError};
 use super::yield_now_and_then;
 use crate::protocol::CallError;
+use crate::watchdog::Watchdog;
 
 /// So many OTLP spans with one start time are remembered, to recognise their copies.
 const REMEMBERED_MAX: usize = 32 << 10;
@@ -70,10 +73,12 @@ impl<'store> PartMaker<'_, 'store> {
         wanted.clear();
         self.choose_traces(&mut wanted).await?;
         let (format, sorter) = (self.format, &mut self.sorters.spans);
-        let mut sink = SpanSink { plan, format, sorter, undecodable: BTreeSet::new() };
+        let (arena, shortener) = (Arena::new(limits.set_bytes), Shortener::new(format));
+        let undecodable = BTreeSet::new();
+        let mut sink = SpanSink { plan, format, sorter, arena, shortener, undecodable };
         self.puller.pull(&wanted, &mut sink).await?;
-        let undecodable = sink.undecodable;
-        self.write_sorted(&undecodable).await?;
+        let SpanSink { arena, undecodable, .. } = sink;
+        self.write_sorted(&arena, &undecodable).await?;
         Ok(self.part)
     }
 
@@ -150,7 +155,11 @@ impl<'store> PartMaker<'_, 'store> {
     }
 
     /// Empties the sorter of spans, and writes those of each trace that the window outputs.
-    async fn write_sorted(&mut self, undecodable: &BTreeSet<Fingerprint>) -> Result<(), CallError> {
+    async fn write_sorted(
+        &mut self,
+        arena: &Arena,
+        undecodable: &BTreeSet<Fingerprint>,
+    ) -> Result<(), CallError> {
         if self.sorters.spans.has_spilled() {
             self.part.write_in_background();
         }
@@ -185,14 +194,9 @@ impl<'store> PartMaker<'_, 'store> {
             {
                 seen.clear();
             }
-            if is_open && (self.format == Format::Lines || seen.insert(xxh3_128(&item))) {
-                let is_full = match item {
-                    Cow::Borrowed(item) => self.part.push_span(item),
-                    Cow::Owned(item) => self.part.push_giant_span(item),
-                };
-                if is_full {
-                    self.puller.plans.watchdog.during(self.part.flush_pages()).await?;
-                }
+            if is_open && (self.format == Format::Lines || seen.insert(identity(&item))) {
+                let watchdog = &self.puller.plans.watchdog;
+                write_sorted_item(self.format, &mut self.part, watchdog, arena, item).await?;
             }
         }
         if is_open {
@@ -204,11 +208,59 @@ impl<'store> PartMaker<'_, 'store> {
     }
 }
 
+/// A span with a [large context](large_contexts) is not sorted as an item, but in this form. No OTLP item begins with 0.
+///
+/// ```text
+/// 0 | the sizes of the three contexts: u32 | the contexts, with references for the large ones | the span
+/// ```
+fn write_apart(context: [&[u8]; 3], span: &[u8], write: &mut dyn FnMut(&[u8])) {
+    write(&[0]);
+    write(context.map(|it| (it.len() as u32).to_le_bytes()).as_flattened());
+    context.into_iter().chain([span]).for_each(write);
+}
+
+/// The context and the span, if [`write_apart`] has written `item`.
+fn parse_apart(item: &[u8]) -> Option<([&[u8]; 3], &[u8])> {
+    let (sizes, mut rest) = item.strip_prefix(&[0])?.split_first_chunk::<12>()?;
+    let size = |level: usize| u32::from_le_bytes(sizes.as_chunks().0[level]) as usize;
+    let [a, b, c] = [0, 1, 2].map(|level| rest.split_off(..size(level)));
+    Some(([a?, b?, c?], rest))
+}
+
+/// What the copies of an OTLP span have in common.
+fn identity(item: &[u8]) -> u128 {
+    let Some((context, span)) = parse_apart(item) else { return xxh3_128(item) };
+    xxh3_128(span)
+        ^ xxh3_128(context.map(|it| large_contexts::hash(it).to_le_bytes()).as_flattened())
+}
+
+async fn write_sorted_item(
+    format: Format,
+    part: &mut PartWriter<'_>,
+    watchdog: &Watchdog,
+    arena: &Arena,
+    item: Cow<'_, [u8]>,
+) -> Result<(), CallError> {
+    if let Some(apart) = parse_apart(&item).filter(|_| format != Format::Lines) {
+        return large_contexts::write_span(part, watchdog, arena, apart).await;
+    }
+    let is_full = match item {
+        Cow::Borrowed(item) => part.push_span(item),
+        Cow::Owned(item) => part.push_giant_span(item),
+    };
+    if is_full {
+        watchdog.during(part.flush_pages()).await?;
+    }
+    Ok(())
+}
+
 /// Gives a sorter the spans that are pulled, and the evidence in their positions.
 struct SpanSink<'a> {
     plan: &'a Plan,
     format: Format,
     sorter: &'a mut Sorter,
+    arena: Arena,
+    shortener: Shortener,
     /// The traces that have a span which cannot be decoded.
     undecodable: BTreeSet<Fingerprint>,
 }
@@ -219,6 +271,7 @@ impl Sink<()> for SpanSink<'_> {
     }
 
     async fn take(&mut self, mut reply: Reply<'_, ()>) -> Result<(), CallError> {
+        self.shortener.begin_buffer();
         while let Some(pulled) = reply.next()? {
             let sort_key: Option<(TraceId, u64)> =
                 match pulled.entry.map(|entry| (entry.hash.kind(), entry.key)) {
@@ -240,6 +293,15 @@ impl Sink<()> for SpanSink<'_> {
             let key = SortKey::of_span(id, start_time, pulled.target.slice.block.stream, position);
             match self.format {
                 Format::Lines => self.sorter.push(key, pulled.span).await?,
+                _ if pulled.context.into_iter().any(large_contexts::is_large)
+                    && pulled.span.len() <= GIANT_SPAN_BYTES_MIN =>
+                {
+                    let context = self.shortener.shorten(pulled.context, &mut self.arena);
+                    let context = context.map_err(SpillError::from)?;
+                    self.sorter
+                        .push_with(key, |write| write_apart(context, pulled.span, write))
+                        .await?
+                }
                 format => {
                     self.sorter
                         .push_with(key, |write| {

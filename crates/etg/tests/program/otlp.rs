@@ -247,6 +247,37 @@ fn a_large_resource_is_not_written_once_for_each_of_its_spans() {
     }
 }
 
+/// No page has room for both resources, and the spans alternate between them: in one large trace, and in many small ones.
+#[test]
+fn nor_are_large_resources_whose_spans_alternate_in_the_output() {
+    const SPANS: u64 = 100;
+    for (format, reach) in
+        BOTH.into_iter().flat_map(|it| [(it, "--reach-time 1s"), (it, "--reach 2")])
+    {
+        let crafted = [0, 1].map(|side| {
+            let resource: String =
+                (0..50_000).map(|n| format!("{:016x}", noise(n, side))).collect();
+            let numbers = (0..SPANS).filter(|number| number % 2 == side);
+            let trace = |number: u64| if number < SPANS / 2 { 1 } else { number.into() };
+            let spans = Vec::from_iter(numbers.map(|it| span(trace(it), it, "copied", true)));
+            framed(format, &request_under(format, &resource, &spans))
+        });
+        let world = World::new(1);
+        let nodes = "--collectors 1 --assemblers 1 --assembler-memory 64MiB --no-restart";
+        let mut up = world.up_live(&format!("--input {format} {nodes} {reach}"));
+        let counters = format!("{}/io", world.assemblers()[0].pid);
+        // The third record is a retry, and the others let a reach in lines pass.
+        let filler = record(format, &[span(2, 1, "healthy", false)]).repeat(3);
+        world.append(0, [&crafted[0][..], &crafted[1], &crafted[0], &filler].concat());
+        world.await_status("all traces", |status| status["counts"]["traces"] == 1 + SPANS / 2);
+        let copies = proc::number(&counters, "wchar:").unwrap() / crafted[0].len() as u64;
+        assert!(copies < 25, "the resources were written {copies} times, with {reach}");
+        world.end_streams();
+        up.succeeds();
+        assert_eq!(verified(&world).len() as u64, 1 + SPANS / 2);
+    }
+}
+
 #[test]
 fn a_writer_may_stop_anywhere_in_a_record() {
     for format in BOTH {

@@ -14,15 +14,19 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
 use etg_core::table::{IndexKind, Pulled};
-use etg_core::{DecodeError, EntryHash, LogicalTime, Plan, Position, StreamId, TraceKey, WindowId};
+use etg_core::{
+    DecodeError, EntryHash, Format, LogicalTime, Plan, Position, StreamId, TraceKey, WindowId,
+};
 use etg_store::PartWriter;
 use serde::{Deserialize, Serialize};
 
 use super::indexes::{Additions, RowsSaved};
+use super::reader::{SpanReader, Stored};
 use super::rows::Kept;
 use super::saving::file_bytes;
 use super::spans::{Span, Spans};
 use super::{Table, table_of, window_of};
+use crate::assembler::large_contexts::{self, Shortener};
 use crate::assembler::sorter::SpillError;
 use crate::assembler::yield_now_and_then;
 use crate::protocol::CallError;
@@ -35,6 +39,9 @@ const CHECKPOINT_MILLIS_SHORT: u64 = 1_000;
 const ROWS_MANY: u64 = 16 << 10;
 /// Each batch of keys takes a pass over all rows, so none is smaller than this.
 const BATCH_LENGTH_MIN: usize = 4096;
+/// Each saved span has a copy of its contexts, and only receivers limit what those come to. Other streams keep their blocks
+/// anyway, so a row of theirs with a larger context is not saved.
+const CONTEXT_BYTES_MAX: usize = 16 << 10;
 
 /// An element of [`IndexKind::Rows`]. It is followed by so many bytes of compressed [`SavedSpan`]s.
 #[derive(Serialize, Deserialize)]
@@ -146,7 +153,9 @@ impl Table<'_> {
             let save = |kept: &mut Kept| {
                 let identity @ (_, since) = identity(kept).expect("it is pending");
                 let Pulled { is_complete, oldest, .. } = &kept.row.pulled;
-                if !is_complete || kept.row.pulled.is_large() {
+                let is_too_large = kept.row.pulled.is_large()
+                    || assembler.manifest.log.is_none() && has_giant_context(spans, kept)?;
+                if !is_complete || is_too_large {
                     let oldest = oldest.as_ref().filter(|_| *is_complete).map(|it| it.start);
                     let needed_from = oldest.unwrap_or(origins[&since].0.needs.searches_from);
                     rows_saved.pulls_from = rows_saved.pulls_from.min(needed_from);
@@ -224,7 +233,7 @@ impl Table<'_> {
                     let Some(kept) = rows.iter_mut().find(is_it) else { return Ok(()) };
                     (kept.row.pulled, kept.saved_in) = (saved.pulled, Some(0));
                     kept.row.pulled.is_complete = false;
-                    decode_spans(compressed, spans, kept)
+                    decode_spans(assembler.manifest.input, compressed, spans, kept)
                 };
                 rows.with_key(key, fill).map_err(SpillError::from)??;
             }
@@ -241,6 +250,16 @@ impl Table<'_> {
     }
 }
 
+fn has_giant_context(spans: &Spans, kept: &Kept) -> Result<bool, SpillError> {
+    let mut reader = SpanReader::new(spans, kept);
+    while let Some(Stored { span, .. }) = reader.next()? {
+        if span.context.into_iter().any(|it| large_contexts::size(it) > CONTEXT_BYTES_MAX) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// The spans that `kept` has from owned blocks, compressed. Of a span's copies it has the one that would be output.
 fn encode_spans(spans: &Spans, kept: &Kept) -> Result<Vec<u8>, SpillError> {
     let (mut chain, mut chunk, mut firsts) = (kept.spans, Vec::new(), BTreeMap::new());
@@ -248,6 +267,8 @@ fn encode_spans(spans: &Spans, kept: &Kept) -> Result<Vec<u8>, SpillError> {
         while at < chunk.len() {
             let (Span { hash, place, context, bytes }, length) = spans.parse(&chunk[at..]);
             if firsts.get(&hash).is_none_or(|(order, _)| (place, pushed_at) < *order) {
+                let context = large_contexts::resolve(context, &spans.arena)?;
+                let context = context.each_ref().map(|it| &it[..]);
                 let span =
                     SavedSpan { hash, place, context: context.map(Slice), bytes: Slice(bytes) };
                 let mut encoded =
@@ -266,15 +287,21 @@ fn encode_spans(spans: &Spans, kept: &Kept) -> Result<Vec<u8>, SpillError> {
 }
 
 /// Replaces the spans of `kept` by those that [`encode_spans`] has returned.
-fn decode_spans(compressed: &[u8], spans: &mut Spans, kept: &mut Kept) -> Result<(), CallError> {
+fn decode_spans(
+    format: Format,
+    compressed: &[u8],
+    spans: &mut Spans,
+    kept: &mut Kept,
+) -> Result<(), CallError> {
     let encoded =
         lz4_flex::block::decompress_size_prepended(compressed).map_err(|_| DecodeError("row"))?;
-    let mut rest = &encoded[..];
+    let (mut rest, mut shortener) = (&encoded[..], Shortener::new(format));
     kept.spans = Default::default();
     while !rest.is_empty() {
         let saved: SavedSpan;
         (saved, rest) = postcard::take_from_bytes(rest).map_err(|_| DecodeError("row"))?;
         let (context, bytes) = (saved.context.map(|it| it.0), saved.bytes.0);
+        let context = shortener.shorten(context, &mut spans.arena).map_err(SpillError::from)?;
         let (span, ids) =
             (Span { hash: saved.hash, place: saved.place, context, bytes }, spans.intern(context));
         spans.push(&mut kept.spans, span, ids).map_err(SpillError::from)?;

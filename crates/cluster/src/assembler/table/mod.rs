@@ -13,7 +13,6 @@
 //! All that a table holds is bounded. `rows` overflow into a temporary database, `spans` into the temporary
 //! files of an `arena`, and the `indexes` are in the store but for the last few seconds.
 
-mod arena;
 mod copies;
 mod deciding;
 mod examining;
@@ -48,7 +47,6 @@ use etg_core::{
 };
 use etg_store::{PartWriter, StoredPlan};
 
-use self::arena::Extent;
 use self::holds::Holds;
 use self::indexes::{Indexes, RowsSaved};
 use self::rows::Rows;
@@ -56,6 +54,7 @@ use self::sampling::Picker;
 use self::spans::Spans;
 use self::wanted::Wanted;
 use super::Assembler;
+use super::arena::{self, Extent};
 use super::sorter::{SortKey, Sorter};
 use crate::protocol::CallError;
 

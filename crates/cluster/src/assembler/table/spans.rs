@@ -8,7 +8,8 @@
 //! span:   hash: u64 | position: u64 | stream: u32 | size: u32 | three contexts: u32 | inline contexts | the span
 //! ```
 //!
-//! A resource or a scope is kept once, in a pool. If the pool is full, each span has its own copy inline.
+//! A resource or a scope is kept once, in a pool. If the pool is full, each span has its own copy inline. A large one
+//! is only a [reference](large_contexts) in either place.
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::arena::{Arena, Extent};
 use super::rows::KeyMap;
+use crate::assembler::large_contexts;
 
 const CHUNK_HEADER_BYTES: usize = 12;
 const SPAN_HEADER_BYTES: usize = 36;
@@ -43,7 +45,7 @@ pub struct Span<'a> {
 impl Span<'_> {
     /// Its size with its context.
     pub fn item_bytes(&self) -> usize {
-        self.bytes.len() + self.context.iter().map(|it| it.len()).sum::<usize>()
+        self.bytes.len() + self.context.map(large_contexts::size).iter().sum::<usize>()
     }
 }
 
