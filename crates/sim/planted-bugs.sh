@@ -414,13 +414,15 @@ plant further-error-renews-nothing a_chain_of_copies \
 plant early-start-marks-nothing a_trace_whose_start_has_left \
     'findings.has_begun_early' 'false'
 plant links-are-ignored a_consumer_in_another_trace \
-    'self.pulled.has(link) || self.ahead.iter().any(|it| it.1 == link)' 'false'
+    'self.pulled.may_have(link) || self.ahead.iter().any(|it| it.1 == link)' 'false'
 plant every-trace-lacks-a-span 'although_its_time_is_vague would_have_joined_it' \
     'self.ahead.iter().any(|it| it.1.kind() == EntryKind::Undecodable)' 'true'
 plant dropped-spans-mark-nothing 'have_dropped_their_spans longer_than_senders_retry no_unmarked_fragment' \
     'plan.outages.may_have_lost(&window.under_way(first_error_after, findings))' 'false'
 plant released-blocks-are-wanted-again a_further_error_in_lines \
-    'released.past.lacks(block)' 'true'
+    'block.window() >= self.wants_from()' 'true'
+plant flood-is-pulled-ahead without_the_reach_of_spans \
+    'self.is_flood(window)' 'false'
 plant further-error-is-not-searched a_lookback_of_its_own \
     'row.pulled.is_complete = is_complete' 'row.pulled.is_complete = true'
 plant hurried-trace-is-not-marked a_shorter_reach_marks \

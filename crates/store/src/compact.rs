@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// A reader takes no further item at once when it has this much.
 const EXPANDED_BYTES: usize = 1 << 20;
+const ADDRESSES_MAX: usize = 1 << 10;
 
 /// Says what follows it, and how many bytes that has.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -53,6 +54,9 @@ impl Head {
 #[derive(Default)]
 pub(crate) struct Contexts {
     known: BTreeMap<u64, (u32, Box<[u8]>)>,
+    /// The hash of what last lay at each address. Spans mostly share their contexts, and to compare those is much
+    /// quicker than to hash them again.
+    hashes: BTreeMap<usize, u64>,
     /// The numbers of the shared ones, by their starts.
     shared: BTreeMap<u64, u32>,
     count: u32,
@@ -72,9 +76,16 @@ impl Contexts {
                 return (*number, hash);
             }
         };
+        let find = |hash| Some((self.known.get(&hash).filter(|it| *it.1 == *context)?.0, hash));
+        if let Some(found) = self.hashes.get(&context.as_ptr().addr()).copied().and_then(find) {
+            return found;
+        } else if self.hashes.len() >= ADDRESSES_MAX {
+            self.hashes.clear();
+        }
         let hash = xxh3_64(context);
-        if let Some((number, _)) = self.known.get(&hash).filter(|it| *it.1 == *context) {
-            return (*number, hash);
+        self.hashes.insert(context.as_ptr().addr(), hash);
+        if let Some(found) = find(hash) {
+            return found;
         }
         Head::Context(context.len()).encode(&mut write);
         write(context);

@@ -249,16 +249,19 @@ fn a_short_log_whose_saved_table_is_lost_still_marks_the_trace_that_lost_a_span(
 /// The leader is `away` for so many seconds from then on, and is replaced later. The usual checkers take too long for
 /// such a trace, so this checks that each span is output once.
 fn leak(seconds: u32, error_at: f64, away: f64) -> Record {
-    const RATE: u32 = 12_000;
-    let span = |n: u32| SdkSpan::new(Internal).child_of(0).enters(1, f64::from(1 + n / RATE));
-    let spans = [failed_root(error_at)].into_iter().chain((0..seconds * RATE).map(span));
+    leak_at(12_000, seconds, error_at, away)
+}
+
+fn leak_at(rate: u32, seconds: u32, error_at: f64, away: f64) -> Record {
+    let span = |n: u32| SdkSpan::new(Internal).child_of(0).enters(1, f64::from(1 + n / rate));
+    let spans = [failed_root(error_at)].into_iter().chain((0..seconds * rate).map(span));
     let script = store().nodes(2, 1).lookback_seconds(60.0).sdk_trace(&Vec::from_iter(spans));
     let script = busy(script, 45).true_clocks().layout(|layout| layout.pace.block_bytes = 1 << 20);
     let script = script.fault(error_at..error_at + away, Crash(Assembler(0)));
     let record = run(&script.fault(38.0..38.5, Crash(Assembler(0))).scenario());
     assert!(record.saw_end && record.panics == 0, "the work did not get done");
     assert_eq!(record.irreproducible, [""; 0]);
-    let is_over_the_cap = u64::from(seconds * RATE) > HELD_ENTRIES_MAX;
+    let is_over_the_cap = u64::from(seconds * rate) > HELD_ENTRIES_MAX;
     let too_large = Vec::from_iter(is_over_the_cap.then_some(0));
     assert_eq!((record.counts.traces, marked(&record, TooLargeToHold)), (45, too_large));
     let text = String::from_utf8([&record.output[..], &record.late].concat()).unwrap();
@@ -266,7 +269,7 @@ fn leak(seconds: u32, error_at: f64, away: f64) -> Record {
     let number = |line: &str| u32::from_str_radix(line.split('|').nth(2).unwrap(), 16).unwrap();
     let mut numbers = Vec::from_iter(lines.map(number));
     numbers.sort_unstable();
-    assert!(numbers.into_iter().eq(1..seconds * RATE + 2), "a span is missing, or is there twice");
+    assert!(numbers.into_iter().eq(1..seconds * rate + 2), "a span is missing, or is there twice");
     record
 }
 
@@ -286,6 +289,13 @@ fn a_leaked_id_that_fails_late_has_each_span_output_once_and_holds_no_other_trac
             "{number} at {read_at:?}"
         );
     }
+}
+
+/// It reaches the cap with the spans of its 25th second, and 40,000 more are ahead then.
+#[test]
+fn a_leaked_id_is_output_without_the_reach_of_spans_that_is_ahead_of_the_cap() {
+    let record = leak_at(20_000, 30, 2.0, 0.0);
+    assert_eq!(record.counts.late_spans, 5 * 20_000);
 }
 
 /// All that has entered in 30 s is listed at once, and is owned a reach later.

@@ -3,13 +3,14 @@
 //! A row has 16 bytes for each of its spans, and moves to and from the temporary database as a whole. The spans of
 //! concurrent jobs alternate in a stream, so once their rows exceed the memory, each span would decode one row and
 //! encode another. A row of some size therefore takes its entries in bulk. Until then, its chains grow here.
+//! That also spares it moving its sorted hashes for each span, which a leaked ID would do for ever in its late records.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
 use etg_core::table::BlockId;
-use etg_core::{EntryHash, EntryKind, LogicalTime, TraceKey};
+use etg_core::{EntryHash, EntryKind, LogicalTime, TraceKey, WindowId};
 
 use super::arena::Extent;
 use super::rows::{Kept, Rows};
@@ -30,7 +31,7 @@ pub struct Source {
 
 #[derive(Default)]
 pub struct Intake {
-    /// For the keys that have just one row, which is pending.
+    /// For the keys that have just one row.
     bulks: BTreeMap<TraceKey, Bulk>,
     /// The sources of the entries in `bulks`.
     sources: Vec<Source>,
@@ -38,6 +39,8 @@ pub struct Intake {
 }
 
 struct Bulk {
+    /// See [`Row::wants_from`](etg_core::table::Row).
+    wants_from: WindowId,
     /// The row's chains of owned spans and of those ahead, with the new spans.
     chains: [Extent; 2],
     /// Each entry's hash, the place of its source, and the size of its span.
@@ -62,6 +65,9 @@ impl Intake {
             spans.push(chain, span, context)
         };
         if let Some(bulk) = self.bulks.get_mut(&key) {
+            if source.block.window() < bulk.wants_from {
+                return Ok(());
+            }
             if self.sources.last().is_none_or(|last| last.block != source.block) {
                 self.sources.push(source.clone());
             }
@@ -84,10 +90,9 @@ impl Intake {
             }
             if let [Kept { row, spans, spans_ahead, .. }] = &rows[..]
                 && row.heap_bytes() > BULK_ROW_BYTES_MIN
-                && row.as_pending().is_some()
             {
-                self.bulks
-                    .insert(key, Bulk { chains: [*spans, *spans_ahead], entries: Vec::new() });
+                let (wants_from, chains) = (row.wants_from(), [*spans, *spans_ahead]);
+                self.bulks.insert(key, Bulk { wants_from, chains, entries: Vec::new() });
             }
             Ok(())
         })?
@@ -103,7 +108,7 @@ impl Intake {
         let sources = std::mem::take(&mut self.sources);
         // The keys that are busy stay, which spares their rows one fetch.
         self.bulks.retain(|_, bulk| !bulk.entries.is_empty());
-        for (&key, Bulk { chains, entries }) in &mut self.bulks {
+        for (&key, Bulk { chains, entries, .. }) in &mut self.bulks {
             let entries = std::mem::take(entries);
             let entries =
                 entries.iter().map(|&(hash, at, bytes)| (&sources[at as usize], hash, bytes));
@@ -133,13 +138,25 @@ fn note(kept: &mut Kept, Source { block, entered, is_ahead }: &Source, hash: Ent
 
 #[cfg(test)]
 mod tests {
-    use etg_core::table::Row;
-    use etg_core::{Position, StreamId, TraceId, WindowId};
+    use etg_core::table::{Past, Row};
+    use etg_core::{Position, StreamId, TraceId};
 
     use super::*;
 
     #[test]
     fn rows_that_do_not_fit_the_memory_are_not_fetched_for_each_of_their_spans() {
+        assert_taken_in_bulk(|id, source| {
+            Row::pending(id, WindowId(1), source.block, &source.entered)
+        });
+    }
+
+    #[test]
+    fn late_spans_are_taken_in_bulk_too() {
+        let past = Past { released_in: Some(WindowId(0)), ..Past::default() };
+        assert_taken_in_bulk(|id, _| Row::released(id, past.clone(), false));
+    }
+
+    fn assert_taken_in_bulk(row: impl Fn(TraceId, &Source) -> Row) {
         const JOBS: u64 = 20;
         const SPANS: u64 = 2_000;
         let (block, entered) = (BlockId::new(WindowId(1), 0), LogicalTime(0)..LogicalTime(1));
@@ -147,10 +164,10 @@ mod tests {
         let (mut rows, mut spans, mut intake) =
             (Rows::default(), Spans::new(1 << 30), Intake::default());
         rows.set_memory(60_000);
-        for (key, id) in (0..JOBS).map(job) {
-            rows.insert(key, Kept::new(Row::pending(id, WindowId(1), block, &entered))).unwrap();
-        }
         let source = Source { block, entered, is_ahead: false };
+        for (key, id) in (0..JOBS).map(job) {
+            rows.insert(key, Kept::new(row(id, &source))).unwrap();
+        }
         for number in 0..JOBS * SPANS {
             let (hash, place) = (EntryHash(number << 2), (StreamId(0), Position(number)));
             let span = Span { hash, place, context: [&[]; 3], bytes: b"span" };
