@@ -450,11 +450,15 @@ plant any-lack-excuses 'inside_and_outside' \
 plant timeouts-show-silence only_ever_timed_out \
     '(Awaited::Callee, 0) if !self.has_reply' '(Awaited::Callee, 0) if false'
 plant sample-does-not-keep-a-parent that_most_healthy_traces_have \
-    'is_lacking && sampled.mostly_lack(was_excused)' 'is_lacking'
+    '!sampled.mostly_lack(was_excused)' 'false'
+plant new-leader-forgets-the-sample by_a_new_leader \
+    'Recent { traces: answered, answered }' 'Recent::default()'
 
 file=cluster/src/assembler/table/sampling.rs
 plant nothing-is-sampled 'only_in_healthy_traces that_most_healthy_traces_have' \
     '(plan.settings.hold.is_some(), Wanted::default())' '(false, Wanted::default())'
+plant sample-is-not-held as_slow_in_healthy \
+    'trace.lacking.is_empty()' 'true'
 
 file=hold/src/open_ends.rs
 plant late-answers-teach-nothing 'a_late_callee_revokes late_parents_revoke' \

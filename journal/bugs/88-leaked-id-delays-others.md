@@ -1,15 +1,16 @@
 # 88. A leaked ID at the full rate delays other traces
 
-**Status:** open
-**Known issue:** If one failing trace ID is on 200,000 spans a second, other traces wait up to 20 s when that trace is output. Nothing is lost. Mend the service that leaks the ID.
+**Status:** partly fixed
+**Known issue:** If one failing trace ID is on 200,000 spans a second, one assembler's thread is nearly busy with it, and other traces can wait over 10 s. Nothing is lost. Mend the service that leaks the ID.
 
 **How it showed.** `etg-lab bench real-leaked-id --seconds 15` waited 18.7 s and 20.1 s in two runs. At bfd119b it waited 8.0 s. The fixes of bugs 4 and 14 caused it, and are kept because those lost spans.
 
-**Cause.** The trace is now held until it has 500,000 spans, and is then released with the reach of spans that lies ahead: 1.8 million in one window. Its assembler's main thread is busy with that for about
-10 s, mostly copying spans and hashing their resources, and readers wait for the part. It is the same limit as the rest of [bug 35](35-many-large-traces.md).
+**Cause.** The trace was held until it had 500,000 spans, and was then released with the reach of spans that lay ahead: 1.8 million in one window, for which readers waited. Each of its late spans then moved up to
+512 KB of its row's sorted hashes, and had its resource hashed again as it was written.
 
-**Fix.** Only profiled. A trace that is cut at the cap gets late records anyway, so its release need not pull what lies ahead.
+**Fix.** A trace that is over the cap, and has over 32,768 entries ahead, is released without those. The record of its release says so, and they become late records as their blocks are owned. Late spans are taken into their row in bulk, and
+a resource that a page has is compared and not hashed.
 
-**Cost.** None yet.
+**Cost.** Such a trace has up to a reach of spans less, and its late records as many more. It was marked before too. The record of a release has a new field, in version 7 of the store.
 
-**Tests.** That benchmark fails. The known failure `pace::many_long_jobs_…` of bug 35 shows the same cause in CI.
+**Tests.** `cargo test -p etg-sim --test scripted without_the_reach_of_spans`, `cargo test -p etg-cluster --lib late_spans_are_taken_in_bulk`, and that benchmark.

@@ -93,7 +93,7 @@ impl History {
         };
         Self {
             released: Recent { traces, answered },
-            sampled: Recent::default(),
+            sampled: Recent { traces: answered, answered },
             most: (most, now),
             has_reply: verdict == Verdict::Excused,
             seen_at: now,
@@ -124,9 +124,10 @@ impl History {
         match (awaited, most) {
             (Awaited::Callee, 0) if !self.has_reply => None,
             (_, 0) => is_lacking.then_some(Verdict::Excused),
-            (Awaited::Parent, _) if is_lacking && sampled.mostly_lack(was_excused) => {
-                Some(Verdict::Rare)
+            (Awaited::Parent, _) if !sampled.mostly_lack(was_excused) => {
+                is_worth_storing.then_some(Verdict::Usual)
             }
+            (Awaited::Parent, _) if is_lacking => Some(Verdict::Rare),
             (Awaited::Callee, _) if is_usual => Some(Verdict::Usual),
             _ => is_worth_storing.then_some(Verdict::Answered(most)),
         }

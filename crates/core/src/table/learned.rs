@@ -68,7 +68,8 @@ pub enum Verdict {
     Excused,
     /// It has been answered by so many services or consumer groups, and awaits as many.
     Answered(u8),
-    /// Its peer usually sends a server span, so that is awaited even for a call that got its reply.
+    /// Its peer usually sends a server span, so that is awaited even for a call that got its reply. Or it is a parent
+    /// that the sample has too often for it to be excused.
     Usual,
     /// It is a parent that has come, but that most traces lack. It is not awaited, and a trace without it is marked.
     Rare,
@@ -180,9 +181,11 @@ impl Tallies {
         }
     }
 
-    /// Notes that a call with `signature` got its reply, in a trace that was just counted.
+    /// Notes that a call with `signature` got its reply.
     pub fn add_reply(&mut self, signature: Signature) {
-        self.0.entry(signature).and_modify(|tally| tally.has_reply = true);
+        if self.has_room_for(signature) {
+            self.0.entry(signature).or_default().has_reply = true;
+        }
     }
 
     /// These tallies of released traces, together with those of a `sample`.

@@ -203,3 +203,39 @@ fn a_trace_without_a_parent_that_seldom_comes_is_prompt_and_marked() {
         assert_eq!(record.counts.late_spans, 1);
     }
 }
+
+/// The streams are quiet from the last healthy trace until the leader is lost.
+#[test]
+fn a_parent_that_healthy_traces_had_is_awaited_by_a_new_leader() {
+    let healthy = |at| {
+        let served = SdkSpan::new(Server).child_of(0).of_shared_endpoint().enters(0, at);
+        [SdkSpan::new(Server).enters(1, at), served]
+    };
+    let script = (1..6).fold(store(), |it, at| it.sdk_trace(&healthy(at.into())));
+    let script = (30..70).fold(script, |it, at| it.sdk_trace(&called(at.into(), None)));
+    let script = script.sdk_trace(&called(110.0, Some(118.0))).fault(25.0.., Crash(Assembler(0)));
+    assert_eq!(script.lookback_seconds(60.0).true_clocks().check().counts.late_spans, 0);
+}
+
+#[test]
+fn a_consumer_that_is_as_slow_in_healthy_traces_is_awaited_after_it_has_crashed() {
+    let message = |at| SdkSpan::new(Message).child_of(0).enters(0, at);
+    let consumer = |at| SdkSpan::new(Consumer).child_of(1).enters(1, at + 20.0);
+    let script = taught_by(|at| vec![failed_root(at), message(at)]);
+    let healthy = [SdkSpan::new(Server).enters(0, 1.0), message(1.0), consumer(1.0)];
+    let script =
+        script.sdk_trace(&healthy).sdk_trace(&[failed_root(50.0), message(50.0), consumer(50.0)]);
+    assert_eq!(script.true_clocks().check().counts.late_spans, 0);
+}
+
+/// Just one of the healthy traces calls the peer.
+#[test]
+fn a_peer_that_the_sample_has_missed_is_awaited_or_marked_after_it_has_crashed() {
+    let served =
+        [healthy_call(5.0), vec![SdkSpan::new(Server).child_of(1).enters(1, 5.0)]].concat();
+    let script = taught_by(replied).sdk_trace(&overrun(25.0)).sdk_trace(&served);
+    let other = |n: u32| [SdkSpan::new(Server).enters(0, f64::from(n / 500) / 2.0)];
+    let record = (0..12_000).fold(script, |it, n| it.sdk_trace(&other(n))).true_clocks().check();
+    let is_marked = record.counts.possibly_incomplete > 0;
+    assert!(record.counts.late_spans == 0 || is_marked, "the trace is partial and has no mark");
+}

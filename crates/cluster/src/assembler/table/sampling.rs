@@ -4,7 +4,7 @@
 //!
 //! A trace is sampled if its key has enough trailing zeros, so it is followed through all its blocks without being
 //! remembered. The [`Picker`] chooses that number by the traffic. The [`Sampler`] pulls the spans as they are listed,
-//! while collectors still have them, and tallies each trace once it has been quiet for a few reaches.
+//! while collectors still have them. It tallies an answer at once, and a lack when the trace has been quiet for the hold.
 //!
 //! # Invariants
 //!
@@ -16,7 +16,7 @@ use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use etg_core::table::{Tallies, Verdicts};
+use etg_core::table::{Signature, Tallies, Verdicts};
 use etg_core::{EntryHash, EntryKind, Filter, Format, LogicalTime, Plan, TraceKey};
 use etg_hold::{Outline, Service, SpanFacts, SpanId, examine};
 use tokio::sync::{Mutex, mpsc};
@@ -36,9 +36,9 @@ const PERIOD_MILLIS: u64 = 8_000;
 const BLOCK_ENTRIES_MAX: usize = 128;
 const TRACE_ENTRIES_MAX: usize = 512;
 /// The samplers of all shards together keep no more entries than this, which take about 100 bytes each.
-const ENTRIES_MAX: usize = 4 << 10;
+const ENTRIES_MAX: usize = 8 << 10;
 const REPLY_BYTES: usize = 64 << 10;
-/// A sampled trace is over once no span of it was listed for so many reaches.
+/// A sampled trace is kept for at least so many reaches after its last span was listed.
 const QUIET_REACHES: u64 = 3;
 
 /// Chooses the sample from the entries that a shard is told of.
@@ -100,11 +100,34 @@ struct Sampled {
     outlines: Vec<Outline>,
     links: Vec<EntryHash>,
     listed_at: LogicalTime,
+    /// It has gained entries since it was last examined.
+    has_grown: bool,
+    /// Its signatures that have an answer, and those that have none yet.
+    answered: Vec<Signature>,
+    lacking: Vec<Signature>,
 }
 
 impl Sampled {
     fn entries(&self) -> usize {
         self.outlines.len() + self.links.len()
+    }
+
+    /// Tallies the answers that are new.
+    fn examine(&mut self, tallies: &mut Tallies) {
+        let is_linked = |id: SpanId| self.links.contains(&EntryHash::of_link(id.0));
+        let examined = examine(self.outlines.clone(), is_linked, &Verdicts::NONE);
+        self.lacking.clear();
+        for (signature, answers) in examined.answers {
+            match answers {
+                _ if self.answered.contains(&signature) => {}
+                0 => self.lacking.push(signature),
+                _ => {
+                    self.answered.push(signature);
+                    tallies.add_sampled(signature, answers);
+                }
+            }
+        }
+        examined.replied.into_iter().for_each(|it| tallies.add_reply(it));
     }
 }
 
@@ -125,7 +148,7 @@ impl Sampler {
             });
             sampler.plan = plan;
             sampler.pull(assembler, wanted).await;
-            sampler.tally_those_over(&mut tallies.lock().unwrap());
+            sampler.tally(&mut tallies.lock().unwrap());
         }
         std::future::pending().await
     }
@@ -143,22 +166,25 @@ impl Sampler {
         }
     }
 
-    /// Takes out the traces that have been quiet for long enough. Room is made by doing so with others too.
-    fn tally_those_over(&mut self, tallies: &mut Tallies) {
-        let reach = self.plan.settings.bounds.reach.millis.unwrap_or(0);
-        let quiet_from = self.plan.indexed_until.minus(QUIET_REACHES * reach);
+    /// Examines the traces that have grown, and takes out those that are over. Room is made by taking out the oldest.
+    fn tally(&mut self, tallies: &mut Tallies) {
+        let Plan { settings, indexed_until, .. } = &*self.plan;
+        let kept_millis = QUIET_REACHES * settings.bounds.reach.millis.unwrap_or(0);
+        let hold_millis = settings.hold.as_ref().map_or(0, |it| it.millis).max(kept_millis);
         let mut by_age = Vec::from_iter(self.traces.iter().map(|(&key, it)| (it.listed_at, key)));
         by_age.sort_unstable();
+        let entries_max = self.entries_max() / 4 * 3;
         for (listed_at, key) in by_age {
-            if listed_at >= quiet_from && self.entries <= self.entries_max() / 4 * 3 {
-                break;
+            let trace = self.traces.get_mut(&key).expect("it was listed");
+            if std::mem::take(&mut trace.has_grown) {
+                trace.examine(tallies);
             }
-            let trace = self.traces.remove(&key).expect("it was listed");
-            self.entries -= trace.entries();
-            let is_linked = |id: SpanId| trace.links.contains(&EntryHash::of_link(id.0));
-            let examined = examine(trace.outlines, is_linked, &Verdicts::NONE);
-            examined.answers.into_iter().for_each(|(it, answers)| tallies.add_sampled(it, answers));
-            examined.replied.into_iter().for_each(|it| tallies.add_reply(it));
+            let millis = if trace.lacking.is_empty() { kept_millis } else { hold_millis };
+            if indexed_until.since(listed_at) > millis || self.entries > entries_max {
+                self.entries -= trace.entries();
+                trace.lacking.iter().for_each(|&it| tallies.add_sampled(it, 0));
+                self.traces.remove(&key);
+            }
         }
     }
 
@@ -182,7 +208,7 @@ impl Sink<Want> for Sampler {
             if trace.entries() >= TRACE_ENTRIES_MAX {
                 continue;
             }
-            trace.listed_at = plan.indexed_until;
+            (trace.listed_at, trace.has_grown) = (plan.indexed_until, true);
             if entry.hash.kind() == EntryKind::Link {
                 trace.links.push(entry.hash);
                 self.entries += 1;
